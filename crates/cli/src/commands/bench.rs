@@ -29,6 +29,9 @@ pub(crate) struct Args {
     /// Start this many producers instead
     #[arg(long, value_name = "N")]
     producers: Option<usize>,
+    /// Set a genesis parameter of the devnet, such as block_units=20000. May be repeated
+    #[arg(long, value_name = "PARAM=VALUE")]
+    set: Vec<String>,
     /// Send one share of the load, from one of several machines. Part 1 also does the long work
     #[arg(long, value_name = "I/N", value_parser = parse_part)]
     part: Option<(u32, u32)>,
@@ -49,6 +52,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     // node that a shell names for everyday commands.
     let given_nodes = global.api.as_ref().filter(|_| global.api_is_typed);
     ensure!(given_nodes.is_some() || args.part.is_none(), "--part needs --api: name the nodes");
+    ensure!(given_nodes.is_none() || args.set.is_empty(), "--set needs a new devnet: omit --api");
     let path = args.scenario.display();
     let text =
         std::fs::read_to_string(&args.scenario).with_context(|| format!("cannot read {path}"))?;
@@ -57,6 +61,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     scenario.load.rate = args.rate.unwrap_or(scenario.load.rate);
     scenario.duration = args.duration.or(scenario.duration);
     scenario.network.producers = args.producers.unwrap_or(scenario.network.producers);
+    scenario.network.set.extend(args.set);
     if let Some((part, parts)) = args.part {
         scenario = scenario.part(part, parts);
     }
