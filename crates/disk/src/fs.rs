@@ -1,19 +1,15 @@
 //! A [`Disk`] in a folder of the real file system.
-//!
-//! A name is durable only once its folder is synced, so every change of names ends with that.
 
 use std::{
     fs,
     io::{self, Write},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
 };
 
+use crate::path::{UNFINISHED, create_folder, replace_file, sync_name, unfinished};
 use crate::{Disk, File};
-
-/// Ends the name of a replacement that is still being written.
-const UNFINISHED: &str = ".unfinished";
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -25,15 +21,9 @@ impl FsDisk {
     /// Uses `folder`, creating it and its parents if need be.
     pub fn new(folder: impl Into<PathBuf>) -> io::Result<Self> {
         let folder = std::path::absolute(folder.into())?;
-        let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&folder)?;
-        folder.ancestors().take(missing + 1).try_for_each(sync_folder)?;
+        create_folder(&folder)?;
         Ok(Self { folder })
     }
-}
-
-fn sync_folder(folder: &Path) -> io::Result<()> {
-    fs::File::open(folder)?.sync_all()
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -47,9 +37,9 @@ impl Disk for FsDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.folder.join(name);
         let is_new = !path.try_exists()?;
-        let file = fs::File::options().read(true).append(true).create(true).open(path)?;
+        let file = fs::File::options().read(true).append(true).create(true).open(&path)?;
         if is_new {
-            sync_folder(&self.folder)?;
+            sync_name(&path)?;
         }
         Ok(Arc::new(FsFile(file)))
     }
@@ -59,18 +49,14 @@ impl Disk for FsDisk {
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let unfinished = self.folder.join(format!("{name}{UNFINISHED}"));
-        let mut file = fs::File::create(&unfinished)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(unfinished, self.folder.join(name))?;
-        sync_folder(&self.folder)
+        replace_file(&self.folder.join(name), bytes)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        if_found(fs::remove_file(self.folder.join(format!("{name}{UNFINISHED}"))))?;
-        if_found(fs::remove_file(self.folder.join(name)))?;
-        sync_folder(&self.folder)
+        let path = self.folder.join(name);
+        if_found(fs::remove_file(unfinished(&path)))?;
+        if_found(fs::remove_file(&path))?;
+        sync_name(&path)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -8,12 +8,14 @@
 
 mod fs;
 mod mem;
+mod path;
 mod record;
 
 use std::{fmt::Debug, io, sync::Arc};
 
 pub use fs::FsDisk;
 pub use mem::MemDisk;
+pub use path::{create_folder, replace_file, sync_name};
 pub use record::{
     Format, MAX_RECORD_BYTES, Position, RecordReader, RecordWriter, Scanned, load_record,
     save_record,

@@ -69,7 +69,7 @@ fn fill(mut file: File, path: &Path, key: &SecretKey) -> io::Result<()> {
     let text = serde_json::to_string_pretty(&Contents { address: key.address(), seed: key.seed() });
     writeln!(file, "{}", text?)?;
     file.sync_all()?;
-    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    marrowgate_disk::sync_name(path)
 }
 
 /// Reads the key in a file.

@@ -4,12 +4,12 @@
 //! may be deleted or replaced by an older copy while the node is stopped.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk};
+use marrowgate_disk::{Disk, FsDisk, create_folder, replace_file};
 use marrowgate_keyfile::KeyFileError;
 use marrowgate_replica::{Halt, create_producer};
 use marrowgate_types::{BadGenesis, Committee, Genesis, SecretKey};
@@ -108,7 +108,7 @@ impl Home {
 
     /// Makes the folder and a new key in it.
     pub fn init(&self) -> Result<SecretKey, HomeError> {
-        fs::create_dir_all(&self.0).map_err(at(&self.0))?;
+        create_folder(&self.0).map_err(at(&self.0))?;
         let key = marrowgate_keyfile::create(&self.key_file())?;
         self.prepare_data()?;
         save(&self.unused_key_mark(), "")?;
@@ -195,8 +195,7 @@ impl Home {
                 found => Err(HomeError::Format { path: data, found }),
             },
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                fs::create_dir_all(self.chain_data()).map_err(at(&data))?;
-                sync_folder_of(&data).map_err(at(&self.0))?;
+                create_folder(&self.chain_data()).map_err(at(&data))?;
                 save(&path, &format!("{DISK_FORMAT}\n"))
             }
             Err(error) => Err(at(&path)(error)),
@@ -219,19 +218,7 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), HomeError> {
 
 /// Replaces a file, so that a crash leaves the old one or the new one.
 pub(crate) fn save(path: &Path, text: &str) -> Result<(), HomeError> {
-    let draft = path.with_added_extension("draft");
-    let write = || {
-        let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        sync_folder_of(path)
-    };
-    write().map_err(at(path))
-}
-
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    replace_file(path, text.as_bytes()).map_err(at(path))
 }
 
 fn at(path: &Path) -> impl Fn(io::Error) -> HomeError {

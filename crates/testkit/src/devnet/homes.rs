@@ -8,6 +8,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use marrowgate_disk::replace_file;
 use marrowgate_node::{DEFAULT_API_PORT, DEVNET_NAME, Endpoint, Home, Settings, write_genesis};
 use marrowgate_types::{Address, Allocation, Amount, Genesis, Producer};
 use rayon::prelude::*;
@@ -61,9 +62,8 @@ impl Manifest {
     /// Writes `devnet.json` in one piece, since scripts wait for it to appear.
     pub fn save(&self) -> Result<()> {
         let path = self.key.with_file_name(MANIFEST_FILE);
-        let draft = path.with_added_extension("draft");
         let text = serde_json::to_string_pretty(self).map_err(|error| at(&path)(error.into()))?;
-        fs::write(&draft, text + "\n").and_then(|()| fs::rename(&draft, &path)).map_err(at(&path))
+        replace_file(&path, (text + "\n").as_bytes()).map_err(at(&path))
     }
 }
 

@@ -1,0 +1,45 @@
+//! Changes to the real file system that are durable when they return.
+//!
+//! A name is durable only once its folder is synced, so every change of names ends with that.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+/// Ends the name of a replacement that is still being written.
+pub(crate) const UNFINISHED: &str = ".unfinished";
+
+/// Creates a folder and its parents, where they are missing.
+pub fn create_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().take(missing + 1).try_for_each(sync_folder)
+}
+
+/// Sets a file's contents, so that a crash or a reader meets either the old ones or the new.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let unfinished = unfinished(path);
+    let mut file = fs::File::create(&unfinished)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(unfinished, path)?;
+    sync_name(path)
+}
+
+/// Makes it durable that `path` was created, renamed to or removed.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    sync_folder(&std::path::absolute(path)?.with_file_name("."))
+}
+
+pub(crate) fn unfinished(path: &Path) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(UNFINISHED);
+    name.into()
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
+}
