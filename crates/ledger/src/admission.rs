@@ -10,18 +10,30 @@ use crate::{BadModule, Result, State};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
-    #[error("it was signed for another chain: this one's id is {expected}")]
-    WrongChain { expected: ChainId },
+    #[error("it was signed for chain {found}, and this is chain {expected}: sign it again")]
+    WrongChain { expected: ChainId, found: ChainId },
     #[error("the sender has already used nonce {nonce}: look that transaction up, or use another")]
     NonceUsed { nonce: Nonce },
     #[error("it expired at {at} ms: sign it again with a later time, or none")]
     Expired { at: Timestamp },
-    #[error("it needs {needed} base units and the sender has {available}: add money, or send less")]
+    #[error(
+        "it needs {needed} base units, and the sender has {available} beside their pending \
+         transactions: add money, or send less"
+    )]
     CannotPay { needed: Amount, available: Amount },
     #[error("its amount and fee add up to more than 128 bits can hold: lower them")]
     AmountOverflow,
     #[error("the module cannot be deployed: {0}")]
     BadModule(BadModule),
+}
+
+/// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
+pub fn check_chain(
+    expected: ChainId,
+    transaction: &Transaction,
+) -> std::result::Result<(), Refusal> {
+    let found = transaction.body().chain;
+    (found == expected).then_some(()).ok_or(Refusal::WrongChain { expected, found })
 }
 
 /// An [`Admission`] forgets its rows when it has this many, which is 8 MiB or so.
@@ -71,8 +83,8 @@ impl Admission {
         reserved: Amount,
     ) -> Result<std::result::Result<Amount, Refusal>> {
         let (ledger, body) = (self.state.ledger(), transaction.body());
-        if body.chain != ledger.chain() {
-            return Ok(Err(Refusal::WrongChain { expected: ledger.chain() }));
+        if let Err(refusal) = check_chain(ledger.chain(), transaction) {
+            return Ok(Err(refusal));
         }
         let Some(bill) = Bill::of(ledger.params(), &mut self.world, transaction)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));

@@ -36,7 +36,7 @@ mod table;
 mod transactions;
 mod world;
 
-pub use admission::{Admission, Refusal};
+pub use admission::{Admission, Refusal, check_chain};
 pub use block::Begun;
 pub use contracts::BadModule;
 pub use costs::NONCE_WORD_UNITS;

@@ -4,7 +4,7 @@ use marrowgate_consensus::OwnKeyInUse;
 use marrowgate_disk::DiskError;
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
-use marrowgate_types::{Amount, BadCertificate, BlockHash, ChainId, Hash, Height};
+use marrowgate_types::{BadCertificate, BlockHash, Hash, Height};
 
 use crate::{LogError, MAX_MESSAGE_BYTES};
 
@@ -60,20 +60,10 @@ pub enum Refusal {
     NotReady { retry_after_ms: u64 },
     #[error("this node has no room for more transactions: try again in {retry_after_ms} ms")]
     Full { retry_after_ms: u64 },
-    #[error("the transaction is for chain {found}, and this is chain {expected}: sign it again")]
-    WrongChain { expected: ChainId, found: ChainId },
     #[error("the signature is not the sender's: sign with the sender's key")]
     BadSignature,
-    #[error("the sender has used this nonce: look the transaction up, or use another nonce")]
-    NonceUsed,
-    #[error(
-        "the transaction needs {needed} base units, and the sender has {available} beside their \
-         pending transactions: add money, or ask for less"
-    )]
-    CannotPay { needed: Amount, available: Amount },
-    /// Any other refusal by the ledger.
     #[error(transparent)]
-    Ledger(marrowgate_ledger::Refusal),
+    Ledger(#[from] marrowgate_ledger::Refusal),
 }
 
 /// Why a peer's message is rejected. An honest peer never sends one.

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use marrowgate_ledger::check_chain;
 use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Transaction};
 
 use crate::limits::{
@@ -126,14 +127,11 @@ impl Verifier {
 
     /// Checks the chain id of transactions, and returns their signatures for the caller to check.
     pub fn transactions(&self, transactions: &[Transaction]) -> Claims {
-        let ours = transactions.iter().all(|transaction| self.check_chain(transaction).is_ok());
+        let ours = transactions
+            .iter()
+            .all(|transaction| check_chain(self.committee.chain(), transaction).is_ok());
         require(ours, "a transaction is for another chain")?;
         Ok(transactions.iter().map(Transaction::claim).collect())
-    }
-
-    fn check_chain(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        let (expected, found) = (self.committee.chain(), transaction.body().chain);
-        (expected == found).then_some(()).ok_or(Refusal::WrongChain { expected, found })
     }
 
     /// Checks the chain id and signature of each of a client's transactions.
@@ -141,7 +139,7 @@ impl Verifier {
         let claims: Vec<_> = transactions.iter().map(Transaction::claim).collect();
         let all_hold = claims.len() > 1 && Claim::all_hold(&claims);
         let check = |(transaction, claim): (&Transaction, &Claim)| {
-            self.check_chain(transaction)?;
+            check_chain(self.committee.chain(), transaction)?;
             (all_hold || claim.holds()).then_some(()).ok_or(Refusal::BadSignature)
         };
         transactions.iter().zip(&claims).map(check).collect()

@@ -184,7 +184,10 @@ fn a_bad_module_or_chain_gets_a_clear_refusal() {
 
     let foreign = with(&chain, alice(), transfer(bob(), 1), |body| body.chain = ChainId::ZERO);
     let expected = chain.state().ledger().genesis().chain();
-    assert_eq!(admit(&chain, &foreign), Err(Refusal::WrongChain { expected }));
+    assert_eq!(
+        admit(&chain, &foreign),
+        Err(Refusal::WrongChain { expected, found: foreign.body().chain })
+    );
 }
 
 #[test]

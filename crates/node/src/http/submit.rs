@@ -225,10 +225,7 @@ fn problem(refusal: &Refusal) -> Problem {
     let (code, retry_after_ms) = match *refusal {
         Refusal::NotReady { retry_after_ms } => (ErrorCode::NotReady, Some(retry_after_ms)),
         Refusal::Full { retry_after_ms } => (ErrorCode::Busy, Some(retry_after_ms)),
-        Refusal::WrongChain { .. } => (ErrorCode::WrongChain, None),
         Refusal::BadSignature => (ErrorCode::BadSignature, None),
-        Refusal::NonceUsed => (ErrorCode::NonceUsed, None),
-        Refusal::CannotPay { .. } => (ErrorCode::CannotPay, None),
         Refusal::Ledger(ref refusal) => (ledger_code(refusal), None),
     };
     Problem { code, message: refusal.to_string(), retry_after_ms }

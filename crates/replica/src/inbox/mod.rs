@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_ledger::{self as ledger, Admission, State};
+use marrowgate_ledger::{Admission, State};
 use marrowgate_types::{
     Action, Amount, BYTES_PER_UNIT, BatchKind, BlockRef, ChainId, Height, Params, Timestamp,
     Transaction, TxId, Units,
@@ -181,13 +181,7 @@ impl Inbox {
         now: Timestamp,
     ) -> Result<Result<Amount, Refusal>, Halt> {
         let reserved = self.pool.lock().reserved(transaction.body().sender);
-        Ok(admission.admit(transaction, now, reserved)?.map_err(|refusal| match refusal {
-            ledger::Refusal::CannotPay { needed, available } => {
-                Refusal::CannotPay { needed, available }
-            }
-            ledger::Refusal::NonceUsed { .. } => Refusal::NonceUsed,
-            refusal => Refusal::Ledger(refusal),
-        }))
+        Ok(admission.admit(transaction, now, reserved)?.map_err(Refusal::Ledger))
     }
 
     fn take(&mut self, pending: Pending, state: &State, report: &mut Report) {

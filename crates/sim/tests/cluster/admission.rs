@@ -1,5 +1,6 @@
 //! What a node takes, and what it then owes.
 
+use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};
 use marrowgate_types::{Action, Amount, Body, Units};
 
@@ -14,11 +15,14 @@ fn a_sender_must_be_able_to_pay_beside_their_pending_transactions() {
     let verdicts = net.submit(0, both.clone());
     assert_eq!(verdicts[0], Ok(()));
     assert!(
-        matches!(verdicts[1], Err(Refusal::CannotPay { available, .. }) if available.0 < FUNDS.0 / 3)
+        matches!(verdicts[1], Err(Refusal::Ledger(CannotPay { available, .. })) if available.0 < FUNDS.0 / 3)
     );
     assert_eq!(net.submit(0, vec![both[0].clone()]), [Ok(())], "a retry is harmless");
     net.until_paid(ALICE, FUNDS.0 * 2 / 3);
-    assert_eq!(net.submit(0, vec![both[0].clone()]), [Err(Refusal::NonceUsed)]);
+    assert_eq!(
+        net.submit(0, vec![both[0].clone()]),
+        [Err(NonceUsed { nonce: both[0].body().nonce }.into())]
+    );
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use marrowgate_ledger::Refusal::WrongChain;
 use marrowgate_replica::{
     BadMessage, HeldBatch, MAX_MESSAGE_BYTES, Message, Place, Refusal, Request, Response, Status,
 };
@@ -43,10 +44,10 @@ fn a_clients_bad_transactions_are_named_one_by_one() {
     let forged = Transaction::new(good.body().clone(), Signature::ZERO).unwrap();
     let foreign =
         Body { chain: ChainId::ZERO, ..good.body().clone() }.sign(&key("client", 0)).unwrap();
-    let wrong_chain = Refusal::WrongChain { expected: net.genesis.chain(), found: ChainId::ZERO };
+    let wrong_chain = WrongChain { expected: net.genesis.chain(), found: ChainId::ZERO };
     assert_eq!(
         net.replica(0).verifier().check_transactions(&[forged, good, foreign]),
-        [Err(Refusal::BadSignature), Ok(()), Err(wrong_chain)]
+        [Err(Refusal::BadSignature), Ok(()), Err(wrong_chain.into())]
     );
 }
 
