@@ -1,5 +1,6 @@
 //! A node: the sockets, disks, clocks and threads around one replica, and the HTTP API.
 
+mod assign;
 mod checker;
 mod crash;
 mod figures;
@@ -12,6 +13,7 @@ mod runtime;
 mod settings;
 mod transport;
 
+pub use assign::{BadAssignment, assign, genesis_params};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};
 pub use http::describe::changes as describe_changes;

@@ -5,10 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use marrowgate_node::stop_signal;
-use marrowgate_testkit::devnet::{
-    Devnet, DevnetError, Manifest, Plan, START_TIME, assign, params, write_homes,
-};
+use marrowgate_node::{assign, genesis_params, stop_signal};
+use marrowgate_testkit::devnet::{Devnet, DevnetError, Manifest, Plan, START_TIME, write_homes};
 
 use crate::Global;
 
@@ -45,13 +43,13 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    fn plan(&self) -> Result<Plan, DevnetError> {
+    fn plan(&self) -> anyhow::Result<Plan> {
         let followers = self.followers.unwrap_or(0);
         let producers = self.producers.unwrap_or(match self.hosts.len() {
             0 => DEFAULT_PRODUCERS,
             hosts => hosts.saturating_sub(followers),
         });
-        let mut plan = Plan::new(producers, followers, params(self.block_time, &self.set)?);
+        let mut plan = Plan::new(producers, followers, genesis_params(self.block_time, &self.set)?);
         plan.base_port = self.base_port;
         plan.settings = assign(&plan.settings, &self.setting)?;
         Ok(plan)

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use marrowgate_node::{Endpoint, Home, Settings, now, read_genesis, write_genesis};
-use marrowgate_testkit::devnet::{assign, params};
+use marrowgate_node::{
+    Endpoint, Home, Settings, assign, genesis_params, now, read_genesis, write_genesis,
+};
 use marrowgate_types::{Address, Allocation, Amount, BlockHash, Committee, Genesis, Producer};
 use serde_json::json;
 
@@ -90,7 +91,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
     ensure!(!args.out.exists(), "{} exists: choose another with --out", args.out.display());
     let cards = args.cards.iter().map(|path| Card::read(path)).collect::<Result<Vec<_>, _>>()?;
-    let params = params(args.block_time, &args.set)?;
+    let params = genesis_params(args.block_time, &args.set)?;
     let allocate = |text: &String| {
         allocation(text, params.decimals).with_context(|| format!("cannot fund {text:?}"))
     };

@@ -5,7 +5,8 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_testkit::devnet::{Devnet, Plan, params};
+use marrowgate_node::genesis_params;
+use marrowgate_testkit::devnet::{Devnet, Plan};
 use marrowgate_types::{Action, Address, Amount, Height, SecretKey, Transaction};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -87,7 +88,8 @@ impl Network {
         followers: usize,
         adjust: impl FnOnce(&mut Plan),
     ) -> Self {
-        let mut plan = Plan::new(producers, followers, params(Some(BLOCK_TIME), &[]).unwrap());
+        let mut plan =
+            Plan::new(producers, followers, genesis_params(Some(BLOCK_TIME), &[]).unwrap());
         adjust(&mut plan);
         let dir = tempfile::tempdir().unwrap();
         let devnet = Devnet::launch(PROGRAM.as_ref(), dir.path(), &plan).unwrap();

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
+use marrowgate_node::{assign, genesis_params};
 use marrowgate_types::SecretKey;
 
 use super::News;
 use super::scenario::{Harm, Network, Scenario};
-use crate::devnet::{self, Devnet, Plan};
+use crate::devnet::{Devnet, Plan};
 
 /// Where a run takes place.
 pub enum Target<'a> {
@@ -52,8 +53,8 @@ impl Target<'_> {
 
 fn plan(scenario: &Scenario) -> anyhow::Result<Plan> {
     let Network { producers, followers, block_time, ref set, ref settings } = scenario.network;
-    let mut plan = Plan::new(producers, followers, devnet::params(block_time, set)?);
+    let mut plan = Plan::new(producers, followers, genesis_params(block_time, set)?);
     plan.relays = scenario.faults.iter().any(|fault| fault.action == Harm::Partition);
-    plan.settings = devnet::assign(&plan.settings, settings)?;
+    plan.settings = assign(&plan.settings, settings)?;
     Ok(plan)
 }

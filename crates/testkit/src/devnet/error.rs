@@ -16,8 +16,6 @@ pub type Result<T> = std::result::Result<T, DevnetError>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum DevnetError {
-    #[error("cannot set {assignment:?}: {reason}")]
-    Assignment { assignment: String, reason: String },
     #[error("these parameters cannot start a chain")]
     Genesis(#[from] BadGenesis),
     #[error("{0} already holds keys or homes: choose an empty folder for a new devnet")]

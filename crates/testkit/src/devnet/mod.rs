@@ -24,7 +24,7 @@ pub use self::error::{DevnetError, Result};
 use self::homes::{GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Place};
 pub use self::homes::{Manifest, ManifestNode, Role, write_homes};
 pub use self::node::Node;
-pub use self::plan::{Plan, assign, params};
+pub use self::plan::Plan;
 pub use self::ports::Ports;
 use self::ports::loopback;
 use self::relay::{Relays, Route};

@@ -1,14 +1,7 @@
 //! What a new devnet is to be like.
 
-use std::time::Duration;
-
 use marrowgate_node::Settings;
-use marrowgate_types::{Params, Units};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use serde_json::Value;
-
-use super::{DevnetError, Result};
+use marrowgate_types::Params;
 
 /// The shape of a new devnet.
 #[derive(Debug, Clone)]
@@ -42,93 +35,5 @@ impl Plan {
 
     pub(super) fn nodes(&self) -> usize {
         self.producers + self.followers
-    }
-}
-
-/// The default parameters with `block_time`, and then each `PARAM=VALUE` in `assignments`.
-///
-/// Unless it is set, `ordinary_units` shrinks with the block time, so that a full block still takes
-/// the same share of its slot.
-pub fn params(block_time: Option<Duration>, assignments: &[String]) -> Result<Params> {
-    let defaults = Params::default();
-    let as_ms = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
-    let block_time_ms = block_time.map_or(defaults.block_time_ms, as_ms);
-    let mut base = Params { block_time_ms, ..defaults.clone() };
-    let chosen = assign(&base, assignments)?;
-    let share_ms = chosen.block_time_ms.min(defaults.block_time_ms);
-    let scaled = defaults.ordinary_units.0 * share_ms / defaults.block_time_ms;
-    base.ordinary_units = Units(scaled).max(chosen.least_ordinary_units());
-    assign(&base, assignments)
-}
-
-/// `base` with each `NAME=VALUE` applied. A name may have parts, as in `api.listen`.
-pub fn assign<T>(base: &T, assignments: &[String]) -> Result<T>
-where
-    T: Clone + Serialize + DeserializeOwned,
-{
-    assignments.iter().try_fold(base.clone(), |value, assignment| {
-        assign_one(&value, assignment)
-            .map_err(|reason| DevnetError::Assignment { assignment: assignment.clone(), reason })
-    })
-}
-
-fn assign_one<T>(base: &T, assignment: &str) -> std::result::Result<T, String>
-where
-    T: Serialize + DeserializeOwned,
-{
-    let (name, text) = assignment.split_once('=').ok_or("write NAME=VALUE")?;
-    let mut tree = serde_json::to_value(base).map_err(|error| error.to_string())?;
-    let mut field = &mut tree;
-    for part in name.trim().split('.') {
-        let fields = field.as_object_mut().ok_or("there is no such name")?;
-        let names = fields.keys().cloned().collect::<Vec<_>>().join(", ");
-        field = fields.get_mut(part).ok_or_else(|| format!("the names are {names}"))?;
-    }
-    *field = match field {
-        Value::String(_) => text.trim().into(),
-        // An option that is unset does not show its type. Of those, only an endpoint is text.
-        Value::Null if text.contains(':') => text.trim().into(),
-        _ => {
-            let value = text.trim().parse::<toml::Value>().map_err(|e| e.message().to_owned())?;
-            serde_json::to_value(value).map_err(|error| error.to_string())?
-        }
-    };
-    serde_json::from_value(tree).map_err(|error| error.to_string())
-}
-
-#[cfg(test)]
-mod tests {
-    use marrowgate_types::Amount;
-
-    use super::*;
-
-    fn with(block_time_ms: u64, assignments: &[&str]) -> Result<Params> {
-        let assignments: Vec<_> = assignments.iter().map(|&text| text.to_owned()).collect();
-        params(Some(Duration::from_millis(block_time_ms)), &assignments)
-    }
-
-    #[test]
-    fn ordinary_units_follow_a_shorter_block_time_unless_they_are_set() {
-        let full = Params::default().ordinary_units;
-        assert_eq!(with(200, &[]).unwrap().ordinary_units, Units(full.0 / 10));
-        assert_eq!(with(2_000, &["block_time_ms=200"]).unwrap().ordinary_units, Units(full.0 / 10));
-        assert_eq!(with(8_000, &[]).unwrap().ordinary_units, full);
-        let set = with(200, &[&format!("ordinary_units={full}")]).unwrap();
-        assert_eq!(set.ordinary_units, full);
-    }
-
-    #[test]
-    fn every_kind_of_parameter_can_be_set() {
-        let set = with(200, &["unit_price=7", "final_quorum=3", "block_units=1_000_000"]).unwrap();
-        assert_eq!((set.unit_price, set.final_quorum), (Amount(7), Some(3)));
-        assert_eq!(set.block_units, Units(1_000_000));
-    }
-
-    #[test]
-    fn a_wrong_name_is_answered_with_the_right_ones() {
-        assert!(with(200, &["block_unit=5"]).unwrap_err().to_string().contains("block_units"));
-        for assignment in ["max_live", "max_live=many", "max_live=-1", "max_live.x=1"] {
-            assert!(with(200, &[assignment]).is_err(), "{assignment}");
-        }
     }
 }
