@@ -10,10 +10,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use marrowgate_client::Client;
 use marrowgate_client::api::Status;
 use marrowgate_node::{CRASH_NOTICE, CrashPoint, Home};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tokio::runtime::Builder;
+use tokio::time::timeout;
 
 use super::error::at;
 use super::{DevnetError, ManifestNode, POLL, Result, Role};
@@ -207,11 +210,15 @@ impl Node {
         self.home().with_extension("saved")
     }
 
-    /// What it says of itself, if it answers.
+    /// What it says of itself, if it answers. It blocks, and may be called inside a runtime.
     pub fn status(&self) -> Option<Status> {
-        let request = ureq::get(format!("{}/v1/status", self.api));
-        let request = request.config().proxy(None).timeout_global(Some(STATUS_TIME)).build();
-        serde_json::from_reader(request.call().ok()?.into_body().into_reader()).ok()
+        let ask = || {
+            let runtime = Builder::new_current_thread().enable_all().build().ok()?;
+            let client = Client::new(&self.api).ok()?.with_patience(Duration::ZERO);
+            runtime.block_on(async { timeout(STATUS_TIME, client.status()).await.ok()?.ok() })
+        };
+        // A thread that already runs a runtime cannot block on another.
+        std::thread::scope(|scope| scope.spawn(ask).join().expect("asking does not panic"))
     }
 
     /// Where its processes log.
