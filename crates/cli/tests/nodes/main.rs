@@ -1,5 +1,6 @@
 //! Real nodes, each in its own process, as their operators and clients see them.
 
+mod api;
 mod audit;
 mod author;
 mod devnet_command;

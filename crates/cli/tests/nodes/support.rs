@@ -76,7 +76,9 @@ impl Drop for Running {
 /// A devnet with one account that is paid, and what that account should hold.
 pub(crate) struct Network {
     pub(crate) devnet: Devnet,
-    signer: Signer,
+    /// A client of node 0.
+    pub(crate) client: Client,
+    pub(crate) signer: Signer,
     recipient: Address,
     paid: Amount,
     pub(crate) dir: TempDir,
@@ -91,11 +93,22 @@ impl Network {
         let mut plan =
             Plan::new(producers, followers, genesis_params(Some(BLOCK_TIME), &[]).unwrap());
         adjust(&mut plan);
+        Self::start(&plan)
+    }
+
+    pub(crate) fn start(plan: &Plan) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let devnet = Devnet::launch(PROGRAM.as_ref(), dir.path(), &plan).unwrap();
+        let devnet = Devnet::launch(PROGRAM.as_ref(), dir.path(), plan).unwrap();
         let recipient = SecretKey::from_seed([7; 32]).address();
         let signer = Signer::new(devnet.genesis().chain(), devnet.key().clone());
-        Self { devnet, signer, recipient, paid: Amount::ZERO, dir }
+        Self {
+            client: client(devnet.node(0).api()),
+            devnet,
+            signer,
+            recipient,
+            paid: Amount::ZERO,
+            dir,
+        }
     }
 
     pub(crate) fn client(&self, node: usize) -> Client {

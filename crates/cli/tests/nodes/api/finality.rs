@@ -6,11 +6,12 @@ use marrowgate_client::api::{ErrorCode, Level, TxStatus};
 use marrowgate_client::{Error, Wait};
 use marrowgate_types::Amount;
 
-use crate::harness::{CONFIRMED, FINAL, Net, pay, plan, until, user};
+use super::harness::{CONFIRMED, FINAL, pay, plan, until, user};
+use crate::support::Network;
 
 #[tokio::test]
 async fn a_confirmed_transaction_is_not_final_until_a_final_quorum_is_back() {
-    let (net, to) = (Net::start(&plan(5, 0)), user(1).address());
+    let (net, to) = (Network::start(&plan(5, 0)), user(1).address());
     net.send(pay(user(2).address(), 1)).await;
     [3, 4].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
     let transfer = net.signer.sign(pay(to, 5)).unwrap();
@@ -34,17 +35,17 @@ async fn a_confirmed_transaction_is_not_final_until_a_final_quorum_is_back() {
 
 #[tokio::test]
 async fn a_node_that_has_not_caught_up_serves_only_its_status_and_metrics() {
-    let net = Net::start(&plan(1, 1));
+    let net = Network::start(&plan(1, 1));
     let paid = net.send(pay(user(1).address(), 1)).await;
     net.devnet.node(0).kill().unwrap();
     net.devnet.node(1).restart().unwrap();
-    assert!(!net.client_of(1).status().await.unwrap().ready);
-    let once = net.client_of(1).with_patience(Duration::ZERO);
+    assert!(!net.client(1).status().await.unwrap().ready);
+    let once = net.client(1).with_patience(Duration::ZERO);
     assert!(once.metrics().await.unwrap().contains("process_cpu_seconds_total"));
     let refusals = [
         once.account(paid.sender).await.err(),
         once.transaction(paid.id).await.err(),
-        once.try_submit(&[net.sign(0, pay(paid.sender, 1))]).await.err(),
+        once.try_submit(&[net.sign_with_nonce(0, pay(paid.sender, 1))]).await.err(),
         once.block_events(paid.height).next().await.err(),
     ];
     assert_eq!(refusals.map(|error| error?.code()), [Some(ErrorCode::NotReady); 4]);

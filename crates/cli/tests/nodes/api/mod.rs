@@ -5,6 +5,4 @@ mod commands;
 mod finality;
 mod harness;
 mod openapi;
-#[path = "../program/mod.rs"]
-mod program;
 mod refusals;

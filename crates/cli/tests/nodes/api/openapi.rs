@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use marrowgate_client::api::{JsonTransaction, TxStatus};
 use serde_json::{Value, json};
 
-use crate::harness::{Net, call, endless, http_client, pay, plan};
+use super::harness::{call, endless, http_client, pay, plan};
+use crate::support::Network;
 
 const JSON: &str = "application/json";
 
@@ -26,14 +27,17 @@ fn assert_conforms(document: &Value, content: &Value, value: &Value) {
 
 #[tokio::test]
 async fn every_documented_route_answers_as_documented() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let contract = net.deploy_load().await;
     let counted = net.send(call(contract, "count", vec![], 1_000)).await;
     let failed = net.begin(call(contract, "missing", vec![], 1_000), TxStatus::Failed).await;
     let running = net.begin(endless(contract), TxStatus::Running).await;
     let waiting = net.begin(call(contract, "count", vec![], 1_000), TxStatus::Waiting).await;
     let height = net.send(pay(contract, 1)).await.ended_height.unwrap();
-    let sent = [net.sign(0, pay(contract, 1)), net.sign(1, pay(contract, u128::MAX))];
+    let sent = [
+        net.sign_with_nonce(0, pay(contract, 1)),
+        net.sign_with_nonce(1, pay(contract, u128::MAX)),
+    ];
     let sent: Vec<_> = sent.iter().map(JsonTransaction::from).collect();
 
     let mut document = net.http("/openapi.json", None).await.1;
@@ -87,7 +91,7 @@ async fn every_documented_route_answers_as_documented() {
 }
 
 /// Checks a reply's media type, and an event stream's first events.
-async fn check_other(net: &Net, document: &Value, path: &str, content: &Value) {
+async fn check_other(net: &Network, document: &Value, path: &str, content: &Value) {
     let request = http_client().get(format!("{}{path}", net.client.url()));
     let mut response = request.header("last-event-id", "0").send().await.unwrap();
     let media_type = response.headers()["content-type"].to_str().unwrap().to_owned();

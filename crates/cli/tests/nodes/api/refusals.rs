@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{FINAL, Net, endless, pay, plan, until, user};
+use super::harness::{FINAL, endless, pay, plan, until, user};
+use crate::support::Network;
 
 fn as_json(transaction: &Transaction) -> Value {
     serde_json::to_value(JsonTransaction::from(transaction)).unwrap()
@@ -18,12 +19,15 @@ fn as_json(transaction: &Transaction) -> Value {
 
 #[tokio::test]
 async fn each_bad_transaction_gets_its_own_verdict_and_the_good_one_goes_through() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let (key, transfer) = (net.devnet.key(), || pay(user(1).address(), 1));
     let deploy = |nonce, text: &str| {
-        net.sign(nonce, Action::Deploy { code: wat::parse_str(text).unwrap(), reads: vec![] })
+        net.sign_with_nonce(
+            nonce,
+            Action::Deploy { code: wat::parse_str(text).unwrap(), reads: vec![] },
+        )
     };
-    let good = net.sign(0, transfer());
+    let good = net.sign_with_nonce(0, transfer());
     let poor = Body { sender: user(2).address(), ..net.body(1, transfer()) };
     let foreign = Body { chain: ChainId::ZERO, ..net.body(2, transfer()) };
     let expired = Body { expires: Some(Timestamp(1)), ..net.body(3, transfer()) };
@@ -65,7 +69,7 @@ async fn each_bad_transaction_gets_its_own_verdict_and_the_good_one_goes_through
 
 #[tokio::test]
 async fn malformed_and_oversized_requests_are_refused_with_their_cause() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let address = user(1).address();
     let ids = json!({ "ids": vec!["0".repeat(64); limits::OUTCOME_IDS + 1] });
     for (path, body, status, word) in [
@@ -92,7 +96,7 @@ async fn malformed_and_oversized_requests_are_refused_with_their_cause() {
 async fn an_endless_run_stops_at_the_nodes_limit_and_says_whose_limit_it_was() {
     let mut plan = plan(1, 0);
     plan.settings.api.max_simulation_units = Units(300_000);
-    let net = Net::start(&plan);
+    let net = Network::start(&plan);
     let contract = net.deploy_load().await;
     let Action::Call(call) = endless(contract) else { unreachable!() };
     let mut request = CallRequest::new(call.method, call.input);
@@ -107,11 +111,11 @@ async fn an_endless_run_stops_at_the_nodes_limit_and_says_whose_limit_it_was() {
 async fn idle_connections_give_way_to_new_ones() {
     let mut plan = plan(1, 0);
     plan.settings.api.max_connections = 40;
-    let net = Net::start(&plan);
+    let net = Network::start(&plan);
     // Each of these keeps its connection, which would otherwise last for 30 s.
     let (mut idle, mut refusals) = (Vec::new(), 0);
     while idle.len() < 120 {
-        let client = net.client_of(0).with_patience(Duration::ZERO);
+        let client = net.client(0).with_patience(Duration::ZERO);
         match client.status().await {
             Ok(_) => idle.push(client),
             Err(_) => refusals += 1,
@@ -125,7 +129,7 @@ async fn idle_connections_give_way_to_new_ones() {
 async fn connections_past_the_limit_are_told_to_retry_and_silent_ones_delay_nobody() {
     let mut plan = plan(1, 0);
     plan.settings.api.max_connections = 40;
-    let net = Net::start(&plan);
+    let net = Network::start(&plan);
     let host = net.client.url().trim_start_matches("http://");
     let stall = async || {
         let mut stream = TcpStream::connect(host).await.unwrap();
@@ -137,29 +141,30 @@ async fn connections_past_the_limit_are_told_to_retry_and_silent_ones_delay_nobo
     for _ in 0..30 {
         stalled.push(stall().await);
     }
-    let many: Vec<_> = (0..500).map(|nonce| net.sign(nonce, pay(user(1).address(), 1))).collect();
+    let many: Vec<_> =
+        (0..500).map(|nonce| net.sign_with_nonce(nonce, pay(user(1).address(), 1))).collect();
     assert_eq!(net.client.try_submit(&many).await.unwrap(), vec![Verdict::Accepted; 500]);
 
     let refusal = until(async || {
         stalled.push(stall().await);
-        net.client_of(0).with_patience(Duration::ZERO).status().await.err()
+        net.client(0).with_patience(Duration::ZERO).status().await.err()
     });
     let refusal = refusal.await;
     assert_eq!(refusal.code(), Some(ErrorCode::Busy), "{refusal}");
     let mut reply = String::new();
     stalled[0].read_to_string(&mut reply).await.unwrap();
     assert!(reply.contains("did not arrive"), "{reply}");
-    net.client_of(0).status().await.unwrap();
+    net.client(0).status().await.unwrap();
 }
 
 #[tokio::test]
 async fn a_full_node_refuses_at_once_and_the_client_sends_the_rest_later() {
     let mut plan = plan(3, 0);
     plan.settings.chain.pool_bytes = 1 << 20;
-    let net = Net::start(&plan);
+    let net = Network::start(&plan);
     [1, 2].iter().for_each(|&node| net.devnet.node(node).pause().unwrap());
     let many: Vec<_> =
-        (0..10_000).map(|nonce| net.sign(nonce, pay(user(1).address(), 1))).collect();
+        (0..10_000).map(|nonce| net.sign_with_nonce(nonce, pay(user(1).address(), 1))).collect();
     let verdicts = net.client.try_submit(&many).await.unwrap();
     let Some(Verdict::Refused(problem)) = verdicts.last() else { panic!("the pool took them all") };
     assert!(problem.code == ErrorCode::Busy && problem.retry_after_ms.is_some(), "{problem:?}");

@@ -10,20 +10,21 @@ use marrowgate_types::{
     Action, Address, Amount, Committee, Hash, Height, Phase, Transaction, encode,
 };
 
-use crate::harness::{FINAL, Net, call, endless, pay, plan, until, user};
+use super::harness::{FINAL, call, endless, pay, plan, until, user};
+use crate::support::Network;
 
 fn member(index: u128) -> Address {
     Address(Hash::of(&encode(&index)).0)
 }
 
-fn payments(net: &Net, count: u128) -> Vec<Transaction> {
+fn payments(net: &Network, count: u128) -> Vec<Transaction> {
     (0..count).map(|index| net.signer.sign(pay(member(index), index + 1)).unwrap()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn many_transactions_take_effect_once_though_their_node_is_killed() {
-    let net = Net::start(&plan(1, 1));
-    let (client, node) = (net.client_of(1), net.devnet.node(1));
+    let net = Network::start(&plan(1, 1));
+    let (client, node) = (net.client(1), net.devnet.node(1));
     let count = limits::BALANCE_ADDRESSES as u128 + 7;
     let transactions = payments(&net, count);
     let sending = client.send_all(&transactions, FINAL, |_| {});
@@ -45,8 +46,8 @@ async fn many_transactions_take_effect_once_though_their_node_is_killed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_node_loses_with_its_disk_is_sent_again() {
-    let net = Net::start(&plan(1, 1));
-    let (client, producer, follower) = (net.client_of(1), net.devnet.node(0), net.devnet.node(1));
+    let net = Network::start(&plan(1, 1));
+    let (client, producer, follower) = (net.client(1), net.devnet.node(0), net.devnet.node(1));
     producer.kill().unwrap();
     let transactions = payments(&net, 3);
     let fault = async {
@@ -67,8 +68,8 @@ async fn what_a_node_loses_with_its_disk_is_sent_again() {
 
 #[tokio::test]
 async fn a_node_that_joined_by_state_sync_knows_open_calls_and_claims_nothing_of_the_past() {
-    let net = Net::start(&plan(1, 1));
-    let (joiner, node) = (net.client_of(1), net.devnet.node(1));
+    let net = Network::start(&plan(1, 1));
+    let (joiner, node) = (net.client(1), net.devnet.node(1));
     node.kill().unwrap();
     node.wipe().unwrap();
     let past = payments(&net, 1).remove(0);
@@ -96,7 +97,7 @@ async fn a_node_that_joined_by_state_sync_knows_open_calls_and_claims_nothing_of
 
 #[tokio::test]
 async fn events_give_each_final_block_and_outcome_once_across_a_restart() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let transactions = payments(&net, 1_200);
     let mut events = net.client.events(Height::ZERO);
     let (mut last_final, mut seen) = (Height::ZERO, Vec::new());
@@ -124,7 +125,7 @@ async fn events_give_each_final_block_and_outcome_once_across_a_restart() {
 
 #[tokio::test]
 async fn statuses_survive_the_loss_of_the_index() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let paid = net.send(pay(member(0), 1)).await;
     let running = net.begin(endless(net.deploy_load().await), TxStatus::Running).await;
     let node = net.devnet.node(0);
@@ -140,8 +141,9 @@ async fn statuses_survive_the_loss_of_the_index() {
 
 #[tokio::test]
 async fn the_loser_of_a_nonce_names_the_winner_and_a_retry_is_harmless() {
-    let net = Net::start(&plan(1, 0));
-    let rivals = [net.sign(5, pay(member(0), 1)), net.sign(5, pay(member(0), 2))];
+    let net = Network::start(&plan(1, 0));
+    let rivals =
+        [net.sign_with_nonce(5, pay(member(0), 1)), net.sign_with_nonce(5, pay(member(0), 2))];
     let outcomes = net.client.send_all(&rivals, FINAL, |_| {}).await.unwrap();
     let statuses: Vec<_> = outcomes.iter().map(|outcome| outcome.status).collect();
     assert_eq!(statuses, [TxStatus::Succeeded, TxStatus::Failed]);
@@ -152,7 +154,7 @@ async fn the_loser_of_a_nonce_names_the_winner_and_a_retry_is_harmless() {
     assert!(listed.outcomes.iter().all(|outcome| outcome.id != loser.id));
 
     assert_eq!(net.client.try_submit(&rivals).await.unwrap(), [Verdict::Known, Verdict::Known]);
-    let late = net.client.submit(&[net.sign(5, pay(member(0), 3))]).await.unwrap_err();
+    let late = net.client.submit(&[net.sign_with_nonce(5, pay(member(0), 3))]).await.unwrap_err();
     assert_eq!(late.code(), Some(ErrorCode::NonceUsed));
     assert!(late.to_string().contains(&rivals[0].id().to_string()));
     assert_eq!(net.client.account(member(0)).await.unwrap().balance, Amount(1));
@@ -163,7 +165,7 @@ async fn the_loser_of_a_nonce_names_the_winner_and_a_retry_is_harmless() {
 async fn a_released_call_that_finds_no_place_does_not_become_waiting_again() {
     let mut plan = plan(1, 0);
     plan.params.max_live = 1;
-    let net = Net::start(&plan);
+    let net = Network::start(&plan);
     let (one, other) = (net.deploy_load().await, net.deploy_load().await);
     let running = net.begin(endless(one), TxStatus::Running).await;
     let behind = net.begin(endless(one), TxStatus::Waiting).await;
@@ -185,7 +187,7 @@ async fn a_released_call_that_finds_no_place_does_not_become_waiting_again() {
 
 #[tokio::test]
 async fn no_part_of_a_balance_proof_can_be_changed() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let (address, genesis) = (user(1).address(), net.devnet.genesis());
     net.send(pay(address, 7)).await;
     let honest = net.client.balance_proof(address).await.unwrap();
@@ -204,7 +206,7 @@ async fn no_part_of_a_balance_proof_can_be_changed() {
 
 #[tokio::test]
 async fn raw_blocks_replay_to_the_certified_roots() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     net.begin(endless(net.deploy_load().await), TxStatus::Running).await;
     let last = net.send(pay(member(0), 1)).await.ended_height.unwrap();
     let genesis = net.client.genesis().await.unwrap();

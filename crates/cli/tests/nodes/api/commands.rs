@@ -3,7 +3,8 @@
 use marrowgate_client::api::TxStatus;
 use serde_json::{Value, json};
 
-use crate::harness::{Net, endless, load_wasm, plan, user};
+use super::harness::{endless, load_wasm, plan, user};
+use crate::support::Network;
 
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
@@ -11,7 +12,7 @@ fn text(value: &Value) -> &str {
 
 #[test]
 fn a_transfer_is_final_when_the_command_ends_and_its_balance_is_proven() {
-    let (net, to) = (Net::start(&plan(1, 0)), user(1).address());
+    let (net, to) = (Network::start(&plan(1, 0)), user(1).address());
     let sent = net.json(&format!("transfer {to} 12.50"));
     assert_eq!((&sent["status"], &sent["final"]), (&json!("succeeded"), &json!(true)));
     let shown = net.json(&format!("status {}", text(&sent["id"])));
@@ -36,7 +37,7 @@ fn a_transfer_is_final_when_the_command_ends_and_its_balance_is_proven() {
 
 #[test]
 fn processes_that_share_a_key_each_make_their_payment() {
-    let (net, to) = (Net::start(&plan(1, 0)), user(1).address());
+    let (net, to) = (Network::start(&plan(1, 0)), user(1).address());
     std::thread::scope(|scope| {
         for _ in 0..8 {
             scope.spawn(|| net.json(&format!("transfer {to} 1")));
@@ -47,7 +48,7 @@ fn processes_that_share_a_key_each_make_their_payment() {
 
 #[test]
 fn a_long_call_does_and_costs_what_its_simulation_said() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     std::fs::copy(load_wasm(), net.dir.path().join("load.wasm")).unwrap();
     let deployed = net.json("contract deploy load.wasm");
     let contract = text(&deployed["contract"]);
@@ -75,7 +76,7 @@ fn a_long_call_does_and_costs_what_its_simulation_said() {
 
 #[tokio::test]
 async fn a_waiting_call_says_why_and_goes_through_when_the_lock_is_cancelled() {
-    let net = Net::start(&plan(1, 0));
+    let net = Network::start(&plan(1, 0));
     let contract = net.deploy_load().await;
     let lock = net.begin(endless(contract), TxStatus::Running).await.id;
     let count = format!("contract call {contract} count");

@@ -1,31 +1,22 @@
-//! A devnet of a test's own, and the ways to talk to it.
+//! The ways in which these tests talk to a [`Network`].
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use marrowgate_client::Wait;
 use marrowgate_client::api::{TransactionInfo, TxStatus};
-use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_testkit::devnet::{Devnet, Plan};
+use marrowgate_testkit::devnet::Plan;
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Params, SecretKey, Transaction, Units,
 };
 use serde_json::Value;
-use tempfile::TempDir;
 
-use crate::program::{PROGRAM, Ran, command};
+use crate::program::{Ran, command};
+use crate::support::{Network, PATIENCE};
 
-/// Only a broken node takes this long, however loaded the machine is.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const FINAL: Wait = Wait { timeout: Some(PATIENCE), ..Wait::FINAL };
 pub(crate) const CONFIRMED: Wait = Wait { timeout: Some(PATIENCE), ..Wait::CONFIRMED };
-
-pub(crate) struct Net {
-    pub(crate) devnet: Devnet,
-    pub(crate) client: Client,
-    pub(crate) signer: Signer,
-    pub(crate) dir: TempDir,
-}
 
 impl Ran {
     #[track_caller]
@@ -61,21 +52,9 @@ pub(crate) fn load_wasm() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../treasury/wasm/load.wasm")
 }
 
-impl Net {
-    pub(crate) fn start(plan: &Plan) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let devnet = Devnet::launch(Path::new(PROGRAM), &dir.path().join("net"), plan).unwrap();
-        let signer = Signer::new(devnet.genesis().chain(), devnet.key().clone());
-        let client = Client::new(devnet.node(0).api()).unwrap().with_patience(PATIENCE);
-        Self { devnet, client, signer, dir }
-    }
-
-    pub(crate) fn client_of(&self, node: usize) -> Client {
-        Client::new(self.devnet.node(node).api()).unwrap().with_patience(PATIENCE)
-    }
-
+impl Network {
     /// Signs with the devnet's key and a chosen nonce.
-    pub(crate) fn sign(&self, nonce: u64, action: Action) -> Transaction {
+    pub(crate) fn sign_with_nonce(&self, nonce: u64, action: Action) -> Transaction {
         self.body(nonce, action).sign(self.devnet.key()).unwrap()
     }
 
@@ -86,7 +65,7 @@ impl Net {
 
     /// Sends `action`, which must succeed, and waits until it is final.
     pub(crate) async fn send(&self, action: Action) -> TransactionInfo {
-        let transaction = self.signer.sign(action).unwrap();
+        let transaction = self.sign(action);
         let info = self.client.send(&transaction, FINAL, |_| {}).await.unwrap();
         assert_eq!(info.status, TxStatus::Succeeded, "{info:?}");
         info
@@ -99,7 +78,7 @@ impl Net {
 
     /// Sends `action` and waits until a confirmed block has given it `status`.
     pub(crate) async fn begin(&self, action: Action, status: TxStatus) -> TransactionInfo {
-        let transaction = self.signer.sign(action).unwrap();
+        let transaction = self.sign(action);
         self.client.submit(std::slice::from_ref(&transaction)).await.unwrap();
         until(async || {
             let info = self.client.transaction(transaction.id()).await.unwrap();
