@@ -37,13 +37,19 @@ export function encodeValue(type: Type, value: unknown): Bytes {
   }
   if (typeof type === "string") return integer(type, value);
   if ("fixed_bytes" in type) return fromHex(text(value), type.fixed_bytes);
-  if ("option" in type) return option(value, (inner) => encodeValue(type.option, inner));
+  if ("option" in type) return option(value, (inner) => encodeValue(heldBy(type), inner));
   if ("struct" in type) return struct(type.struct, value);
   if ("enum" in type) return choice(type.enum, value);
   if (!Array.isArray(value)) expected("an array");
   if ("list" in type) return list([...value], (item, index) => within(index, type.list, item));
   if (value.length !== type.tuple.length) expected(`an array of ${type.tuple.length} items`);
   return join(type.tuple.map((item, index) => within(index, item, value[index])));
+}
+
+/** What a full option is in JSON: its value, in an array if that could itself be `null`. */
+export function heldBy({ option: inner }: { option: Type }): Type {
+  const mayBeNull = inner === "unit" || (typeof inner === "object" && "option" in inner);
+  return mayBeNull ? { tuple: [inner] } : inner;
 }
 
 function expected(what: string): never {

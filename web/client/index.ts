@@ -1,4 +1,4 @@
-export { encodeInput, encodeValue } from "./abi.ts";
+export { encodeInput, encodeValue, heldBy } from "./abi.ts";
 export { addressBytes, addressOf, contractAddress } from "./address.ts";
 export { formatCoins, parseCoins } from "./amount.ts";
 export type * from "./api.ts";

@@ -57,8 +57,9 @@ impl Decoder<'_> {
                 let len = self.take::<u32>()? as usize;
                 self.sequence(std::iter::repeat_n(&**item, len))?
             }
-            Type::Option(inner) if self.take::<bool>()? => self.value(inner)?,
-            Type::Option(_) => Value::Null,
+            Type::Option(_) if !self.take::<bool>()? => Value::Null,
+            Type::Option(inner) if inner.may_be_null() => self.sequence([&**inner].into_iter())?,
+            Type::Option(inner) => self.value(inner)?,
             Type::Tuple(types) => self.sequence(types.iter())?,
             Type::Struct(fields) => self.object(fields)?,
             Type::Enum(variants) => self.variant(variants)?,

@@ -51,11 +51,11 @@ impl Type {
                 sequence(std::iter::repeat(&**item), items, out)
             }
             Type::Option(_) if json.is_null() => put(false, out),
+            Type::Option(inner) if inner.may_be_null() => {
+                put(true, out).and_then(|()| tuple(std::slice::from_ref(inner), json, out))
+            }
             Type::Option(inner) => put(true, out).and_then(|()| inner.write(json, out)),
-            Type::Tuple(types) => match json.as_array() {
-                Some(items) if items.len() == types.len() => sequence(types.iter(), items, out),
-                _ => Err(expected(format_args!("an array of {} items", types.len()))),
-            },
+            Type::Tuple(types) => tuple(types, json, out),
             Type::Struct(fields) => object(fields, json, out),
             Type::Enum(variants) => variant(variants, json, out),
         }
@@ -100,6 +100,13 @@ fn sequence<'a>(
 ) -> Encoded {
     let mut pairs = types.zip(items).enumerate();
     pairs.try_for_each(|(index, (ty, item))| ty.write(item, out).map_err(|bad| bad.at_index(index)))
+}
+
+fn tuple(types: &[Type], json: &Value, out: &mut Vec<u8>) -> Encoded {
+    match json.as_array() {
+        Some(items) if items.len() == types.len() => sequence(types.iter(), items, out),
+        _ => Err(expected(format_args!("an array of {} items", types.len()))),
+    }
 }
 
 fn names(fields: &[Field]) -> Vec<&str> {

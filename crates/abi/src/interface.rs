@@ -90,7 +90,8 @@ pub enum Type {
     FixedBytes(u32),
     /// A length and that many items; an array.
     List(Box<Type>),
-    /// `null` or the value. As a field it may be left out.
+    /// `null` or the value, which is `[value]` if it could itself be `null`. As a field it may be
+    /// left out.
     Option(Box<Type>),
     /// An array.
     Tuple(Vec<Type>),
@@ -98,6 +99,13 @@ pub enum Type {
     Struct(Vec<Field>),
     /// `"Name"` for a variant of type [`Type::Unit`], otherwise `{"Name": value}`.
     Enum(Vec<Field>),
+}
+
+impl Type {
+    /// Whether a value can be `null` in JSON, and so could be taken for an empty option around it.
+    pub(crate) fn may_be_null(&self) -> bool {
+        matches!(self, Self::Unit | Self::Option(_))
+    }
 }
 
 impl Interface {

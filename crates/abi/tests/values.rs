@@ -51,6 +51,22 @@ proptest! {
 }
 
 #[test]
+fn an_option_that_holds_nothing_differs_from_an_empty_one() {
+    let of_unit = Type::Option(Box::new(Type::Unit));
+    let nested = Type::Option(Box::new(Type::Option(Box::new(Type::U8))));
+    for (ty, bytes, json) in [
+        (&of_unit, encode(&None::<()>), json!(null)),
+        (&of_unit, encode(&Some(())), json!([null])),
+        (&nested, encode(&None::<Option<u8>>), json!(null)),
+        (&nested, encode(&Some(None::<u8>)), json!([null])),
+        (&nested, encode(&Some(Some(7u8))), json!([7])),
+    ] {
+        assert_eq!(ty.decode(&bytes).unwrap(), json);
+        assert_eq!(ty.encode(&json).unwrap(), bytes);
+    }
+}
+
+#[test]
 fn a_refusal_names_the_place_and_the_cause() {
     let address = Address([7; 32]);
     for (field, value, message) in [

@@ -1,6 +1,6 @@
 // A contract's arguments, result or event, with its amounts in coins.
 
-import type { Json, Type } from "../../client/index.ts";
+import { heldBy, type Json, type Type } from "../../client/index.ts";
 import { coins } from "../format.ts";
 import { useChain } from "../node.ts";
 import { Text } from "./basics.tsx";
@@ -11,7 +11,7 @@ const MAX_CHARACTERS = 20_000;
 function inCoins(type: Type | undefined, value: Json, decimals: number): Json {
   if (type === "amount" && typeof value === "string") return `${coins(value, decimals)} coins`;
   if (typeof type !== "object" || "fixed_bytes" in type || value === null) return value;
-  if ("option" in type) return inCoins(type.option, value, decimals);
+  if ("option" in type) return inCoins(heldBy(type), value, decimals);
   if (typeof value !== "object") return value;
   if ("list" in type || "tuple" in type) {
     const itemType = (index: number) => ("list" in type ? type.list : type.tuple[index]);

@@ -112,6 +112,8 @@ fn values() -> Vec<(Type, Value, Option<Bytes>)> {
         (json!("address"), json!([key(1).address(), "mg1"])),
         (json!({"fixed_bytes": 2}), json!(["0102", "01"])),
         (json!({"list": {"option": "u16"}}), json!([[], [1, null], ["x"], "ab"])),
+        (json!({"option": "unit"}), json!([null, [null], []])),
+        (json!({"option": {"option": "u8"}}), json!([null, [null], [7], 7])),
         (json!({"tuple": ["u8", "string"]}), json!([[1, "a"], [1]])),
         (
             json!({"struct": fields}),
