@@ -1,6 +1,6 @@
 //! Lying producers. A liar runs the real code, and what it sends is rewritten for each recipient.
 //!
-//! No signature is checked in a simulation, so a lie must never put words in another's mouth.
+//! A seeded run checks no producer's signature, so a lie must never put words in another's mouth.
 
 use std::sync::Arc;
 

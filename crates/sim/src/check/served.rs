@@ -136,7 +136,7 @@ impl Audit {
     }
 
     /// Lets a node off what it has promised so far.
-    pub fn lost_disk(&mut self, at: usize) {
+    pub(crate) fn lost_disk(&mut self, at: usize) {
         let node = &mut self.nodes[at];
         (node.confirmed, node.finalized) = (Height::ZERO, Height::ZERO);
         node.acknowledged.clear();
@@ -170,18 +170,22 @@ impl Audit {
             }
             _ => None,
         };
+        let io = disk.and_then(|error| match error {
+            DiskError::Io { source, .. } => Some(source.kind()),
+            _ => None,
+        });
         let damage = matches!(disk, Some(DiskError::Damaged { .. }))
+            || io == Some(ErrorKind::UnexpectedEof)
             || matches!(state, Some(StateError::Damaged(_)))
             || matches!(
                 halt,
                 Halt::Log(LogError::DamagedIndex(_)) | Halt::Ledger(Fault::UnderContract(_))
             );
         let node = &mut self.nodes[at];
-        match (disk, halt) {
-            (Some(DiskError::Io { source, .. }), _) if source.kind() == ErrorKind::StorageFull => {
-                self.counts[Seen::FullDisk] += 1;
-            }
-            (Some(DiskError::Io { .. }), _) => self.counts[Seen::FailedWrite] += 1,
+        // A simulated disk that is told to fail gives only these two kinds of error.
+        match (io, halt) {
+            (Some(ErrorKind::StorageFull), _) => self.counts[Seen::FullDisk] += 1,
+            (Some(ErrorKind::Other), _) => self.counts[Seen::FailedWrite] += 1,
             _ if matches!(state, Some(StateError::Stopped)) => {}
             (_, Halt::OwnKeyInUse(_)) if node.votes_twice => {}
             _ if damage && node.damaged => {
