@@ -144,7 +144,7 @@ const TEMPLATE: &str = include_str!("settings.toml");
 
 impl Settings {
     /// The commented file, with each setting that differs from its default filled in.
-    pub fn to_commented_toml(&self) -> String {
+    pub(crate) fn to_commented_toml(&self) -> String {
         let table = |settings| toml::Table::try_from(settings).expect("settings are a table");
         let (chosen, defaults) = (table(self), table(&Self::default()));
         let mut section = "";

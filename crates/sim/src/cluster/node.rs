@@ -98,7 +98,7 @@ impl Node {
     }
 
     /// Whether it is running and not paused.
-    pub fn is_awake(&self) -> bool {
+    pub(crate) fn is_awake(&self) -> bool {
         self.replica.is_some() && self.backlog.is_none()
     }
 }
@@ -174,7 +174,7 @@ impl Cluster {
 
     /// Starts a second process with a producer's key and a copy of its disk, in place of any
     /// earlier twin of it, and returns its index.
-    pub fn start_twin(&mut self, of: usize) -> Checked<usize> {
+    pub(crate) fn start_twin(&mut self, of: usize) -> Checked<usize> {
         let known = (of + 1..self.nodes.len()).find(|&at| self.nodes[at].identity == of);
         let at = known.unwrap_or_else(|| {
             let key = self.nodes[of].config.key.clone();

@@ -142,7 +142,7 @@ impl Devnet {
     }
 
     /// Fails, with its last words, if a node has ended without being killed or stopped.
-    pub fn check_alive(&self) -> Result<()> {
+    fn check_alive(&self) -> Result<()> {
         for (index, node) in self.nodes.iter().enumerate() {
             if let Some(status) = node.exit_status().filter(|_| node.should_answer()) {
                 return Err(DevnetError::Stopped { index, status, log: node.log_tail() });
