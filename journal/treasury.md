@@ -57,7 +57,7 @@ dividend went to the lost key. Naming such members in the import's output was on
 | Option | Verdict |
 | --- | --- |
 | an import may change no address | blocks ordinary updates, and removing and adding the member gets round it |
-| an import retires the addresses that it replaces | members trade addresses, and a mistaken sheet could not be put right by the correct one |
+| an import retires the addresses that it replaces | rejected at first: members trade addresses, and a mistaken sheet could not be put right by the correct one |
 | the client alone checks | the register held nothing to check against, and other clients would not |
 | a move retires the old address, and every addition looks it up | chosen |
 
@@ -69,6 +69,22 @@ refusal comes in the middle of a load and leaves the register half loaded, so th
 A plain move refuses a retired address too. Otherwise a proposal left over from a late approval
 could, when approved months later, return a member to a key lost since. Undoing is a change of its
 own, which names the address that the member must be at, and which the officers see as such.
+
+**That left the same hole for a treasurer who only ever edits the sheet.** So imports now retire too,
+and the two objections are met one by one. An address that the sheet still holds is not retired, which
+allows trades. And `--restore` undoes what an import retired, but never what a move did.
+
+| Who decides what an import retires | Verdict |
+| --- | --- |
+| the register, when it adds a member who had another address | chunks load in any order, so it cannot tell a trade from a replacement |
+| the client, by a second kind of removal | misses a member who is removed by one import and comes back with a new key in another |
+| the same, retiring at every removal | a sheet cut short by mistake would need `--restore`, which would then bring back lost keys among thousands of lines |
+| a removal records the address; the client retires recorded ones whose member is listed elsewhere | chosen |
+
+I reasoned about the first three. Retirements are chunks under the approved root, after the additions,
+and are worked out from the chain, so an import still resumes from the sheet alone. I expected five
+removals with their records to fit a least step. They did not, so those go three to a chunk: 191 units
+with the longest ids in a tree for ten million, where five additions take 234.
 
 ## One cancel stops a payment
 

@@ -10,8 +10,8 @@ mod members;
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Change, Chunk, Decision, Digest, Import, LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE,
-    Member, Officers, Page, Proposal, ProposalId, RegisterAction, Retired, Summary, Who,
+    Change, Chunk, Decision, Digest, Former, Import, LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS,
+    MAX_PAGE, Member, Officers, Page, Proposal, ProposalId, RegisterAction, Summary, Who,
 };
 use treasury_core::approvals::Approvals;
 use treasury_core::layout::{Register, SUMMARY, TERM, Term};
@@ -71,7 +71,7 @@ mod methods {
         let import = summary.import.as_mut().or_fail("no import has been approved");
         let leaf = chunk.leaf_in(import).or_fail("the chunk is not part of the approved import");
         let moves_back = chunk.changes.iter().any(|it| matches!(it, Change::MoveBack { .. }));
-        require!(!moves_back, "an import cannot bring back a retired address");
+        require!(!moves_back, "an import cannot bring back an address that a move retired");
         let mark = (import.revision, leaf);
         if LOADED.get(&chunk.index) != Some(mark) {
             LOADED.insert(&chunk.index, &mark);
@@ -100,10 +100,11 @@ mod methods {
         REGISTER.page(from, limit, |member| member)
     }
 
-    /// The addresses that no import or addition may give to a member.
+    /// The addresses that members have left, among them the retired ones.
     #[view]
-    fn retired(from: Option<Address>, limit: Option<u32>) -> Page<Retired> {
-        REGISTER.page_of(members::RETIRED, from, limit, |address, id| Retired { address, id })
+    fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
+        let former = |address, (cause, id)| Former { address, id, cause };
+        REGISTER.page_of(members::FORMER, from, limit, former)
     }
 
     /// The latest import's loaded chunks among the `MAX_PAGE` indexes that begin at `from`.

@@ -3,19 +3,26 @@
 //! No member has a retired address, so no later payment can go to a key that was given up.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Change, Member, Summary};
+use marrowgate_treasury_types::{Cause, Change, Member, Summary};
 use treasury_core::check_id;
 use treasury_core::layout::{ADDRESSES, HOLDINGS, Holding, SUMMARY};
 
-/// The addresses that moves have left, each with the member who had it.
-pub(crate) const RETIRED: Map<Address, String> = Map::new(b'r');
+/// The addresses that members have left, each with the cause and the member's id.
+pub(crate) const FORMER: Map<Address, (Cause, String)> = Map::new(FORMER_PREFIX);
+
+const FORMER_PREFIX: u8 = b'r';
+/// `FORMER` without the ids, which an addition need not decode.
+const CAUSES: Map<Address, Cause> = Map::new(FORMER_PREFIX);
 
 /// Makes the changes in order, as one new revision.
 pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
     for change in changes {
         match change {
             Change::Add(member) => add(member, &mut summary),
-            Change::Remove { id } => drop(remove(id, &mut summary)),
+            Change::Remove { id } => {
+                let Member { id, address, .. } = remove(id, &mut summary);
+                FORMER.insert(&address, &(Cause::Removed, id));
+            }
             Change::SetShares { id, shares } => {
                 let (address, holding) = find(&id);
                 summary.total_shares -= u128::from(holding.shares);
@@ -25,9 +32,14 @@ pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
             Change::Move { id, address } => relocate(id, address, &mut summary),
             Change::MoveBack { id, from, address } => {
                 require!(find(&id).0 == from, "member {id} has moved since this was proposed");
-                RETIRED.remove(&address);
+                FORMER.remove(&address);
                 relocate(id, address, &mut summary);
             }
+            Change::Retire { address } => {
+                require!(!HOLDINGS.contains(&address), "a member's address cannot be retired");
+                mark(&address, Cause::Replaced);
+            }
+            Change::Restore { address } => mark(&address, Cause::Removed),
         }
     }
     summary.revision += 1;
@@ -35,10 +47,16 @@ pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
     summary
 }
 
+fn mark(address: &Address, cause: Cause) {
+    let (before, id) = FORMER.get(address).or_fail("no member has left this address");
+    require!(before != Cause::Moved, "a move retired this address, and only a move brings it back");
+    FORMER.insert(address, &(cause, id));
+}
+
 fn relocate(id: String, address: Address, summary: &mut Summary) {
     let member = remove(id, summary);
     if member.address != address {
-        RETIRED.insert(&member.address, &member.id);
+        FORMER.insert(&member.address, &(Cause::Moved, member.id.clone()));
     }
     add(Member { address, ..member }, summary);
 }
@@ -50,8 +68,8 @@ fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
         fail!("member {id} cannot have the address of member {owner}");
     }
     require!(
-        !RETIRED.contains(&address),
-        "member {id} cannot have an address that a move retired: give another, or undo the move"
+        !CAUSES.get(&address).is_some_and(Cause::retires),
+        "member {id} cannot have a retired address: give another, or undo what retired it"
     );
     ADDRESSES.insert(&id, &address);
     HOLDINGS.insert(&address, &Holding { shares, id });

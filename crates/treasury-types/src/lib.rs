@@ -21,7 +21,7 @@ pub use ballot::{
 };
 pub use import::{Chunk, Digest, Import, LoadedChunk, leaf_of, parent_of, proof_len};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
-pub use register::{Change, MAX_AMENDMENTS, Member, RegisterAction, Retired, Summary, Who};
+pub use register::{Cause, Change, Former, MAX_AMENDMENTS, Member, RegisterAction, Summary, Who};
 
 use marrowgate_sdk::prelude::*;
 

@@ -33,24 +33,48 @@ pub enum Who {
 pub enum Change {
     /// Adds a member whose id and address are both new. The address must not be retired.
     Add(Member),
-    /// Removes a member.
+    /// Removes a member. Their address is remembered, and stays free.
     Remove { id: String },
     /// Gives a member a new number of shares.
     SetShares { id: String, shares: u64 },
     /// Gives a member an address that is neither a member's nor retired, and retires their old one.
     Move { id: String, address: Address },
-    /// Moves a member who is at `from` to a retired address. Nothing else brings one back, and no
-    /// import may hold this.
+    /// Moves a member who is at `from` to a retired address. No import may hold this.
     MoveBack { id: String, from: Address, address: Address },
+    /// Retires an address that a removal freed, because its member now has another.
+    Retire { address: Address },
+    /// Undoes a [`Change::Retire`]. It cannot undo a move.
+    Restore { address: Address },
 }
 
-/// An address that a member was moved away from. Its key may be lost or stolen.
+/// How a member came to leave an address.
 #[data]
-pub struct Retired {
+#[derive(Copy)]
+pub enum Cause {
+    /// They were removed. Anyone may have the address, and someone may by now.
+    Removed,
+    /// An import gave them another, and retired this one.
+    Replaced,
+    /// A move gave them another, and retired this one.
+    Moved,
+}
+
+impl Cause {
+    /// Whether the address is retired: its key may be lost or stolen, so no member may have it.
+    pub fn retires(self) -> bool {
+        self != Self::Removed
+    }
+}
+
+/// An address that a member has left.
+#[data]
+pub struct Former {
     /// The address.
     pub address: Address,
-    /// The member who had it.
+    /// The last member who left it.
     pub id: String,
+    /// Why.
+    pub cause: Cause,
 }
 
 /// What the officers can decide about the register.

@@ -2,7 +2,7 @@
 
 use marrowgate_types::{Address, Oversized, TxId};
 
-use crate::{BadMembers, Retired};
+use crate::BadMembers;
 
 /// Why a treasury could not be read or loaded.
 #[derive(Debug, thiserror::Error)]
@@ -14,8 +14,6 @@ pub enum Error {
     Oversized(#[from] Oversized),
     #[error(transparent)]
     BadMembers(#[from] BadMembers),
-    #[error("the members have {} of the addresses that moves retired: give others", .0.len())]
-    Retired(Vec<Retired>),
     #[error("{0} is not a treasury: give the address that `treasury create` printed")]
     NotATreasury(Address),
     #[error("the treasury's reply to `{0}` cannot be read: it may be of another version")]

@@ -2,8 +2,6 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
-use std::collections::HashSet;
-
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_types::{Action, Address, Call, Transaction, TxId};
@@ -11,7 +9,8 @@ use marrowgate_types::{Action, Address, Call, Transaction, TxId};
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
-    Decision, Difference, Error, ImportPlan, Member, Officers, Reader, Retired, Summary, Treasury,
+    Decision, Difference, Error, ImportPlan, Member, Officers, Reader, Register, Replaced, Summary,
+    Treasury,
 };
 
 /// How many chunks are signed and in flight at once. They fill ten blocks, and about 100 MB.
@@ -87,13 +86,11 @@ pub async fn create(
 
 /// What it takes to make the register equal to `sheet`, or nothing if it is. If an import of the
 /// same sheet was interrupted, this is the rest of that one, and needs no new approvals.
-///
-/// A sheet that holds a retired address is refused. The register would refuse it too, but only
-/// after it had been left half loaded.
 pub async fn plan_import(
     client: &Client,
     treasury: Treasury,
     sheet: &[Member],
+    replaced: Replaced,
 ) -> Result<Option<ImportPlan>, Error> {
     check(sheet)?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
@@ -105,10 +102,10 @@ pub async fn plan_import(
             Some(import) => reader.loaded_chunks(import).await?,
             None => Vec::new(),
         };
-        let (members, retired) = (reader.members().await?, reader.retired().await?);
+        let (members, former) = (reader.members().await?, reader.former().await?);
         if reader.summary().await? == summary {
-            refuse_retired(sheet, retired)?;
-            let plan = ImportPlan::between(&members, summary.revision, sheet)?;
+            let register = Register { revision: summary.revision, members, former };
+            let plan = ImportPlan::between(&register, sheet, replaced)?;
             return Ok(match unfinished {
                 Some(import) => Some(plan.resuming(import, &loaded)),
                 None => Some(plan).filter(|plan| plan.difference() != Difference::default()),
@@ -116,12 +113,6 @@ pub async fn plan_import(
         }
     }
     Err(Error::KeepsChanging)
-}
-
-fn refuse_retired(sheet: &[Member], mut retired: Vec<Retired>) -> Result<(), Error> {
-    let listed: HashSet<_> = sheet.iter().map(|member| member.address).collect();
-    retired.retain(|it| listed.contains(&it.address));
-    if retired.is_empty() { Ok(()) } else { Err(Error::Retired(retired)) }
 }
 
 /// Adds the signer's approval to an import, and loads it if that makes enough or there already

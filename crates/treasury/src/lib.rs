@@ -12,6 +12,7 @@ mod import;
 pub mod load;
 mod plan;
 mod reader;
+mod retirement;
 pub mod sheet;
 pub mod units;
 
@@ -21,9 +22,10 @@ pub use error::Error;
 pub use export::Dividend;
 pub use import::{Sender, create, deploy, import, plan_import};
 pub use marrowgate_treasury_types::{
-    Ballot, BallotAction, Change, Chunk, Decision, FundAction, Import, LoadedChunk, MAX_ID_BYTES,
-    Member, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Question,
-    RegisterAction, Retired, Row, Standing, StatementLine, Summary, Tally, Who, share_of,
+    Ballot, BallotAction, Cause, Change, Chunk, Decision, Former, FundAction, Import, LoadedChunk,
+    MAX_ID_BYTES, Member, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
+    Question, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who, share_of,
 };
-pub use plan::{BadMembers, Difference, ImportPlan};
+pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
+pub use retirement::Replaced;

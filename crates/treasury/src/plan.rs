@@ -1,9 +1,9 @@
 //! The chunks that turn the register into a sheet.
 //!
-//! A plan depends only on the two sets of members, not on the order of rows. So officers who each
+//! A plan depends only on the register and the set of members, not on the order of rows. So officers who each
 //! import their own copy of a sheet approve the same root.
 //!
-//! Chunks are of equal size and in a fixed order. So when some are loaded, the difference that is
+//! Chunks of one kind are of equal size and in a fixed order. So when some are loaded, the difference that is
 //! left falls into exactly the chunks that are not, and an import resumes with no local record.
 
 use std::collections::{HashMap, HashSet};
@@ -11,10 +11,13 @@ use std::collections::{HashMap, HashSet};
 use marrowgate_treasury_types::{Digest, leaf_of, parent_of, proof_len};
 use marrowgate_types::Address;
 
-use crate::{Change, Chunk, Import, LoadedChunk, MAX_ID_BYTES, Member, RegisterAction};
+use crate::retirement::{Replaced, Retirements};
+use crate::{Change, Chunk, Former, Import, LoadedChunk, MAX_ID_BYTES, Member, RegisterAction};
 
 /// As many changes as fit a least step, with the longest ids and the deepest tree.
 const CHANGES_PER_CHUNK: usize = 5;
+/// The same for the costlier changes, which write the record of a former address.
+const FORMER_PER_CHUNK: usize = 3;
 const PADDING: Digest = [0; 32];
 
 /// Why a list of members cannot be a register.
@@ -27,17 +30,34 @@ pub enum BadMembers {
     RepeatedId(String),
     #[error("two members have the address {0}")]
     RepeatedAddress(Address),
+    #[error("the members have {} of the addresses that are retired: give others", .0.len())]
+    Retired(Vec<Former>),
 }
 
-/// How many members an import has left to change, by kind.
+/// How much an import has left to change, by kind.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Difference {
-    /// In the sheet only.
+    /// Members in the sheet only.
     pub added: u64,
-    /// In the register only.
+    /// Members in the register only.
     pub removed: u64,
-    /// In both, with another address or other shares.
+    /// Members in both, with another address or other shares.
     pub changed: u64,
+    /// Addresses that it retires.
+    pub retired: u64,
+    /// Addresses in the sheet that an earlier import retired, and that this one brings back.
+    pub restored: u64,
+}
+
+/// What an import is planned from.
+#[derive(Debug, Clone, Default)]
+pub struct Register {
+    /// The revision that was read.
+    pub revision: u64,
+    /// Every member.
+    pub members: Vec<Member>,
+    /// Every address that a member has left.
+    pub former: Vec<Former>,
 }
 
 /// An import, or what is left of one.
@@ -46,8 +66,9 @@ pub struct ImportPlan {
     revision: u64,
     difference: Difference,
     /// A moved member is removed and added, so that members can trade addresses.
-    removals: Vec<Change>,
-    additions: Vec<Change>,
+    removals: Vec<Vec<Change>>,
+    additions: Vec<Vec<Change>>,
+    moved: Vec<Member>,
     /// The index of each chunk of `removals` and then of `additions`.
     indexes: Vec<u32>,
     tree: Tree,
@@ -56,22 +77,26 @@ pub struct ImportPlan {
 impl ImportPlan {
     /// The import of `members` into a register that has never had any.
     pub fn first(members: &[Member]) -> Result<Self, BadMembers> {
-        Self::between(&[], 0, members)
+        Self::between(&Register::default(), members, Replaced::Refuse)
     }
 
-    /// The import that turns `register`, as it is at `revision`, into `sheet`.
+    /// The import that turns `register` into `sheet`.
+    ///
+    /// A sheet that holds a retired address is refused, unless `replaced` says otherwise.
     pub fn between(
-        register: &[Member],
-        revision: u64,
+        register: &Register,
         sheet: &[Member],
+        replaced: Replaced,
     ) -> Result<Self, BadMembers> {
         check(sheet)?;
-        let mut unmatched: HashMap<_, _> = register.iter().map(|old| (&old.id, old)).collect();
+        let Retirements { retired, restored } = Retirements::of(register, sheet, replaced)?;
+        let mut unmatched: HashMap<_, _> =
+            register.members.iter().map(|old| (&old.id, old)).collect();
         // The register keeps members by address, so a chunk then writes to one part of it.
         let mut sheet: Vec<_> = sheet.iter().collect();
         sheet.sort_unstable_by_key(|member| member.address);
         let mut difference = Difference::default();
-        let (mut leaving, mut additions) = (Vec::new(), Vec::new());
+        let (mut leaving, mut additions, mut moved) = (Vec::new(), Vec::new(), Vec::new());
         for new in sheet {
             match unmatched.remove(&new.id) {
                 Some(old) if old == new => {}
@@ -82,6 +107,7 @@ impl ImportPlan {
                 Some(old) => {
                     difference.changed += 1;
                     leaving.push(&old.id);
+                    moved.push(new.clone());
                     additions.push(Change::Add(new.clone()));
                 }
                 None => {
@@ -93,12 +119,25 @@ impl ImportPlan {
         difference.removed = unmatched.len() as u64;
         leaving.extend(unmatched.into_keys());
         leaving.sort_unstable();
-        let removals: Vec<_> =
+        let mut removals: Vec<_> =
             leaving.into_iter().map(|id| Change::Remove { id: id.clone() }).collect();
-        let tree =
-            Tree::new(in_chunks(&removals).chain(in_chunks(&additions)).map(leaf_of).collect());
+        (difference.retired, difference.restored) = (retired.len() as u64, restored.len() as u64);
+        removals.extend(restored.into_iter().map(|address| Change::Restore { address }));
+        let removals = in_chunks(removals, FORMER_PER_CHUNK);
+        let mut additions = in_chunks(additions, CHANGES_PER_CHUNK);
+        let retirements = retired.into_iter().map(|address| Change::Retire { address });
+        additions.extend(in_chunks(retirements, FORMER_PER_CHUNK));
+        let tree = Tree::new(removals.iter().chain(&additions).map(|it| leaf_of(it)).collect());
         let indexes = (0..tree.chunks).collect();
-        Ok(Self { revision, difference, removals, additions, indexes, tree })
+        Ok(Self {
+            revision: register.revision,
+            difference,
+            removals,
+            additions,
+            moved,
+            indexes,
+            tree,
+        })
     }
 
     /// Continues `import`, of which `loaded` are loaded, if this plan is exactly the rest of it.
@@ -127,13 +166,7 @@ impl ImportPlan {
 
     /// The members who stay and get another address, as they will be.
     pub fn moves(&self) -> impl Iterator<Item = &Member> {
-        let leaving: HashSet<_> = (self.removals.iter())
-            .filter_map(|change| if let Change::Remove { id } = change { Some(id) } else { None })
-            .collect();
-        self.additions.iter().filter_map(move |change| match change {
-            Change::Add(member) if leaving.contains(&member.id) => Some(member),
-            _ => None,
-        })
+        self.moved.iter()
     }
 
     /// What the officers approve.
@@ -142,27 +175,33 @@ impl ImportPlan {
         RegisterAction::Import { revision: self.revision, root, chunks }
     }
 
-    /// The chunks left that remove members. They go first, since they free ids and addresses.
+    /// The chunks left that remove members or restore addresses. They go first, since they free ids and addresses.
     pub fn removals(&self) -> impl ExactSizeIterator<Item = Chunk> {
         self.chunks(&self.removals, &self.indexes)
     }
 
-    /// The chunks left that add members or set their shares.
+    /// The chunks left that add members, set their shares or retire addresses.
     pub fn additions(&self) -> impl ExactSizeIterator<Item = Chunk> {
-        self.chunks(&self.additions, &self.indexes[in_chunks(&self.removals).len()..])
+        self.chunks(&self.additions, &self.indexes[self.removals.len()..])
     }
 
-    fn chunks(&self, changes: &[Change], indexes: &[u32]) -> impl ExactSizeIterator<Item = Chunk> {
-        in_chunks(changes).zip(indexes).map(|(changes, &index)| Chunk {
+    fn chunks(
+        &self,
+        chunks: &[Vec<Change>],
+        indexes: &[u32],
+    ) -> impl ExactSizeIterator<Item = Chunk> {
+        chunks.iter().zip(indexes).map(|(changes, &index)| Chunk {
             index,
-            changes: changes.into(),
+            changes: changes.clone(),
             proof: self.tree.proof(index),
         })
     }
 }
 
-fn in_chunks(changes: &[Change]) -> std::slice::Chunks<'_, Change> {
-    changes.chunks(CHANGES_PER_CHUNK)
+fn in_chunks(changes: impl IntoIterator<Item = Change>, size: usize) -> Vec<Vec<Change>> {
+    let mut changes = changes.into_iter();
+    let next = || Some(changes.by_ref().take(size).collect::<Vec<_>>());
+    std::iter::from_fn(next).take_while(|chunk| !chunk.is_empty()).collect()
 }
 
 /// The register refuses these too, but only after it has been left half loaded.

@@ -7,9 +7,9 @@ use marrowgate_treasury_types::{MAX_PAGE, MAX_PROPOSALS_PER_PAGE};
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
-    Ballot, BallotAction, Dividend, Error, FundAction, Import, LoadedChunk, Member, Officers, Page,
-    Payment, PaymentKind, Proposal, RegisterAction, Retired, Row, Standing, StatementLine, Summary,
-    Treasury, Who,
+    Ballot, BallotAction, Dividend, Error, Former, FundAction, Import, LoadedChunk, Member,
+    Officers, Page, Payment, PaymentKind, Proposal, RegisterAction, Row, Standing, StatementLine,
+    Summary, Treasury, Who,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -85,9 +85,9 @@ impl Reader {
         self.whole(self.treasury.register, "members", &()).await
     }
 
-    /// Every address that a move has retired, in order.
-    pub async fn retired(&self) -> Result<Vec<Retired>> {
-        self.whole(self.treasury.register, "retired", &()).await
+    /// Every address that a member has left, in order.
+    pub async fn former(&self) -> Result<Vec<Former>> {
+        self.whole(self.treasury.register, "former", &()).await
     }
 
     /// The loaded chunks of the latest import.

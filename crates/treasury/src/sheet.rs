@@ -13,7 +13,7 @@ use marrowgate_types::{Address, ParseAddressError};
 use unicode_normalization::UnicodeNormalization;
 
 pub use self::shares::BadShares;
-use crate::{MAX_ID_BYTES, Member, Retired};
+use crate::{Cause, Former, MAX_ID_BYTES, Member};
 
 const COLUMNS: [&str; 3] = ["member", "address", "shares"];
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -78,9 +78,9 @@ pub enum Mistake {
     RepeatedAddress { address: Address, first_line: usize },
     #[error(
         "address {} was retired when member {:?} was moved away from it: write the new address, \
-         or undo a mistaken move with `treasury move`", .0.address, .0.id
+         or {}", .0.address, .0.id, undoing(.0.cause)
     )]
-    RetiredAddress(Retired),
+    RetiredAddress(Former),
     #[error("shares {0:?}: {1}")]
     Shares(String, BadShares),
     #[error("the row has more cells than the header: put quotes around cells that hold a {0:?}")]
@@ -89,13 +89,21 @@ pub enum Mistake {
     OpenQuote,
 }
 
+fn undoing(cause: Cause) -> &'static str {
+    if cause == Cause::Moved {
+        "undo a mistaken move with `treasury move`"
+    } else {
+        "undo a mistaken import with --restore"
+    }
+}
+
 /// The members of a sheet, in its order.
 pub fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
     read_avoiding(bytes, &[])
 }
 
 /// The same, where a row with one of the `retired` addresses is a bad one.
-pub fn read_avoiding(bytes: &[u8], retired: &[Retired]) -> Result<Vec<Member>, SheetErrors> {
+pub fn read_avoiding(bytes: &[u8], retired: &[Former]) -> Result<Vec<Member>, SheetErrors> {
     // The signatures of .xlsx and .ods, and of .xls.
     if bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xD0\xCF\x11\xE0") {
         return Err(SheetErrors::Workbook);
@@ -201,7 +209,7 @@ impl Header {
 
 #[derive(Default)]
 struct Members<'a> {
-    retired: HashMap<Address, &'a Retired>,
+    retired: HashMap<Address, &'a Former>,
     good: Vec<Member>,
     bad_rows: Vec<BadRow>,
     id_lines: HashMap<String, usize>,

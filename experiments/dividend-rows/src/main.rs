@@ -7,7 +7,6 @@ mod chain;
 
 use chain::{ANN, Chain, WEALTH, members};
 use marrowgate_ledger::sandbox::call;
-use marrowgate_treasury::ImportPlan;
 use marrowgate_types::encode;
 
 fn main() {
@@ -35,9 +34,8 @@ fn main() {
             "{method}: {units} units, {blocks} blocks, {bytes} bytes of state after the first"
         );
         for changed in [0, 400, 4_000, 40_000, 400_000] {
-            let old = members.clone();
             members[..changed].iter_mut().for_each(|member| member.shares += 1);
-            chain.import(&ImportPlan::between(&old, chain.summary().revision, &members).unwrap());
+            chain.import(&chain.plan(&members));
             pay(&mut chain);
             let before = std::mem::replace(&mut bytes, chain.sync_to_empty_store());
             println!(

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::Path;
 
 use marrowgate_client::Wait;
-use marrowgate_treasury::{ImportPlan, Member, Reader};
+use marrowgate_treasury::{ImportPlan, Member, Reader, Register, Replaced};
 use marrowgate_types::{Action, Address, Amount, Hash, Params, TxId, Units, encode};
 use serde_json::{Value, json};
 
@@ -278,6 +278,24 @@ fn an_older_sheet_cannot_undo_a_move_but_another_move_can() {
 }
 
 #[test]
+fn an_older_sheet_cannot_undo_an_imports_change_of_address_unless_it_restores() {
+    let (office, older) = (Office::open(), members(4));
+    let (treasury, lost, mut newer) = (office.create(&older), older[2].address, older.clone());
+    let import = format!("treasury import {treasury} sheet.csv");
+    newer[2].address = Address([9; 32]);
+    office.write_sheet(&newer);
+    assert_eq!(office.run("ann", &import)["retired"], 1);
+
+    office.write_sheet(&older);
+    office.refuses("ann", &import, &format!("line 4: address {lost} was retired"));
+    office.run("ann", &format!("treasury dividend {treasury} 10 --id q1"));
+    assert_eq!(office.balance(lost), Amount::ZERO);
+    let undone = office.run("ann", &format!("{import} --restore"));
+    assert_eq!(["changed", "retired", "restored"].map(|name| &undone[name]), [1, 1, 1]);
+    assert_eq!(office.run("ann", &import)["decision"], "already_done");
+}
+
+#[test]
 fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     let (office, members) = (Office::open(), members(300));
     let (treasury, [ann, bob]) =
@@ -299,7 +317,8 @@ fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     office.write_sheet(&members);
     let import = format!("treasury import {treasury} sheet.csv");
     assert_eq!(approve(&office.run("ann", &import))["half_loaded"], true);
-    let plan = ImportPlan::between(&members[..20], revision, &members).unwrap();
+    let register = Register { revision, members: members[..20].into(), former: Vec::new() };
+    let plan = ImportPlan::between(&register, &members, Replaced::Refuse).unwrap();
     let chunks = reader.treasury().chunks(&plan).step_by(3);
     let some: Vec<_> = chunks.map(|call| office.network.sign(Action::Call(call))).collect();
     block_on(office.network.client(0).send_all(&some, Wait::FINAL, drop)).unwrap();

@@ -2,8 +2,8 @@
 
 use borsh::BorshDeserialize;
 use marrowgate_treasury::{
-    Ballot, Change, Decision, FundAction, ImportPlan, Member, Officers, Part, Payment, Proposal,
-    ProposalId, Question, Summary, Tally,
+    Ballot, Change, Decision, FundAction, Member, Officers, Part, Payment, Proposal, ProposalId,
+    Question, Summary, Tally,
 };
 use marrowgate_types::{Address, Amount, Call};
 
@@ -35,7 +35,7 @@ fn first_approval<T: BorshDeserialize>(
 fn one_officer_cannot_act_alone_however_often_they_ask() {
     let mut chain = two_of_three();
     let (treasury, before) = (chain.treasury, chain.summary());
-    let import = ImportPlan::between(&chain.members(), before.revision, &members(11, 8)).unwrap();
+    let import = chain.plan(&members(11, 8));
     for (part, call) in [
         (Part::Fund, treasury.dividend("d", AMOUNT, 10)),
         (Part::Fund, treasury.grant("g", AMOUNT, 10)),

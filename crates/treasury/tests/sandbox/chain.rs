@@ -7,7 +7,7 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::{
-    Decision, ImportPlan, Member, Officers, Page, Question, Summary, Treasury,
+    Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced, Summary, Treasury,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, TxId, encode};
 
@@ -158,6 +158,16 @@ impl Chain {
 
     pub(crate) fn summary(&self) -> Summary {
         self.view(self.treasury.register, "summary", ())
+    }
+
+    pub(crate) fn register(&self) -> Register {
+        let former = self.pages(self.treasury.register, "former", ());
+        Register { revision: self.summary().revision, members: self.members(), former }
+    }
+
+    /// A new import of `sheet`, which may restore addresses.
+    pub(crate) fn plan(&self, sheet: &[Member]) -> ImportPlan {
+        ImportPlan::between(&self.register(), sheet, Replaced::Restore).unwrap()
     }
 
     pub(crate) fn members(&self) -> Vec<Member> {

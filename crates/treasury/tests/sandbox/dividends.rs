@@ -1,9 +1,7 @@
 //! Dividends, grants and withdrawals are exact, atomic and paid once.
 
 use marrowgate_ledger::{Receipt, Status};
-use marrowgate_treasury::{
-    Change, Decision, Dividend, ImportPlan, Member, Payment, Row, StatementLine, Who,
-};
+use marrowgate_treasury::{Change, Decision, Dividend, Member, Payment, Row, StatementLine, Who};
 use marrowgate_types::{Action, Address, Amount, Call, Fuel, Units};
 use proptest::prelude::*;
 
@@ -119,7 +117,7 @@ fn the_rows_outlive_the_members_pruning_and_state_sync() {
     chain.done::<Payment>(ANN, chain.treasury.dividend("d", AMOUNT, 1_000));
     let store = chain.sandbox.state().ledger().store().clone();
     store.checkpoint(&[chain.sandbox.state().tree()]).unwrap();
-    chain.import(&ImportPlan::between(&members, chain.summary().revision, &[]).unwrap());
+    chain.import(&chain.plan(&[]));
     assert_eq!(chain.members(), []);
     store.checkpoint(&[chain.sandbox.state().tree()]).unwrap();
     store.retain(&[chain.sandbox.state().root()]);

@@ -1,7 +1,8 @@
 //! Imports load exactly what was approved, in any order, and resume from the sheet alone.
 
 use marrowgate_treasury::{
-    BadMembers, Change, Chunk, Decision, ImportPlan, LoadedChunk, Member, RegisterAction, Summary,
+    BadMembers, Change, Chunk, Decision, Difference, ImportPlan, LoadedChunk, Member,
+    RegisterAction, Summary,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Address, Amount, Call, Params, encode};
@@ -9,8 +10,10 @@ use proptest::prelude::*;
 
 use crate::chain::*;
 
+const MOST_CHUNKS: usize = 100;
+
 /// Sheets from a small pool of ids and addresses, so that members trade them.
-fn sheets() -> impl Strategy<Value = Vec<Member>> {
+pub(crate) fn sheets() -> impl Strategy<Value = Vec<Member>> {
     let addresses = Just((0..60).collect::<Vec<u8>>()).prop_shuffle();
     let rows = prop::collection::btree_map(0..60u8, (0..3u64, any::<bool>()), 0..50);
     (addresses, rows).prop_map(|(shuffled, rows)| {
@@ -25,8 +28,7 @@ fn sheets() -> impl Strategy<Value = Vec<Member>> {
 
 /// As the client plans it, from what the chain shows.
 pub(crate) fn plan(chain: &Chain, sheet: &[Member]) -> ImportPlan {
-    let summary = chain.summary();
-    let plan = ImportPlan::between(&chain.members(), summary.revision, sheet).unwrap();
+    let (summary, plan) = (chain.summary(), chain.plan(sheet));
     let loaded: Vec<LoadedChunk> = chain.view(chain.treasury.register, "loaded_chunks", 0u32);
     match summary.unfinished_import() {
         Some(import) => plan.resuming(import, &loaded),
@@ -55,6 +57,7 @@ pub(crate) fn assert_holds(chain: &Chain, sheet: &[Member]) {
     assert_eq!(chain.members(), by_address(sheet));
     assert_eq!((summary.members, summary.total_shares), (sheet.len() as u64, total_shares(sheet)));
     assert_eq!(summary.unfinished_import(), None);
+    assert_eq!(chain.plan(sheet).difference(), Difference::default());
 }
 
 proptest! {
@@ -62,16 +65,18 @@ proptest! {
 
     #[test]
     fn an_interrupted_update_resumes_under_the_same_approval(
-        old in sheets(), new in sheets(), picks in prop::collection::vec(prop::bool::weighted(0.85), 40),
+        older in sheets(), old in sheets(), new in sheets(),
+        picks in prop::collection::vec(prop::bool::weighted(0.85), MOST_CHUNKS),
     ) {
-        let mut chain = Chain::with(&old);
+        let mut chain = Chain::with(&older);
+        chain.import(&chain.plan(&old));
         let whole = plan(&chain, &new);
         load_some(&mut chain, &whole, &picks);
         if chain.summary().unfinished_import().is_some() {
             let reordered: Vec<_> = new.iter().rev().cloned().collect();
             let rest = plan(&chain, &reordered);
             prop_assert_eq!(rest.action(), whole.action());
-            load_some(&mut chain, &rest, &[true; 40]);
+            load_some(&mut chain, &rest, &[true; MOST_CHUNKS]);
         }
         assert_holds(&chain, &new);
     }
@@ -79,13 +84,13 @@ proptest! {
     #[test]
     fn another_sheet_replaces_an_unfinished_import(
         old in sheets(), abandoned in sheets(), new in sheets(),
-        picks in prop::collection::vec(prop::bool::weighted(0.85), 40),
+        picks in prop::collection::vec(prop::bool::weighted(0.85), MOST_CHUNKS),
     ) {
         let mut chain = Chain::with(&old);
         let first = plan(&chain, &abandoned);
         load_some(&mut chain, &first, &picks);
         let second = plan(&chain, &new);
-        load_some(&mut chain, &second, &[true; 40]);
+        load_some(&mut chain, &second, &[true; MOST_CHUNKS]);
         assert_holds(&chain, &new);
     }
 }
@@ -188,15 +193,22 @@ fn an_amendment_is_made_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short_call() {
-    let mut chain = Chain::empty();
-    let (treasury, members) = (chain.treasury, members(100, 64));
-    let changes = ImportPlan::first(&members).unwrap().additions().next().unwrap().changes;
-    let chunks = 10_000_000 / changes.len() as u32;
-    let proof = vec![[7; 32]; marrowgate_treasury_types::proof_len(chunks)];
-    let root = proof.iter().fold(leaf_of(&changes), |node, sibling| parent_of(&node, sibling));
-    let input = encode(&RegisterAction::Import { revision: 0, root, chunks });
-    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-    let units = chain.run_all([(ANN, treasury.load(&Chunk { index: 0, changes, proof }))]);
-    assert!(units <= Params::default().step_units.0);
+fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short_call() {
+    let (mut chain, all) = (Chain::empty(), members(30, 64));
+    let (treasury, first) = (chain.treasury, all[..15].to_vec());
+    let moved = first.iter().zip(&all[15..]);
+    let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() }).collect();
+    for sheet in [first.clone(), moved, first] {
+        let plan = chain.plan(&sheet);
+        for Chunk { changes, .. } in plan.removals().chain(plan.additions()) {
+            let chunks = 10_000_000 / changes.len() as u32;
+            let proof = vec![[7; 32]; marrowgate_treasury_types::proof_len(chunks)];
+            let root = proof.iter().fold(leaf_of(&changes), |node, next| parent_of(&node, next));
+            let revision = chain.summary().revision;
+            let input = encode(&RegisterAction::Import { revision, root, chunks });
+            chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
+            let units = chain.run_all([(ANN, treasury.load(&Chunk { index: 0, changes, proof }))]);
+            assert!(units <= Params::default().step_units.0);
+        }
+    }
 }

@@ -1,11 +1,17 @@
-//! An address that a move retired comes back only by a move that says so.
+//! An address that a move or an import retired comes back only by a change that says so.
 
-use marrowgate_treasury::{Change, Chunk, Member, Payment, RegisterAction, Retired, Summary};
+use std::collections::{BTreeMap, BTreeSet};
+
+use marrowgate_treasury::{
+    BadMembers, Cause, Change, Chunk, Former, ImportPlan, Member, Payment, Register,
+    RegisterAction, Replaced, Summary,
+};
 use marrowgate_treasury_types::leaf_of;
 use marrowgate_types::{Address, Amount, Call, encode};
+use proptest::prelude::*;
 
 use crate::chain::*;
-use crate::imports::{assert_holds, plan};
+use crate::imports::{assert_holds, plan, sheets};
 
 const NEW: Address = Address([1; 32]);
 const NEWER: Address = Address([2; 32]);
@@ -23,17 +29,25 @@ fn amend(chain: &mut Chain, change: Change) {
     chain.done::<Summary>(ANN, chain.treasury.amend(&[change]));
 }
 
-fn retired(chain: &Chain) -> Vec<Retired> {
-    chain.pages(chain.treasury.register, "retired", ())
+fn retired(chain: &Chain) -> Vec<Former> {
+    chain.register().former.into_iter().filter(|it| it.cause.retires()).collect()
+}
+
+/// The plan of a client that knows of no retired address.
+fn blind_plan(chain: &Chain, sheet: &[Member]) -> ImportPlan {
+    let register = Register { former: Vec::new(), ..chain.register() };
+    ImportPlan::between(&register, sheet, Replaced::Refuse).unwrap()
 }
 
 #[test]
 fn an_older_sheet_is_refused_and_one_with_a_new_address_is_not() {
     let (mut chain, mut sheet) = after_a_move();
-    let (treasury, lost, older) = (chain.treasury, sheet[0].address, plan(&chain, &sheet));
+    let (treasury, lost, older) = (chain.treasury, sheet[0].address, blind_plan(&chain, &sheet));
+    let restoring = ImportPlan::between(&chain.register(), &sheet, Replaced::Restore);
+    assert_eq!(restoring.unwrap_err(), BadMembers::Retired(retired(&chain)));
     chain.sandbox.call(ANN, treasury.begin_import(&older));
     chain.run_all(older.removals().map(|chunk| (ANN, treasury.load(&chunk))));
-    chain.refuses(ANN, treasury.load(&older.additions().next().unwrap()), "a move retired");
+    chain.refuses(ANN, treasury.load(&older.additions().next().unwrap()), "a retired address");
     chain.refuses(ANN, treasury.dividend("d", WEALTH, 3), "half loaded");
 
     sheet[0].address = NEWER;
@@ -54,8 +68,13 @@ fn no_amendment_gives_a_retired_address_to_anyone() {
         vec![Change::Move { id: members[1].id.clone(), address }],
         vec![Change::Move { id, address }],
     ] {
-        chain.refuses(ANN, chain.treasury.amend(&changes), "a move retired");
+        chain.refuses(ANN, chain.treasury.amend(&changes), "a retired address");
     }
+    for change in [Change::Restore { address }, Change::Retire { address }] {
+        chain.refuses(ANN, chain.treasury.amend(&[change]), "only a move brings it back");
+    }
+    let held = Change::Retire { address: NEW };
+    chain.refuses(ANN, chain.treasury.amend(&[held]), "a member's address cannot be retired");
 }
 
 #[test]
@@ -75,11 +94,60 @@ fn moving_back_undoes_exactly_the_move_that_it_names() {
     let (mut chain, members) = after_a_move();
     let Member { id, address, .. } = members[0].clone();
     amend(&mut chain, Change::Move { id: id.clone(), address: NEW });
-    assert_eq!(retired(&chain), [Retired { address, id: id.clone() }], "a repeat retires nothing");
+    assert_eq!(
+        retired(&chain),
+        [Former { address, id: id.clone(), cause: Cause::Moved }],
+        "a repeat retires nothing"
+    );
 
     let back = |from| Change::MoveBack { id: id.clone(), from, address };
     chain.refuses(ANN, chain.treasury.amend(&[back(NEWER)]), "has moved since");
     amend(&mut chain, back(NEW));
     assert_holds(&chain, &members);
-    assert_eq!(retired(&chain), [Retired { address: NEW, id }]);
+    assert_eq!(retired(&chain), [Former { address: NEW, id, cause: Cause::Moved }]);
+}
+
+#[test]
+fn an_address_that_an_import_replaced_is_refused_even_if_its_member_was_away_in_between() {
+    let older = members(3, 8);
+    let mut newer = older.clone();
+    newer[0].address = NEW;
+    for sheets in [&[&newer[..]][..], &[&older[1..], &newer]] {
+        let mut chain = Chain::with(&older);
+        sheets.iter().for_each(|sheet| chain.import(&chain.plan(sheet)));
+        let Member { id, address, .. } = older[0].clone();
+        let refusal = BadMembers::Retired(vec![Former { address, id, cause: Cause::Replaced }]);
+        let refused = ImportPlan::between(&chain.register(), &older, Replaced::Refuse);
+        assert_eq!(refused.unwrap_err(), refusal);
+
+        let (treasury, blind) = (chain.treasury, blind_plan(&chain, &older));
+        chain.sandbox.call(ANN, treasury.begin_import(&blind));
+        chain.run_all(blind.removals().map(|chunk| (ANN, treasury.load(&chunk))));
+        chain.refuses(ANN, treasury.load(&blind.additions().next().unwrap()), "a retired address");
+        chain.import(&plan(&chain, &older));
+        assert_holds(&chain, &older);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn exactly_the_unused_addresses_whose_last_holder_was_listed_again_are_retired(
+        history in prop::collection::vec(sheets(), 2..5),
+    ) {
+        let (mut chain, mut last_holders) = (Chain::empty(), BTreeMap::new());
+        let mut expected = BTreeSet::new();
+        for sheet in history {
+            chain.import(&chain.plan(&sheet));
+            let is_listed = |id: &String| sheet.iter().any(|member| member.id == *id);
+            expected.extend(last_holders.iter().filter(|it| is_listed(it.1)).map(|it| *it.0));
+            for Member { id, address, .. } in sheet {
+                expected.remove(&address);
+                last_holders.insert(address, id);
+            }
+            let found: BTreeSet<_> = retired(&chain).iter().map(|it| it.address).collect();
+            prop_assert_eq!(&found, &expected);
+        }
+    }
 }

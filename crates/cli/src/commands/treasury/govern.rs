@@ -108,7 +108,8 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
     let (reader, id, address) = (&desk.books.reader, args.member, args.address);
-    let retired = reader.retired().await?.into_iter().find(|it| it.address == address);
+    let retired =
+        reader.former().await?.into_iter().find(|it| it.address == address && it.cause.retires());
     let change = match retired.zip(reader.member(&Who::Id(id.clone())).await?) {
         Some((retired, member)) => {
             eprintln!("this brings back an address that {:?} was moved away from", retired.id);
@@ -188,7 +189,9 @@ fn change_in_words(change: &Change) -> String {
         Change::SetShares { id, shares } => format!("give {id:?} {shares} shares in all"),
         Change::Move { id, address } => format!("move {id:?} to {address}"),
         Change::MoveBack { id, from, address } => {
-            format!("move {id:?} from {from} BACK to {address}, which an earlier move retired")
+            format!("move {id:?} from {from} BACK to {address}, which is retired")
         }
+        Change::Retire { address } => format!("retire {address}"),
+        Change::Restore { address } => format!("bring BACK {address}, which an import retired"),
     }
 }

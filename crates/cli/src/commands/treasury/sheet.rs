@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::{self as treasury, Decision, Difference, ImportPlan, Member};
-use marrowgate_treasury::{Reader, Retired, Sender, Summary, Treasury};
+use marrowgate_treasury::{
+    self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
+};
+use marrowgate_treasury::{Reader, Replaced, Sender, Summary, Treasury};
 use marrowgate_types::Address;
 use serde_json::json;
 use tokio::sync::Notify;
@@ -37,6 +39,9 @@ pub(super) struct Import {
     /// Send nothing. Count the members that would be added, changed and removed
     #[arg(long)]
     dry_run: bool,
+    /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
+    #[arg(long)]
+    restore: bool,
     #[command(flatten)]
     wait: WaitArgs,
 }
@@ -60,17 +65,19 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let members = read(&args.sheet, &[])?;
     let client = connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
-    let plan = treasury::plan_import(&client, reader.treasury(), &members).await;
-    if let Err(treasury::Error::Retired(retired)) = &plan {
+    let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
+    let plan = treasury::plan_import(&client, reader.treasury(), &members, replaced).await;
+    if let Err(treasury::Error::BadMembers(BadMembers::Retired(retired))) = &plan {
         // Only the sheet knows the lines.
         read(&args.sheet, retired)?;
     }
     let plan = plan?;
-    let Difference { added, removed, changed } =
+    let Difference { added, removed, changed, retired, restored } =
         plan.as_ref().map(ImportPlan::difference).unwrap_or_default();
     let mut notes = Notes::default();
     notes.add("treasury", args.treasury.to_string());
     notes.add("added", added).add("changed", changed).add("removed", removed);
+    notes.add("retired", retired).add("restored", restored);
     describe_moves(&plan.iter().flat_map(ImportPlan::moves).collect::<Vec<_>>(), &mut notes);
     match plan {
         _ if args.dry_run => {}
@@ -96,7 +103,7 @@ fn describe_moves(moves: &[&Member], notes: &mut Notes) {
     notes.json.insert("moved".into(), all.collect());
 }
 
-fn read(sheet: &Path, retired: &[Retired]) -> anyhow::Result<Vec<Member>> {
+fn read(sheet: &Path, retired: &[Former]) -> anyhow::Result<Vec<Member>> {
     let name = sheet.display();
     let bytes = std::fs::read(sheet).with_context(|| format!("cannot read {name}"))?;
     treasury::sheet::read_avoiding(&bytes, retired)
