@@ -32,6 +32,9 @@ fn every_promise_holds_through_each_kind_of_fault() {
     assert_eq!(report["violations"], 0);
     assert_eq!(report["faults"].as_array().unwrap().len(), 5);
     assert_eq!(report["waiting"]["longest_line"], 500);
+    // Every sender has calls waiting for most of the load, but the members who rush have none.
+    let of_waiting_senders = report["waiting_senders"]["transactions"].as_u64().unwrap();
+    assert!((500..=report["transactions"].as_u64().unwrap() - 50).contains(&of_waiting_senders));
     assert_eq!(report["tally"]["votes"], 5_000);
 }
 

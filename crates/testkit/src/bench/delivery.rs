@@ -10,7 +10,7 @@ use marrowgate_types::{Action, Amount, Height, Nonce, Transaction};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::record::{Effect, InFlight, Ms, Progress};
+use super::record::{Effect, Ms, Progress};
 use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
 
 /// How often a sender that resends looks whether its node is still there.
@@ -33,7 +33,7 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
     record.generator_lag = record.generator_lag.max(lag);
     let mut transactions = Vec::with_capacity(request.len());
     for Outgoing { due, transaction, effect } in request {
-        record.in_flight.insert(transaction.id(), InFlight::new(due, node, effect));
+        record.send(transaction.id(), due, node, effect);
         transactions.push(transaction);
     }
     tokio::spawn(Delivery { run: run.clone(), node, cannot_pay: 0 }.finish(transactions));
@@ -91,7 +91,7 @@ impl Delivery {
                 }
                 ErrorCode::Busy => {
                     record.refused_as_full += 1;
-                    record.in_flight.remove(&id);
+                    record.give_up(id);
                 }
                 ErrorCode::NotReady => again.push(transaction),
                 // An earlier attempt got through, to a block that this node does not keep.
@@ -101,7 +101,7 @@ impl Delivery {
                     again.push(transaction);
                 }
                 _ => {
-                    record.in_flight.remove(&id);
+                    record.give_up(id);
                     record
                         .violations
                         .add(format!("sound transaction {id} was refused: {problem:?}"));

@@ -41,7 +41,7 @@ pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
 pub use self::payout::PayoutFigures;
 use self::population::Population;
 use self::record::Record;
-pub use self::report::Report;
+pub use self::report::{Report, Waits};
 use self::roster::Roster;
 use self::run::Run;
 pub use self::scenario::{

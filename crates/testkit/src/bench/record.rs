@@ -41,6 +41,17 @@ pub(super) enum Effect {
     },
 }
 
+impl Effect {
+    /// The member who sends it, and whether it is a call that will wait.
+    fn sender(&self) -> Option<(Account, bool)> {
+        match *self {
+            Self::Transfer { from, .. } => Some((from, false)),
+            Self::Call { from, waits, .. } => Some((from, waits)),
+            Self::Operation { .. } => None,
+        }
+    }
+}
+
 /// What final blocks have shown of an operator's transaction.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Progress {
@@ -62,12 +73,7 @@ pub(super) struct InFlight {
     effect: Effect,
     /// What the book has taken from its sender so far.
     charged: Amount,
-}
-
-impl InFlight {
-    pub(super) fn new(due: Ms, node: usize, effect: Effect) -> Self {
-        Self { due, node, acknowledged: false, held: false, effect, charged: Amount::ZERO }
-    }
+    sender_waits: bool,
 }
 
 /// An ordinary transaction that became final.
@@ -75,6 +81,8 @@ pub(super) struct Sample {
     pub(super) due: Ms,
     pub(super) node: u32,
     pub(super) height: Height,
+    /// Whether, as it was sent, its sender had sent a waiting call that had not yet run.
+    pub(super) sender_waits: bool,
 }
 
 /// When a final height was seen.
@@ -117,6 +125,8 @@ pub(super) struct Record {
     /// The waiting calls, in the order in which they were parked.
     pub(super) line: VecDeque<TxId>,
     pub(super) longest_line: usize,
+    /// How many waiting calls each sender has in flight.
+    waiting_calls: HashMap<Account, u32>,
     /// How many calls ran: those to the free counter, and those to the one that was locked.
     pub(super) calls_run: [u64; 2],
     pub(super) refused_as_full: u64,
@@ -140,11 +150,37 @@ impl Record {
             steps: Steps::new(params),
             line: VecDeque::new(),
             longest_line: 0,
+            waiting_calls: HashMap::new(),
             calls_run: [0; 2],
             refused_as_full: 0,
             reads_checked: 0,
             generator_lag: 0,
             unit_price: params.unit_price,
+        }
+    }
+
+    /// Notes that a transaction is on its way to `node`.
+    pub(super) fn send(&mut self, id: TxId, due: Ms, node: usize, effect: Effect) {
+        if let Some((from, true)) = effect.sender() {
+            *self.waiting_calls.entry(from).or_default() += 1;
+        }
+        let waiting = effect.sender().and_then(|(from, _)| self.waiting_calls.get(&from));
+        let sender_waits = waiting.is_some_and(|&calls| calls > 0);
+        let (acknowledged, held, charged) = (false, false, Amount::ZERO);
+        let sent = InFlight { due, node, acknowledged, held, effect, charged, sender_waits };
+        self.in_flight.insert(id, sent);
+    }
+
+    /// Forgets a transaction that was refused for good.
+    pub(super) fn give_up(&mut self, id: TxId) {
+        if let Some(sent) = self.in_flight.remove(&id) {
+            self.ended(&sent);
+        }
+    }
+
+    fn ended(&mut self, sent: &InFlight) {
+        if let Some((from, true)) = sent.effect.sender() {
+            self.waiting_calls.entry(from).and_modify(|calls| *calls -= 1);
         }
     }
 
@@ -195,7 +231,9 @@ impl Record {
             if let Err(what) = self.apply(height, outcome, &mut sent) {
                 self.violations.add(format!("{what}: {outcome:?} at height {height}"));
             }
-            if !outcome.status.has_ended() {
+            if outcome.status.has_ended() {
+                self.ended(&sent);
+            } else {
                 self.in_flight.insert(outcome.id, InFlight { held: true, ..sent });
             }
         }
@@ -208,7 +246,8 @@ impl Record {
         outcome: &Outcome,
         sent: &mut InFlight,
     ) -> Result<(), &'static str> {
-        let sample = Sample { due: sent.due, node: sent.node as u32, height };
+        let InFlight { due, node, sender_waits, .. } = *sent;
+        let sample = Sample { due, node: node as u32, height, sender_waits };
         let succeeded = outcome.status == TxStatus::Succeeded;
         match sent.effect {
             Effect::Operation { ref progress, ref pays } => {

@@ -28,6 +28,8 @@ pub struct Report {
     pub worst_window_p99_ms: u32,
     /// When that window began, in seconds since the load began.
     pub worst_window_at_s: usize,
+    /// The ordinary transactions of senders who had a call waiting, if there were any.
+    pub waiting_senders: Option<Waits>,
     /// The ordinary transactions, over the time from the first being due to the last being final.
     pub final_per_s: u64,
     /// The blocks that the payout spanned, if one landed.
@@ -72,6 +74,24 @@ pub struct Report {
     pub nodes: Vec<Usage>,
 }
 
+/// The waits of some of the ordinary transactions.
+#[derive(Debug, Clone, Serialize)]
+pub struct Waits {
+    /// How many they were.
+    pub transactions: usize,
+    /// The median.
+    pub p50_ms: u32,
+    /// The wait that 99% did not exceed.
+    pub p99_ms: u32,
+}
+
+impl Waits {
+    fn of(waits: &mut [Ms]) -> Option<Self> {
+        let (p50_ms, p99_ms) = (percentile(waits, 50), percentile(waits, 99));
+        (!waits.is_empty()).then_some(Self { transactions: waits.len(), p50_ms, p99_ms })
+    }
+}
+
 /// The least of `values` that `percent` of them do not exceed.
 pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
     let rank = (values.len() * percent).div_ceil(100);
@@ -93,12 +113,14 @@ impl Report {
     /// The figures that come from the record.
     pub(super) fn new(record: &Record, duration: Ms) -> Self {
         let mut by_second = vec![Vec::new(); (duration as usize).div_ceil(1_000).max(1)];
-        let mut last_seen = duration;
+        let (mut last_seen, mut of_waiting_senders) = (duration, Vec::new());
         for sample in &record.samples {
             let (seen, second) =
                 (seen(record, sample), (sample.due as usize / 1_000).min(by_second.len() - 1));
             last_seen = last_seen.max(seen);
-            by_second[second].push(seen.saturating_sub(sample.due));
+            let wait = seen.saturating_sub(sample.due);
+            by_second[second].push(wait);
+            of_waiting_senders.extend(sample.sender_waits.then_some(wait));
         }
         let windows = by_second.windows(WINDOW_S.min(by_second.len()));
         let worst = windows.map(|seconds| percentile(&mut seconds.concat(), 99)).zip(0..).max();
@@ -116,6 +138,7 @@ impl Report {
             max_ms: percentile(&mut waits, 100),
             worst_window_p99_ms,
             worst_window_at_s,
+            waiting_senders: Waits::of(&mut of_waiting_senders),
             final_per_s: 1_000 * waits.len() as u64 / u64::from(last_seen.max(1)),
             violations: record.violations.count,
             violation_examples: record.violations.examples.clone(),
@@ -165,6 +188,12 @@ impl fmt::Display for Report {
         }
         if let Some(WaitingFigures { longest_line, release_s }) = &self.waiting {
             writeln!(f, "waiting  {longest_line} calls, all final {release_s} s after the unlock")?;
+        }
+        if let Some(Waits { transactions, p50_ms, p99_ms }) = &self.waiting_senders {
+            writeln!(
+                f,
+                "         their senders' {transactions} other transactions meanwhile: p50 {p50_ms} ms, p99 {p99_ms} ms"
+            )?;
         }
         if let Some(TallyFigures { votes, blocks, units }) = &self.tally {
             writeln!(f, "tally    {votes} votes, {units} units, {blocks} blocks")?;
