@@ -184,6 +184,7 @@ export interface Computation {
   units: number;
   max_units: number;
   tip: Amount;
+  memory_bytes: number;
   waiting: number;
   estimate_ms: number;
 }

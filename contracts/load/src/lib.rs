@@ -4,16 +4,12 @@
 
 #![no_std]
 
-use core::hint::black_box;
-
 use marrowgate_sdk::prelude::*;
 
 const PAGE_BYTES: u32 = 4096;
 const WORDS_PER_PAGE: usize = 512;
 /// A prime above the number of pages in any heap, so that its multiples visit them all.
 const STRIDE: usize = 7_919;
-
-type Page = [u64; WORDS_PER_PAGE];
 
 const COUNTER: Value<u64> = Value::new(b'c');
 const KEYS: Map<u32, u64> = Map::new(b'k');
@@ -22,28 +18,24 @@ const KEYS: Map<u32, u64> = Map::new(b'k');
 mod methods {
     use super::*;
 
-    /// Fills a heap from `seed`, then rewrites one word in page after scattered page, with `spin`
-    /// rounds of arithmetic before each. With no number of `writes` it runs until its fee is spent.
+    /// Fills a heap from `seed`, then writes to page after scattered page: `spin` new random words,
+    /// and then one that it has read. With no number of `writes` it runs until its fee is spent.
     /// The result depends on every word of the heap.
     #[call]
     fn churn(seed: u64, heap_bytes: u32, spin: u32, writes: Option<u64>) -> u64 {
         let pages = heap_bytes.div_ceil(PAGE_BYTES).max(1) as usize;
         let mut state = seed.wrapping_mul(2) | 1;
-        let mut heap: Vec<Page> = vec![[0; WORDS_PER_PAGE]; pages];
-        for words in heap.as_flattened_mut().as_chunks_mut::<16>().0 {
-            for word in words {
-                state = mix(state);
-                *word = state;
-            }
-        }
+        let mut heap = fill(pages, &mut state);
+        let heap = heap.as_chunks_mut::<WORDS_PER_PAGE>().0;
         let mut page = 0;
         for _ in 0..writes.unwrap_or(u64::MAX) {
-            for _ in 0..spin {
-                // Each round must cost the same however far the compiler would unroll the loop.
-                state = black_box(mix(state));
-            }
             page = (page + STRIDE) % pages;
-            let word = &mut heap[page][state as usize % WORDS_PER_PAGE];
+            let words = &mut heap[page];
+            for _ in 0..spin {
+                state = mix(state);
+                words[state as usize % WORDS_PER_PAGE] = state;
+            }
+            let word = &mut words[state as usize % WORDS_PER_PAGE];
             state = mix(state.wrapping_add(*word));
             *word = state;
         }
@@ -80,7 +72,24 @@ mod methods {
     }
 }
 
-/// As few instructions as still give bytes that look random, since filling the heap is metered.
+/// The words of `pages` pages that all differ, and of which none can be compressed.
+///
+/// Making each word would take 28 least steps for 2 MB. So only the first pages are made that way,
+/// and each of the others is copied from its own place among them.
+fn fill(pages: usize, state: &mut u64) -> Vec<u64> {
+    let made = pages.min(2 + 2 * pages / WORDS_PER_PAGE);
+    let mut heap = Vec::with_capacity(pages * WORDS_PER_PAGE);
+    heap.resize_with(made * WORDS_PER_PAGE, || {
+        *state = mix(*state);
+        *state
+    });
+    for from in (made..pages).map(|page| 2 * page + 1) {
+        heap.extend_from_within(from..from + WORDS_PER_PAGE);
+    }
+    heap
+}
+
+/// As few instructions as still give bytes that look random, since they are metered.
 fn mix(state: u64) -> u64 {
     state.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
 }

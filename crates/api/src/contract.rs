@@ -107,6 +107,8 @@ pub struct Computation {
     /// Its tip per unit.
     #[schema(value_type = schema::Amount)]
     pub tip: Amount,
+    /// The memory that it has written, which every node keeps until it ends.
+    pub memory_bytes: u64,
     /// How many calls wait behind it.
     pub waiting: u64,
     /// The time until it ends, if it uses all that was prepaid and nothing overtakes it.

@@ -39,6 +39,21 @@ fn every_promise_holds_through_each_kind_of_fault() {
 }
 
 #[test]
+fn a_payout_can_wait_until_the_heaps_beside_it_are_full() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = "seed = 1\nnetwork = { producers = 1, block_time = '100ms' }\n\
+                    load = { rate = 20, accounts = 100, senders = 10 }\n\
+                    payout = { at = '0s', beside_full_heaps = true }\n\
+                    computations = { count = 5, heap_bytes = 2_000_000, pages_per_step = 32 }";
+    std::fs::write(dir.path().join("full.toml"), scenario).unwrap();
+    let report = Ran::success(&mut command(dir.path(), "bench full.toml --json")).json();
+    for moment in ["frozen_bytes_at_start", "frozen_bytes_at_end"] {
+        let bytes = report["payout"][moment].as_u64().unwrap();
+        assert!((10_000_000..10_500_000).contains(&bytes), "{moment} is {bytes}");
+    }
+}
+
+#[test]
 fn only_a_typed_api_turns_the_bench_on_running_nodes() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = "seed = 1\nduration = '1s'\nnetwork = { producers = 1, block_time = '200ms' }\n\

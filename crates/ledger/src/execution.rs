@@ -5,7 +5,7 @@
 
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, Fuel, Hash, Timestamp, Units, encode};
-use marrowgate_vm::{Machine, Module, Outcome, Page, Pages};
+use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Page, Pages};
 
 use crate::contracts::ContractRow;
 use crate::costs::RECORD;
@@ -65,6 +65,11 @@ fn entry(frozen: &Tree, key: &[u8]) -> Result<Value> {
 /// What a frozen call has done so far, without thawing it.
 pub(crate) fn frozen_effects(frozen: &Tree) -> Result<Effects> {
     decode(&entry(frozen, EFFECTS)?.bytes)
+}
+
+/// The size of the memory pages that a frozen call has written.
+pub(crate) fn frozen_memory_bytes(frozen: &Tree) -> Result<u64> {
+    Ok(entry(frozen, MACHINE)?.tree(1)?.len()? * PAGE_BYTES as u64)
 }
 
 impl Execution {

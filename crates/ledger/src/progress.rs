@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 
 use marrowgate_types::{Address, Amount, Hash, Height, Nonce, TxId, Units};
 
+use crate::execution::frozen_memory_bytes;
 use crate::prepaid::{Prepaid, Progress};
 use crate::release::{RELEASE_UNITS, release_share};
 use crate::schedule::{Live, blocks_left};
@@ -42,6 +43,8 @@ pub struct Computation {
     pub staged_credits: u64,
     /// The hash of its frozen state.
     pub frozen: Hash,
+    /// The memory that it has written, which its frozen state holds.
+    pub memory_bytes: u64,
     /// The calls that wait behind it.
     pub waiting: u64,
     /// An estimate of the blocks until it ends.
@@ -97,6 +100,7 @@ impl State {
                 tip: call.tip,
                 staged_credits: transfers,
                 frozen: frozen.root(),
+                memory_bytes: frozen_memory_bytes(&frozen)?,
                 waiting: lines.length(call.contract)?,
                 blocks_left,
             })

@@ -16,10 +16,10 @@ const WORDS_PER_PAGE: usize = 512;
 const STRIDE: usize = 7_919;
 
 /// Upper bounds on the contract's costs, which a test holds against the module.
-const FUEL_PER_SPIN: u64 = 17;
+const FUEL_PER_SPIN: u64 = 20;
 const FUEL_TO_BEGIN_SPINS: u64 = 24;
 const FUEL_PER_WRITE: u64 = 48;
-const UNITS_PER_PAGE: u64 = 22;
+const UNITS_PER_PAGE: u64 = 12;
 const UNITS_PER_KEY: u64 = 10;
 const UNITS_PER_COUNT: Units = Units(40);
 /// At the least pace, this lasts for years.
@@ -30,14 +30,14 @@ pub fn deploy() -> Action {
     Action::Deploy { code: CODE.into(), reads: Vec::new() }
 }
 
-/// A call that fills a heap with random bytes and then rewrites scattered pages of it.
+/// A call that fills a heap with distinct pages of random bytes, and then rewrites scattered pages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Churn {
     /// Different seeds below 2^63 give different heaps.
     pub seed: u64,
     /// The size of the heap, which is rounded up to whole pages.
     pub heap_bytes: u32,
-    /// The rounds of arithmetic before each write.
+    /// The new random words that each write puts into its page.
     pub spin: u32,
     /// How many writes to make, each to another page. With none it runs until its fee is spent.
     pub writes: Option<u64>,
@@ -65,21 +65,29 @@ impl Churn {
 
     /// What the call returns, if it ever does.
     pub fn checksum(&self) -> Option<u64> {
-        let mut state = self.seed.wrapping_mul(2) | 1;
-        let mut heap = vec![0; self.pages() * WORDS_PER_PAGE];
-        heap.fill_with(|| {
-            state = mix(state);
-            state
-        });
+        let (mut heap, mut state) = self.filled();
         let mut page = 0;
         for _ in 0..self.writes? {
-            state = (0..self.spin).fold(state, |state, _| mix(state));
             page = (page + STRIDE) % self.pages();
-            let word = &mut heap[page * WORDS_PER_PAGE + state as usize % WORDS_PER_PAGE];
+            let place = |state| page * WORDS_PER_PAGE + state as usize % WORDS_PER_PAGE;
+            for _ in 0..self.spin {
+                state = mix(state);
+                heap[place(state)] = state;
+            }
+            let word = &mut heap[place(state)];
             state = mix(state.wrapping_add(*word));
             *word = state;
         }
         Some(heap.chunks(16).fold(state, |sum, words| words.iter().fold(mix(sum), |a, b| a ^ b)))
+    }
+
+    /// The heap and the generator's state before the first write.
+    fn filled(&self) -> (Vec<u64>, u64) {
+        let made = self.pages().min(2 + 2 * self.pages() / WORDS_PER_PAGE);
+        let words = std::iter::successors(Some(self.seed.wrapping_mul(2) | 1), |&it| Some(mix(it)));
+        let words: Vec<_> = words.skip(1).take(made * WORDS_PER_PAGE).collect();
+        let copies = (made..self.pages()).flat_map(|page| &words[2 * page + 1..][..WORDS_PER_PAGE]);
+        (words.iter().chain(copies).copied().collect(), words[words.len() - 1])
     }
 
     fn pages(&self) -> usize {
@@ -108,4 +116,21 @@ pub fn write_keys(contract: Address, count: u32, seed: u64) -> Call {
 /// The view `counter` returns the last.
 pub fn count(contract: Address) -> Call {
     call(contract, "count", &(), UNITS_PER_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The state stores equal pages once, so any repeat would make the load lighter than it says.
+    #[test]
+    fn no_page_of_any_heap_repeats_wherever_the_heap_begins() {
+        let heaps = [1, 2].map(|seed| Churn::new(seed, MAX_HEAP_BYTES, 32, None).filled().0);
+        for offset in [0, 1, 2, 255, 511] {
+            let pages = heaps.iter().flat_map(|heap| heap[offset..].chunks_exact(WORDS_PER_PAGE));
+            assert_eq!(pages.clone().collect::<BTreeSet<_>>().len(), pages.count());
+        }
+    }
 }

@@ -46,7 +46,12 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         duration: None,
         network,
         load,
-        payout: Some(Payout { at: at(Moment::Start), rush: 0, tally: false }),
+        payout: Some(Payout {
+            beside_full_heaps: false,
+            at: at(Moment::Start),
+            rush: 0,
+            tally: false,
+        }),
         computations: None,
         waiting: None,
         faults: vec![kill],

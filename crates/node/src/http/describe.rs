@@ -48,6 +48,7 @@ pub(super) fn computation(live: Computation, block_time_ms: u64) -> api::Computa
         units: live.used,
         max_units: live.max_units,
         tip: live.tip,
+        memory_bytes: live.memory_bytes,
         waiting: live.waiting,
         estimate_ms: live.blocks_left.saturating_mul(block_time_ms),
     }

@@ -37,6 +37,30 @@ pub(super) fn start(run: &Arc<Run>, plan: &Computations, heaps: &[Address]) -> V
     heaps.iter().zip(0..).map(start).collect()
 }
 
+/// The memory that each live computation of the scenario's has frozen, as a node reports it.
+pub(super) async fn frozen_bytes(run: &Run, heaps: &[Address]) -> Vec<u64> {
+    let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
+    let own = queue.computations.iter().filter(|live| heaps.contains(&live.contract));
+    own.map(|live| live.memory_bytes).collect()
+}
+
+/// Waits until every computation holds its whole heap, or the load ends.
+pub(super) async fn until_full(run: &Run, heaps: &[Address]) {
+    let Some(plan) = &run.scenario.computations else { return };
+    let is_full = |frozen: &[u64]| {
+        let filling = frozen.iter().any(|&bytes| bytes < plan.heap_bytes.into());
+        !filling && frozen.len() == heaps.len()
+    };
+    let filled = timeout(PATIENCE, async {
+        while !is_full(&frozen_bytes(run, heaps).await) {
+            sleep(run.block_time()).await;
+        }
+    });
+    if let Some(filled) = run.load_over.run_until_cancelled(filled).await {
+        run.expect(filled.is_ok(), || format!("the heaps are not full after {PATIENCE:?}"));
+    }
+}
+
 /// Cancels the computations, none of which may have ended by itself.
 pub(super) fn stop(run: &Arc<Run>, computations: &[Operation]) {
     for computation in computations {

@@ -10,12 +10,12 @@ use marrowgate_treasury::{Change, Treasury};
 use marrowgate_types::{Action, Address, Amount, Call, Height, ProducerId, Units};
 use serde::Serialize;
 
-use super::News;
 use super::delivery::Operation;
 use super::population::{Account, Population};
 use super::run::Run;
 use super::scenario::{Moment, Payout};
 use super::traffic::{self, Deed, Order};
+use super::{News, background};
 
 /// About 25 coins, and odd, so that the shares do not divide it evenly.
 const PER_MEMBER: u128 = 25_000_003;
@@ -34,6 +34,10 @@ pub struct PayoutFigures {
     pub seconds: f64,
     /// What it was charged.
     pub units: Units,
+    /// The memory that the other computations held frozen when it was called.
+    pub frozen_bytes_at_start: u64,
+    /// The same when it had landed.
+    pub frozen_bytes_at_end: u64,
     /// How many of its steps each producer added.
     pub steps_by_producer: BTreeMap<ProducerId, u64>,
 }
@@ -64,11 +68,18 @@ pub(super) async fn pay(
     run: &Arc<Run>,
     plan: &Payout,
     treasury: Treasury,
+    heaps: &[Address],
 ) -> anyhow::Result<Option<PayoutFigures>> {
     let pays = Arc::new(amounts(&run.population));
-    if !run.wait_until(plan.at).await {
+    run.wait_until(plan.at).await;
+    if plan.beside_full_heaps {
+        background::until_full(run, heaps).await;
+    }
+    if run.load_over.is_cancelled() {
         return Ok(None);
     }
+    let frozen = async || background::frozen_bytes(run, heaps).await.iter().sum::<u64>();
+    let frozen_bytes_at_start = frozen().await;
     let members = run.population.len();
     let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
     let call = treasury.dividend("bench", dividend(&run.population), members.into());
@@ -79,8 +90,8 @@ pub(super) async fn pay(
     run.say(format!("Block {started}: one transaction begins to pay {members} members."));
     run.reach(Moment::Payout);
 
-    let (end, withdrawn) = tokio::try_join!(
-        follow(run, payout.clone(), max_units),
+    let ((end, frozen_bytes_at_end), withdrawn) = tokio::try_join!(
+        async { Ok((follow(run, payout.clone(), max_units).await?, frozen().await)) },
         meddle(run, treasury, payout.clone())
     )?;
     let (landed, outcome, seen) = end;
@@ -99,6 +110,8 @@ pub(super) async fn pay(
         blocks: landed.0 - started.0 + 1,
         seconds: f64::from(seen - sent) / 1_000.0,
         units: outcome.units,
+        frozen_bytes_at_start,
+        frozen_bytes_at_end,
         steps_by_producer: payout.progress.borrow().steps_by_producer.clone(),
     }))
 }

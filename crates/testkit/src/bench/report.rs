@@ -177,14 +177,21 @@ impl fmt::Display for Report {
             f,
             "blocks   {blocks}, at most {longest_block_gap_ms} ms apart; steps at most {longest_step_gap_blocks} blocks apart"
         )?;
-        if let Some(PayoutFigures { members, blocks, seconds, units, steps_by_producer }) =
-            &self.payout
-        {
+        if let Some(payout) = &self.payout {
+            let PayoutFigures { members, blocks, seconds, units, steps_by_producer, .. } = payout;
             let steps: Vec<_> = steps_by_producer.values().collect();
             writeln!(
                 f,
                 "payout   {members} members, {units} units, {blocks} blocks, {seconds} s; steps by producer {steps:?}"
             )?;
+            let [start, end] = [payout.frozen_bytes_at_start, payout.frozen_bytes_at_end]
+                .map(|bytes| bytes / 1_000_000);
+            if start + end > 0 {
+                writeln!(
+                    f,
+                    "         beside {start} MB frozen by others at its start, and {end} MB at its end"
+                )?;
+            }
         }
         if let Some(WaitingFigures { longest_line, release_s }) = &self.waiting {
             writeln!(f, "waiting  {longest_line} calls, all final {release_s} s after the unlock")?;

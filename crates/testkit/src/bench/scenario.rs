@@ -103,6 +103,9 @@ impl Default for Load {
 pub struct Payout {
     /// When it is called.
     pub at: When,
+    /// Whether it also waits until every one of the [`Computations`] has filled its heap.
+    #[serde(default)]
+    pub beside_full_heaps: bool,
     /// How many members, who held nothing of their own, spend in the 10 s after it lands.
     #[serde(default)]
     pub rush: u32,

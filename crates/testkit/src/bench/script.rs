@@ -95,7 +95,7 @@ async fn events(
             return Ok(None);
         };
         let rush = payout::rush(run, plan).map(Ok);
-        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury), rush)?.0)
+        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, &stage.heaps), rush)?.0)
     };
     let wait = async {
         let Some((plan, lock)) = scenario.waiting.as_ref().zip(lock) else { return Ok(None) };

@@ -41,6 +41,19 @@ fn every_least_step_has_room_for_the_writes_that_were_asked_for() {
 }
 
 #[test]
+fn the_largest_heap_is_full_after_three_least_steps() {
+    let step = Params::default().step_units;
+    let mut sandbox =
+        Sandbox::with_params(Params { block_units: step, max_live: 1, ..Params::default() });
+    sandbox.fund(ANN, WEALTH);
+    let contract = deploy(&mut sandbox, load::deploy());
+    sandbox.send(ANN, Action::Call(Churn::new(1, MAX_HEAP_BYTES, 32, None).call(contract)));
+    (0..3).for_each(|_| _ = sandbox.block());
+    let live = sandbox.state().computations().unwrap();
+    assert!(live[0].used <= Units(3 * step.0) && live[0].memory_bytes >= MAX_HEAP_BYTES.into());
+}
+
+#[test]
 fn the_counter_shows_the_order_in_which_waiting_calls_ran() {
     let (mut sandbox, contract) = deployed();
     let endless = sandbox.send(ANN, Action::Call(Churn::new(1, 8_192, 32, None).call(contract)));
