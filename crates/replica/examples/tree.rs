@@ -21,7 +21,7 @@ const START: Timestamp = Timestamp(1_800_000_000_000);
 const TRIP_MS: u64 = 5;
 /// A handshake is four round trips, and a node gives it up at the limit.
 const HANDSHAKE_MS: u64 = 8 * TRIP_MS;
-const HANDSHAKE_LIMIT_MS: u64 = 3_000;
+const HANDSHAKE_LIMIT_MS: u64 = 10_000;
 /// The tree settles for this long before the loss, which comes just before a slot.
 const SETTLED_MS: u64 = 59_990;
 

@@ -23,6 +23,9 @@ use super::{LANES, Transport};
 
 /// Covers a name look-up and four round trips.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+/// The owner turns to another node long before this, and that one is no quicker to reach if it is
+/// the network that is slow. So its dials get longer than the mesh's, which are simply repeated.
+const OWNER_DIAL_TIME: Duration = Duration::from_secs(10);
 /// Incoming handshakes, and then links that lack a lane. Past each limit the oldest goes: refusing
 /// the newest would let idle connections keep every producer out.
 pub(super) const MAX_HANDSHAKES: usize = 1024;
@@ -50,7 +53,8 @@ impl Transport {
         endpoint: &str,
         caller: Caller,
     ) -> Option<Address> {
-        let attempt = timeout(HANDSHAKE_TIME, self.try_dial(endpoint, caller)).await;
+        let limit = if caller == Caller::Owner { OWNER_DIAL_TIME } else { HANDSHAKE_TIME };
+        let attempt = timeout(limit, self.try_dial(endpoint, caller)).await;
         let note = |error: &HandshakeError| {
             if error.is_misconfiguration() && self.may_warn() {
                 tracing::warn!(?endpoint, "cannot link to a peer: {error}");
