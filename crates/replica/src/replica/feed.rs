@@ -13,8 +13,8 @@ use super::Replica;
 use crate::limits::{MAX_DEPTH, MAX_REFERRALS, batch_interval_ms, fill_message};
 use crate::{Endpoint, HeldBatch, Message, Peer, Place};
 
-/// A node that feeds any feeds this many. With one, the tree would be a line whose only free place
-/// is under its last node, which might be a liar.
+/// A follower that feeds any feeds this many, and so do the producers between them. With one, the
+/// tree would be a line whose only free place is under its last node, which might be a liar.
 const LEAST_FAN_OUT: usize = 2;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
@@ -55,7 +55,7 @@ impl Replica {
         let sharing = if self.producer.is_some() { self.verifier.committee.size() } else { 1 };
         match usize::from(self.config.settings.max_followers) {
             0 => 0,
-            fan_out => fan_out.div_ceil(sharing).max(LEAST_FAN_OUT),
+            fan_out => fan_out.max(LEAST_FAN_OUT).div_ceil(sharing),
         }
     }
 
@@ -71,7 +71,7 @@ impl Replica {
         if asked == Place::None {
             return;
         }
-        self.tell_place(peer, place);
+        self.tell_place(peer, asked, place);
         if place == Place::Fed && held != Place::Fed {
             let certificates = [self.tree.best_confirmed.clone(), self.tree.best_final.clone()];
             for certificate in certificates.into_iter().flatten() {
@@ -102,17 +102,24 @@ impl Replica {
             return false;
         };
         self.peers.links.entry(leaf).and_modify(|link| link.gives = Place::None);
-        self.tell_place(leaf, Place::None);
+        self.tell_place(leaf, Place::Fed, Place::None);
         true
     }
 
-    fn tell_place(&mut self, peer: Peer, place: Place) {
+    fn tell_place(&mut self, peer: Peer, asked: Place, place: Place) {
         let mut producers = self.endpoints(|other, _| other.producer().is_some());
         producers.shuffle(&mut self.random);
-        producers.truncate(REFERRED_PRODUCERS);
+        // A spare is as good at any depth, so the search for one should not linger at the top.
+        let for_spare = usize::from(self.producer.is_some());
+        producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
         let mut referrals = self.endpoints(|other, gives| other != peer && gives == Place::Fed);
         referrals.append(&mut producers);
         referrals.shuffle(&mut self.random);
+        if place == Place::Fed {
+            // Its search is over, so these cannot lead it upward. They are for when this node is gone.
+            let above = |other: Peer| other != peer && self.peers.links[&other].gets != Place::None;
+            referrals.splice(..0, self.endpoints(|other, _| above(other)));
+        }
         referrals.truncate(MAX_REFERRALS);
         // The status goes first, so that the follower never judges a new upstream by an old one.
         self.send(vec![peer], &Message::Status(self.status()));

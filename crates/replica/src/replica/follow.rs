@@ -47,7 +47,7 @@ const STARVED_MS: u64 = 10_000;
 pub(super) struct Follower {
     /// Endpoints to try, the most promising first.
     leads: VecDeque<Endpoint>,
-    /// What the last upstream named, without which a follower would die with its only seed.
+    /// What the last upstreams named, without which a follower would die with its only seed.
     more_seeds: Vec<Endpoint>,
     /// The attempt that is under way, and when it is given up.
     attempt: Option<(Attempt, u64)>,
@@ -248,14 +248,24 @@ impl Replica {
         }
     }
 
-    /// Where a search starts. What the last upstream named makes poor spares, but comes first once
-    /// that upstream is gone, since a seed may be the very node that was left.
+    /// Where a search starts. What an upstream named comes first once that upstream is gone, since a
+    /// seed may be the very node that was left.
     fn seeds(&mut self) -> Vec<Endpoint> {
         let mut seeds = self.config.seeds.clone();
         seeds.shuffle(&mut self.random);
-        match self.peers.upstream() {
-            Some(_) => seeds,
-            None => [self.follower.more_seeds.clone(), seeds].concat(),
+        let more = self.follower.more_seeds.clone();
+        if self.peers.upstream().is_some() { [seeds, more] } else { [more, seeds] }.concat()
+    }
+
+    fn add_seeds(&mut self, referrals: &[Endpoint]) {
+        let lacking = LEAST_SEEDS.saturating_sub(self.config.seeds.len());
+        let older = std::mem::take(&mut self.follower.more_seeds);
+        let more = &mut self.follower.more_seeds;
+        for endpoint in referrals.iter().chain(&older) {
+            let known = self.config.seeds.contains(endpoint) || more.contains(endpoint);
+            if !known && more.len() < lacking && Some(endpoint) != self.config.advertise.as_ref() {
+                more.push(endpoint.clone());
+            }
         }
     }
 
@@ -303,10 +313,8 @@ impl Replica {
         if self.can_feed(&self.peers.links[&peer]) {
             self.follower.dead_ends = 0;
         }
-        if granted && place == Place::Fed && !referrals.is_empty() {
-            let others = referrals.iter().filter(|it| !self.config.seeds.contains(it));
-            let lacking = LEAST_SEEDS.saturating_sub(self.config.seeds.len());
-            self.follower.more_seeds = others.take(lacking).cloned().collect();
+        if granted && place == Place::Fed {
+            self.add_seeds(&referrals);
         }
         let dependent = self.shares_fate(&self.peers.links[&peer]);
         // Those whom a node feeds share its fate, so they make poor spares beside it.

@@ -227,15 +227,48 @@ fn a_follower_with_no_spare_leaves_an_upstream_that_keeps_chunks_back() {
 #[test]
 fn a_follower_outlives_its_only_seed() {
     let mut net = Net::new(4, 1);
-    net.crash(4);
-    net.nodes[4].config.seeds = net.nodes[0].config.advertise.iter().cloned().collect();
-    net.start(4);
+    restart_with_seed(&mut net, 0);
     net.run_slots(5);
     net.crash(0);
     net.pay(1, ALICE, 1);
     net.until("it has the payment", 60_000, |net| {
         net.view(4).finalized.state.balance(ALICE).unwrap().0 == 1
     });
+}
+
+/// Starts the last follower again, with only `seed` to turn to.
+fn restart_with_seed(net: &mut Net, seed: usize) {
+    let last = net.nodes.len() - 1;
+    net.crash(last);
+    net.nodes[last].config.seeds = net.nodes[seed].config.advertise.iter().cloned().collect();
+    net.start(last);
+}
+
+#[test]
+fn a_follower_whose_only_seed_feeds_it_finds_spares_all_the_same() {
+    let mut net = Net::new(4, 1);
+    restart_with_seed(&mut net, 0);
+    net.run_slots(20);
+    assert_eq!(related(&net, 4, Relation::Upstream), [0]);
+    assert!(related(&net, 4, Relation::Spare).len() >= 2);
+}
+
+#[test]
+fn a_follower_outlives_its_only_seed_if_that_is_a_leaf_far_from_any_producer() {
+    let mut net = Net::with(1, 20, |_, settings| settings.max_followers = 2);
+    net.crash(20);
+    net.run_slots(20);
+    let far = |&node: &usize| {
+        let peers = net.view(node).peers;
+        peers.iter().all(|it| it.peer.producer().is_none() && it.relation != Relation::Downstream)
+    };
+    let leaf = (1..20).find(far).unwrap();
+    restart_with_seed(&mut net, leaf);
+    net.run_slots(5);
+    assert_eq!(related(&net, 20, Relation::Upstream), [leaf]);
+    net.crash(leaf);
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 1);
 }
 
 #[test]
