@@ -93,10 +93,11 @@ pub async fn run(
 
     let prepared = client.status().await?.final_height;
     let roster = Roster::call(&clients, prepared, &scenario, &*news).await?;
+    let nodes: Vec<_> = clients.iter().map(|it| it.clone().with_patience(Duration::ZERO)).collect();
+    let streams = watch::connect(&nodes, prepared).await;
     let height = client.status().await?.final_height;
     let run = Arc::new(Run {
         record: Record::new(&genesis.params, book, clients.len()).into(),
-        nodes: clients.iter().map(|client| client.clone().with_patience(Duration::ZERO)).collect(),
         start: Instant::now(),
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),
@@ -104,13 +105,14 @@ pub async fn run(
         load_over: Default::default(),
         turn: Default::default(),
         scenario,
+        nodes,
         roster,
         genesis,
         population,
         operator,
         news,
     });
-    let _listeners = watch::start(&run);
+    let _listeners = watch::start(&run, streams);
     tokio::select! {
         report = script::play(&run, client, &stage, devnet.as_ref()) => report,
         () = watch::stalled(&run) => bail!("no block has become final since height {}", *run.entered.borrow()),

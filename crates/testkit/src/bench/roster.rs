@@ -13,7 +13,7 @@ use super::{News, Scenario};
 use crate::devnet::Role;
 
 /// How many nodes are asked at once, so that thousands do not meet the bench in one instant.
-const AT_ONCE: usize = 256;
+pub(super) const AT_ONCE: usize = 256;
 /// The run goes on without the nodes that are missing once none has turned up for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);

@@ -6,24 +6,41 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use marrowgate_client::api::Event;
+use marrowgate_client::{Client, Events};
 use marrowgate_types::Height;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::run::{RETRY_PAUSE, Run};
+use super::roster::AT_ONCE;
+use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
 
 /// A node that has been down for a while is asked for its status this often.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A run ends with an error when no block becomes final for this long beyond its longest fault.
 const STALL: Duration = Duration::from_secs(300);
 
+/// Opens each node's events before the clock starts, or the time that thousands of connections take
+/// would count as the nodes' lag. Each stream begins with the block at `height`, which they all have.
+pub(super) async fn connect(nodes: &[Client], height: Height) -> Vec<Events> {
+    let open = |node: &Client| {
+        let mut events = node.block_events(Height(height.0.saturating_sub(1)));
+        async move {
+            drop(timeout(REQUEST_TIMEOUT, events.next()).await);
+            events
+        }
+    };
+    let opening: Vec<_> = nodes.iter().map(open).collect();
+    stream::iter(opening).buffered(AT_ONCE).collect().await
+}
+
 /// Listens until the result is dropped.
-pub(super) fn start(run: &Arc<Run>) -> JoinSet<()> {
+pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     let (mut tasks, height) = (JoinSet::new(), *run.entered.borrow());
     tasks.spawn(follow(run.clone()));
-    for node in 0..run.nodes.len() {
-        tasks.spawn(listen(run.clone(), node, height));
+    for (node, events) in streams.into_iter().enumerate() {
+        tasks.spawn(listen(run.clone(), node, events, height));
     }
     tasks
 }
@@ -37,11 +54,13 @@ pub(super) async fn stalled(run: &Run) {
 }
 
 /// Notes when `node` announces each block after `after`, and when it is down. It never returns.
-async fn listen(run: Arc<Run>, node: usize, mut after: Height) {
+async fn listen(run: Arc<Run>, node: usize, mut events: Events, mut after: Height) {
     loop {
-        let mut events = run.nodes[node].block_events(after);
         while let Ok(event) = events.next().await {
             let (Event::Confirmed(block) | Event::Final(block)) = event else { continue };
+            if block.height <= after {
+                continue;
+            }
             let (mut record, now) = (run.record.lock(), run.now());
             record.confirmed.entry(block.height).or_insert((now, node));
             if matches!(event, Event::Final(_)) {
@@ -73,6 +92,7 @@ async fn listen(run: Arc<Run>, node: usize, mut after: Height) {
         // A node that fetched the state has no blocks before it.
         after = after.max(Height(status.first_height.0.saturating_sub(1)));
         run.record.lock().set_down(node, false, run.now());
+        events = run.nodes[node].block_events(after);
     }
 }
 
