@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use marrowgate_state::Options;
 use marrowgate_types::{Genesis, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +25,24 @@ pub struct Config {
     pub settings: Settings,
     /// Whether votes carry real signatures. Only a simulator that checks none turns this off.
     pub sign_votes: bool,
+    /// The size at which a file of state is full. Only a simulator lowers it, to fill many.
+    pub pack_bytes: u32,
 }
 
 impl Config {
     /// A node with the default settings that knows of no other.
     pub fn new(genesis: Arc<Genesis>, key: SecretKey, entropy: [u8; 32]) -> Self {
-        let settings = Settings::default();
-        Self { genesis, key, entropy, seeds: vec![], advertise: None, settings, sign_votes: true }
+        let (settings, pack_bytes) = (Settings::default(), Options::default().pack_bytes);
+        Self {
+            genesis,
+            key,
+            entropy,
+            seeds: vec![],
+            advertise: None,
+            settings,
+            sign_votes: true,
+            pack_bytes,
+        }
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{Checked, Clients, Cluster, Counts, Setup};
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
 const HEALING_SLOTS: u64 = 200;
+/// With packs this small, a short run fills, prunes and compacts them among its faults.
+const SMALL_PACK_BYTES: u32 = 4 << 10;
 
 /// What a run that passed has to show.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,7 +66,10 @@ impl Run {
     /// The whole run of a seed. Each seed uses only some kinds of fault, so that those meet often.
     pub(crate) fn of_seed(seed: u64, producers: Option<usize>) -> Checked<Report> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let setup = Setup::draw(&mut random, producers);
+        let mut setup = Setup::draw(&mut random, producers);
+        if seed % 5 == 1 {
+            setup.pack_bytes = SMALL_PACK_BYTES;
+        }
         tracing::info!(?setup);
         let mut run = Self::new(setup, random.random())?;
         let (producers, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());

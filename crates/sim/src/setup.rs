@@ -1,6 +1,7 @@
 //! The shape of a chain: its nodes, its parameters, and who has money on it.
 
 use marrowgate_replica::Settings;
+use marrowgate_state::Options;
 use marrowgate_treasury::{Member, Treasury};
 use marrowgate_types::{
     Address, Allocation, Amount, Genesis, Hash, Nonce, Params, Producer, SecretKey, Timestamp,
@@ -55,6 +56,8 @@ pub struct Setup {
     pub params: Params,
     /// Every node's settings.
     pub settings: Settings,
+    /// The size at which a file of state is full.
+    pub pack_bytes: u32,
     /// How many worker contracts there are.
     pub workers: usize,
     /// How many members the treasury has. With none there is no treasury.
@@ -76,6 +79,7 @@ impl Setup {
                 cache_bytes: 1 << 20,
                 ..Settings::default()
             },
+            pack_bytes: Options::default().pack_bytes,
             workers: 2,
             members: 0,
             signer: None,

@@ -85,7 +85,8 @@ impl Replica {
         let params = config.genesis.params.clone();
         let committee = Arc::new(Committee::new(&config.genesis));
         let me = Peer::of(&committee, config.key.address());
-        let options = Options { cache_bytes: config.settings.cache_bytes, ..Options::default() };
+        let options =
+            Options { cache_bytes: config.settings.cache_bytes, pack_bytes: config.pack_bytes };
         let ledger = Ledger::new(&config.genesis, Store::new(disk.clone(), options)?);
         let Recovered { log, manifest, tree, log_final, replayed_bytes } =
             recover(&disk, &ledger, &config.settings)?;

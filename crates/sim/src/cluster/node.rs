@@ -69,6 +69,7 @@ impl Node {
             seeds: (0..setup.seeds).map(|at| at.to_string()).collect(),
             advertise: Some(identity.to_string()),
             settings: setup.settings.clone(),
+            pack_bytes: setup.pack_bytes,
             sign_votes: setup.signer.is_some(),
             ..Config::new(genesis.clone(), key, [0; 32])
         };
