@@ -77,3 +77,13 @@ Five of the six bugs involved followers.
   fate it is back, and seeds 0 to 5 end 6 to 8 deep.
 - One of the replica's own tests read heights at the very moment when a block becomes final. It had
   passed only because its network had no jitter.
+
+## Two equal rows
+
+In the table of what a sweep reaches, "state pruned" and "state sync finished" had the very same counts. No seed wrote the
+128 MiB at which pruning falls due, so it ran only after a sync, and no pack was ever sealed or compacted among faults. One seed
+in five now has packs of 4 KiB. The seed's number decides that, and not a draw, so that the seeds that once found bugs run as before.
+The 20,000 such seeds below 100,000 pruned 347,832 times and found nothing.
+
+The halt checker also excused every I/O error as an injected one, a read past a file's end included. It now excuses only the two
+kinds that the simulated disk injects, and no seed had relied on more.
