@@ -104,8 +104,21 @@ admits one. This needs no local file and no change to the fund. A node that has 
 still knows from the state that its nonce is used and its call is not open.
 
 The sequences are public, so an officer also finds the others' live calls, and sends nothing if
-those reach the threshold. What is left: no node knows all that is pending, so two different officers
-can each send a last approval before a block holds either. Each must then cancel their own.
+those reach the threshold.
+
+No node knows all that is pending, so two different officers could still each send a last approval
+before a block held either. The second waited with its fee reserved, and paid if the first was cancelled.
+
+| Option | Verdict |
+| --- | --- |
+| a short call names the payer, as above | two calls in the line of a locked fund race just as one does |
+| a cancel also writes a stop in the register, which the fund reads | holds even if the second officer's command has died, but lets one officer void the others' waiting payments |
+| each command looks again once a block holds its call, and cancels it if enough approvals are ahead | chosen |
+
+I built only the last. The line gives every officer the same order, so exactly the spares give way.
+It costs the loser two size fees. What is left is a command that dies between sending and the next
+block, in the very block of a race; running it again mends that. A tally that finds the same one
+running ahead of it gives way likewise.
 
 ## Three ways for a stranger to take the lock
 

@@ -10,7 +10,7 @@ use marrowgate_client::api::{CallRequest, ErrorCode, Level, TransactionInfo, TxS
 use marrowgate_client::{Client, Error, Signer, Wait, with_margin};
 use marrowgate_types::{Action, Address, Amount, Call, Params, Transaction, TxId, Units};
 use serde_json::Value;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 use crate::progress::Progress;
@@ -21,9 +21,12 @@ const STALL_MS: u64 = 120_000;
 const STALL_SLOTS: u64 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Until {
+pub(crate) enum Until {
     /// Until the node has it on disk
     None,
+    /// Until a confirmed block holds it, though it may wait or run
+    #[value(skip)]
+    Held,
     /// Until it has ended in a confirmed block
     Confirmed,
     /// Until it has ended and that is saved
@@ -94,7 +97,16 @@ impl<'a> Session<'a> {
     /// What `--wait` and `--timeout` ask for. With `--wait none` it is the least that lets a
     /// later transaction build on an earlier one.
     pub(crate) fn wait(&self) -> Wait {
-        let level = if self.args.wait == Until::Final { Level::Final } else { Level::Confirmed };
+        self.wait_until(self.args.wait)
+    }
+
+    /// Whether `--wait` lets a command end before a block holds its transaction.
+    pub(crate) fn is_hasty(&self) -> bool {
+        self.args.wait == Until::None
+    }
+
+    fn wait_until(&self, until: Until) -> Wait {
+        let level = if until == Until::Final { Level::Final } else { Level::Confirmed };
         Wait { level, timeout: self.args.timeout }
     }
 
@@ -131,17 +143,18 @@ impl<'a> Session<'a> {
 
     /// Signs and sends `action`, and follows it as far as `--wait` says.
     pub(crate) async fn send(&self, action: Action) -> anyhow::Result<TransactionInfo> {
-        self.send_signed(self.signer.sign(action)?).await
+        self.send_until(self.signer.sign(action)?, self.args.wait).await
     }
 
-    /// The same for a transaction that is already signed.
-    pub(crate) async fn send_signed(
+    /// The same for a transaction that is already signed, as far as `until`.
+    pub(crate) async fn send_until(
         &self,
         transaction: Transaction,
+        until: Until,
     ) -> anyhow::Result<TransactionInfo> {
         let id = transaction.id();
         eprintln!("sending transaction {id}");
-        match self.follow(id, Some(&transaction)).await {
+        match self.follow(id, Some(&transaction), until).await {
             Err(error) if error.code() == Some(ErrorCode::CannotPay) => {
                 let address = self.signer.address();
                 let coins =
@@ -154,16 +167,17 @@ impl<'a> Session<'a> {
 
     /// Follows a transaction that a block already holds, as far as `--wait` says.
     pub(crate) async fn join(&self, id: TxId) -> anyhow::Result<TransactionInfo> {
-        Ok(self.follow(id, None).await?)
+        Ok(self.follow(id, None, self.args.wait).await?)
     }
 
     async fn follow(
         &self,
         id: TxId,
         unsent: Option<&Transaction>,
+        until: Until,
     ) -> Result<TransactionInfo, Error> {
-        if self.args.wait != Until::None {
-            return self.wait_for(id, unsent).await;
+        if until != Until::None {
+            return self.wait_for(id, unsent, until).await;
         }
         self.client.submit(unsent.map_or(&[], std::slice::from_ref)).await?;
         let unknown = |cause| Error::OutcomeUnknown { id, cause };
@@ -175,25 +189,29 @@ impl<'a> Session<'a> {
         &self,
         id: TxId,
         unsent: Option<&Transaction>,
+        until: Until,
     ) -> Result<TransactionInfo, Error> {
-        let (mut progress, moved) = (Progress::new(), Notify::new());
+        let (mut progress, moved, held) = (Progress::new(), Notify::new(), SetOnce::new());
         let mut standing = None;
         let watch = |info: &TransactionInfo| {
             // For a call that waits or runs, every block is progress.
             if matches!(info.status, TxStatus::Waiting | TxStatus::Running) {
                 moved.notify_one();
+                _ = held.set(info.clone());
             }
             standing = Some(show::standing(info));
             progress.follow(info);
         };
+        let wait = self.wait_until(until);
         let ending = async {
             match unsent {
-                Some(transaction) => self.client.send(transaction, self.wait(), watch).await,
-                None => self.client.wait(id, self.wait(), watch).await,
+                Some(transaction) => self.client.send(transaction, wait, watch).await,
+                None => self.client.wait(id, wait, watch).await,
             }
         };
         tokio::select! {
             ended = ending => return ended,
+            info = held.wait(), if until == Until::Held => return Ok(info.clone()),
             () = self.stall(&moved) => {}
         }
         let last_seen = standing.map(|standing| format!(" ({standing})")).unwrap_or_default();

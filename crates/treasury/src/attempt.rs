@@ -4,10 +4,13 @@
 //! after all. An officer's *attempts* at an id therefore take their nonces from a sequence that
 //! the id fixes, and each is made only when the one before has ended. Two that are made at once
 //! share a nonce: the chain admits one, and a cancel of either names both.
+//!
+//! Different officers share no nonce, and no node knows all that is pending. So an officer looks
+//! again once a block holds their call, and cancels it if the calls ahead make it a *spare*.
 
 use std::collections::BTreeSet;
 
-use marrowgate_client::api::{JsonAction, Level, TransactionInfo};
+use marrowgate_client::api::{JsonAction, Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse, Wait, start_of_word};
 use marrowgate_types::{Address, Hash, Nonce, TxId, encode};
 
@@ -20,6 +23,15 @@ pub enum Attempt {
     Send(Nonce),
     /// Sends nothing, because this call is under way and needs no help.
     Follow(TxId),
+}
+
+/// An officer's waiting call that the payment does not need. They should cancel it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Spare {
+    /// What the cancel names.
+    pub nonce: Nonce,
+    /// The call ahead of it that pays.
+    pub payer: TxId,
 }
 
 /// An officer's first attempt that has not ended.
@@ -37,46 +49,114 @@ pub async fn next_attempt(
     order: &Order,
 ) -> Result<Attempt, Error> {
     let client = &client.at(Level::Confirmed);
-    let reader = Reader::new(client, treasury);
-    let officers = reader.officers().await?;
-    let mut others = Vec::new();
-    for &other in officers.addresses.iter().filter(|&&other| other != officer) {
-        if let Latest::Live(call) = latest(client, treasury, other, &order.id).await? {
-            others.push(call);
+    let calls = Calls::read(client, treasury, officer, order, Level::Final).await?;
+    match &calls.own {
+        Latest::Unused(nonce) => {
+            let payer = calls.payer(client, order, u64::MAX).await?;
+            Ok(payer.map_or(Attempt::Send(*nonce), Attempt::Follow))
         }
+        Latest::Live(call) if approves(client, call.id, order, &calls.proposals).await? => {
+            Ok(Attempt::Follow(call.id))
+        }
+        Latest::Live(call) => Err(Error::UnderWay { id: order.id.clone(), call: call.id }),
     }
-    let own = latest(client, treasury, officer, &order.id).await?;
-    // Read after the calls, so that an approval which is recorded meanwhile is not missed.
-    let mut proposals: Vec<Proposal<FundAction>> = reader.proposals_of(treasury.fund).await?;
-    proposals.retain(|proposal| proposal.action.order == *order);
-    let nonce = match own {
-        Latest::Unused(nonce) => nonce,
-        Latest::Live(call) if approves(client, call.id, order, &proposals).await? => {
-            return Ok(Attempt::Follow(call.id));
-        }
-        Latest::Live(call) => return Err(Error::UnderWay { id: order.id.clone(), call: call.id }),
-    };
-
-    let revision = reader.summary().await?.revision;
-    let current = proposals.iter().filter(|it| it.action.revision.is_none_or(|it| it == revision));
-    let mut approvers: BTreeSet<_> = current.flat_map(|it| it.approvers.clone()).collect();
-    others.sort_by_key(|call| call.waiting.as_ref().map(|waiting| waiting.place));
-    for call in others {
-        if approves(client, call.id, order, &proposals).await? {
-            approvers.insert(call.sender);
-            if approvers.len() >= officers.threshold.into() {
-                return Ok(Attempt::Follow(call.id));
-            }
-        }
-    }
-    Ok(Attempt::Send(nonce))
 }
 
+/// The call of `officer` for `order`, if a block holds it and it is a spare. Of any number of
+/// officers who ask, those whose calls are needed get none.
+pub async fn spare_attempt(
+    client: &Client,
+    treasury: Treasury,
+    officer: Address,
+    order: &Order,
+) -> Result<Option<Spare>, Error> {
+    // No nonce is picked here, so there is no need to wait until an earlier end is final.
+    let (client, ends) = (&client.at(Level::Confirmed), Level::Confirmed);
+    loop {
+        let Latest::Live(own) = latest(client, treasury, officer, &order.id, ends).await? else {
+            return Ok(None);
+        };
+        let Some(own_place) = place(&own) else { return Ok(None) };
+        let calls = Calls::read(client, treasury, officer, order, ends).await?;
+        // Places can be compared only if the line has not moved while they were read.
+        if matches!(&calls.own, Latest::Live(again) if place(again) == Some(own_place)) {
+            let payer = calls.payer(client, order, own_place).await?;
+            return Ok(payer.map(|payer| Spare { nonce: own.nonce, payer }));
+        }
+    }
+}
+
+/// How far the officers have come with an order.
+struct Calls {
+    own: Latest,
+    /// The other officers' live calls for its id, in the order in which they run.
+    others: Vec<TransactionInfo>,
+    proposals: Vec<Proposal<FundAction>>,
+    /// Those whose approvals are recorded and have not lapsed.
+    approvers: BTreeSet<Address>,
+    threshold: usize,
+}
+
+impl Calls {
+    async fn read(
+        client: &Client,
+        treasury: Treasury,
+        officer: Address,
+        order: &Order,
+        ends: Level,
+    ) -> Result<Self, Error> {
+        let reader = Reader::new(client, treasury);
+        let officers = reader.officers().await?;
+        let mut others = Vec::new();
+        for &other in officers.addresses.iter().filter(|&&other| other != officer) {
+            if let Latest::Live(call) = latest(client, treasury, other, &order.id, ends).await? {
+                others.push(*call);
+            }
+        }
+        others.sort_by_key(place);
+        let own = latest(client, treasury, officer, &order.id, ends).await?;
+        // Read after the calls, so that an approval which is recorded meanwhile is not missed.
+        let mut proposals: Vec<Proposal<FundAction>> = reader.proposals_of(treasury.fund).await?;
+        proposals.retain(|proposal| proposal.action.order == *order);
+        let revision = reader.summary().await?.revision;
+        let current =
+            proposals.iter().filter(|it| it.action.revision.is_none_or(|it| it == revision));
+        let approvers = current.flat_map(|it| it.approvers.clone()).collect();
+        Ok(Self { own, others, proposals, approvers, threshold: officers.threshold.into() })
+    }
+
+    /// The other officer's call that brings the last approval, if it is ahead of the place `before`.
+    async fn payer(
+        &self,
+        client: &Client,
+        order: &Order,
+        before: u64,
+    ) -> Result<Option<TxId>, Error> {
+        let mut approvers = self.approvers.clone();
+        for call in self.others.iter().take_while(|call| place(call) < Some(before)) {
+            if approves(client, call.id, order, &self.proposals).await? {
+                approvers.insert(call.sender);
+                if call.status == TxStatus::Running || approvers.len() >= self.threshold {
+                    return Ok(Some(call.id));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A live call's place in line. One that runs has none, which sorts first.
+fn place(call: &TransactionInfo) -> Option<u64> {
+    call.waiting.as_ref().map(|waiting| waiting.place)
+}
+
+/// An attempt has ended once its end has reached the level `ends`.
 async fn latest(
     client: &Client,
     treasury: Treasury,
     officer: Address,
     id: &str,
+    ends: Level,
 ) -> Result<Latest, Error> {
     let Hash(digest) = Hash::of(&encode(&(treasury.fund, id)));
     let mut nonce = start_of_word(u64::from_le_bytes(digest.as_chunks().0[0]));
@@ -85,7 +165,7 @@ async fn latest(
             NonceUse::Unused => return Ok(Latest::Unused(nonce)),
             NonceUse::By(call) if !call.status.has_ended() => return Ok(Latest::Live(call)),
             // Until its end is final, a change of fork could revive it.
-            NonceUse::By(call) if !call.r#final => {
+            NonceUse::By(call) if !call.outcome().has_ended_at(ends) => {
                 client.wait(call.id, Wait::FINAL, |_| {}).await?;
             }
             NonceUse::By(_) | NonceUse::Forgotten => {}

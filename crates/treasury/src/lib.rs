@@ -2,7 +2,8 @@
 //!
 //! [`Treasury`] builds every operation as a plain call and does no I/O. [`Reader`] reads a treasury
 //! through a node, and [`create`] and [`import`] send the many transactions that a sheet takes.
-//! Ask [`next_attempt`] before sending a payment that may have been sent before.
+//! Ask [`next_attempt`] before sending a payment that may have been sent before, and
+//! [`spare_attempt`] once a block holds it.
 
 mod attempt;
 mod calls;
@@ -16,7 +17,7 @@ mod retirement;
 pub mod sheet;
 pub mod units;
 
-pub use attempt::{Attempt, next_attempt};
+pub use attempt::{Attempt, Spare, next_attempt, spare_attempt};
 pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::Dividend;

@@ -29,5 +29,8 @@ pub(crate) async fn run(Args { id, wait }: Args, global: &Global) -> anyhow::Res
         bail!("nothing was cancelled: transaction {winner} took its place ({standing})");
     }
     ensure!(!target.status.has_ended(), "it is too late to cancel: it {}", show::standing(&target));
+    if let Some(waiting) = target.progress.map(|live| live.waiting).filter(|&calls| calls > 0) {
+        eprintln!("the calls that wait behind it ({waiting}) will go ahead");
+    }
     session.send_and_report(Action::Cancel { nonce: target.nonce }).await
 }

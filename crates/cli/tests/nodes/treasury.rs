@@ -1,15 +1,18 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
 use std::fmt::Write;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::process::Stdio;
 
 use marrowgate_client::Wait;
+use marrowgate_client::api::Level;
 use marrowgate_treasury::{ImportPlan, Member, Reader, Register, Replaced};
 use marrowgate_types::{Action, Address, Amount, Hash, Params, TxId, Units, encode};
 use serde_json::{Value, json};
 
 use crate::program::{Ran, command};
-use crate::support::{self, Network, block_on};
+use crate::support::{self, Network, Running, block_on};
 
 /// A devnet, with the key files `ann` (which is rich), `bob` and `member` in its folder.
 pub(crate) struct Office {
@@ -66,6 +69,37 @@ impl Office {
     /// The transaction that a command sends or follows, without waiting for it.
     fn start(&self, key: &str, words: &str) -> TxId {
         serde_json::from_value(self.run(key, &format!("{words} --wait none"))["id"].take()).unwrap()
+    }
+
+    /// Runs `work` while two of three producers are paused.
+    fn without_blocks<T>(&self, work: impl FnOnce() -> T) -> T {
+        (1..3).for_each(|node| self.network.devnet.node(node).pause().unwrap());
+        let done = work();
+        (1..3).for_each(|node| self.network.devnet.node(node).resume().unwrap());
+        done
+    }
+
+    /// Starts a command, and returns it with its transaction once the node has that.
+    fn pending(&self, key: &str, words: &str) -> (Running, TxId) {
+        let mut command = command(self.dir(), &self.words(key, words));
+        command.args(["--json", "--wait", "none"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = Running(command.spawn().unwrap());
+        let mut lines = BufReader::new(child.0.stderr.as_mut().unwrap()).lines();
+        let call =
+            lines.find_map(|it| it.unwrap().strip_prefix("sending transaction ")?.parse().ok());
+        let (call, client) = (call.unwrap(), self.network.client(0));
+        support::until("it to be pending", || block_on(client.transaction(call)).unwrap());
+        (child, call)
+    }
+
+    /// Has commands send before a block holds any of them, and returns what each then follows.
+    fn race(&self, commands: [(&str, &str); 2]) -> [TxId; 2] {
+        let racers = self.without_blocks(|| commands.map(|(key, words)| self.pending(key, words)));
+        racers.map(|(mut child, _)| {
+            let mut printed: Value =
+                serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
+            serde_json::from_value(printed["id"].take()).unwrap()
+        })
     }
 
     fn until(&self, call: TxId, status: &str) {
@@ -234,11 +268,9 @@ fn a_third_approval_of_a_waiting_dividend_does_not_outlive_the_cancel_of_the_sec
 fn repeats_of_a_pending_dividend_are_all_stopped_by_one_cancel() {
     let (office, treasury) = slow_office(3);
     let dividend = format!("treasury dividend {treasury} 10 --id q1");
-    (1..3).for_each(|node| office.network.devnet.node(node).pause().unwrap());
-    let mut calls =
-        ["0.000001", "0.000002"].map(|tip| office.start("ann", &format!("{dividend} --tip {tip}")));
+    let start = |tip| office.start("ann", &format!("{dividend} --tip {tip}"));
+    let mut calls = office.without_blocks(|| ["0.000001", "0.000002"].map(start));
     assert_ne!(calls[0], calls[1]);
-    (1..3).for_each(|node| office.network.devnet.node(node).resume().unwrap());
     let client = office.network.client(0);
     let running = || block_on(client.computations()).unwrap().computations.pop();
     let winner = support::until("the payout to begin", running).id;
@@ -247,6 +279,65 @@ fn repeats_of_a_pending_dividend_are_all_stopped_by_one_cancel() {
     office.refuses("ann", &format!("cancel {}", calls[0]), &format!("{winner} took its place"));
     office.run("ann", &format!("cancel {winner}"));
     office.assert_nothing_is_paid(treasury);
+}
+
+#[test]
+fn of_two_officers_who_send_the_last_approval_at_once_the_second_cancels_and_follows_the_first() {
+    let (office, treasury) = slow_office(3);
+    let [ann, bob, cat] = ["ann", "bob", "member"].map(|key| office.address(key));
+    office.run("ann", &format!("transfer {cat} 100"));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} {cat} --threshold 2"));
+    let client = office.network.client(0);
+    // The first pair finds the fund free, and the second waits behind the first.
+    let payers = ["q1", "q2"].map(|id| {
+        let dividend = format!("treasury dividend {treasury} 10 --id {id}");
+        let proposal = office.run("ann", &dividend)["proposal"].take();
+        [dividend, format!("treasury approve {treasury} {}", proposal.as_str().unwrap())]
+    });
+    let payers = payers.map(|[dividend, approve]| {
+        let calls = office.race([("bob", &dividend), ("member", &approve)]);
+        assert_eq!(calls[0], calls[1]);
+        block_on(client.transaction(calls[0])).unwrap().unwrap()
+    });
+    let lines = block_on(client.at(Level::Confirmed).lines()).unwrap().lines;
+    assert_eq!(lines.iter().map(|line| line.length).collect::<Vec<_>>(), [1]);
+    for payer in payers.iter().rev() {
+        let key = if payer.sender == bob { "bob" } else { "member" };
+        office.run(key, &format!("cancel {}", payer.id));
+    }
+    office.assert_nothing_is_paid(treasury);
+}
+
+#[test]
+fn a_spare_approval_whose_command_was_killed_is_cancelled_by_running_it_again() {
+    let (office, treasury) = slow_office(3);
+    let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 1"));
+    let dividend = format!("treasury dividend {treasury} 10 --id q1");
+    let sent = office.without_blocks(|| {
+        ["ann", "bob"].map(|key| office.pending(key, &dividend)).map(|(_killed, call)| call)
+    });
+    let client = office.network.client(0);
+    support::until("a spare", || block_on(client.lines()).unwrap().lines.pop());
+    let calls = ["ann", "bob"].map(|key| office.start(key, &dividend));
+    assert_eq!(calls[0], calls[1]);
+    office.run(if calls[0] == sent[0] { "ann" } else { "bob" }, &format!("cancel {}", calls[0]));
+    office.assert_nothing_is_paid(treasury);
+}
+
+#[test]
+fn a_dry_runs_max_fee_is_exactly_what_the_largest_call_for_the_dividend_needs() {
+    let office = Office::open();
+    let (treasury, officer) = (office.create(&members(300)), office.address("member"));
+    office.run("ann", &format!("treasury officers {treasury} {officer} --threshold 1"));
+    let dividend =
+        format!("treasury dividend {treasury} 10 --tip 0.000003 --id {}", "q".repeat(64));
+    let max_fee = office.run("ann", &format!("{dividend} --dry-run"))["max_fee"].take();
+    let max_fee: Amount = serde_json::from_value(max_fee).unwrap();
+    office.run("ann", &format!("transfer {officer} {}", (max_fee - Amount(1)).to_coins(6)));
+    office.refuses("member", &dividend, "has too few coins");
+    office.run("ann", &format!("transfer {officer} 0.000001"));
+    assert_eq!(office.run("member", &dividend)["decision"], "done");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The tip, the fee and the time of a long call at the present load.
 
 use anyhow::Context;
-use marrowgate_types::{Amount, Units};
+use marrowgate_ledger::NONCE_WORD_UNITS;
+use marrowgate_types::{Amount, Call, Nonce, Units};
 
 use super::desk::{Books, Notes};
 use crate::show;
@@ -14,6 +15,7 @@ pub(super) struct Cost {
     pub(super) tip: Amount,
     cap: Amount,
     leading_tip: Amount,
+    /// The most that the sender can pay: for the size, a new word of nonces and all the units.
     fee: Amount,
     blocks: u64,
 }
@@ -22,14 +24,20 @@ impl Cost {
     /// With no `tip` given, it offers the one that leads the queue, up to the cap.
     pub(super) async fn now(
         books: &Books,
-        units: Units,
+        call: &Call,
         tip: Option<Amount>,
     ) -> anyhow::Result<Self> {
         let (params, queue) = (&books.params, books.client.computations().await?);
         let cap =
             params.unit_price.checked_times(TIP_CAP).context("the unit price is too large")?;
         let (tip, leading_tip) = (tip.unwrap_or(queue.leading_tip.min(cap)), queue.leading_tip);
-        let fee = params.unit_price.checked_add(tip).and_then(|price| price.checked_times(units));
+        let units = call.max_units;
+        let entry_units =
+            books.unsigned(call.contract, Nonce::ZERO, call.clone()).await?.size_units()
+                + NONCE_WORD_UNITS;
+        let prepaid = params.unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
+        let fee =
+            prepaid.and_then(|it| it.checked_add(params.unit_price.checked_times(entry_units)?));
         let blocks = if tip >= leading_tip {
             units.0.div_ceil(queue.lead_units.0.max(1))
         } else {
@@ -60,9 +68,7 @@ impl Cost {
             )
             .add(
                 "fee",
-                format_args!(
-                    "at most {fee} for {units} units, plus the call's size; the rest is refunded"
-                ),
+                format_args!("at most {fee}, with {units} units prepaid; unused ones are refunded"),
             )
             .add("time", time);
         notes.json.extend([

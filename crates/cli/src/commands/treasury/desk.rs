@@ -5,9 +5,11 @@ use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Computation, Level, TransactionInfo};
-use marrowgate_treasury::{Attempt, Decision, Order, Reader, Treasury, next_attempt};
+use marrowgate_treasury::{
+    Attempt, Decision, Error, Order, Reader, Spare, Treasury, next_attempt, spare_attempt,
+};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Params, Signature, Transaction, TxId, Units,
+    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId, Units,
 };
 use serde_json::{Map, Value, json};
 use tokio::sync::Notify;
@@ -15,7 +17,7 @@ use tokio::sync::Notify;
 use super::cost::Cost;
 use super::pay;
 use crate::Global;
-use crate::send::{CallArgs, Session, WaitArgs, connect};
+use crate::send::{CallArgs, Session, Until, WaitArgs, connect};
 use crate::show::{self, Fields};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
@@ -84,10 +86,19 @@ impl Books {
         };
         let Some(info) = self.client.transaction(id).await? else { return Ok(None) };
         // The node may lack the block that holds its input, but the id commits to that.
-        let (chain, nonce) = (self.client.genesis().await?.chain(), info.nonce);
-        let action = Action::Call(Call { max_units, tip, ..call.clone() });
-        let body = Body { chain, sender, nonce, expires: None, action };
-        Ok((Transaction::new(body, Signature::ZERO)?.id() == id).then_some(id))
+        let same = self.unsigned(sender, info.nonce, Call { max_units, tip, ..call.clone() });
+        Ok((same.await?.id() == id).then_some(id))
+    }
+
+    /// A call's transaction without a signature, which has the id and the size of the signed one.
+    pub(super) async fn unsigned(
+        &self,
+        sender: Address,
+        nonce: Nonce,
+        call: Call,
+    ) -> anyhow::Result<Transaction> {
+        let (chain, action) = (self.client.genesis().await?.chain(), Action::Call(call));
+        Ok(Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)?)
     }
 
     /// Whether the transaction `id` is known to make this very call, with whatever tip and units.
@@ -187,47 +198,72 @@ impl Desk<'_> {
         call: Call,
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
-        let info = match self.books.running_as(&call).await? {
-            Some(id) => self.join(id).await?,
-            None => self.session.send(Action::Call(self.prepare(call).await?)).await?,
+        let id = match self.books.running_as(&call).await? {
+            Some(id) => under_way(id),
+            None => self.start(call).await?,
         };
-        self.report(&info, describe)
+        self.report(&self.session.join(id).await?, describe)
+    }
+
+    /// Sends `call`, and returns the transaction to follow: this one, or one like it that began first.
+    async fn start(&self, call: Call) -> anyhow::Result<TxId> {
+        let transaction =
+            self.session.signer.sign(Action::Call(self.prepare(call.clone()).await?))?;
+        let until = if self.session.is_hasty() { Until::None } else { Until::Held };
+        let sent = self.session.send_until(transaction, until).await?;
+        if sent.waiting.is_some()
+            && let Some(first) = self.books.running_as(&call).await?.filter(|&id| id != sent.id)
+        {
+            return self.give_way(sent.nonce, first).await;
+        }
+        Ok(sent.id)
     }
 
     /// Sends `call`, which approves `order`, unless enough calls for that are under way.
     pub(super) async fn pay(&self, order: &Order, call: Call) -> anyhow::Result<()> {
+        let Session { client, signer, .. } = &self.session;
         let attempt = match self.books.running_as(&call).await? {
             Some(id) => Attempt::Follow(id),
-            None => self.next_attempt(order).await?,
+            None => self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?,
         };
-        let info = match attempt {
-            Attempt::Follow(id) => self.join(id).await?,
-            Attempt::Send(nonce) => {
-                let action = Action::Call(self.prepare(call.clone()).await?);
-                let sent =
-                    self.session.send_signed(self.session.signer.sign_with(nonce, action)?).await?;
-                match sent.failure.as_ref().and_then(|failure| failure.winner) {
-                    // An earlier attempt was still pending. If a cancel won instead, this has failed.
-                    Some(winner) if self.books.is_like(winner, &call).await? => {
-                        self.join(winner).await?
-                    }
-                    _ => sent,
-                }
-            }
+        let mut id = match attempt {
+            Attempt::Follow(id) => under_way(id),
+            Attempt::Send(nonce) => self.attempt(nonce, call).await?,
         };
-        let decimals = self.books.params.decimals;
+        let spare = spare_attempt(client, self.treasury, signer.address(), order);
+        if let Some(Spare { nonce, payer }) = self.ask(spare).await? {
+            id = self.give_way(nonce, payer).await?;
+        }
+        let (info, decimals) = (self.session.join(id).await?, self.books.params.decimals);
         self.report(&info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
     }
 
-    async fn next_attempt(&self, order: &Order) -> anyhow::Result<Attempt> {
-        let Session { client, signer, .. } = &self.session;
-        let deciding = next_attempt(client, self.treasury, signer.address(), order);
-        self.session.unless_stalled(&Notify::new(), deciding).await
+    /// Sends a payment's call, and returns the transaction that has its nonce.
+    async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TxId> {
+        // Only a block shows whether another officer was quicker, so even `--wait none` waits for one.
+        let is_alone = self.books.reader.officers().await?.addresses.len() == 1;
+        let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
+        let action = Action::Call(self.prepare(call.clone()).await?);
+        let transaction = self.session.signer.sign_with(nonce, action)?;
+        let sent = self.session.send_until(transaction, until).await?;
+        Ok(match sent.failure.and_then(|failure| failure.winner) {
+            // An earlier attempt was still pending. If a cancel won instead, this has failed.
+            Some(winner) if self.books.is_like(winner, &call).await? => under_way(winner),
+            _ => sent.id,
+        })
     }
 
-    async fn join(&self, id: TxId) -> anyhow::Result<TransactionInfo> {
-        eprintln!("this is already under way: following transaction {id}");
-        self.session.join(id).await
+    /// Cancels the signer's call, which waits behind `first` for the same work, and returns that.
+    /// The cancel fails only if the call has ended, which leaves nothing to stop.
+    async fn give_way(&self, nonce: Nonce, first: TxId) -> anyhow::Result<TxId> {
+        eprintln!("the same was sent at the same time and came first: cancelling your call");
+        let cancel = self.session.signer.sign(Action::Cancel { nonce })?;
+        self.session.send_until(cancel, Until::Held).await?;
+        Ok(under_way(first))
+    }
+
+    async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
+        self.session.unless_stalled(&Notify::new(), question).await
     }
 
     fn report<T: BorshDeserialize>(
@@ -267,7 +303,7 @@ impl Desk<'_> {
         let tip = self.args.tip(&self.books.params)?;
         call.tip = tip.unwrap_or_default();
         if ran_out || trial.units > self.books.params.step_units {
-            let cost = Cost::now(&self.books, call.max_units, tip).await?;
+            let cost = Cost::now(&self.books, &call, tip).await?;
             eprintln!("{}", cost.notes(&self.books).text);
             call.tip = cost.tip;
         }
@@ -293,4 +329,9 @@ impl Desk<'_> {
             }
         }
     }
+}
+
+fn under_way(id: TxId) -> TxId {
+    eprintln!("this is already under way: following transaction {id}");
+    id
 }

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::{Dividend, Row, units};
+use marrowgate_treasury::{Dividend, MAX_ID_BYTES, Row};
 use marrowgate_types::{Address, Amount};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -49,8 +49,11 @@ pub(super) async fn dry_run(send: &SendArgs, coins: &str, global: &Global) -> an
     let books = Books::open(connect(global).await?.at(Level::Confirmed), send.treasury).await?;
     let dividend = books.reader.dry_run(parse_coins(coins, &books.params)?).await?;
     let tip = send.call.tip(&books.params)?;
-    let units = send.call.max_units.unwrap_or(units::payout(dividend.rows.len() as u64));
-    let mut notes = Cost::now(&books, units, tip).await?.notes(&books);
+    // No call for this dividend, whatever its id, and no approval of it is larger than this.
+    let (id, members) = ("x".repeat(MAX_ID_BYTES), dividend.rows.len() as u64);
+    let mut call = books.reader.treasury().dividend(&id, dividend.amount, members);
+    call.max_units = send.call.max_units.unwrap_or(call.max_units);
+    let mut notes = Cost::now(&books, &call, tip).await?.notes(&books);
     let balance = books.balance(send.treasury).await?;
     notes.add_money("balance", balance, books.params.decimals);
     if balance < dividend.amount {
