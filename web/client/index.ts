@@ -8,5 +8,5 @@ export * from "./errors.ts";
 export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
 export { Key } from "./key.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
-export { encodeBody, isSigned, Signer, signBody, transactionId } from "./transaction.ts";
+export { encodeBody, isSigned, maxFee, Signer, signBody, transactionId } from "./transaction.ts";
 export * from "./treasury.ts";

@@ -2,11 +2,15 @@
 
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
-import type { Action, Address, Body, Hex, Transaction } from "./api.ts";
+import type { Action, Address, Amount, Body, Call, Hex, Transaction } from "./api.ts";
 import * as borsh from "./borsh.ts";
 import { holds, type Key, statement } from "./key.ts";
 
 const NONCES_PER_WORD = 256;
+const NONCE_WORD_UNITS = 12;
+const BYTES_PER_UNIT = 4;
+/** The chain, the sender, the nonce, no expiry, and the signature. */
+const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + 64;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 
@@ -45,6 +49,13 @@ export function encodeBody(body: Body): borsh.Bytes {
 
 export function transactionId(body: Body): Hex {
   return bytesToHex(borsh.digest("txid", encodeBody(body)));
+}
+
+/** The most that a call which never expires can cost. A node refuses it from a sender who has less. */
+export function maxFee(call: Call, unitPrice: Amount): Amount {
+  const size = Math.ceil((ENVELOPE_BYTES + encodeAction(call).length) / BYTES_PER_UNIT);
+  const prepaid = BigInt(call.max_units) * (BigInt(unitPrice) + BigInt(call.tip));
+  return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid}`;
 }
 
 function message(body: Body): borsh.Bytes {

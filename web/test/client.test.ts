@@ -46,6 +46,16 @@ test("a refusal names its cause", async () => {
   assert.equal(await client.contract(signer.address), null);
 });
 
+test("a call's most fee is exactly what its sender must hold", async () => {
+  const [load, payer] = [await net.deployLoad(), await client.signer(mg.Key.generate())];
+  const call = load.call("count", {}, 1000, { tip: "3" });
+  const short = BigInt(mg.maxFee(call, genesis.params.unit_price)) - 1n;
+  await net.send({ type: "transfer", to: payer.address, amount: `${short}` });
+  await assert.rejects(client.send(payer.sign(call)), { code: "cannot_pay" });
+  await net.send({ type: "transfer", to: payer.address, amount: "1" });
+  assert.equal((await client.send(payer.sign(call))).status, "succeeded");
+});
+
 test("a call waits behind a computation, and a time-out leaves its outcome unknown", async () => {
   const load = await net.deployLoad();
   assert.throws(() => load.call("churn", { sead: 1 }, 1), /no field "sead"/);

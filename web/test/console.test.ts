@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 
 import { after, test } from "node:test";
-import { Key, Treasury } from "../client/index.ts";
+import { Key, maxFee, Treasury } from "../client/index.ts";
 import { launch, PHONE, visit } from "./browser.ts";
 import { crowd, Devnet, endless, until } from "./devnet.ts";
 
@@ -103,6 +103,26 @@ test("a member votes from a phone with a key that is never sent or stored", asyn
   await see("700 shares, of 1 member");
   await shoot("tallied");
   assert.equal(await page.getByRole("radio").count(), 0);
+});
+
+test("only its sender's key cancels a waiting call, even with all its money reserved", async (t) => {
+  const [owner, call] = [Key.generate(), load.call("count", {}, 1000)];
+  const amount = maxFee(call, (await net.client.genesis()).params.unit_price);
+  await net.send({ type: "transfer", to: owner.address, amount });
+  const id = await net.client.submit((await net.client.signer(owner)).sign(call));
+  const { page, open, see, shoot } = await visit(t, browser, net.api, PHONE);
+  await open("transaction", id);
+  await see("Number 2 in line");
+  await page.getByLabel("Open key file").setInputFiles(keyFile(member));
+  await see("the open key is another");
+  assert.equal(await page.getByRole("button", { name: /cancel/i }).count(), 0);
+  await page.getByLabel("Open key file").setInputFiles(keyFile(owner));
+  await page.getByRole("button", { name: "Cancel this transaction" }).click();
+  await shoot("cancel");
+  await page.getByRole("button", { name: "Sign and cancel" }).click();
+  await see("no effect but its fee");
+  assert.equal((await net.client.wait(id)).failure?.code, "cancelled");
+  assert.notEqual((await net.client.account(owner.address)).balance, "0");
 });
 
 test("a new key has no vote, and is remembered only on request", async (t) => {

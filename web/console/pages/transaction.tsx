@@ -18,6 +18,7 @@ import {
   type Tone,
   TransactionLink,
 } from "../parts/basics.tsx";
+import { Cancel } from "../parts/cancel.tsx";
 import { Progress } from "../parts/progress.tsx";
 import { Paged } from "../parts/table.tsx";
 import { Value } from "../parts/value.tsx";
@@ -214,6 +215,7 @@ function Details({ info }: { info: TransactionInfo }) {
           </Paged>
         </Card>
       )}
+      <Cancel info={info} />
     </>
   );
 }

@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import {
   type Ballot,
   type Key,
+  maxFee,
   messageOf,
   OutcomeUnknown,
   type Standing,
@@ -13,7 +14,7 @@ import {
   transactionId,
 } from "../../client/index.ts";
 import { count, duration, percent } from "../format.ts";
-import { confirmed, SLOW, sender, useLoad } from "../node.ts";
+import { confirmed, SLOW, sender, useChain, useLoad } from "../node.ts";
 import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
 
 interface Props {
@@ -57,7 +58,7 @@ function Outcome({ transaction, info, error }: Sending) {
     return (
       <Notice tone="warn">
         Your vote {link} is number {count(place)} in line, for about {duration(estimate_ms)}. You
-        can close this page.
+        can close this page, or follow the link to cancel it.
       </Notice>
     );
   }
@@ -85,8 +86,9 @@ function Cast({
     [choice],
     SLOW,
   );
-  const affordable =
-    quote.value && BigInt(quote.value.balance) >= BigInt(quote.value.simulation.fee);
+  const { unit_price } = useChain().genesis.params;
+  const fee = quote.value && maxFee(quote.value.action, unit_price);
+  const affordable = quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee);
   const busy = sending !== null && !sending.error && !sending.info?.final;
   const send = async (event: Event) => {
     event.preventDefault();
@@ -131,9 +133,9 @@ function Cast({
         <button class="primary" type="submit" disabled={!affordable || busy}>
           {standing.choice === null ? "Sign and vote" : "Sign and change vote"}
         </button>
-        {quote.value && (
+        {fee && (
           <span class="soft">
-            Fee: about <Coins amount={quote.value.simulation.fee} />
+            Fee: at most <Coins amount={fee} />
           </span>
         )}
       </div>
