@@ -1,9 +1,8 @@
-"""The command line. It exits with 0 if every promise held, and 1 if not or if the run was too short."""
+"""The command line. It exits with 0 if every promise held, and 1 if not or if the run was incomplete."""
 
 import argparse
 import asyncio
 import contextlib
-import gzip
 import json
 import sys
 from collections import Counter
@@ -12,13 +11,37 @@ from pathlib import Path
 from .checks import violations
 from .devnet import Devnet
 from .model import Model
-from .record import Down, Fault, Record, Writer
-from .recorder import Plan, record, say
+from .record import Down, Fault, Mishap, Record, Writer
+from .recorder import Nodes, Plan, record, say
 from .workload import KEYS, Load
 
 RECORD = "record.jsonl.gz"
 SHOWN = 5
-MUST_REACH = ("dividends", "calls that waited", "computations succeeded", "deposits under a lock")
+MUST_REACH = (
+    "dividends",
+    "calls that waited",
+    "computations succeeded",
+    "deposits under a lock",
+    "approvals short of the threshold",
+    "changes of officers",
+    "amendments",
+    "grants",
+    "tallies",
+    "imports",
+    "exports",
+    "proofs",
+)
+# These depend on timing, or on the faults and nodes chosen.
+SHOULD_REACH = (
+    "dividends while the register changed",
+    "approvals of what has lapsed",
+    "votes that waited past the deadline",
+    "exports after the register changed",
+    "exports by a node without the dividend's block",
+    "proofs with credits not yet folded",
+    "transactions that only followers acknowledged",
+    "answers of a spared follower",
+)
 
 
 def arguments() -> argparse.Namespace:
@@ -31,6 +54,7 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--members", type=int, default=20_000, help="members of the treasury")
     run.add_argument("--probes", type=int, default=50, help="contracts that run long calls at once")
     run.add_argument("--waiting", type=int, default=3000, help="calls sent to wait behind one lock")
+    run.add_argument("--voters", type=int, default=150, help="members of each small treasury")
 
     parser = argparse.ArgumentParser(prog="python3 -m promisecheck")
     commands = parser.add_subparsers(dest="command", required=True)
@@ -42,14 +66,17 @@ def arguments() -> argparse.Namespace:
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")
     attach.add_argument("--doomed", nargs="*", default=[], metavar="URL", help="nodes that will lose a disk")
+    attach.add_argument("--spared", nargs="*", default=[], metavar="URL", help="followers that no fault hits")
     attach.add_argument("--alone", action="store_true", help="nobody else sends: check the fee account too")
     commands.add_parser("check", help="check a record again").add_argument("out", type=Path)
 
     args = parser.parse_args()
     if args.command == "attach" and not set(args.doomed) < set(args.api):
         parser.error("--doomed must name some of the --api URLs, and not all")
-    if args.command != "check" and args.members < KEYS:
-        parser.error(f"--members must be at least {KEYS}")
+    if args.command == "attach" and not set(args.spared) <= set(args.api) - set(args.doomed):
+        parser.error("--spared must name --api URLs that are not doomed")
+    if args.command != "check" and min(args.members, args.voters) < KEYS:
+        parser.error(f"--members and --voters must be at least {KEYS}")
     if args.command != "check" and args.out.exists():
         parser.error(f"{args.out} exists: name a new folder")
     return args
@@ -57,41 +84,48 @@ def arguments() -> argparse.Namespace:
 
 def run(args: argparse.Namespace) -> None:
     args.out.mkdir(parents=True)
-    load = Load(args.rate, args.members, args.probes, args.waiting)
+    load = Load(args.rate, args.members, args.probes, args.waiting, args.voters)
     program = args.marrowgate.resolve()
 
-    def plan(urls: list[str], key: Path, doomed: list[int], alone: bool) -> Plan:
-        return Plan(urls, key, program, args.out, args.duration, doomed, alone, args.seed, load)
+    def plan(nodes: Nodes) -> Plan:
+        return Plan(nodes, program, args.out, args.duration, args.seed, load)
 
     with contextlib.closing(Writer(args.out / RECORD)) as writer:
         if args.command == "attach":
-            doomed = [args.api.index(url) for url in args.doomed]
-            asyncio.run(record(plan(args.api, args.key, doomed, args.alone), writer))
+            doomed, spared = (list(map(args.api.index, urls)) for urls in (args.doomed, args.spared))
+            asyncio.run(record(plan(Nodes(args.api, args.key, doomed, spared, args.alone)), writer))
             return
         options = ["--producers", args.producers, "--block-time", args.block_time]
         options += [f"--setting={setting}" for setting in args.setting]
         devnet = Devnet(program, args.out / "net", options, writer, args.seed)
         try:
-            asyncio.run(record(plan(devnet.urls, devnet.key, devnet.doomed, True), writer, devnet.disturb))
+            nodes = Nodes(devnet.urls, devnet.key, devnet.doomed, devnet.spared, alone=True)
+            asyncio.run(record(plan(nodes), writer, devnet.disturb))
         finally:
             devnet.stop()
 
 
 def report(folder: Path) -> bool:
-    with gzip.open(folder / RECORD) as lines:
-        recorded = Record.parse(lines)
+    recorded = Record.read(folder / RECORD)
     model = Model(recorded)
     found = violations(model)
     for name, evidence in found.items():
         say(f"BROKEN {name}: {len(evidence)} times" if evidence else f"held   {name}")
         for line in evidence[:SHOWN]:
             say(f"         {line}")
-    unreached = [what for what in MUST_REACH if not model.reached[what]]
+    gaps = [f"the run had no {what}" for what in MUST_REACH if not model.reached[what]]
+    gaps += [f"the recorder met {mishap.what.splitlines()[-1]}" for mishap in recorded.all(Mishap)[:SHOWN]]
+    for gap in gaps:
+        say(f"INCOMPLETE: {gap}")
+    unreached = [what for what in SHOULD_REACH if not model.reached[what]]
     for what in unreached:
-        say(f"TOO SHORT: the run had no {what}")
+        say(f"note: the run had no {what}")
     summary = {
         "violations": sum(map(len, found.values())),
         "broken": {name: len(evidence) for name, evidence in found.items() if evidence},
+        "checks": len(found),
+        "incomplete": gaps,
+        "unreached": unreached,
         "blocks": len(model.blocks),
         "transactions": len(model.lives),
         "reached": dict(sorted(model.reached.items())),
@@ -100,7 +134,7 @@ def report(folder: Path) -> bool:
         "entries": Counter(type(entry).__name__ for entry in recorded.entries),
     }
     print(json.dumps(summary))
-    return not summary["violations"] and not unreached
+    return not summary["violations"] and not gaps
 
 
 def main() -> int:

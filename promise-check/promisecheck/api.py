@@ -1,6 +1,6 @@
 """The JSON of the HTTP API, as `/openapi.json` gives it. Fields that no check reads are left out."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 
@@ -46,15 +46,34 @@ class Transaction(Struct):
 
 class Params(Struct):
     block_time_ms: int
+    block_units: int
     step_units: int
+    max_live: int
     step_gap_blocks: int
+    ordinary_units: int
+    max_memory_bytes: int
     unit_price: str
     decimals: int
+    final_quorum: int | None
+
+
+class Producer(Struct):
+    name: str
+    key: str
+
+
+class Allocation(Struct):
+    address: str
+    balance: str
 
 
 class Genesis(Struct):
+    name: str
+    time: int
     params: Params
     fee_account: str
+    producers: list[Producer]
+    allocations: list[Allocation]
 
 
 class GenesisInfo(Struct):
@@ -73,6 +92,7 @@ class Status(Struct):
     confirmed_height: int
     final_height: int
     first_height: int
+    producer: int | None = None
     confirmed: Summary | None = None
     final: Summary | None = None
 
@@ -125,6 +145,11 @@ class Failure(Struct):
     winner: str | None = None
 
 
+class Waiting(Struct):
+    place: int
+    behind: str | None = None
+
+
 class TransactionInfo(Outcome):
     height: int
     final: bool
@@ -133,6 +158,7 @@ class TransactionInfo(Outcome):
     ended_height: int | None = None
     contract: str | None = None
     output: str | None = None
+    waiting: Waiting | None = None
     failure: Failure | None = None
 
 
@@ -151,6 +177,38 @@ class Balances(Struct):
 class View(Struct):
     height: int
     output: str
+
+
+class Method(Struct):
+    name: str
+    inputs: list[Any]
+    output: Any
+
+
+class Interface(Struct):
+    methods: list[Method]
+
+
+class ContractInfo(Struct):
+    interface: Interface
+
+
+class BlockRef(Summary):
+    round: int
+
+
+class Certificate(Struct):
+    phase: str
+    block: BlockRef
+    signatures: list[tuple[int, str]]
+
+
+class BalanceProof(Struct):
+    height: int
+    address: str
+    balance: str
+    certificate: Certificate
+    proof: str
 
 
 class Simulation(Struct):

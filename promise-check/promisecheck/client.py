@@ -35,7 +35,9 @@ class Client:
         self.highest = 0
         """The highest block that any reply has described."""
 
-    async def request(self, node: int, path: str, shape: type[T], body: object = None) -> T | None:
+    async def request(
+        self, node: int, path: str, shape: type[T], body: object = None, may_lack: bool = False
+    ) -> T | None:
         """The reply, or None if the node is down, not ready or busy."""
         asked = now()
         try:
@@ -53,7 +55,7 @@ class Client:
                 self.add(rec.Down(node, asked, now()))
             return None
         self.answering.add(node)
-        if response.status in (404, 410):
+        if response.status in (404, 410) and may_lack:
             raise NotFound(path)
         if response.status in (429, 503):
             return None
@@ -68,7 +70,7 @@ class Client:
     async def found(self, node: int, path: str, shape: type[T], body: object = None) -> T | None:
         """As `request`, for what a node that is behind or has pruned may lack."""
         try:
-            return await self.request(node, path, shape, body)
+            return await self.request(node, path, shape, body, may_lack=True)
         except NotFound:
             return None
 
@@ -103,7 +105,11 @@ class Client:
     async def lookup(self, node: int, id: str) -> api.TransactionInfo | None:
         asked = now()
         try:
-            if not (reply := await self.request(node, f"/v1/transactions/{id}", api.TransactionInfo)):
+            if not (
+                reply := await self.request(
+                    node, f"/v1/transactions/{id}", api.TransactionInfo, may_lack=True
+                )
+            ):
                 return None
         except NotFound:
             reply = None
@@ -125,6 +131,16 @@ class Client:
         if reply := await self.found(node, f"/v1/contracts/{probe}/view?at={at}", api.View, body):
             self.add(rec.ProbeRead(node, asked, now(), at, probe, reply))
 
+    async def view(self, node: int, at: api.Level, contract: str, method: str, data: str) -> None:
+        asked, body = now(), {"method": method, "input": data}
+        if reply := await self.found(node, f"/v1/contracts/{contract}/view?at={at}", api.View, body):
+            self.add(rec.ViewRead(node, asked, now(), at, contract, method, data, reply))
+
+    async def proof(self, node: int, address: str) -> None:
+        asked = now()
+        if reply := await self.request(node, f"/v1/accounts/{address}/proof", api.BalanceProof):
+            self.add(rec.ProofRead(node, asked, now(), address, reply))
+
     async def simulate(self, node: int, caller: str, call: api.Call, since: int) -> api.Simulation | None:
         """Simulates on a state that is no older than the height `since`."""
         status = await self.status(node)
@@ -144,8 +160,9 @@ class Client:
         if reply := await self.request(node, "/v1/double-votes", api.DoubleVotes):
             self.add(rec.VotesRead(node, asked, now(), reply))
 
-    async def stream(self, node: int, after: int) -> None:
+    async def stream(self, node: int) -> None:
         """Follows the node's events for ever, resuming where it broke off."""
+        after = self.highest
         while True:
             asked, url = now(), f"{self.urls[node]}/v1/events?only=blocks&after={after}"
             try:

@@ -1,15 +1,18 @@
 """A devnet whose nodes are this process's children, and the faults that it suffers.
 
-Only one producer and the follower ever lose a disk, which keeps a run inside the documented fault model.
+Only one producer and the first follower ever lose a disk, which keeps a run inside the documented fault
+model. That follower is the only seed of the other two, and the last of them suffers no fault at all.
 """
 
 import asyncio
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 from .client import now
@@ -24,7 +27,7 @@ class Devnet:
         self.program, self.writer, self.rng = program, writer, random.Random(seed)
         manifest = folder / "devnet.json"
         with subprocess.Popen(
-            [program, "devnet", "--dir", folder, "--followers", "1", *options], stdout=subprocess.DEVNULL
+            [program, "devnet", "--dir", folder, "--followers", "3", *options], stdout=subprocess.DEVNULL
         ) as founder:
             deadline = now() + START_S
             while not manifest.exists() and founder.poll() is None and now() < deadline:
@@ -36,10 +39,14 @@ class Devnet:
         self.key = Path(described["key"])
         self.urls: list[str] = [node["api"] for node in described["nodes"]]
         self.homes = [Path(node["home"]) for node in described["nodes"]]
-        self.nodes = list(range(len(self.homes)))
-        self.doomed = [self.rng.choice(self.nodes[:-1]), self.nodes[-1]]
+        *self.nodes, spared = range(len(self.homes))
+        self.spared = [spared]
+        self.doomed = [self.rng.choice(self.nodes[:-2]), self.nodes[-2]]
+        seed = tomllib.loads((self.homes[-3] / "settings.toml").read_text())["peers"]["advertise"]
+        for settings in (home / "settings.toml" for home in self.homes[-2:]):
+            settings.write_text(re.sub(r"(?m)^seeds = .*$", f'seeds = ["{seed}"]', settings.read_text()))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.start(self.nodes)
+        self.start(self.nodes + self.spared)
 
     def start(self, nodes: list[int]) -> None:
         for node in nodes:

@@ -6,12 +6,13 @@ result, fee and balance for itself. It notes where a block departs from it, unde
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Generic, TypeVar
 
-from . import api
-from .contracts import Order, Work
-from .record import UNLIMITED, Archived, Record, Signed, Simulated
+from . import abi, api
+from .probe import Work
+from .record import UNLIMITED, Archived, Lookup, Record, Signed, Simulated, Treasury
+from .treasury import APPROVALS, REPEATED, Books, Effect, Proposal, Register, Role, Run
 from .wire import u64, u128
 
 V = TypeVar("V")
@@ -40,6 +41,7 @@ class Life:
 
     signed: Signed
     size_units: int
+    held: int
     status: api.TxStatus = "pending"
     reserved: int = 0
     paid: int = 0
@@ -48,7 +50,10 @@ class Life:
     ended: int | None = None
     units: int = 0
     refund: int = 0
-    output_prefix: str = ""
+    output: str | None = None
+    """What a probe must return."""
+    effect: Effect | None = None
+    """What a treasury must do."""
     cancelled: bool = False
 
 
@@ -85,13 +90,44 @@ class Model:
         """The heights of the blocks that held each transaction after its nonce was used."""
         self.words: set[tuple[str, int]] = set()
         self.contracts: dict[str, Contract] = defaultdict(Contract)
-        self.paid_orders: set[str] = set()
+        self.roles: dict[str, tuple[Treasury, Role]] = {}
+        self.books: History[Books | None] = History(None)
+        for treasury in self.setup.treasuries:
+            self.found(treasury)
+        self.named: dict[str, Proposal] = {}
+        """The proposal that each hash in a result has stood for."""
+        self.outputs: dict[str, str] = {}
+        self.asked_while_waiting: dict[int, set[str]] = defaultdict(set)
+        for info in (read.reply for read in record.all(Lookup) if read.reply):
+            if info.status == "succeeded":
+                self.outputs.setdefault(info.id, info.output or "")
+            elif info.status == "waiting":
+                self.asked_while_waiting[info.height].add(info.id)
+        self.places: dict[tuple[str, int], api.Waiting] = {}
+        """Where those calls stood after those blocks."""
         self.departures: dict[str, list[str]] = defaultdict(list)
         self.reached: Counter[str] = Counter()
         self.height = self.setup.first_height - 1
         while archived := self.blocks.get(self.height + 1):
             self.height += 1
             self.replay(archived)
+
+    def found(self, treasury: Treasury) -> None:
+        books = Books(Register({member.id: member for member in treasury.members}, (self.setup.funder,)))
+        self.roles[treasury.fund] = treasury, "fund"
+        self.roles[treasury.register] = treasury, "register"
+        self.roles[treasury.ballots] = treasury, "ballots"
+        for contract in treasury.interfaces:
+            self.books.set(contract, 0, books)
+
+    def books_at(self, contract: str, height: int) -> Books:
+        """With the register of that height."""
+        own, register = (self.books.at(each, height) for each in (contract, self.roles[contract][0].register))
+        assert own and register
+        return replace(own, register=register.register)
+
+    def interface(self, contract: str) -> api.Interface:
+        return self.roles[contract][0].interfaces[contract]
 
     def depart(self, check: str, id: str, text: str) -> None:
         self.departures[check].append(f"block {self.height}: {id} {text}")
@@ -131,6 +167,12 @@ class Model:
             self.statuses.set(outcome.id, self.height, outcome.status)
         for id in archived.repeats:
             self.repeat(id)
+        self.credit(self.setup.genesis.fee_account, archived.other_fees)
+        if asked := self.asked_while_waiting.get(self.height):
+            for contract in self.contracts.values():
+                for place, id in enumerate(contract.line, 1):
+                    if id in asked:
+                        self.places[id, self.height] = api.Waiting(place, contract.lock)
 
     def repeat(self, id: str) -> None:
         """A copy changes nothing. The loser of a nonce fails in the first block that holds it."""
@@ -146,7 +188,7 @@ class Model:
         """The first block that holds a transaction uses its nonce, and charges for its size."""
         sender, nonce = signed.transaction.sender, signed.transaction.nonce
         life = self.lives[signed.id] = Life(
-            signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce)
+            signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce), self.height
         )
         fee = life.size_units * self.price
         self.charge(life, fee if self.can_pay(sender, fee) else self.balance(sender))
@@ -168,7 +210,8 @@ class Model:
     def end(self, life: Life, outcome: api.Outcome, status: api.TxStatus, check: str) -> None:
         life.ended, life.units = self.height, outcome.units
         if outcome.status != status:
-            self.depart(check, outcome.id, f"is {outcome.status}, but by the rules it {status}")
+            case = f" ({life.effect.what})" if life.effect else ""
+            self.depart(check, outcome.id, f"is {outcome.status}, but by the rules it {status}{case}")
         if int(outcome.fee) != life.paid:
             self.depart("fees_follow_the_price_list", outcome.id, f"paid {outcome.fee}, not {life.paid}")
 
@@ -230,15 +273,27 @@ class Model:
             self.depart("nothing_runs_under_a_lock", id, f"ran while {contract.lock} held the lock")
         elif (head := next(iter(contract.line), id)) != id:
             self.depart("lines_keep_their_order", id, f"ran ahead of {head}")
+        if call.contract in self.roles:
+            books, held_ms = self.books_at(call.contract, self.height), self.blocks[life.held].block.time
+            caller, role = life.signed.transaction.sender, self.roles[call.contract][1]
+            run = Run(role, books, caller, self.height, self.time, held_ms, self.named)
+            args = abi.decode_input(self.interface(call.contract), call.method, call.input)
+            life.effect = run.effect(call.method, args)
 
     def land(self, life: Life, call: api.Call, outcome: api.Outcome) -> None:
         sender, units = life.signed.transaction.sender, outcome.units - life.size_units
-        order = Order.decode(call.input) if call.method == "propose" else None
-        repeated = order is not None and order.id in self.paid_orders
-        first_of_probe = order is None and self.probes.at(call.contract, self.height)[0] == 0
+        effect, is_probe = life.effect, call.contract not in self.roles
+        repeated = effect is not None and effect.what == REPEATED
+        first_of_probe = is_probe and self.probes.at(call.contract, self.height)[0] == 0
         cost = None if repeated or first_of_probe else self.costs.get((cost_key(call), UNLIMITED))
         starved = cost is not None and cost > call.max_units
-        succeeds = not (life.cancelled or starved or (order is None and Work.decode(call.input).fails))
+        stopped = life.cancelled or starved
+        if stopped or not effect:
+            succeeds, check = not (stopped or Work.decode(call.input).fails), "calls_match_one_piece"
+        else:
+            succeeds = outcome.status == "succeeded" if effect.optional else effect.books is not None
+            check = effect.check
+            self.reached[effect.what] += 1
         if cost is not None and not life.cancelled:
             self.reached["fees compared with a simulation"] += 1
             expected = self.costs.get((cost_key(call), call.max_units)) if starved else cost
@@ -252,32 +307,40 @@ class Model:
         if succeeds:
             self.credit(sender, -int(call.value))
             self.credit(call.contract, int(call.value))
-            for payee, amount in self.run_order(life, order) if order else self.run_probe(life, call):
+            for payee, amount in (
+                self.run_treasury(life, call, effect) if effect else self.run_probe(life, call)
+            ):
                 self.credit(call.contract, -amount)
                 self.credit(payee, amount)
         if life.status != "pending":
             what = "computations" if life.status == "running" else "released or waiting calls"
             self.reached[f"{what} {'cancelled' if life.cancelled else outcome.status}"] += 1
-        self.end(life, outcome, "succeeded" if succeeds else "failed", "calls_match_one_piece")
+        self.end(life, outcome, "succeeded" if succeeds else "failed", check)
 
     def run_probe(self, life: Life, call: api.Call) -> list[tuple[str, int]]:
         work, (count, digest) = Work.decode(call.input), self.probes.at(call.contract, self.height)
         count, digest = count + 1, work.digest(digest)
         self.probes.set(call.contract, self.height, (count, digest))
         output = u64(count) + u64(digest) + u64(life.started or 0) + u128(life.contract_balance)
-        life.output_prefix = output.hex()
+        life.output = output.hex()
         return [(work.payee, 2 * work.amount)]
 
-    def run_order(self, life: Life, order: Order) -> list[tuple[str, int]]:
-        if order.id in self.paid_orders:
-            life.output_prefix = "02" + order.encode()
-            self.reached["repeated order ids"] += 1
-            return []
-        self.paid_orders.add(order.id)
-        life.output_prefix = "01" + order.encode()
-        if order.payee:
-            self.reached["withdrawals"] += 1
-            return [(order.payee, order.amount)]
-        self.reached["dividends"] += 1
-        total = sum(self.setup.shares.values())
-        return [(member, order.amount * shares // total) for member, shares in self.setup.shares.items()]
+    def run_treasury(self, life: Life, call: api.Call, effect: Effect) -> list[tuple[str, int]]:
+        assert effect.books
+        if effect.what == "dividends":
+            amended = self.books_at(call.contract, self.height).register is not effect.books.register
+            self.reached["dividends while the register changed"] += amended
+        self.books.set(call.contract, self.height, effect.books)
+        if effect.proposal and (output := self.outputs.get(life.signed.id)):
+            result = abi.decode_output(self.interface(call.contract), call.method, output)
+            if "Pending" in result:
+                self.name(life.signed.id, result["Pending"]["proposal"], effect.proposal)
+        return effect.credits
+
+    def name(self, id: str, hash: str, proposal: Proposal) -> None:
+        """The docs do not say how a proposal is hashed, only that each action has a hash of its own."""
+        if self.named.get(hash, proposal).action != proposal.action:
+            self.depart(APPROVALS, id, f"gave the hash {hash} to a second action")
+        if any(named == proposal and other != hash for other, named in self.named.items()):
+            self.depart(APPROVALS, id, f"gave a second hash, {hash}, to one action")
+        self.named[hash] = proposal

@@ -3,6 +3,7 @@
 It is all that passes from the recorder to the checks. Times are seconds on the recorder's own clock.
 """
 
+import contextlib
 import gzip
 from collections.abc import Iterable
 from pathlib import Path
@@ -17,6 +18,22 @@ UNLIMITED = 0
 """The `max_units` of a simulated call that may run to its end."""
 
 
+class Member(Struct, frozen=True, array_like=True):
+    id: str
+    address: str
+    shares: int
+
+
+class Treasury(Struct):
+    """As `treasury create` left it, with the funder as its one officer."""
+
+    fund: str
+    register: str
+    ballots: str
+    members: list[Member]
+    interfaces: dict[str, api.Interface]
+
+
 class Setup(Struct, tag=True):
     """What the run is made of. Every address here is new, so its balance is 0 before `first_height`."""
 
@@ -25,13 +42,13 @@ class Setup(Struct, tag=True):
     nodes: list[str]
     doomed: list[int]
     """The nodes that may lose their disks, and with them what they alone acknowledged."""
-    alone: bool
-    """Whether nobody else uses the chain, so that the fee account can be checked."""
+    spared: list[int]
+    """The followers that suffer no fault of their own, and can always reach every node that is up."""
     funder: str
     """The one sender whose balance is not known."""
-    probes: list[str]
-    treasury: str
-    shares: dict[str, int]
+    poor: str
+    """The one sender that may be unable to pay."""
+    treasuries: list[Treasury]
 
 
 class Signed(Struct, tag=True):
@@ -47,6 +64,10 @@ class Archived(Struct, tag=True):
     outcomes: list[api.Outcome]
     repeats: list[str]
     digest: str
+    other_fees: int = 0
+    """The fees of the transactions that ended here and that the recorder did not sign."""
+    others_open: bool = False
+    """Whether one of those is still open. No reply tells how much of its fee has changed hands."""
 
 
 class Dissent(Archived):
@@ -54,12 +75,40 @@ class Dissent(Archived):
 
 
 class Exported(Struct, tag=True):
-    """The output of `treasury export` for the dividend `id` of `amount`."""
+    """The output of `treasury export`, from a node whose history began at `first_height`."""
 
     node: int
+    fund: str
     id: str
+    csv: str
+    first_height: int
+
+
+class Imported(Struct, tag=True):
+    """Both clerks have imported this sheet."""
+
+    members: list[Member]
+
+
+class Shared(Struct, tag=True):
+    """Both clerks have ordered a dividend."""
+
+    amount: int
+
+
+class Planned(Struct, tag=True):
+    """The output of `treasury dividend --dry-run` for the clerks' treasury."""
+
+    node: int
     amount: int
     csv: str
+
+
+class Earned(Struct, tag=True):
+    """The balances of everyone who is in one of the clerks' sheets."""
+
+    node: int
+    balances: dict[str, int]
 
 
 class Fault(Struct, tag=True):
@@ -72,6 +121,12 @@ class Trouble(Struct, tag=True):
     """Something that no documented behaviour explains: a malformed reply, an error 500, a node's exit."""
 
     node: int
+    what: str
+
+
+class Mishap(Struct, tag=True):
+    """A part of the recorder gave up. That breaks no promise, but leaves the run incomplete."""
+
     what: str
 
 
@@ -132,6 +187,20 @@ class ProbeRead(Exchange):
     reply: api.View
 
 
+class ViewRead(Exchange):
+    at: api.Level
+    contract: str
+    method: str
+    input: str
+    reply: api.View
+
+
+class ProofRead(Exchange):
+    address: str
+    reply: api.BalanceProof
+    at: api.Level = "final"
+
+
 class Simulated(Exchange):
     call: api.Call
     reply: api.Simulation
@@ -141,9 +210,12 @@ class VotesRead(Exchange):
     reply: api.DoubleVotes
 
 
-StateRead = AccountRead | BalancesRead | ProbeRead
+StateRead = AccountRead | BalancesRead | ProbeRead | ViewRead | ProofRead
 Reply = Down | Verdicts | StatusRead | BlockRead | Streamed | Lookup | Simulated | VotesRead | StateRead
-Entry = Setup | Signed | Archived | Dissent | Exported | Fault | Trouble | Finished | Reply
+Clerical = Imported | Shared | Planned | Earned
+Entry = (
+    Setup | Signed | Archived | Dissent | Exported | Fault | Trouble | Mishap | Finished | Clerical | Reply
+)
 E = TypeVar("E", bound=Entry)
 
 
@@ -160,6 +232,15 @@ class Record:
     def parse(lines: Iterable[bytes]) -> "Record":
         decoder: msgspec.json.Decoder[Entry] = msgspec.json.Decoder(Entry)
         return Record(map(decoder.decode, lines))
+
+    @staticmethod
+    def read(path: Path) -> "Record":
+        """A recorder that was killed leaves a file without an end, which is read as far as it goes."""
+        lines = []
+        with gzip.open(path) as file, contextlib.suppress(EOFError):
+            for line in file:
+                lines.append(line)
+        return Record.parse(lines)
 
 
 class Writer:

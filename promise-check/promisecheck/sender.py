@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from . import api
 from .client import Client, now
-from .record import Signed
+from .record import Archived, Signed
 
 T = TypeVar("T")
 BATCH = 500
@@ -33,7 +33,9 @@ class Sender:
         self.held: set[str] = set()
         self.ended: set[str] = set()
         self.height = 0
-        """The last archived block."""
+        self.time_ms = 0
+        """The height and the time of the last archived block."""
+        self.open_of_others: set[str] = set()
 
     def node(self) -> int:
         return self.rng.choice(sorted(self.client.answering) or self.client.nodes)
@@ -56,7 +58,8 @@ class Sender:
         settled = set()
         for verdict in await self.client.submit(node, batch):
             if verdict.verdict == "refused":
-                if verdict.code not in ("busy", "not_ready"):
+                # A node that is a block behind may not have seen the sender's first money.
+                if verdict.code not in ("busy", "not_ready", "cannot_pay"):
                     settled.add(verdict.id)
             elif node not in self.doomed:
                 settled.add(verdict.id)
@@ -85,6 +88,7 @@ class Sender:
             if not (archived := await self.client.block(self.node(), self.height + 1)):
                 await asyncio.sleep(0.04)
                 continue
+            self.count_others(archived)
             block = archived.block
             block.transactions = [id for id in block.transactions if id in self.signed]
             block.parked = [id for id in block.parked if id in self.signed]
@@ -102,4 +106,13 @@ class Sender:
             self.held |= losers
             self.ended |= losers
             self.owed -= losers
-            self.height = block.height
+            self.height, self.time_ms = block.height, block.time
+
+    def count_others(self, archived: Archived) -> None:
+        for outcome in (outcome for outcome in archived.outcomes if outcome.id not in self.signed):
+            if outcome.status in api.ENDED:
+                archived.other_fees += int(outcome.fee)
+                self.open_of_others.discard(outcome.id)
+            else:
+                self.open_of_others.add(outcome.id)
+        archived.others_open = bool(self.open_of_others)

@@ -4,19 +4,21 @@ import asyncio
 import json
 import os
 import random
-import sys
 import time
-from asyncio.subprocess import PIPE
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from pathlib import Path
+from functools import partial
 
-from . import api
-from .contracts import Order, Work, probe_code
-from .record import UNLIMITED, Exported, Signed
-from .sender import Sender, Stalled
+from . import abi, api
+from .abi import Json
+from .clerks import Clerks
+from .commands import Commands
+from .probe import Work, probe_code
+from .record import UNLIMITED, Member, Signed, Treasury
+from .society import Society
 from .wire import Signer, address
 
+Activity = Callable[[], Awaitable[None]]
 KEYS = 40
 BUSY_KEYS = 3
 FUNDS = 10**13
@@ -24,6 +26,8 @@ POOR_FUNDS = 10**6
 # A round costs about a thirtieth of a unit. The hog keeps all spare units for over 20 blocks.
 SHORT, LONG, HOG = 1, (6_000, 7_500, 20_000, 90_000), 9_000_000
 TICK_S = 0.05
+# In unit prices. All exceed what the commands offer by default, so nobody else's payout starves them.
+HOG_TIP, DIVIDEND_TIP, LEADING_TIP = 20, 30, 40
 
 
 @dataclass(frozen=True)
@@ -32,60 +36,49 @@ class Load:
     members: int
     probes: int
     waiting: int
+    voters: int
 
 
 class Workload:
-    def __init__(self, sender: Sender, chain: str, key: Path, program: Path, load: Load) -> None:
-        self.sender, self.load, self.rng = sender, load, sender.rng
-        self.key, self.program = key, program
+    treasury: Treasury
+
+    def __init__(self, commands: Commands, info: api.GenesisInfo, load: Load) -> None:
+        self.commands, self.sender, self.load, self.rng = commands, commands.sender, load, commands.sender.rng
+        chain, params = info.chain, info.genesis.params
+        self.price = int(params.unit_price)
         # Keys and nonces do not come from the seed, so that a seed can be run twice on one chain.
         first_nonce = random.SystemRandom().randrange(2**24, 2**44) * 256
-        self.funder = Signer(bytes.fromhex(json.loads(key.read_text())["seed"]), chain, first_nonce)
+        self.funder = Signer(bytes.fromhex(json.loads(commands.key.read_text())["seed"]), chain, first_nonce)
         self.poor, *self.keys = (Signer(os.urandom(32), chain) for _ in range(KEYS + 1))
         self.accounts = [signer.address for signer in (self.poor, *self.keys)]
         idle = [address(os.urandom(32)) for _ in range(load.members - KEYS)]
         self.members = self.accounts[1:] + idle
-        self.shares = {member: self.rng.randint(1, 10_000) for member in self.members}
-        self.treasury = ""
-        self.first_dividend: Order | None = None
+        tip = LEADING_TIP * self.price
+        self.societies = [Society(commands, self.funder, params, load.voters, tip) for _ in range(2)]
+        self.clerks = Clerks(commands, params, tip)
         self.probes: list[str] = []
         self.costs: dict[tuple[int, bool], int] = {}
         self.calls: list[str] = []
 
-    async def treasury_command(self, node: int, *words: str | Path) -> bytes:
-        """The command's output, which is empty if it failed."""
-        target = ("--api", self.sender.client.urls[node], "--key", self.key)
-        command = await asyncio.create_subprocess_exec(
-            self.program, "treasury", *words, *target, stdout=PIPE, stderr=PIPE
-        )
-        output, errors = await command.communicate()
-        if command.returncode != 0:
-            sys.stderr.buffer.write(errors)
-            return b""
-        return output
-
-    async def create_treasury(self, folder: Path) -> None:
-        sheet = folder / "members.csv"
-        rows = (f"m{n},{member},{shares}\n" for n, (member, shares) in enumerate(self.shares.items()))
-        sheet.write_text("member,address,shares\n" + "".join(rows))
-        for _ in range(3):
-            if output := await self.treasury_command(self.sender.node(), "create", sheet, "--json"):
-                self.treasury = json.loads(output)["treasury"]
-                return
-        raise Stalled("`treasury create` failed three times")
-
-    async def export(self, node: int) -> None:
-        """Exports the first dividend, which by now is older than the history of a node that was wiped."""
-        if order := self.first_dividend:
-            output = await self.treasury_command(node, "export", self.treasury, "--id", order.id)
-            self.sender.client.add(Exported(node, order.id, order.amount, output.decode()))
+    async def create_treasuries(self) -> None:
+        members = [
+            Member(f"m{n}", member, self.rng.randint(1, 10_000)) for n, member in enumerate(self.members)
+        ]
+        others = [society.create(f"society{n}") for n, society in enumerate(self.societies)]
+        large = asyncio.create_task(self.commands.create("members", members))
+        await asyncio.gather(large, self.clerks.create(), *others)
+        self.treasury = large.result()
 
     async def set_up(self) -> None:
+        others = [society.set_up() for society in self.societies]
+        await asyncio.gather(self.set_up_probes(), self.clerks.set_up(self.funder), *others)
+
+    async def set_up_probes(self) -> None:
         sender, code = self.sender, probe_code()
         deployments = [self.funder.sign(api.Deploy(code, [])) for _ in range(self.load.probes + 1)]
         await sender.settle(deployments)
         self.probes = [await self.deployed(signed.id) for signed in deployments]
-        funded = [*self.accounts[1:], *self.probes, self.treasury]
+        funded = [*self.accounts[1:], *self.probes, self.treasury.fund]
         await sender.settle([self.funder.sign(api.Transfer(to, str(FUNDS))) for to in funded])
         # The first call of a probe reads nothing, and so costs less than every later one.
         await sender.settle([self.funder.sign(self.work(probe, SHORT, False, 200)) for probe in self.probes])
@@ -109,7 +102,9 @@ class Workload:
     def work(self, probe: str, rounds: int, fails: bool, max_units: int, tip: int = 0) -> api.Call:
         rng = self.rng
         work = Work(rounds, fails, rng.getrandbits(64), rng.randint(1, 999), rng.choice(self.accounts[1:]))
-        return api.Call(probe, "work", work.encode(), str(rng.choice((0, 777))), max_units, str(tip))
+        return api.Call(
+            probe, "work", work.encode(), str(rng.choice((0, 777))), max_units, str(tip * self.price)
+        )
 
     def call(self, probe: str, rounds: int, tip: int = 0) -> Signed:
         """One in eight fails by choice, and some prepay exactly enough or one unit too few."""
@@ -119,20 +114,29 @@ class Workload:
         self.calls.append(signed.id)
         return signed
 
-    def order(self, order: Order, max_units: int, tip: int = 0) -> api.Call:
-        return api.Call(self.treasury, "propose", order.encode(), "0", max_units, str(tip))
+    def order(self, order: Json, max_units: int, tip: int = 0) -> api.Call:
+        fund = self.treasury.fund
+        data = abi.encode_input(self.treasury.interfaces[fund], "propose", {"order": order})
+        return api.Call(fund, "propose", data, "0", max_units, str(tip * self.price))
 
     def cancel(self, signed: Signed) -> Signed:
         signer = next(key for key in self.keys if key.address == signed.transaction.sender)
         return signer.sign(api.Cancel(signed.transaction.nonce))
 
     def transfer(self) -> api.Transfer:
-        to = self.rng.choice(self.rng.choice((self.accounts[1:], self.members, self.probes, [self.treasury])))
+        to = self.rng.choice(
+            self.rng.choice((self.accounts[1:], self.members, self.probes, [self.treasury.fund]))
+        )
         return api.Transfer(to, str(self.rng.randint(1, 10**6)))
 
-    def activities(self, tasks: asyncio.TaskGroup) -> list[Coroutine[None, None, None]]:
-        long_calls = [self.long_calls(probe) for probe in self.probes[1:]]
-        return [self.transfers(tasks), self.oddities(), self.payouts(), self.lines(), *long_calls]
+    def activities(self, tasks: asyncio.TaskGroup) -> list[Activity]:
+        """Each goes on until it is cancelled."""
+        long_calls = [partial(self.long_calls, probe) for probe in self.probes[1:]]
+        return [partial(self.transfers, tasks), self.oddities, self.payouts, self.lines, *long_calls]
+
+    def stories(self) -> list[Activity]:
+        """Each ends by itself, and can then be told again."""
+        return [self.societies[0].payments, self.societies[1].ballots, self.clerks.quarter]
 
     async def transfers(self, tasks: asyncio.TaskGroup) -> None:
         """Open loop. Each batch is tried once, a fifth of them on three nodes, and some again much later."""
@@ -168,7 +172,9 @@ class Workload:
         """Keeps one probe locked, with a long and a short call in its line, and cancels some."""
         rng, sender = self.rng, self.sender
         while True:
-            calls = [self.call(probe, rounds) for rounds in (rng.choice(LONG), rng.choice(LONG), SHORT)]
+            # Beside a long payout, only calls that outbid it land while the faults last.
+            tip = LEADING_TIP if probe in self.probes[1:4] else 0
+            calls = [self.call(probe, rounds, tip) for rounds in (rng.choice(LONG), rng.choice(LONG), SHORT)]
             await sender.send(calls)
             await sender.wait(calls, sender.held)
             if rng.random() < 0.25:
@@ -180,7 +186,7 @@ class Workload:
         """Starves the other computations of spare units, while a long line forms behind the hog."""
         sender = self.sender
         while True:
-            hog = self.call(self.probes[0], HOG, tip=1)
+            hog = self.call(self.probes[0], HOG, HOG_TIP)
             await sender.send([hog])
             await sender.wait([hog], sender.held)
             line = []
@@ -196,18 +202,19 @@ class Workload:
         rng, sender = self.rng, self.sender
         while True:
             name = f"{rng.getrandbits(48):012x}"
-            order = Order(name, rng.randint(10**9, 10**10))
+            order = {"id": name, "kind": "Dividend", "amount": rng.randint(10**9, 10**10)}
+            self.commands.dividends.setdefault(self.treasury.fund, []).append(name)
             units = await self.simulate(self.order(order, UNLIMITED))
             await self.simulate(self.order(order, units - 100))
             # One in four runs out of units near its end, and then the second order is the one that pays.
-            first = self.funder.sign(self.order(order, units + rng.choice((-100, 0, 100, 100)), tip=2))
+            first = self.funder.sign(self.order(order, units + rng.choice((-100, 0, 100, 100)), DIVIDEND_TIP))
             await sender.send([first])
-            behind = [self.funder.sign(self.order(order, units + 100, tip=2))]
+            behind = [self.funder.sign(self.order(order, units + 100, DIVIDEND_TIP))]
             for n in range(self.load.waiting // 20):
-                withdrawal = Order(f"{name}-{n // 2}", 1000 + n // 2, self.accounts[1 + n // 2 % KEYS])
+                kind = {"Withdrawal": {"to": self.accounts[1 + n // 2 % KEYS]}}
+                withdrawal = {"id": f"{name}-{n // 2}", "kind": kind, "amount": 1000 + n // 2}
                 behind.append(self.funder.sign(self.order(withdrawal, 250)))
             self.calls += [first.id, behind[0].id]
             await sender.send(behind)
             await sender.wait([first, *behind], sender.ended)
-            self.first_dividend = self.first_dividend or order
             await asyncio.sleep(3)

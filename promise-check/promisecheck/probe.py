@@ -1,4 +1,4 @@
-"""The inputs of the two contracts under test, and what the probe (`probe.wat`) must compute."""
+"""The input of the probe (`probe.wat`), and what it must compute."""
 
 import struct
 from dataclasses import dataclass
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import wasmtime
 
-from .wire import address, raw_address, sized, u64, u128
+from .wire import address, raw_address, u64, u128
 
 MULTIPLIER = 6364136223846793005
 
@@ -38,23 +38,3 @@ class Work:
         """The loop's result in closed form, so that it shares no steps with the chain's."""
         power = pow(MULTIPLIER, self.rounds, (MULTIPLIER - 1) << 64)
         return (power * (before ^ self.tag) + (power - 1) // (MULTIPLIER - 1)) % 2**64
-
-
-@dataclass(frozen=True)
-class Order:
-    """The input of the treasury's `propose`: a withdrawal if it has a payee, or else a dividend."""
-
-    id: str
-    amount: int
-    payee: str | None = None
-
-    def encode(self) -> str:
-        kind = b"\0" if self.payee is None else b"\2" + raw_address(self.payee)
-        return (sized(self.id.encode()) + kind + u128(self.amount)).hex()
-
-    @staticmethod
-    def decode(text: str) -> "Order":
-        data = bytes.fromhex(text)
-        end = 4 + int.from_bytes(data[:4], "little")
-        payee = address(data[end + 1 : -16]) if data[end] else None
-        return Order(data[4:end].decode(), int.from_bytes(data[-16:], "little"), payee)

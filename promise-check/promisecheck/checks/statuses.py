@@ -1,0 +1,136 @@
+"""What nodes say of transactions: verdicts, statuses, and that what was acknowledged is kept."""
+
+from .. import api
+from .. import record as rec
+from ..model import Model
+from .finality import final_at_each_node, history_starts
+from .registry import Evidence, check
+
+
+def acknowledgements(record: rec.Record) -> dict[tuple[str, int], float]:
+    """When each node with a lasting disk first acknowledged each transaction."""
+    times: dict[tuple[str, int], float] = {}
+    for read in record.all(rec.Verdicts):
+        for verdict in read.reply.transactions:
+            if verdict.verdict != "refused" and read.node not in record.setup.doomed:
+                times.setdefault((verdict.id, read.node), read.answered)
+    return times
+
+
+@check
+def acknowledged_transactions_end(model: Model) -> Evidence:
+    times = acknowledgements(model.record)
+    producers = {read.node for read in model.record.all(rec.StatusRead) if read.reply.producer is not None}
+    sent = (read for read in model.record.all(rec.Verdicts) if read.node in producers)
+    forwarded = {id for id, _ in times} - {verdict.id for read in sent for verdict in read.reply.transactions}
+    model.reached["transactions that only followers acknowledged"] = len(forwarded)
+    for (id, node), time in times.items():
+        if id not in model.statuses.changes:
+            transaction = model.record.signed[id].transaction
+            yield f"node {node} acknowledged {id} at {time:.2f} s, but no final block holds it: {transaction}"
+
+
+@check
+def nodes_remember_what_they_acknowledged(model: Model) -> Evidence:
+    times = acknowledgements(model.record)
+    synced = {
+        node for node, first in history_starts(model.record).items() if first > model.setup.first_height
+    }
+    for read in model.record.all(rec.Lookup):
+        time = times.get((read.id, read.node))
+        if read.reply is None and time and time < read.asked and read.node not in synced:
+            yield f"node {read.node} acknowledged {read.id} at {time:.2f} s, but not at {read.asked:.2f} s"
+
+
+@check
+def refusals_have_cause(model: Model) -> Evidence:
+    starts, final = history_starts(model.record), final_at_each_node(model)
+    for read in model.record.all(rec.Verdicts):
+        seen = final[read.node].before(read.asked)
+        for verdict in read.reply.transactions:
+            transaction = model.record.signed[verdict.id].transaction
+            winner, used_at = model.nonces.get((transaction.sender, transaction.nonce), (verdict.id, 0))
+            unfunded = transaction.sender != model.setup.funder and not model.balances.at(
+                transaction.sender, seen
+            )
+            possible = {
+                None: True,
+                "busy": True,
+                "not_ready": True,
+                "nonce_used": winner != verdict.id,
+                "history_unavailable": 0 < used_at < starts[read.node],
+                "expired": transaction.expires is not None,
+                "cannot_pay": transaction.sender == model.setup.poor or unfunded,
+            }
+            if not possible.get(verdict.code):
+                yield f"node {read.node} at {read.asked:.2f} s refused {verdict.id} as {verdict.code}"
+
+
+def lost_at(model: Model, info: api.TransactionInfo, first_height: int) -> int:
+    """The first block that held a loser. A node that may lack that block may name a later one that did."""
+    held = model.repeats[info.id]
+    excused = held[0] < first_height and info.ended_height in held
+    return min(info.ended_height or 0, info.height) if excused else held[0]
+
+
+def expected_status(model: Model, info: api.TransactionInfo, first_height: int) -> dict[str, object]:
+    """The fields of a status that the chain fixes at its height."""
+    transaction, status = model.record.signed[info.id].transaction, model.statuses.at(info.id, info.height)
+    # The loser of a nonce stays pending until a block holds it too.
+    if status not in api.ENDED:
+        return {"status": status, "final": False, "ended_height": None}
+    winner, _ = model.nonces[transaction.sender, transaction.nonce]
+    if winner != info.id:
+        unpaid = {"units": 0, "fee": "0", "refund": "0", "started_height": None}
+        cause = {"code": "nonce_used", "winner": winner}
+        return {"status": "failed", "ended_height": lost_at(model, info, first_height), **unpaid, **cause}
+    life = model.lives[info.id]
+    money = {"units": life.units, "fee": str(life.paid), "refund": str(life.refund)}
+    started = {"started_height": life.started} if life.started else {}
+    return {"status": status, "ended_height": life.ended, **money, **started}
+
+
+@check
+def statuses_never_contradict(model: Model) -> Evidence:
+    """Saying `final` too early is a claim about the final height, which `final_never_goes_back` checks."""
+    starts, final = history_starts(model.record), final_at_each_node(model)
+    for read in model.record.all(rec.Lookup):
+        if (info := read.reply) and info.height <= model.height:
+            fields = expected_status(model, info, starts[read.node])
+            if info.ended_height and info.ended_height <= final[read.node].before(read.asked):
+                fields["final"] = True
+            for name, expected in fields.items():
+                if getattr(info.failure if name in ("code", "winner") else info, name, None) != expected:
+                    yield f"node {read.node} at {read.asked:.2f} s: {name} should be {expected} in {info}"
+                    break
+
+
+@check
+def outputs_match_one_piece(model: Model) -> Evidence:
+    for read in model.record.all(rec.Lookup):
+        info, life = read.reply, model.lives.get(read.id)
+        if info and info.status == "succeeded" and life and life.output:
+            model.reached["outputs compared"] += 1
+            if info.output != life.output:
+                yield f"node {read.node}: {info.id} returned {info.output}, not {life.output}"
+
+
+@check
+def nodes_know_what_their_blocks_hold(model: Model) -> Evidence:
+    """That includes a call that began before the node's history, and had not ended by then."""
+    starts, final = history_starts(model.record), final_at_each_node(model)
+    for read in model.record.all(rec.Lookup):
+        life = model.lives.get(read.id)
+        if life and life.ended and life.ended >= starts[read.node] and not read.reply:
+            height = final[read.node].before(read.asked)
+            if life.held <= height:
+                yield f"node {read.node} had block {height}, but not {read.id} of block {life.held}"
+
+
+@check
+def waiting_calls_know_their_place(model: Model) -> Evidence:
+    for read in model.record.all(rec.Lookup):
+        if (info := read.reply) and (place := model.places.get((info.id, info.height))):
+            model.reached["places in line compared"] += 1
+            if info.waiting != place:
+                yield f"node {read.node} at height {info.height}: {info.id} is {info.waiting}, not {place}"

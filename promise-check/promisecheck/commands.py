@@ -1,0 +1,71 @@
+"""Runs `marrowgate treasury` commands, as an officer or an auditor would."""
+
+import asyncio
+import json
+import sys
+from asyncio.subprocess import PIPE
+from collections.abc import Iterable
+from pathlib import Path
+
+from . import api
+from .record import Exported, Member, Treasury
+from .sender import PATIENCE_S, Sender, Stalled
+
+
+class Commands:
+    def __init__(self, sender: Sender, program: Path, folder: Path, key: Path) -> None:
+        self.sender, self.client = sender, sender.client
+        self.program, self.folder, self.key = program, folder, key
+        self.dividends: dict[str, list[str]] = {}
+        """The ids of the dividends that have been ordered from each fund, whether paid or not."""
+
+    async def run(
+        self, node: int, *words: str | Path, key: Path | None = None, kill_after: float = PATIENCE_S
+    ) -> str | None:
+        """The command's output, or None if it failed or was killed."""
+        target = ("--api", self.client.urls[node], "--key", key or self.key)
+        command = await asyncio.create_subprocess_exec(
+            self.program, "treasury", *words, *target, stdout=PIPE, stderr=PIPE
+        )
+        try:
+            output, errors = await asyncio.wait_for(command.communicate(), kill_after)
+        except TimeoutError:
+            return None
+        finally:
+            if command.returncode is None:
+                command.kill()
+                await command.wait()
+        if command.returncode != 0:
+            with (self.folder / "commands.log").open("ab") as log:
+                log.write(f"node {node}: treasury {' '.join(map(str, words))}\n".encode() + errors)
+            return None
+        return output.decode()
+
+    def sheet(self, name: str, members: Iterable[Member]) -> Path:
+        path = self.folder / f"{name}.csv"
+        rows = (f"{member.id},{member.address},{member.shares}\n" for member in members)
+        path.write_text("member,address,shares\n" + "".join(rows))
+        return path
+
+    async def create(self, name: str, members: list[Member]) -> Treasury:
+        sheet = self.sheet(name, members)
+        for _ in range(3):
+            if output := await self.run(self.sender.node(), "create", sheet, "--json"):
+                made = json.loads(output)
+                addresses = made["treasury"], made["register"], made["ballots"]
+                interfaces = {address: await self.interface(address) for address in addresses}
+                return Treasury(*addresses, members, interfaces)
+        sys.stderr.write((self.folder / "commands.log").read_text())
+        raise Stalled("`treasury create` failed three times")
+
+    async def interface(self, contract: str) -> api.Interface:
+        path = f"/v1/contracts/{contract}"
+        found = await self.sender.from_any(lambda node: self.client.found(node, path, api.ContractInfo))
+        return found.interface
+
+    async def export(self, node: int, fund: str, id: str, calm: bool) -> None:
+        """While nodes fail, so may the command, and only what it prints counts."""
+        status = await self.client.status(node)
+        output = await self.run(node, "export", fund, "--id", id)
+        if output or calm:
+            self.client.add(Exported(node, fund, id, output or "", status.first_height if status else 0))

@@ -1,0 +1,133 @@
+"""Verifies a balance proof: a final certificate against the genesis, and the chunks against its root."""
+
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from blake3 import blake3
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from . import api
+from .wire import raw_address, sized, u64, u128
+
+EMPTY = bytes(32)
+BUCKET, BRANCH = 1, 2
+ACCOUNTS, CREDITS, LAYERS = 0, 1, 2
+PUBLISHED = b"\1"
+FINALIZE = b"\2"
+
+
+class Rejected(Exception):
+    """The proof shows nothing."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    key: bytes
+    value: bytes
+    links: list[bytes]
+
+
+def final_quorum(genesis: api.Genesis) -> int:
+    count = len(genesis.producers)
+    return genesis.params.final_quorum or (count // 2 + 1 if count < 4 else 2 * count // 3 + 1)
+
+
+def chain_id(genesis: api.Genesis) -> bytes:
+    params, quorum = genesis.params, genesis.params.final_quorum
+    numbers = [genesis.time, params.block_time_ms, params.block_units, params.step_units, params.max_live]
+    numbers += [params.step_gap_blocks, params.ordinary_units, params.max_memory_bytes]
+    fields = [
+        sized(genesis.name.encode()),
+        *map(u64, numbers),
+        u128(params.unit_price),
+        bytes([params.decimals]),
+    ]
+    fields += [b"\0" if quorum is None else struct.pack("<BH", 1, quorum), raw_address(genesis.fee_account)]
+    for items in (
+        [sized(producer.name.encode()) + raw_address(producer.key) for producer in genesis.producers],
+        [raw_address(each.address) + u128(each.balance) for each in genesis.allocations],
+    ):
+        fields += [struct.pack("<I", len(items)), *items]
+    return blake3(b"gnss" + b"".join(fields)).digest()[:16]
+
+
+def verify_certificate(certificate: api.Certificate, genesis: api.Genesis) -> None:
+    block, voters = certificate.block, [voter for voter, _ in certificate.signatures]
+    if certificate.phase != "finalize" or len(voters) < final_quorum(genesis):
+        raise Rejected(f"it has {len(voters)} {certificate.phase} votes")
+    if voters != sorted(set(voters)) or voters[-1] >= len(genesis.producers):
+        raise Rejected(f"its voters are {voters}")
+    vote = FINALIZE + u64(block.round) + u64(block.height) + bytes.fromhex(block.hash + block.state_root)
+    message = b"\x0fmarrowgate.vote" + blake3(b"sign" + chain_id(genesis) + vote).digest()
+    for voter, signature in certificate.signatures:
+        try:
+            VerifyKey(raw_address(genesis.producers[voter].key)).verify(message, bytes.fromhex(signature))
+        except CryptoError as error:
+            raise Rejected(f"producer {voter} did not sign it") from error
+
+
+def nibbles(data: bytes) -> list[int]:
+    return [half for byte in data for half in divmod(byte, 16)]
+
+
+class Chunks:
+    def __init__(self, proof: bytes) -> None:
+        self.by_hash: dict[bytes, bytes] = {}
+        at = 4
+        for _ in range(int.from_bytes(proof[:4], "little")):
+            end = at + 4 + int.from_bytes(proof[at : at + 4], "little")
+            self.by_hash[blake3(proof[at + 4 : end]).digest()] = proof[at + 4 : end]
+            at = end
+
+    def under(self, root: bytes, prefix: bytes) -> Iterator[Entry]:
+        """Every entry whose key begins with the prefix."""
+        if root == EMPTY:
+            return
+        if (chunk := self.by_hash.get(root)) is None:
+            raise Rejected(f"it lacks the chunk {root.hex()}")
+        kind, count = struct.unpack_from("<BH", chunk)
+        links = (chunk[3 + 32 * n : 35 + 32 * n] for n in range(count))
+        body = chunk[3 + 32 * count :]
+        if kind == BUCKET:
+            while body:
+                key_length, value_length, link_count = struct.unpack_from("<HIB", body)
+                key, body = body[7 : 7 + key_length], body[7 + key_length :]
+                entry = Entry(key, body[:value_length], [next(links) for _ in range(link_count)])
+                body = body[value_length:]
+                if key.startswith(prefix):
+                    yield entry
+        elif kind == BRANCH:
+            depth, slots = struct.unpack_from("<HI", body)
+            shared, wanted = nibbles(body[22:])[:depth], nibbles(prefix)
+            if shared[: len(wanted)] == wanted[:depth]:
+                for slot, link in zip((s for s in range(17) if slots >> s & 1), links, strict=True):
+                    if len(wanted) <= depth or slot == 1 + wanted[depth]:
+                        yield from self.under(link, prefix)
+        else:
+            raise Rejected(f"the chunk {root.hex()} is not part of a tree")
+
+    def get(self, root: bytes, key: bytes) -> Entry | None:
+        """For trees in which no key is a prefix of another."""
+        return next(self.under(root, key), None)
+
+
+def verify(proof: api.BalanceProof, genesis: api.Genesis) -> int:
+    """Returns how much of the balance lies in credits that are not folded yet."""
+    verify_certificate(proof.certificate, genesis)
+    block, chunks = proof.certificate.block, Chunks(bytes.fromhex(proof.proof))
+    if block.height != proof.height:
+        raise Rejected(f"its certificate is for block {block.height}")
+    if not (ledger := chunks.get(bytes.fromhex(block.state_root), b"ledger.1")):
+        raise Rejected("its root holds no ledger")
+    owner, credits = raw_address(proof.address), 0
+    account = chunks.get(ledger.links[ACCOUNTS], owner)
+    base = int.from_bytes(account.value[:16], "little") if account else 0
+    for credit in chunks.under(ledger.links[CREDITS], owner):
+        layer = chunks.get(ledger.links[LAYERS], credit.key[32:])
+        if layer and layer.value.startswith(PUBLISHED):
+            credits += int.from_bytes(credit.value, "little")
+    if base + credits != int(proof.balance):
+        raise Rejected(f"it shows a balance of {base + credits}, not {proof.balance}")
+    return credits

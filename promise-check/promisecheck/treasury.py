@@ -1,0 +1,303 @@
+"""The treasury's three contracts as `docs/treasury.md` describes them.
+
+Books are never changed, only replaced. So a call is worked out on the books of its start, and takes effect
+by being put in their place. Where the docs do not say whether a call that can do nothing is refused, its
+effect is `optional`: it may fail, and changes nothing but its own approval if it succeeds.
+"""
+
+import json
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import Literal
+
+from msgspec.structs import asdict
+
+from .abi import Json, case_of
+from .record import Member
+
+Role = Literal["register", "fund", "ballots"]
+REPEATED, OVER = "repeated order ids", "approvals of what is over"
+OTHER_TERMS = "refusals of other terms for a paid id"
+APPROVALS = "actions_need_their_approvals"
+CHECK_OF: dict[Role, str] = {
+    "register": "the_register_changes_as_ordered",
+    "fund": "payments_follow_the_register_of_their_start",
+    "ballots": "ballots_weigh_each_member_once",
+}
+
+
+@dataclass(frozen=True)
+class Register:
+    members: Mapping[str, Member]
+    officers: tuple[str, ...]
+    threshold: int = 1
+    retired: frozenset[str] = frozenset()
+    revision: int = 0
+    term: int = 0
+    """How often the officers have changed."""
+
+    @cached_property
+    def by_address(self) -> dict[str, Member]:
+        return {member.address: member for member in self.members.values()}
+
+    @cached_property
+    def total(self) -> int:
+        return sum(member.shares for member in self.members.values())
+
+    def summary(self) -> Json:
+        return {"members": len(self.members), "total_shares": self.total}
+
+    def dividend(self, amount: int, member: Member) -> int:
+        return amount * member.shares // self.total
+
+
+@dataclass(frozen=True)
+class Proposal:
+    action: str
+    term: int
+    revision: int | None
+    """The register that a dividend or a grant is for."""
+
+    def stands(self, register: Register) -> bool:
+        return self.term == register.term and self.revision in (None, register.revision)
+
+
+@dataclass(frozen=True)
+class Payment:
+    order: Json
+    register: Register
+    height: int
+
+    @cached_property
+    def credits(self) -> list[tuple[str, int]]:
+        (kind, terms), amount = case_of(self.order["kind"]), self.order["amount"]
+        if kind == "Withdrawal":
+            return [(terms["to"], amount)]
+        return [
+            (member.address, amount if kind == "Grant" else self.register.dividend(amount, member))
+            for member in self.register.members.values()
+        ]
+
+    @cached_property
+    def shown(self) -> Json:
+        shown = {"order": self.order, "paid": sum(paid for _, paid in self.credits), "height": self.height}
+        return shown | (self.register.summary() if isinstance(self.order["kind"], str) else {})
+
+
+@dataclass(frozen=True)
+class Ballot:
+    question: Json
+    register: Register
+    votes: Mapping[str, int] = field(default_factory=dict)
+    closed: bool = False
+    tally: Json = None
+
+    def is_over(self, held_ms: int) -> bool:
+        deadline = self.question["closes_ms"]
+        return self.closed if deadline is None else bool(held_ms > deadline)
+
+    def shown(self) -> Json:
+        return {"question": self.question, "tally": self.tally, **self.register.summary()}
+
+
+@dataclass(frozen=True)
+class Books:
+    """One contract's storage. Its `register` is the treasury's as it was when the last call began."""
+
+    register: Register
+    approvals: Mapping[Proposal, frozenset[str]] = field(default_factory=dict)
+    payments: Mapping[str, Payment] = field(default_factory=dict)
+    ballots: Mapping[str, Ballot] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Effect:
+    check: str
+    what: str
+    """What kind of case this is, to count how many the run reached."""
+    books: Books | None = None
+    """None if the call must fail."""
+    result: Json = None
+    credits: list[tuple[str, int]] = field(default_factory=list)
+    optional: bool = False
+    proposal: Proposal | None = None
+
+
+@dataclass(frozen=True)
+class Run:
+    """One call, on the books and the register of its start."""
+
+    role: Role
+    books: Books
+    caller: str
+    height: int
+    time_ms: int
+    held_ms: int
+    named: Mapping[str, Proposal]
+    """The proposal that each hash has stood for."""
+
+    def effect(self, method: str, args: Json) -> Effect:
+        if method == "vote":
+            return self.vote(args["ballot"], args["choice"])
+        if self.caller not in self.books.register.officers:
+            return Effect(APPROVALS, "refusals of a stranger")
+        if method == "tally":
+            return self.tally(args["id"])
+        if method == "propose":
+            action = next(iter(args.values()))
+            for_all = self.role == "fund" and isinstance(action["kind"], str)
+            revision = self.books.register.revision if for_all else None
+            return self.approve(Proposal(json.dumps(action), self.books.register.term, revision))
+        proposal = self.named.get(args["proposal"])
+        if proposal is None or proposal not in self.books.approvals:
+            return self.in_vain(OVER)
+        if proposal.term != self.books.register.term:
+            return self.in_vain("approvals from before a change of officers")
+        if not proposal.stands(self.books.register):
+            return self.in_vain("approvals of what has lapsed")
+        if method == "approve":
+            return self.approve(proposal)
+        rest = self.books.approvals[proposal] - {self.caller}
+        return Effect(APPROVALS, "revocations", self.approved_by(proposal, rest))
+
+    def in_vain(self, what: str) -> Effect:
+        return Effect(APPROVALS, what, self.books, {"AlreadyDone": {}}, optional=True)
+
+    def refuse(self, what: str) -> Effect:
+        return Effect(CHECK_OF[self.role], what)
+
+    def done(self, what: str, books: Books, result: Json) -> Effect:
+        return Effect(CHECK_OF[self.role], what, books, result)
+
+    def approved_by(self, proposal: Proposal, officers: frozenset[str]) -> Books:
+        approvals = {**self.books.approvals, proposal: officers}
+        return replace(self.books, approvals={key: by for key, by in approvals.items() if by})
+
+    def approve(self, proposal: Proposal) -> Effect:
+        earlier = self.books.approvals.get(proposal, frozenset())
+        officers, threshold = earlier | {self.caller}, self.books.register.threshold
+        acts: dict[Role, Callable[[Books, Json], Effect]] = {
+            "register": self.amend,
+            "fund": self.pay,
+            "ballots": self.put,
+        }
+        taken = acts[self.role](self.approved_by(proposal, frozenset()), json.loads(proposal.action))
+        if len(officers) >= threshold or taken.what in (REPEATED, OTHER_TERMS, OVER):
+            return taken
+        what = "approvals given twice" if officers == earlier else "approvals short of the threshold"
+        return Effect(
+            APPROVALS,
+            what if taken.books else taken.what,
+            self.approved_by(proposal, officers),
+            {"Pending": {"approvals": len(officers), "threshold": threshold}},
+            optional=taken.books is None or taken.optional or officers == earlier,
+            proposal=proposal,
+        )
+
+    def amend(self, books: Books, action: Json) -> Effect:
+        (kind, terms), register = case_of(action), books.register
+        if kind == "SetOfficers":
+            officers, threshold = tuple(terms["addresses"]), terms["threshold"]
+            register = replace(register, officers=officers, threshold=threshold, term=register.term + 1)
+            return self.done("changes of officers", replace(books, register=register), {"Done": {}})
+        members, retired = dict(register.members), set(register.retired)
+        for change, to in map(case_of, terms):
+            old = members.pop(to["id"], None)
+            taken = retired | {member.address for member in members.values()}
+            if to.get("address") in taken or (old is None) != (change == "Add"):
+                return self.refuse("refusals of an amendment")
+            if change == "Move" and old:
+                retired.add(old.address)
+            if change != "Remove":
+                members[to["id"]] = Member(**(asdict(old) if old else {}) | to)
+        register = replace(
+            register, members=members, retired=frozenset(retired), revision=register.revision + 1
+        )
+        return self.done("amendments", replace(books, register=register), {"Done": register.summary()})
+
+    def pay(self, books: Books, order: Json) -> Effect:
+        if earlier := books.payments.get(order["id"]):
+            if earlier.order != order:
+                return self.refuse(OTHER_TERMS)
+            return self.done(REPEATED, self.books, {"AlreadyDone": earlier.shown})
+        payment = Payment(order, books.register, self.height)
+        books = replace(books, payments={**books.payments, order["id"]: payment})
+        paid = self.done(f"{case_of(order['kind'])[0].lower()}s", books, {"Done": payment.shown})
+        return replace(paid, credits=payment.credits)
+
+    def keep(self, what: str, books: Books, id: str, ballot: Ballot, result: Json) -> Effect:
+        return self.done(what, replace(books, ballots={**books.ballots, id: ballot}), result)
+
+    def put(self, books: Books, action: Json) -> Effect:
+        kind, terms = case_of(action)
+        ballot = books.ballots.get(terms["id"])
+        if kind == "Open" and not ballot:
+            ballot = Ballot(terms["question"], books.register)
+            if ballot.is_over(self.held_ms):
+                return self.refuse("refusals to open a ballot too late")
+            opened = self.keep("ballots", books, terms["id"], ballot, {"Done": ballot.shown()})
+            # The docs do not say what happens if the deadline passed while the call waited.
+            return replace(opened, optional=ballot.is_over(self.time_ms + 1))
+        if not ballot or (ballot.question["closes_ms"] and not ballot.is_over(self.held_ms)):
+            return self.refuse("refusals to close a ballot early")
+        if kind == "Open" or ballot.is_over(self.held_ms):
+            return self.in_vain(OVER)
+        ballot = replace(ballot, closed=True)
+        return self.keep("closings", books, terms["id"], ballot, {"Done": {"closed": True}})
+
+    def vote(self, id: str, choice: int) -> Effect:
+        ballot, now = self.books.ballots.get(id), self.books.register
+        if not ballot or choice >= len(ballot.question["choices"]):
+            return self.refuse("refusals of a vote for nothing")
+        if ballot.is_over(self.held_ms):
+            return self.refuse("refusals of a late vote")
+        if self.caller in now.retired:
+            return self.refuse("refusals of a retired key")
+        member = now.by_address.get(self.caller) or ballot.register.by_address.get(self.caller)
+        if not member or member.id not in ballot.register.members:
+            return self.refuse("refusals of a vote without shares")
+        what = "changed votes" if member.id in ballot.votes else "votes"
+        if now.members.get(member.id) != ballot.register.members[member.id]:
+            what = "votes of members amended since"
+        if ballot.is_over(self.time_ms):
+            what = "votes that waited past the deadline"
+        return self.keep(
+            what, self.books, id, replace(ballot, votes={**ballot.votes, member.id: choice}), None
+        )
+
+    def tally(self, id: str) -> Effect:
+        ballot = self.books.ballots.get(id)
+        if not ballot or not ballot.is_over(self.held_ms):
+            return self.refuse("refusals of an early tally")
+        sides = [
+            [ballot.register.members[voter].shares for voter, chosen in ballot.votes.items() if chosen == n]
+            for n in range(len(ballot.question["choices"]))
+        ]
+        tally = {"shares": list(map(sum, sides)), "voters": list(map(len, sides))}
+        counted = self.keep("tallies", self.books, id, replace(ballot, tally=tally), tally)
+        return replace(counted, optional=ballot.tally is not None)
+
+
+def view(books: Books, method: str, args: Json) -> Json:
+    """The fields of a view's result that the docs fix. Members are asked for by id."""
+    register = books.register
+    match method:
+        case "summary":
+            return register.summary()
+        case "officers":
+            return {"addresses": sorted(register.officers), "threshold": register.threshold}
+        case "member":
+            member = register.members.get(args["who"]["Id"])
+            return member and asdict(member)
+        case "payment":
+            payment = books.payments.get(args["id"])
+            return payment and payment.shown
+        case "ballot":
+            ballot = books.ballots.get(args["id"])
+            return ballot and ballot.shown()
+        case "standing":
+            ballot, id = books.ballots[args["ballot"]], args["who"]["Id"]
+            member = ballot.register.members.get(id)
+            return member and {"member": {"id": id, "shares": member.shares}, "choice": ballot.votes.get(id)}
+    raise ValueError(f"no model of the view {method}")
