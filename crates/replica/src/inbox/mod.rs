@@ -48,8 +48,8 @@ pub(crate) struct Report {
     /// Transactions to put into batches or to forward.
     pub(crate) send: Vec<Pending>,
     pub(crate) load: Load,
-    /// Whether the oldest acknowledged transaction has been passed over for too long.
-    pub(crate) starved: bool,
+    /// The first record that holds a pending transaction.
+    pub(crate) oldest: Option<Location>,
 }
 
 pub(crate) struct Inbox {
@@ -63,8 +63,6 @@ pub(crate) struct Inbox {
     /// none, since it holds its own batches until they are confirmed.
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
     unpaid_left: Units,
-    /// The first record with a pending transaction, and the height since which it has been that.
-    oldest: (Option<Location>, Height),
 }
 
 impl Inbox {
@@ -78,8 +76,8 @@ impl Inbox {
     ) -> Result<Self, Halt> {
         let journal = Journal::open(disk, chain, confirmed)?;
         let (pool, overdue) = (Pool::default(), (!is_producer).then(BTreeMap::new));
-        let (admission, unpaid_left, oldest) = Default::default();
-        Ok(Self { params, pool_bytes, pool, journal, admission, overdue, unpaid_left, oldest })
+        let (admission, unpaid_left) = Default::default();
+        Ok(Self { params, pool_bytes, pool, journal, admission, overdue, unpaid_left })
     }
 
     pub(crate) fn pool(&self) -> Pool {
@@ -125,8 +123,8 @@ impl Inbox {
         if !to_write.is_empty() {
             self.journal.write(to_write)?;
         }
-        (self.admission, report.load) = (Some(admission), self.pool.lock().load);
-        Ok(report)
+        self.admission = Some(admission);
+        Ok(self.finish(report))
     }
 
     fn judge(
@@ -197,15 +195,9 @@ impl Inbox {
         }
     }
 
-    /// Says so once in each long stretch for which the oldest record stays pending.
-    fn is_starved(&mut self, height: Height) -> bool {
-        let (first, (before, since)) = (self.pool.lock().first_record(), self.oldest);
-        let stuck = first.is_some() && first == before;
-        let starved = stuck && height.0 >= since.0 + blocks_in(&self.params, 10_000, 12);
-        if starved || !stuck {
-            self.oldest = (first, height);
-        }
-        starved
+    fn finish(&self, report: Report) -> Report {
+        let pool = self.pool.lock();
+        Report { load: pool.load, oldest: pool.first_record(), ..report }
     }
 
     /// Puts back what the blocks above `height` held, because they no longer count.
@@ -237,9 +229,7 @@ impl Inbox {
         // It holds a state that is no longer the confirmed one.
         self.admission = None;
         self.journal.trim(finalized)?;
-        let (send, starved) =
-            (self.overdue(state.height(), resend), self.is_starved(state.height()));
-        let mut report = Report { send, starved, ..Report::default() };
+        let mut report = Report { send: self.overdue(state.height(), resend), ..Report::default() };
         while self.pool.lock().load.bytes < self.pool_bytes
             && let Some(records) = self.journal.read_back()?
         {
@@ -257,8 +247,7 @@ impl Inbox {
                 }
             }
         }
-        report.load = self.pool.lock().load;
-        Ok(report)
+        Ok(self.finish(report))
     }
 
     fn overdue(&mut self, height: Height, mut room: Units) -> Vec<Pending> {

@@ -8,11 +8,11 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_types::Height;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Replica;
+use super::starvation::Starvation;
 use crate::limits::{MAX_DEPTH, blocks_in, heartbeat_ms};
 use crate::peers::Link;
 use crate::{Action, Endpoint, Message, Peer, Place};
@@ -39,9 +39,6 @@ const REFUSALS_PER_PAUSE: u32 = 16;
 /// doubles with each attempt, up to so many heartbeats.
 const HASTY_DEAD_ENDS: u32 = 8;
 const LONGEST_PAUSE_BEATS: u32 = 8;
-/// A follower leaves its upstream when asking has got it no further for this long. That is longer
-/// than any request's time-out, so a new upstream is always asked before it is judged.
-const STARVED_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -60,19 +57,9 @@ pub(super) struct Follower {
     spares: usize,
     /// Since when the upstream has been cut off, or has lagged behind a spare.
     faltering_ms: Option<u64>,
-    /// How far it has come while it waits for what it asked for, and since when under this upstream.
-    starving: Option<(Headway, u64)>,
+    pub(super) starvation: Starvation,
     /// Whether the upstream has sent the certificates that it held when it took this node on.
     pub(super) up_to_date: bool,
-}
-
-/// What grows while a node catches up. Fetched blocks do not count, since an upstream could supply
-/// new ones for ever and still keep back a batch of the first.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Headway {
-    confirmed: Height,
-    batches: u64,
-    chunks: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -174,9 +161,9 @@ impl Replica {
         self.peers.upstream().is_none() || self.follower.spares < SPARES
     }
 
-    /// Leaves an upstream that is silent, cut off or keeping blocks or their contents back.
+    /// Leaves an upstream that is silent, cut off or keeping something back.
     fn watch_upstream(&mut self) {
-        let starved = self.watch_headway();
+        let starved = self.is_starved();
         let Some((upstream, link)) = self.peers.upstream() else {
             // The pause between searches for a spare must not delay the search for an upstream.
             let soon_ms = self.uptime_ms + heartbeat_ms(&self.params).max(self.dead_end_pause_ms());
@@ -196,33 +183,10 @@ impl Replica {
         if quiet || self.reached(since_ms + heartbeat_ms(&self.params)) {
             tracing::info!(%upstream, quiet, lagging, starved, "leaving the upstream");
             self.leave(upstream);
+            if starved {
+                self.follower.starvation = Starvation::default();
+            }
             (self.follower.next_ms, self.follower.failures) = (self.uptime_ms, 0);
-        }
-    }
-
-    /// Whether this node has asked in vain for too long. It cannot count on a spare to supply what
-    /// the upstream does not, because there are fewer places for spares than followers would like.
-    fn watch_headway(&mut self) -> bool {
-        let waiting = self.sync.is_some() || self.fetch_failures() > 0;
-        if !waiting || self.peers.upstream().is_none() {
-            self.follower.starving = None;
-            return false;
-        }
-        let headway = Headway {
-            confirmed: self.tree.chain.confirmed().block.height,
-            batches: self.counters.fetched_batches,
-            chunks: self.sync.as_ref().map_or(0, |sync| sync.chunks),
-        };
-        self.follower.starving.take_if(|(before, _)| *before != headway);
-        let (_, since_ms) = *self.follower.starving.get_or_insert((headway, self.uptime_ms));
-        self.reached(since_ms + STARVED_MS)
-    }
-
-    /// Leaves an upstream through which transactions reach no block. It may be keeping them back.
-    pub(super) fn try_another_upstream(&mut self) {
-        if let Some((upstream, _)) = self.peers.upstream() {
-            tracing::info!(%upstream, "leaving an upstream that gets no transaction through");
-            self.leave(upstream);
         }
     }
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::Replica;
 use crate::inbox::{Inbox, Report, Submission};
+use crate::segments::Location;
 use crate::{Action, BlockLog, Config, Halt, JobKind, LoggedBlock, Message, Peer, Pool, Refusal};
 
 /// The most that may await admission. What arrives beyond it is refused at once.
@@ -21,6 +22,8 @@ pub(super) struct Intake {
     queued: Vec<Submission>,
     queued_bytes: usize,
     admitting: bool,
+    /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
+    pub(super) oldest: Option<Location>,
 }
 
 impl Intake {
@@ -39,7 +42,14 @@ impl Intake {
         let (chain, is_producer) = (config.genesis.chain(), me.producer().is_some());
         let inbox = Inbox::open(disk.clone(), chain, params, pool_bytes, is_producer, logged)?;
         let (pool, inbox) = (inbox.pool(), Arc::new(Mutex::new(inbox)));
-        Ok(Self { inbox, pool, queued: Vec::new(), queued_bytes: 0, admitting: false })
+        Ok(Self {
+            inbox,
+            pool,
+            queued: Vec::new(),
+            queued_bytes: 0,
+            admitting: false,
+            oldest: None,
+        })
     }
 }
 
@@ -101,10 +111,8 @@ impl Replica {
         self.run(JobKind::Settle, settle, Self::act_on);
     }
 
-    fn act_on(&mut self, Report { answers, send, load, starved }: Report) {
-        if starved && self.readiness.ready {
-            self.try_another_upstream();
-        }
+    fn act_on(&mut self, Report { answers, send, load, oldest }: Report) {
+        self.intake.oldest = oldest;
         for (ticket, verdicts) in answers {
             self.act(Action::Answer { ticket, verdicts });
         }

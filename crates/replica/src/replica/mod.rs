@@ -16,6 +16,7 @@ mod outbox;
 mod produce;
 mod readiness;
 mod serve;
+mod starvation;
 mod sync;
 
 use std::collections::VecDeque;
