@@ -167,7 +167,7 @@ impl Net {
             }
             Action::Run(job) => self.schedule(at, 1, Step::Run(job)),
             Action::Publish(Update::Final(block)) => self.finals[at] = block.height.0,
-            Action::Publish(_) | Action::Answer { .. } => {}
+            Action::Publish(_) | Action::Answer { .. } | Action::Pace { .. } => {}
             Action::Halt(halt) => panic!("node {at} halted: {halt}"),
         }
     }

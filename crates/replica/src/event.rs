@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Committee, ProducerId, Transaction};
 
-use crate::{Done, Halt, Job, Message, Packet, Refusal, Update};
+use crate::{Done, Halt, Job, Message, Pace, Packet, Refusal, Update};
 
 /// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
 pub type Endpoint = String;
@@ -103,6 +103,13 @@ pub enum Action {
         peer: Peer,
         /// For the log.
         reason: &'static str,
+    },
+    /// Sets how fast a follower's link is read. A new one starts at [`Pace::STRANGER`].
+    Pace {
+        /// Who is at the other end.
+        peer: Peer,
+        /// `None` for no limit.
+        pace: Option<Pace>,
     },
     /// Runs a job on its queue, and returns the result as [`Event::Done`].
     Run(Job),

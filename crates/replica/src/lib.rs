@@ -12,7 +12,7 @@
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `log` | the block log |
 //! | `checkpoints`, `votes`, `recovery` | the rest of the disk, and starting from it |
-//! | `message`, `verify`, `peers` | the wire protocol, and what is known of each peer |
+//! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
 mod batches;
@@ -26,6 +26,7 @@ mod job;
 mod limits;
 mod log;
 mod message;
+mod pace;
 mod peers;
 mod recovery;
 mod replica;
@@ -46,6 +47,7 @@ pub use log::{BlockLog, LogError, LoggedBlock, Summary};
 pub use message::{
     Header, Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status,
 };
+pub use pace::{Allowance, Pace};
 pub use replica::Replica;
 pub use verify::Verifier;
 pub use view::{Activity, Counters, PeerView, Relation, Tip, Update, View};

@@ -1,8 +1,8 @@
 //! What is known of the node at the other end of each link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Peer, PeerView, Place, Relation, Status};
+use crate::{Pace, Peer, PeerView, Place, Relation, Request, Status};
 
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
@@ -18,6 +18,12 @@ pub(crate) struct Link {
     pub(crate) gets: Place,
     /// How many of its requests are being read from disk.
     pub(crate) reads: usize,
+    /// A follower's requests that await their turn, with their ids.
+    pub(crate) requests: VecDeque<(u64, Request)>,
+    /// How often it has asked for a place since the last heartbeat.
+    pub(crate) joins: u32,
+    /// What the driver was last told, if anything.
+    pub(crate) pace: Option<Option<Pace>>,
 }
 
 #[derive(Debug, Default)]

@@ -85,7 +85,11 @@ impl Verifier {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
             }
             Message::Ask { .. } | Message::UpToDate => {}
-            Message::Reply { response, .. } => return self.response(response),
+            Message::Reply { response, .. } => {
+                let asked = !self.is_producer || from.producer().is_some();
+                require(asked, "producers ask nothing of followers")?;
+                return self.response(response);
+            }
         }
         Ok(Vec::new())
     }

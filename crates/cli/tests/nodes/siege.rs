@@ -4,13 +4,15 @@
 
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::Event;
 use marrowgate_node::{BareLink, Home, now};
 use marrowgate_replica::{Lane, MAX_MESSAGE_BYTES, Message, Place, Request};
-use marrowgate_types::{Action, Address, Amount, Body, ChainId, Nonce, SecretKey};
+use marrowgate_types::{
+    Action, Address, Amount, BYTES_PER_UNIT, Body, ChainId, Height, Nonce, SecretKey,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -43,28 +45,43 @@ fn post(announced: usize, sent: usize) -> Arc<[u8]> {
     format!("{head}: {announced}\r\n\r\n{}", " ".repeat(sent)).into_bytes().into()
 }
 
-fn attacks(chain: ChainId) -> Vec<(&'static str, Attack)> {
-    use Attack::{Clients, Followers};
+fn unpayable_transfers(chain: ChainId) -> Message {
     let pauper = SecretKey::from_seed([9; 32]);
     let unpayable = |nonce| {
         let action = Action::Transfer { to: Address([1; 32]), amount: Amount(1) };
         let body = Body { chain, sender: pauper.address(), nonce, expires: None, action };
         body.sign(&pauper).unwrap()
     };
-    let junk = Message::Transactions((0..1_000).map(Nonce).map(unpayable).collect());
-    let junk = [Message::Join(Place::Fed), junk];
+    Message::Transactions((0..1_000).map(Nonce).map(unpayable).collect())
+}
+
+/// `bytes` after a request for a place, since little is read from a follower without one.
+fn placed(bytes: &[u8]) -> Arc<[u8]> {
+    [&frames(&[Message::Join(Place::Fed)], 1), bytes].concat().into()
+}
+
+fn attacks(chain: ChainId) -> Vec<(&'static str, Attack)> {
+    use Attack::{Clients, Followers};
+    let junk = placed(&frames(&[unpayable_transfers(chain)], 20));
+    let from = Request::Confirmed { from: Height(1) };
+    let greed = placed(&frames(&[Message::Ask { id: 0, request: from }], 10_000));
     let ask = Message::Ask { id: 0, request: Request::Checkpoint };
     let chatter = [Message::Join(Place::Fed), ask, Message::Join(Place::None)];
-    let swollen = Message::Placed { place: Place::None, referrals: vec![String::new(); 1_000_000] };
+    let swollen = |count| {
+        let referrals = vec![String::new(); count];
+        placed(&frames(&[Message::Placed { place: Place::None, referrals }], 1))
+    };
     let mut unfinished = BareLink::frame(&vec![0; MAX_MESSAGE_BYTES]);
     unfinished.pop();
     let header = format!("GET /v1/status HTTP/1.1\r\nx: {}", "x".repeat(60_000));
     vec![
         ("none", Clients(0, [].into())),
         ("300 followers chatter", Followers(300, Lane::Votes, frames(&chatter, 100))),
-        ("300 send unpayable transfers", Followers(300, Lane::Batches, frames(&junk, 1))),
-        ("300 send messages that swell", Followers(300, Lane::Votes, frames(&[swollen], 1))),
-        ("300 send 4 MiB of nonsense", Followers(300, Lane::CatchUp, unfinished.into())),
+        ("300 send unpayable transfers", Followers(300, Lane::Batches, junk)),
+        ("300 ask for blocks", Followers(300, Lane::Votes, greed)),
+        ("300 send 500 KB that swell", Followers(300, Lane::Votes, swollen(125_000))),
+        ("300 send 4 MB that swell", Followers(300, Lane::Votes, swollen(1_000_000))),
+        ("300 send 4 MiB of nonsense", Followers(300, Lane::CatchUp, placed(&unfinished))),
         ("4,500 clients stall in 60 KB headers", Clients(4_500, header.into_bytes().into())),
         ("500 stall in 4 MiB bodies", Clients(500, post(4 << 20, (4 << 20) - 1))),
         ("500 send 5 MiB bodies", Clients(500, post(5 << 20, 5 << 20))),
@@ -99,24 +116,25 @@ fn metric(network: &Network, node: usize, name: &str) -> f64 {
 }
 
 #[test]
-fn strangers_cannot_make_a_follower_flood_its_upstream() {
+fn neither_strangers_nor_followers_with_a_place_can_make_a_follower_flood_its_upstream() {
     let mut network = Network::launch(1, 1, |_| ());
-    let deploy = network.sign(Action::Deploy { code: vec![0; 250_000], reads: vec![] });
-    let junk = frames(&[Message::Transactions(vec![deploy; 16])], 1);
     let peers = Home::new(network.devnet.node(1).home()).settings().unwrap().peers.listen;
-    let (chain, stranger) = (network.devnet.genesis().chain(), SecretKey::from_seed([9; 32]));
-    block_on(async {
-        let mut sent = 0;
-        while sent < 50 {
-            let mut link = BareLink::open(&peers.to_string(), chain, &stranger).await.unwrap();
-            while sent < 50 && link.write(Lane::Batches, &junk).await.is_ok() {
-                sent += 1;
-            }
-        }
-    });
+    let chain = network.devnet.genesis().chain();
+    let junk = frames(&[unpayable_transfers(chain)], 20);
+    let attackers = tokio::runtime::Runtime::new().unwrap();
+    for (index, bytes) in [placed(&junk), junk].into_iter().cycle().take(8).enumerate() {
+        let attack = Attack::Followers(1, Lane::Batches, bytes);
+        attackers.spawn(harass(attack, index, chain, String::new(), peers.to_string()));
+    }
+    let (start, first) = (Instant::now(), network.heights(0).1);
+    until("the flood", || (metric(&network, 1, RECEIVED) > 50e6).then_some(()));
     network.pay_through(1, Wait::FINAL);
-    let relayed = metric(&network, 0, RECEIVED);
-    assert!(relayed < junk.len() as f64, "{relayed} bytes reached the producer");
+    let [relayed, read] = [0, 1].map(|node| metric(&network, node, RECEIVED));
+    let (seconds, blocks) = (start.elapsed().as_secs_f64(), network.heights(0).1.0 - first.0);
+    println!("in {seconds:.1} s and {blocks} blocks it read {read} bytes and relayed {relayed}");
+    let block_bytes = network.devnet.genesis().params.ordinary_units.0 * BYTES_PER_UNIT as u64;
+    assert!(relayed < ((blocks + 5) * block_bytes / 50) as f64);
+    assert_eq!(metric(&network, 1, "marrowgate_peer_overflows_total"), 0.0);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_replica::{
-    Action, BadMessage, Event, Halt, JobKind, Message, Peer, Refusal, Relation, Replica, Update,
-    Verifier, View,
+    Action, BadMessage, Event, Halt, JobKind, Message, Peer, Refusal, Replica, Update, Verifier,
+    View,
 };
 use marrowgate_types::{Address, Claim, Committee, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
@@ -55,15 +55,19 @@ pub(super) struct Links {
     pub(super) verifier: Verifier,
     /// For producers' batches, which all arrive at the same moments.
     pub(super) batch_checker: Checker,
+    /// For followers that this node does not depend on, so that feeding them never waits for a check.
+    pub(super) follower_checker: Checker,
     pub(super) inputs: mpsc::Sender<Input>,
 }
 
 impl Links {
-    async fn open(&self, from: Peer, frame: &[u8]) -> Result<Message, BadMessage> {
+    async fn open(&self, from: Peer, frame: &[u8], paced: bool) -> Result<Message, BadMessage> {
         let message = Message::decode(frame)?;
         let claims = self.verifier.claims(from, &message)?;
         let holds = match message {
-            Message::Batches(_) if !claims.is_empty() => self.batch_checker.all_hold(claims).await,
+            _ if claims.is_empty() => true,
+            _ if paced => self.follower_checker.all_hold(claims).await,
+            Message::Batches(_) => self.batch_checker.all_hold(claims).await,
             _ => Claim::all_hold(&claims),
         };
         holds.then_some(message).ok_or(BadMessage::BadSignature)
@@ -91,7 +95,7 @@ impl Owner for Links {
     fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: Room) -> Taking<'a> {
         Box::pin(async move {
             let from = Peer::of(&self.committee, key);
-            let message = self.open(from, frame).await.map_err(io::Error::other)?;
+            let message = self.open(from, frame, room.paced).await.map_err(io::Error::other)?;
             let event = Event::Received { from, message };
             let _ = self.inputs.send(Input::Message { event, _room: room });
             Ok(())
@@ -191,6 +195,7 @@ impl Driver {
                     tracing::debug!(%peer, reason, "dropping a peer");
                     self.transport.disconnect(self.key_of(peer));
                 }
+                Action::Pace { peer, pace } => self.transport.set_pace(self.key_of(peer), pace),
                 Action::Run(job) => {
                     // A transaction must not leave the pool before the view shows its block.
                     if job.kind() == JobKind::Settle && !updates.is_empty() {
@@ -213,8 +218,6 @@ impl Driver {
     fn publish(&mut self, updates: &[Update]) {
         let view = Arc::new(self.replica.view());
         self.narrator.observe(&view, updates);
-        let fed = view.peers.iter().filter(|link| link.relation == Relation::Downstream);
-        self.transport.set_fed(fed.map(|link| self.key_of(link.peer)).collect());
         self.views.send_replace(view);
     }
 

@@ -10,6 +10,7 @@
 //! | `batch-checks` | the signatures in batches | normal |
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
+//! | `follower-checks` | the signatures from every follower but the upstream | low |
 //! | `api` | clients | low |
 //! | `client-checks` | the signatures of clients' transactions | low |
 //!
@@ -248,6 +249,12 @@ impl Parts<'_> {
                 "batch-checks",
                 threads,
                 Priority::Chain,
+                Duration::ZERO,
+            )?,
+            follower_checker: Checker::start(
+                "follower-checks",
+                1,
+                Priority::Background,
                 Duration::ZERO,
             )?,
             inputs: input_sender.clone(),

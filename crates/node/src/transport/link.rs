@@ -2,8 +2,8 @@
 //!
 //! A frame is its length as four big-endian bytes, then that many bytes. The length's top bit
 //! marks addresses, which the transport keeps to itself. A reader takes a frame off
-//! the socket only when it has room for it, so a peer that sends too fast is slowed by TCP. A
-//! writer's queue never makes the sender wait: a peer that reads too slowly loses the link.
+//! the socket only when it has room for it and the peer's pace allows it, so a peer that sends too
+//! fast is slowed by TCP. A writer's queue never makes the sender wait: a peer that reads too slowly loses the link.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use marrowgate_replica::{Allowance, Pace};
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::tls::Connection;
@@ -29,8 +30,6 @@ pub(super) const SEND_QUEUE_BYTES: [usize; LANES] = [8 << 20, 64 << 20, 32 << 20
 const FRAME_OVERHEAD_BYTES: usize = 128;
 /// A lane may have this many frames with the owner, of [`MAX_FRAME_BYTES`] in all.
 pub(super) const MAX_UNHANDLED_FRAMES: usize = 16;
-/// Larger frames from guests that this node does not feed come out of one allowance that they share.
-const SMALL_FRAME_BYTES: usize = 16 << 10;
 /// A frame that has begun must end, or it would hold its room for ever.
 const FRAME_TIME: Duration = Duration::from_secs(20);
 /// How long a closing link goes on, so that last words, such as where else to turn, arrive.
@@ -55,7 +54,8 @@ impl Origin {
 #[derive(Debug)]
 pub(crate) struct Room {
     _in_lane: OwnedSemaphorePermit,
-    _among_guests: Option<OwnedSemaphorePermit>,
+    /// Whether the sender is held to a pace, and so is nobody whom a block waits for.
+    pub(crate) paced: bool,
 }
 
 /// What a frame holds. Its value is what it adds to the length.
@@ -78,6 +78,7 @@ pub(super) struct Link {
     pub(super) origin: Origin,
     /// A follower that dialled this node. Anyone can be one.
     pub(super) guest: bool,
+    pub(super) pace: watch::Sender<Option<Pace>>,
     queues: Vec<SendQueue>,
     closed: CancellationToken,
 }
@@ -85,6 +86,8 @@ pub(super) struct Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.closed.cancel();
+        // Its readers linger, but its place has gone to another.
+        self.pace.send_modify(|pace| *pace = pace.and(Some(Pace::STRANGER)));
     }
 }
 
@@ -96,7 +99,9 @@ impl Link {
         guest: bool,
         connections: Vec<Connection>,
     ) -> io::Result<Self> {
-        let mut link = Self { origin, guest, queues: Vec::new(), closed: CancellationToken::new() };
+        let pace = watch::Sender::new((!transport.is_producer(peer)).then_some(Pace::STRANGER));
+        let mut link =
+            Self { origin, guest, pace, queues: Vec::new(), closed: CancellationToken::new() };
         let mut tasks = JoinSet::new();
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, guest);
@@ -106,7 +111,8 @@ impl Link {
             let free_bytes = Arc::new(Semaphore::new(SEND_QUEUE_BYTES[lane]));
             link.queues.push(SendQueue { frames, free_bytes });
             let closed = link.closed.clone();
-            let reader = Reader { transport: transport.clone(), peer, guest, closed };
+            let (pace, start, read) = (link.pace.subscribe(), Instant::now(), Allowance::default());
+            let reader = Reader { transport: transport.clone(), peer, closed, pace, start, read };
             tasks.spawn_on(reader.run(reading), pool);
             tasks.spawn_on(write_frames(writing, queued), pool);
         }
@@ -165,20 +171,23 @@ async fn write_frames(
 struct Reader {
     transport: Arc<Transport>,
     peer: Address,
-    guest: bool,
     closed: CancellationToken,
+    pace: watch::Receiver<Option<Pace>>,
+    /// What has been read at that pace, in time since `start`.
+    read: Allowance,
+    start: Instant,
 }
 
 impl Reader {
-    async fn run(self, mut socket: ReadHalf<Connection>) -> io::Result<()> {
+    async fn run(mut self, mut socket: ReadHalf<Connection>) -> io::Result<()> {
         let lane_room = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
         loop {
             let header = socket.read_u32().await?;
             let length = (header & !(Content::Addresses as u32)) as usize;
-            if length > MAX_FRAME_BYTES {
-                return Err(io::Error::other(format!("it sent a frame of {length} bytes")));
-            }
-            let room = self.room_for(length, &lane_room).await;
+            let paced = self.await_turn(length).await?;
+            let bytes = length.max(MAX_FRAME_BYTES / MAX_UNHANDLED_FRAMES) as u32;
+            let in_lane = lane_room.clone().acquire_many_owned(bytes).await;
+            let room = Room { _in_lane: in_lane.expect("it is never closed"), paced };
             let mut frame = vec![0; length];
             timeout(FRAME_TIME, socket.read_exact(&mut frame)).await??;
             self.transport.received_bytes.inc_by(length as u64);
@@ -195,20 +204,27 @@ impl Reader {
         }
     }
 
-    async fn room_for(&self, length: usize, lane_room: &Arc<Semaphore>) -> Room {
-        let take = async |from: &Arc<Semaphore>, bytes: usize| {
-            from.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
-        };
-        let in_lane = take(lane_room, length.max(MAX_FRAME_BYTES / MAX_UNHANDLED_FRAMES)).await;
-        let mut among_guests = None;
-        if self.guest && length > SMALL_FRAME_BYTES {
-            let mut fed = self.transport.fed.subscribe();
-            tokio::select! {
-                biased;
-                _ = fed.wait_for(|fed| fed.contains(&self.peer)) => {}
-                room = take(&self.transport.guest_room, length) => among_guests = Some(room),
+    /// Waits until the peer may send a frame of `length`, and says whether it is held to a pace.
+    async fn await_turn(&mut self, length: usize) -> io::Result<bool> {
+        loop {
+            let pace = *self.pace.borrow_and_update();
+            if length > pace.map_or(MAX_FRAME_BYTES, |pace| pace.largest_bytes) {
+                return Err(io::Error::other(format!("it sent a frame of {length} bytes")));
             }
+            let Some(pace) = pace else { return Ok(false) };
+            let (now_ms, before) = (self.start.elapsed().as_millis() as u64, self.read);
+            self.read.spend(now_ms, pace.cost_bytes(length), pace.bytes_per_s);
+            let due = self.start + Duration::from_millis(self.read.due_ms());
+            // A link that has gone changes no pace, and its tasks are about to end.
+            let changed = async {
+                if self.pace.changed().await.is_err() {
+                    std::future::pending().await
+                }
+            };
+            if self.read.due_ms() <= now_ms || timeout_at(due, changed).await.is_err() {
+                return Ok(true);
+            }
+            self.read = before;
         }
-        Room { _in_lane: in_lane, _among_guests: among_guests }
     }
 }

@@ -26,12 +26,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use marrowgate_replica::Pace;
 use marrowgate_types::{Address, Committee, SecretKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -48,8 +48,6 @@ pub(crate) const LANES: usize = 3;
 pub(crate) const MAX_FRAME_BYTES: usize = 4 << 20;
 /// Links to guests, counting those that are being turned away. Producers are never refused.
 const MAX_GUESTS: usize = 256;
-/// For the large frames of all guests that are not fed, from their first byte until they are handled.
-const GUEST_ROOM_BYTES: usize = 64 << 20;
 const WARNING_GAP: Duration = Duration::from_secs(30);
 
 /// The owner's work on a frame.
@@ -98,8 +96,6 @@ pub(crate) struct Transport {
     /// Never locked before `links`.
     addresses: Mutex<AddressBook>,
     dials: AtomicU64,
-    guest_room: Arc<Semaphore>,
-    fed: watch::Sender<Vec<Address>>,
     last_warning: Mutex<Option<Instant>>,
     sent_bytes: Counter,
     received_bytes: Counter,
@@ -131,8 +127,6 @@ impl Transport {
             links: Mutex::default(),
             addresses: Mutex::new(addresses),
             dials: AtomicU64::default(),
-            guest_room: Arc::new(Semaphore::new(GUEST_ROOM_BYTES)),
-            fed: watch::Sender::default(),
             last_warning: Mutex::default(),
             sent_bytes: Counter::default(),
             received_bytes: Counter::default(),
@@ -179,10 +173,11 @@ impl Transport {
         });
     }
 
-    /// Names the few guests that this node feeds. They read within their own lanes' room, so that
-    /// strangers who begin frames and never end them cannot hold up their transactions.
-    pub(crate) fn set_fed(&self, guests: Vec<Address>) {
-        self.fed.send_if_modified(|fed| std::mem::replace(fed, guests) != *fed);
+    /// Sets how fast the link to `peer` is read. A follower's starts at a stranger's pace.
+    pub(crate) fn set_pace(&self, peer: Address, pace: Option<Pace>) {
+        if let Some(link) = self.links.lock().get(&peer) {
+            link.pace.send_if_modified(|old| std::mem::replace(old, pace) != pace);
+        }
     }
 
     /// Ends the link to `peer`, after a moment for what is queued.

@@ -320,25 +320,34 @@ async fn a_node_full_of_guests_refuses_another_but_takes_a_producer() {
 }
 
 #[tokio::test]
-async fn guests_share_a_bounded_room_but_cannot_take_it_from_one_that_is_fed() {
-    let mut b = End::new(1).await;
-    let (mut strangers, mut unhandled) = (Vec::new(), Vec::new());
-    for number in 0..(GUEST_ROOM_BYTES / MAX_FRAME_BYTES) as u16 {
-        let mut stranger = End::new(PRODUCERS + number).await;
-        stranger.link_to(&mut b).await;
-        stranger.send(&b, 1, vec![0; MAX_FRAME_BYTES]);
-        unhandled.push(b.frame().await.1);
-        strangers.push(stranger);
-    }
-    let mut follower = End::new(u16::MAX).await;
+async fn a_strangers_large_frame_is_not_read_until_it_has_a_place() {
+    let (mut follower, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
     follower.link_to(&mut b).await;
-    follower.send(&b, 1, vec![0; 100_000]);
+    follower.send(&b, 1, vec![0; MAX_FRAME_BYTES]);
     follower.send(&b, 0, "small");
     assert_eq!(b.frame().await.0, b"small");
     assert!(timeout(Duration::from_millis(200), b.heard.recv()).await.is_err());
 
-    b.transport.set_fed(vec![follower.address]);
-    assert_eq!(b.frame().await.0.len(), 100_000);
+    b.transport.set_pace(follower.address, None);
+    assert_eq!(b.frame().await.0.len(), MAX_FRAME_BYTES);
+}
+
+#[tokio::test]
+async fn a_follower_is_read_no_faster_than_its_pace_and_loses_its_link_by_a_frame_too_large() {
+    for (count, length) in [(150, 1), (15, 100_000)] {
+        let (mut follower, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
+        follower.link_to(&mut b).await;
+        let pace = Pace { bytes_per_s: 1_000_000, messages_per_s: 100, largest_bytes: 100_000 };
+        b.transport.set_pace(follower.address, Some(pace));
+        let start = Instant::now();
+        (0..count).for_each(|_| follower.send(&b, 1, vec![0; length]));
+        for _ in 0..count {
+            assert!(b.frame().await.1.paced);
+        }
+        assert!(start.elapsed() >= Duration::from_millis(498), "a second's worth is in hand");
+        follower.send(&b, 1, vec![0; 100_001]);
+        assert!(matches!(b.next().await, Heard::Disconnected));
+    }
 }
 
 #[tokio::test]

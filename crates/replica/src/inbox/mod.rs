@@ -4,6 +4,9 @@
 //! block holds that very transaction. One that has since lost its nonce, expired or run out of
 //! money still goes into a block, because that is how its sender learns its fate.
 //!
+//! What comes up the follower tree is judged at every step, as a client's is, but stays in memory.
+//! So repeats and transactions that cannot pay get no further than the first honest node.
+//!
 //! Only jobs of the inbox's queue touch an [`Inbox`], so the replica's thread never reads state or
 //! walks a block's transactions.
 
@@ -29,7 +32,7 @@ use crate::{Halt, LoggedBlock, Refusal};
 
 /// The pool takes ordinary transactions up to this many blocks' weight.
 const POOL_BLOCKS: u64 = 4;
-/// The share of a block that a producer gives to forwarded transactions which it would have refused
+/// The share of a block that a node gives to forwarded transactions which it would have refused
 /// a client. They pay nothing, and a follower's word that it once admitted them is unproven.
 const UNPAID_SHARE: u64 = 64;
 
@@ -59,8 +62,8 @@ pub(crate) struct Inbox {
     journal: Journal,
     /// Kept from one job to the next while the confirmed state stays the same.
     admission: Option<Admission>,
-    /// A follower's transactions, by the height at which to forward them again. A producer keeps
-    /// none, since it holds its own batches until they are confirmed.
+    /// A follower's transactions, by the height at which to forward them again or, if it only relays
+    /// them, to forget them. A producer keeps none, since it holds its own batches until they are confirmed.
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
     unpaid_left: Units,
 }
@@ -183,15 +186,17 @@ impl Inbox {
     }
 
     fn take(&mut self, pending: Pending, state: &State, report: &mut Report) {
-        self.remind(pending.transaction.id(), state.height());
+        self.remind(&pending, state.height());
         self.pool.lock().insert(pending.clone());
         report.send.push(pending);
     }
 
-    fn remind(&mut self, id: TxId, height: Height) {
-        let due = Height(height.0 + blocks_in(&self.params, 1_000, 3));
+    fn remind(&mut self, pending: &Pending, height: Height) {
+        // A relay forgets a block sooner, so that it does not take the next attempt for a repeat.
+        let blocks = blocks_in(&self.params, 1_000, 3) - u64::from(pending.record.is_none());
+        let due = Height(height.0 + blocks);
         if let Some(overdue) = &mut self.overdue {
-            overdue.entry(due).or_default().push(id);
+            overdue.entry(due).or_default().push(pending.transaction.id());
         }
     }
 
@@ -251,22 +256,29 @@ impl Inbox {
     }
 
     fn overdue(&mut self, height: Height, mut room: Units) -> Vec<Pending> {
-        let Some(overdue) = &mut self.overdue else { return Vec::new() };
+        // With no room the outbox has yet to send what a relay would forget.
+        let Some(overdue) = self.overdue.as_mut().filter(|_| room > Units::ZERO) else {
+            return Vec::new();
+        };
         let later = overdue.split_off(&height.next());
         let due = std::mem::replace(overdue, later);
         let (mut send, mut deferred) = (Vec::new(), Vec::new());
-        let pool = self.pool.lock();
-        for pending in due.into_values().flatten().filter_map(|id| pool.get(id)) {
-            if room > Units::ZERO {
+        let mut pool = self.pool.lock();
+        for id in due.into_values().flatten() {
+            let Some(pending) = pool.get(id) else { continue };
+            if pending.record.is_none() {
+                let relayed = pending.transaction.clone();
+                pool.remove(std::slice::from_ref(&relayed));
+            } else if room > Units::ZERO {
                 room = room.saturating_sub(pending.weight);
                 send.push(pending.clone());
             } else {
-                deferred.push(pending.transaction.id());
+                deferred.push(id);
             }
         }
         drop(pool);
         overdue.entry(height).or_default().append(&mut deferred);
-        send.iter().for_each(|pending| self.remind(pending.transaction.id(), height));
+        send.iter().for_each(|pending| self.remind(pending, height));
         send
     }
 }

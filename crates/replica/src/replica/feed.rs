@@ -18,6 +18,9 @@ use crate::{Endpoint, HeldBatch, Message, Peer, Place};
 const LEAST_FAN_OUT: usize = 2;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
+/// A follower that asks for a place more often than this in a heartbeat loses its link, since each
+/// answer may carry two blocks.
+const MAX_JOINS: u32 = 8;
 /// Batches are relayed at once when this many bytes have gathered.
 const RELAY_BYTES: usize = 256 << 10;
 
@@ -51,7 +54,7 @@ impl Replica {
         heard.count() + 1 >= self.verifier.committee.majority()
     }
 
-    fn fan_out(&self) -> usize {
+    pub(super) fn fan_out(&self) -> usize {
         let sharing = if self.producer.is_some() { self.verifier.committee.size() } else { 1 };
         match usize::from(self.config.settings.max_followers) {
             0 => 0,
@@ -61,7 +64,12 @@ impl Replica {
 
     /// Answers a follower that asks for a place.
     pub(super) fn join(&mut self, peer: Peer, asked: Place) {
-        let held = self.peers.links[&peer].gives;
+        let Some(link) = self.peers.links.get_mut(&peer) else { return };
+        link.joins += u32::from(asked != Place::None);
+        if link.joins > MAX_JOINS {
+            return self.disconnect(peer, "it keeps asking for a place");
+        }
+        let held = link.gives;
         let place = if asked == Place::None || self.has_room(peer, held, asked) {
             asked
         } else {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::Replica;
 use crate::inbox::{Inbox, Report, Submission};
 use crate::segments::Location;
-use crate::{Action, BlockLog, Config, Halt, JobKind, LoggedBlock, Message, Peer, Pool, Refusal};
+use crate::{Action, BlockLog, Config, Halt, JobKind, LoggedBlock, Peer, Pool, Refusal};
 
 /// The most that may await admission. What arrives beyond it is refused at once.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -54,6 +54,7 @@ impl Intake {
 }
 
 impl Replica {
+    /// Takes in a client's transactions, or with no `ticket` those that a follower has sent up the tree.
     pub(super) fn submit(&mut self, ticket: Option<u64>, transactions: Vec<Transaction>) {
         let retry_after_ms = self.params.block_time_ms;
         let refusal = if !self.readiness.ready {
@@ -68,15 +69,6 @@ impl Replica {
         // The follower that acknowledged a forwarded transaction sends it again.
         if let Some(ticket) = ticket {
             self.act(Action::Answer { ticket, verdicts: vec![Err(refusal); transactions.len()] });
-        }
-    }
-
-    /// Takes in what a follower has sent up the tree.
-    pub(super) fn forwarded(&mut self, transactions: Vec<Transaction>) {
-        if self.producer.is_some() {
-            self.submit(None, transactions);
-        } else if let Some((upstream, _)) = self.peers.upstream().filter(|_| self.is_rooted()) {
-            self.send(vec![upstream], &Message::Transactions(transactions));
         }
     }
 
@@ -100,7 +92,7 @@ impl Replica {
     pub(super) fn settle(&mut self, fork: Option<Height>, blocks: Vec<Arc<LoggedBlock>>) {
         let (inbox, state) = (self.intake.inbox.clone(), self.tree.chain.confirmed().state.clone());
         let finalized = self.tree.chain.finalized().block.height;
-        let resending = self.readiness.ready && self.outbox.is_empty();
+        let resending = self.readiness.ready && !self.is_backed_up();
         let resend = Units(if resending { self.params.ordinary_units.0 / RESEND_SHARE } else { 0 });
         let settle = move || {
             let mut inbox = inbox.lock();

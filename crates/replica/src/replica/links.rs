@@ -1,9 +1,11 @@
 //! Links coming and going, and the heartbeat that shows whether they work.
 
+use marrowgate_types::Address;
+
 use super::Replica;
 use crate::limits::heartbeat_ms;
 use crate::peers::Link;
-use crate::{Action, Endpoint, Message, Peer, Place, Status};
+use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status};
 
 /// A link that is silent for this long is closed. Consensus notices a silent producer by itself, and
 /// a follower leaves a silent upstream much sooner.
@@ -72,6 +74,24 @@ impl Replica {
         }
     }
 
+    /// Tells the driver of every follower whose place, or whose use to this node, has changed.
+    pub(super) fn pace_links(&mut self) {
+        let mut changes = Vec::new();
+        for (&peer, link) in self.peers.links.range_mut(Peer::Follower(Address([0; _]))..) {
+            let pace = match (link.gets, link.gives) {
+                (Place::Fed, _) => None,
+                (Place::Spare, _) => Some(Pace::spare(&self.params)),
+                _ if self.follower.is_asking(peer) => Some(Pace::spare(&self.params)),
+                (_, Place::Spare | Place::Fed) => Some(Pace::downstream(&self.params)),
+                (_, Place::None) => Some(Pace::STRANGER),
+            };
+            if link.pace.replace(pace) != Some(pace) {
+                changes.push(Action::Pace { peer, pace });
+            }
+        }
+        changes.into_iter().for_each(|change| self.act(change));
+    }
+
     pub(super) fn beat(&mut self) {
         // Followers hear of a new path at once, so that a cut-off branch never takes on others.
         let path = self.path();
@@ -80,6 +100,7 @@ impl Replica {
         }
         self.heartbeat = Heartbeat { next_ms: self.uptime_ms + heartbeat_ms(&self.params), path };
         let now_ms = self.uptime_ms;
+        self.peers.links.values_mut().for_each(|link| link.joins = 0);
         self.peers.shunned.retain(|_, until_ms| *until_ms > now_ms);
         for peer in self.peers.matching(|_, link| link.heard_ms + SILENT_MS <= now_ms) {
             self.counters.dropped_peers += 1;

@@ -73,6 +73,7 @@ pub struct Replica {
     intake: intake::Intake,
     outbox: outbox::Outbox,
     feed: feed::Feed,
+    service: serve::Service,
     fetcher: fetch::Fetcher,
     sync: Option<sync::Sync>,
     readiness: readiness::Readiness,
@@ -131,6 +132,7 @@ impl Replica {
             committing: false,
             outbox: outbox::Outbox::default(),
             feed: feed::Feed::default(),
+            service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
             sync: None,
             readiness: readiness::Readiness::default(),
@@ -237,7 +239,9 @@ impl Replica {
         self.follow();
         self.sync_state();
         self.fetch();
+        self.serve_followers();
         self.beat();
+        self.pace_links();
         Ok(())
     }
 
@@ -259,9 +263,8 @@ impl Replica {
             }
             // A former upstream's last batches are still on their way.
             Message::Batches(_) => {}
-            // Relaying for any stranger would let one overflow the link to the upstream.
             Message::Transactions(_) if link.gives == crate::Place::None => {}
-            Message::Transactions(transactions) => self.forwarded(transactions),
+            Message::Transactions(transactions) => self.submit(None, transactions),
             Message::Certified { certificate, block } => {
                 block.into_iter().for_each(|block| self.tree.add_certified(block));
                 self.certify(&certificate);

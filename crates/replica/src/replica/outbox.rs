@@ -13,7 +13,8 @@ use marrowgate_types::{Batch, BatchKind, Params, Timestamp, Transaction, Units};
 use super::Replica;
 use crate::inbox::Pending;
 use crate::limits::{batch_interval_ms, batch_weight, blocks_in, fill_message};
-use crate::{HeldBatch, JobKind, Message, Peer};
+use crate::pace::forwarded_bytes_per_s;
+use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
@@ -21,7 +22,7 @@ const LEAD_MS: u64 = 70;
 const BUSY_TRANSACTIONS: usize = 64;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
-/// A follower forwards at most one batch's weight in this time, so as not to flood its link.
+/// A follower forwards at most one message of each kind in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
 const KINDS: [BatchKind; 2] = [BatchKind::Ordinary, BatchKind::Waiting];
@@ -33,6 +34,7 @@ pub(super) struct Outbox {
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
     forward_at_ms: u64,
+    forwarded: Allowance,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Outbox {
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
@@ -99,6 +101,12 @@ impl Replica {
         self.run(JobKind::Settle, sift, |replica, left| {
             replica.outbox.extend(left, replica.uptime_ms)
         });
+    }
+
+    /// Whether the outbox holds more than what has only just come. A busy relay's is seldom empty.
+    pub(super) fn is_backed_up(&self) -> bool {
+        let mut oldest = self.outbox.backlogs.iter().filter_map(|backlog| backlog.queued.front());
+        oldest.any(|(at, _)| at + batch_interval_ms(&self.params) < self.uptime_ms)
     }
 
     pub(super) fn is_congested(&self) -> bool {
@@ -146,10 +154,14 @@ impl Replica {
                 let transactions =
                     self.outbox.backlogs[kind as usize].take(batch_weight(&self.params));
                 if !transactions.is_empty() {
+                    let bytes = transactions.iter().map(|it| it.size_bytes() as u64).sum();
+                    let per_s = forwarded_bytes_per_s(&self.params);
+                    self.outbox.forwarded.spend(self.uptime_ms, bytes, per_s);
                     self.send(vec![upstream], &Message::Transactions(transactions));
                 }
             }
-            self.outbox.forward_at_ms = self.uptime_ms + FORWARD_GAP_MS;
+            self.outbox.forward_at_ms =
+                self.outbox.forwarded.due_ms().max(self.uptime_ms + FORWARD_GAP_MS);
             self.reached(self.outbox.forward_at_ms);
         }
     }

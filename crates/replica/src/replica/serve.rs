@@ -2,6 +2,9 @@
 //!
 //! A reply is one message, so a request costs a bounded read. Nothing here can stop the node: what
 //! cannot be read is left out, and the peer asks another.
+//!
+//! Followers take turns, one read at a time and within a rate that they share. So however many ask
+//! for however much, a producer's request waits for one read, and a follower's for one of each other.
 
 use std::iter::successors;
 
@@ -10,15 +13,28 @@ use marrowgate_types::{BlockHash, Hash, Height};
 
 use super::Replica;
 use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
+use crate::pace::chain_bytes_per_s;
 use crate::segments::Location;
 use crate::{
-    Action, BlockLog, Header, HeldBatch, JobKind, Message, Peer, Place, Request, Response,
+    Action, Allowance, BlockLog, Header, HeldBatch, JobKind, Message, Peer, Place, Request,
+    Response,
 };
 
 /// A reply aims at this many blocks.
 pub(super) const BLOCKS_PER_REPLY: usize = 32;
 /// The most reads that one peer may have queued.
 const MAX_READS: usize = 20;
+/// Replies to followers may take as much as feeding them full blocks would, and at least this.
+const LEAST_BYTES_PER_S: u64 = 32 << 20;
+
+/// The service of followers' requests.
+#[derive(Default)]
+pub(super) struct Service {
+    reading: bool,
+    /// Who had the last turn.
+    last: Option<Peer>,
+    replies: Allowance,
+}
 
 fn size_bytes(header: &Header) -> usize {
     borsh::object_length(header).unwrap_or(FULL_MESSAGE_BYTES)
@@ -73,10 +89,38 @@ fn chunks(store: &Store, hashes: Vec<Hash>) -> Vec<(Hash, Vec<u8>)> {
 
 impl Replica {
     pub(super) fn serve(&mut self, peer: Peer, id: u64, request: Request) {
-        let link = &self.peers.links[&peer];
-        if link.reads >= MAX_READS || link.gives == Place::None && peer.producer().is_none() {
-            return self.send(vec![peer], &Message::Reply { id, response: Response::Nothing });
+        let Some(link) = self.peers.links.get_mut(&peer) else { return };
+        let stranger = link.gives == Place::None && peer.producer().is_none();
+        if stranger || link.reads + link.requests.len() >= MAX_READS {
+            self.send(vec![peer], &Message::Reply { id, response: Response::Nothing });
+        } else if peer.producer().is_some() {
+            self.answer(peer, id, request);
+        } else {
+            link.requests.push_back((id, request));
         }
+    }
+
+    pub(super) fn serve_followers(&mut self) {
+        let waiting = self.peers.matching(|_, link| !link.requests.is_empty());
+        let next = waiting.iter().find(|&&peer| Some(peer) > self.service.last);
+        let Some(&peer) = next.or(waiting.first()) else { return };
+        if !self.service.reading
+            && self.reached(self.service.replies.due_ms())
+            && let Some(link) = self.peers.links.get_mut(&peer)
+            && let Some((id, request)) = link.requests.pop_front()
+        {
+            (self.service.reading, self.service.last) = (true, Some(peer));
+            self.answer(peer, id, request);
+        }
+    }
+
+    fn served_follower(&mut self, bytes: usize) {
+        let feeds = chain_bytes_per_s(&self.params).saturating_mul(self.fan_out() as u64);
+        self.service.replies.spend(self.uptime_ms, bytes as u64, feeds.max(LEAST_BYTES_PER_S));
+        self.service.reading = false;
+    }
+
+    fn answer(&mut self, peer: Peer, id: u64, request: Request) {
         let log = self.log.clone();
         match request {
             Request::Confirmed { from } => {
@@ -116,7 +160,7 @@ impl Replica {
                 let last = self.checkpoints.manifest.finals.last();
                 let certificate = last.and_then(|checkpoint| checkpoint.certificate.clone());
                 let response = certificate.map_or(Response::Nothing, Response::Checkpoint);
-                self.send(vec![peer], &Message::Reply { id, response });
+                self.read_for(peer, id, move || response);
             }
             Request::Chunks(hashes) => {
                 let store = self.ledger.store().clone();
@@ -129,6 +173,9 @@ impl Replica {
         self.peers.links.entry(peer).and_modify(|link| link.reads += 1);
         let work = move || Ok(Message::Reply { id, response: read() }.packet());
         self.run(JobKind::Serve, work, move |replica, packet| {
+            if peer.producer().is_none() {
+                replica.served_follower(packet.bytes.len());
+            }
             if let Some(link) = replica.peers.links.get_mut(&peer) {
                 link.reads = link.reads.saturating_sub(1);
                 replica.act(Action::Send { to: vec![peer], packet });

@@ -260,6 +260,7 @@ impl Cluster {
                 self.schedule(at, time_ms, Step::Dial(endpoint));
             }
             Action::Disconnect { peer, .. } => self.unlink(at, self.identity(peer)),
+            Action::Pace { peer, pace } => self.pace(at, self.identity(peer), pace),
             Action::Run(job) => self.enqueue(at, job),
             Action::Answer { ticket, verdicts } => {
                 let ids = self.asked.remove(&ticket).expect("a ticket is answered once");

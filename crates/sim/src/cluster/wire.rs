@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use marrowgate_consensus as consensus;
-use marrowgate_replica::{Endpoint, Event, Lane, Message, Packet, Peer};
+use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer};
 use marrowgate_types::Phase;
 use rand::RngExt;
 
@@ -40,6 +40,8 @@ pub(super) struct Link {
     last_ms: [u64; Lane::ALL.len()],
     /// Whether a message towards this end has been lost.
     has_gap: bool,
+    /// How fast this end would read.
+    pace: Option<Pace>,
 }
 
 impl Cluster {
@@ -108,10 +110,20 @@ impl Cluster {
         self.unlink(to, self.nodes[from].identity);
         for (at, to, dialled) in [(to, from, None), (from, to, dialled)] {
             let (identity, peer) = (self.nodes[to].identity, self.nodes[to].peer);
-            let link = Link { number: self.serial, to, last_ms: [0; _], has_gap: false };
+            let link =
+                Link { number: self.serial, to, last_ms: [0; _], has_gap: false, pace: None };
             self.nodes[at].links[identity] = Some(link);
             self.hand(at, Event::Connected { peer, dialled });
         }
+    }
+
+    pub(super) fn pace(&mut self, at: usize, identity: usize, pace: Option<Pace>) {
+        self.nodes[at].links[identity].iter_mut().for_each(|link| link.pace = pace);
+    }
+
+    /// The pace that node `at` has set for node `from`. Nothing here holds a sender to it.
+    pub fn pace_of(&self, at: usize, from: usize) -> Option<Pace> {
+        self.nodes[at].links[from]?.pace
     }
 
     /// Closes a node's end of a link, and the other end too if word of that can reach it.

@@ -10,13 +10,13 @@ use marrowgate_sim::Lie;
 use crate::ALICE;
 use crate::net::{Net, SLOT_MS};
 
-fn related(net: &Net, node: usize, relation: Relation) -> Vec<usize> {
+pub(crate) fn related(net: &Net, node: usize, relation: Relation) -> Vec<usize> {
     let peers = net.view(node).peers.into_iter().filter(|peer| peer.relation == relation);
     peers.map(|peer| net.identity(peer.peer)).collect()
 }
 
 /// The number of links from a follower up to a producer.
-fn depth(net: &Net, follower: usize) -> usize {
+pub(crate) fn depth(net: &Net, follower: usize) -> usize {
     let upstream = |&node: &usize| related(net, node, Relation::Upstream).pop();
     let path: Vec<_> = std::iter::successors(Some(follower), upstream).take(20).collect();
     assert!(net.view(path[path.len() - 1]).producer.is_some(), "{path:?} has no root");

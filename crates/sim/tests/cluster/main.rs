@@ -4,6 +4,7 @@ mod admission;
 mod catch_up;
 mod chain;
 mod disks;
+mod floods;
 mod followers;
 mod forks;
 mod messages;
