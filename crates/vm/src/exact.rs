@@ -30,6 +30,8 @@ pub(crate) struct Step<'a> {
     pub(crate) callers: &'a mut Vec<Frame>,
     pub(crate) top: Frame,
     pub(crate) meter: Meter,
+    /// What the host has charged for the calls that returned.
+    pub(crate) host_fuel: u64,
 }
 
 impl Step<'_> {
@@ -161,10 +163,11 @@ impl Step<'_> {
                     inline.iter_mut().zip(values).for_each(|(arg, value)| *arg = value);
                     &inline[..end - base]
                 };
-                let memory = &mut self.instance.memory;
+                let (memory, before) = (&mut self.instance.memory, self.meter.left);
                 let mut guest = Guest { memory, source: self.source, meter: &mut self.meter };
                 // Without a result, this slot is dead.
                 self.stack[base] = host.call(import as usize, args, &mut guest)?.into();
+                self.host_fuel += before - self.meter.left;
                 self.top.site += 1;
             }
         }

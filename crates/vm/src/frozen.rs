@@ -10,7 +10,7 @@ use crate::code::{Body, Instruction};
 use crate::error::ThawError;
 use crate::exact::fits;
 use crate::limits::{MAX_FROZEN_BYTES, MAX_TABLE_ELEMENTS};
-use crate::machine::{Frame, Instance, MAX_FUEL, Machine};
+use crate::machine::{Frame, Instance, MAX_FUEL, Machine, Spent};
 use crate::memory::Memory;
 use crate::module::{Module, Parts};
 
@@ -77,7 +77,8 @@ impl Machine {
         check(values.len() == live, "wrong number of values")?;
 
         let instance = Instance { memory: Memory::new(wasm_pages), globals, tables, dropped };
-        Ok(Self { module: module.clone(), instance, callers, top, values, fuel_used, ended: false })
+        let (module, last_step) = (module.clone(), Spent::default());
+        Ok(Self { module, instance, callers, top, values, fuel_used, last_step, ended: false })
     }
 }
 

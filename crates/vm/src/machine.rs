@@ -32,7 +32,19 @@ pub struct Machine {
     pub(crate) values: Vec<u64>,
     /// Zero until the start price is paid.
     pub(crate) fuel_used: u64,
+    pub(crate) last_step: Spent,
     pub(crate) ended: bool,
+}
+
+/// What a step's fuel went on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Spent {
+    /// Instantiating the module.
+    pub start: u64,
+    /// The host's own prices, in the calls that returned.
+    pub host: u64,
+    /// All the rest.
+    pub instructions: u64,
 }
 
 /// Everything but the stack that code can change.
@@ -109,6 +121,7 @@ impl Machine {
             top: Frame::default(),
             values: Vec::new(),
             fuel_used: 0,
+            last_step: Spent::default(),
             ended: true,
         };
         machine.call_next(export, args);
@@ -149,7 +162,9 @@ impl Machine {
         let parts = &*self.module.0;
         let offered = fuel.min(MAX_FUEL - self.fuel_used);
         let mut meter = Meter { left: offered };
-        if self.fuel_used == 0 && meter.charge(parts.start_price).is_err() {
+        let start = if self.fuel_used == 0 { parts.start_price } else { 0 };
+        self.last_step = Spent::default();
+        if meter.charge(start).is_err() {
             return Ok(Outcome::OutOfFuel);
         }
 
@@ -163,10 +178,13 @@ impl Machine {
             callers: &mut self.callers,
             top: self.top,
             meter,
+            host_fuel: 0,
         };
         let result = step.run(host);
         self.top = step.top;
-        self.fuel_used += offered - step.meter.left;
+        let (used, host) = (offered - step.meter.left, step.host_fuel);
+        self.fuel_used += used;
+        self.last_step = Spent { start, host, instructions: used - start - host };
         self.ended = !matches!(result, Err(Interrupt::OutOfFuel));
         self.values.clear();
         if !self.ended {
@@ -190,6 +208,11 @@ impl Machine {
     /// The price of every operation begun since the start, across thaws. One that trapped counts.
     pub fn fuel_used(&self) -> u64 {
         self.fuel_used
+    }
+
+    /// The fuel of the last [`Machine::run`], by kind.
+    pub fn last_step(&self) -> Spent {
+        self.last_step
     }
 
     /// The pages written since the start or the thaw, in ascending order.
