@@ -18,7 +18,7 @@ use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Outcome, State, Status};
 use marrowgate_state::{Options, Store};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Hash, Nonce, Params, Signature, Transaction,
+    Action, Address, Amount, Body, ChainId, Hash, Nonce, Params, Signature, Transaction,
 };
 use puppet::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -180,25 +180,6 @@ fn repeat(
     report(name, (0..blocks).map(time));
 }
 
-/// Blocks of `ordinary_units`, filled with calls that each do as much of one thing as fits a step.
-fn full_of_calls(name: &str, chain: &Chain, doing: impl Fn(&[u8], u32) -> Script) {
-    let Params { ordinary_units, step_units, .. } = Params::default();
-    let call = |chain: &mut Chain, repeats| {
-        let call = doing(&member(chain.anyone()).0, repeats).on(chain.contracts[0]);
-        chain.sent_by_anyone(Action::Call(Call { max_units: step_units, ..call }))
-    };
-    let fits = |&repeats: &u32| {
-        let mut chain = chain.clone();
-        let sent = call(&mut chain, repeats);
-        chain.block(&[sent]).1.receipts[0].status == Status::Succeeded
-    };
-    let repeats = (1..).take_while(fits).last().unwrap();
-    let count = ordinary_units.0 / call(&mut chain.clone(), repeats).weight(step_units).0;
-    repeat(&format!("{count} calls that {name}"), 5, chain.clone(), |chain| {
-        (0..count).map(|_| call(chain, repeats)).collect()
-    });
-}
-
 fn payout(mut chain: Chain) {
     let members = chain.accounts as u32;
     let call = chain.call(0, &script().pay_many(members, 5));
@@ -306,13 +287,7 @@ fn main() {
         repeat("10,000 calls that do nothing", 9, chain.clone(), |chain| {
             (0..10_000).map(|_| chain.call(0, &script())).collect()
         });
-        repeat("10,000 calls that read and write", 39, chain.clone(), |it| it.short_calls(10_000));
-    }
-    if wanted("full") {
-        full_of_calls("compute", &chain, |_, units| script().idle(units.into()));
-        full_of_calls("write new keys", &chain, |key, keys| {
-            script().set(key, b"yes").times(keys).counting(0)
-        });
+        repeat("5,000 calls that read and write", 39, chain.clone(), |it| it.short_calls(5_000));
     }
     if wanted("payout") {
         payout(chain.clone());

@@ -1,6 +1,8 @@
 //! Whether a node should accept a transaction. This is advice: a block may hold any transaction.
 
-use marrowgate_types::{Action, Address, Amount, ChainId, Nonce, Timestamp, Transaction};
+use marrowgate_types::{
+    Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
+};
 
 use crate::transactions::Bill;
 use crate::world::World;
@@ -39,17 +41,22 @@ pub fn check_chain(
 /// An [`Admission`] forgets its rows when it has this many, which is 8 MiB or so.
 const MAX_REMEMBERED_ROWS: usize = 1 << 16;
 
+/// Nobody pays for validating a module that is then refused. So once an [`Admission`] has refused
+/// this much code, it takes deployments unseen, and a bad one pays for its size and fails in a block.
+const MAX_REFUSED_CODE_BYTES: usize = 2 * MAX_CODE_BYTES;
+
 /// Judges transactions against one state. It remembers the rows that it reads, so a sender's later
-/// transactions cost no walk through the tree. No verdict depends on an earlier one.
+/// transactions cost no walk through the tree.
 pub struct Admission {
     state: State,
     world: World,
+    refused_code_bytes: usize,
 }
 
 impl Admission {
     /// Judges against `state`.
     pub fn new(state: &State) -> Self {
-        Self { state: state.clone(), world: state.world() }
+        Self { state: state.clone(), world: state.world(), refused_code_bytes: 0 }
     }
 
     /// The state that it judges against.
@@ -101,8 +108,10 @@ impl Admission {
             }
         }
         if let Action::Deploy { code, .. } = &body.action
+            && self.refused_code_bytes < MAX_REFUSED_CODE_BYTES
             && let Err(error) = ledger.check_module(code)
         {
+            self.refused_code_bytes += code.len();
             return Ok(Err(Refusal::BadModule(error)));
         }
         Ok(Ok(needed))

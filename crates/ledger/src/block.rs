@@ -2,19 +2,24 @@
 //!
 //! Folding and continuations come first, from the parent state alone. Then come the calls that
 //! wait for a place, the released calls, and the new transactions. Each part has a budget of its
-//! own, so none can crowd out another.
+//! own, so none can crowd out another. Calls get theirs as shares of the block's effort.
 
-use marrowgate_types::{Action, Amount, Continuation, Fuel, Timestamp, Transaction, Units};
+use marrowgate_types::{Action, Amount, Continuation, Fuel, Timestamp, Transaction};
 
-use crate::contracts::CodeBudget;
+use crate::contracts::HeldCode;
 use crate::costs::TRANSFER;
-use crate::release::release_share;
+use crate::effort::{Effort, Efforts};
 use crate::world::World;
 use crate::{Ledger, Outcome, Result, State};
 
 /// A first run can write to every page of its memory, and pays nothing for their hashing. This is
 /// 64 MiB, or 32 pages for each of 500 computations that start together.
 const NEW_FROZEN_PAGES: usize = 16_384;
+
+/// Of the effort that is left when their turn comes, calls that wait for a place may take one part
+/// in this many, and released calls one in that many. Those also get what new calls leave.
+const PLACES_SHARE: u64 = 4;
+const RELEASE_SHARE: u64 = 2;
 
 /// How many transactions have their accounts brought into the processor's cache together.
 const WARMED_TRANSACTIONS: usize = 64;
@@ -54,9 +59,8 @@ pub(crate) struct Block {
     pub(crate) free_places: u64,
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
-    /// What released calls may still use.
-    pub(crate) release_units: Units,
-    pub(crate) code: CodeBudget,
+    pub(crate) effort: Efforts,
+    pub(crate) code: HeldCode,
 }
 
 impl Ledger {
@@ -71,13 +75,14 @@ impl Ledger {
             first_step: params.step_units.to_fuel(),
             free_places: 0,
             pages_to_freeze: NEW_FROZEN_PAGES,
-            release_units: release_share(params),
-            code: CodeBudget::new(params),
+            effort: Efforts::new(params),
+            code: HeldCode::default(),
         };
         block.world.height = parent.height().next();
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
         block.world.accounts.fold(2 * params.block_units.to_fuel().0 / TRANSFER.base)?;
         let continuations = block.run_continuations()?;
+        block.effort.keep_some_for_calls(params);
         block.free_places = params.max_live - block.world.schedule.count();
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
@@ -94,9 +99,14 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.block.clone();
         block.world.time = time;
+        block.effort.offer_one_in(PLACES_SHARE);
         block.grant_places()?;
+        block.effort.offer_one_in(RELEASE_SHARE);
         block.release()?;
-        block.apply_all(&transactions.into_iter().collect::<Vec<_>>())?;
+        let transactions = Vec::from_iter(transactions);
+        block.effort.spend(Effort::of_handling(transactions.iter().map(|it| it.handling()).sum()));
+        block.effort.offer_one_in(1);
+        block.apply_all(&transactions)?;
         block.release()?;
         block.seal()
     }

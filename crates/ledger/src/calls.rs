@@ -6,13 +6,13 @@
 use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::block::Block;
+use crate::effort::Effort;
 use crate::execution::{Ending, Execution, frozen_effects};
 use crate::host::{Effects, Host};
 use crate::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::lines::Turn;
 use crate::parked::Parked;
 use crate::prepaid::{Prepaid, Progress};
-use crate::release::release_weight;
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
@@ -32,20 +32,19 @@ impl Block {
     pub(crate) fn call(&mut self, call: Prepaid, input: &[u8]) -> Result<()> {
         let turn = match self.world.turn(call.contract)? {
             Some(turn) => turn,
-            None if !self.admit_code(call.contract)? => Turn::Ready,
-            None => match self.first_run(&call, input, false)?.0 {
+            // A call to no contract has no line to wait in, and fails at once.
+            None if !self.effort.is_on_offer()
+                && self.world.contracts.get(call.contract.0)?.is_some() =>
+            {
+                Turn::Ready
+            }
+            None => match self.first_run(&call, input, false)? {
                 FirstRun::Ended | FirstRun::Frozen => return Ok(()),
                 FirstRun::Discarded => self.world.lines.claim_place(call.tip),
             },
         };
         let parked = Parked { call, input: input.to_vec() };
         let call = &parked.call;
-        if turn == Turn::Ready {
-            // The work that its weight stood for goes to the calls before it instead, so a line
-            // that is being released shrinks however fast new calls join it.
-            let units = call.max_units.min(self.ledger.params().step_units);
-            self.release_units += release_weight(&parked, units);
-        }
         self.report(call, Entry::Parked, Status::Waiting(turn.wait()), Progress::default());
         let (key, contract) = (call.key(), call.contract);
         let ticket = self.world.lines.push(parked, turn)?;
@@ -53,39 +52,34 @@ impl Block {
         Ok(())
     }
 
-    /// Whether this block may still start the contract's code, if there is any.
-    pub(crate) fn admit_code(&mut self, contract: Address) -> Result<bool> {
-        let row = self.world.contracts.get(contract.0)?;
-        row.map_or(Ok(true), |row| self.code.admit(self.ledger.modules(), row))
-    }
-
-    /// Starts a call whose contract is unlocked and admitted, and gives the fuel that the run took.
+    /// Starts a call whose contract is unlocked.
     /// Unless it has been `granted` a place, it takes one only if no call waits for one.
     pub(crate) fn first_run(
         &mut self,
         call: &Prepaid,
         input: &[u8],
         granted: bool,
-    ) -> Result<(FirstRun, Fuel)> {
+    ) -> Result<FirstRun> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
         let started = Execution::start(&mut self.world, &call.request(input), |row| {
-            self.code.module(self.ledger.modules(), row)
+            self.code.module(self.ledger.modules(), row, &mut self.effort)
         })?;
         let mut execution = match started {
             Ok(execution) => execution,
             Err(cause) => {
                 self.fail(call, Entry::Included, progress, None, cause.into())?;
-                return Ok((FirstRun::Ended, Fuel::ZERO));
+                return Ok(FirstRun::Ended);
             }
         };
         let ending = execution.run(self.first_step, call.max_units)?;
         progress.fuel = execution.fuel_used();
+        self.effort.spend(execution.effort());
         if let Some(ending) = ending {
             self.end(call, Entry::Included, progress, execution.host, ending)?;
-            return Ok((FirstRun::Ended, progress.fuel));
+            return Ok(FirstRun::Ended);
         }
         if self.free_places == 0 || !granted && self.world.lines.next_claimant()?.is_some() {
-            return Ok((FirstRun::Discarded, progress.fuel));
+            return Ok(FirstRun::Discarded);
         }
         self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
         self.free_places = if self.pages_to_freeze == 0 { 0 } else { self.free_places - 1 };
@@ -94,13 +88,15 @@ impl Block {
         self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
         self.world.open_calls.set(call.key(), Some(Location::Running { contract: call.contract }));
         self.report(call, Entry::Included, Status::Running, progress);
-        Ok((FirstRun::Frozen, progress.fuel))
+        Ok(FirstRun::Frozen)
     }
 
     /// Takes a computation's next step. Gives the new frozen hash, unless it ended, and the fuel
     /// that the step took.
     pub(crate) fn step(&mut self, live: Live, offer: Fuel) -> Result<(Option<Hash>, Fuel)> {
-        let mut execution = Execution::thaw(&self.ledger, &mut self.world, &live.frozen)?;
+        let row = self.world.contract(live.call.contract)?;
+        let module = self.code.module(self.ledger.modules(), row, &mut self.effort)?;
+        let mut execution = Execution::thaw(&module, &live.frozen)?;
         let ending = execution.run(offer, live.call.max_units)?;
         let (steps, fuel) = (live.progress.steps + 1, execution.fuel_used());
         self.ledger.in_step(live.call.id, steps);
@@ -161,6 +157,7 @@ impl Block {
         progress: Progress,
         mut execution: Execution,
     ) -> Result<Hash> {
+        self.effort.spend(Effort::of_freezing(execution.dirty_pages()));
         self.stage_credits(&mut execution.host.effects)?;
         let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
         let (contract, frozen) = (call.contract, execution.freeze()?);

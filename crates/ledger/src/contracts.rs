@@ -1,10 +1,9 @@
 //! Deployed contracts, and the cache of their loaded modules.
 //!
-//! The cache never shows in a result. What bounds the time spent on loading is `CodeBudget`,
+//! The cache never shows in a result. What bounds the time spent on loading is `HeldCode`,
 //! which counts every module as if it were cold.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Blob, Tree, Value};
@@ -12,12 +11,15 @@ use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params, encode};
 use marrowgate_vm::{Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
-use crate::costs::LOAD_FUEL_PER_BYTE;
+use crate::effort::{Effort, Efforts};
 use crate::host::IMPORTS;
 use crate::table::{Row, decode};
 use crate::{Fault, Result};
 
 const CACHE_BYTES: u64 = 256 << 20;
+
+/// Past this much code, a block lets go of the modules that it holds and starts afresh.
+const MAX_HELD_CODE_BYTES: u64 = 10 * MAX_CODE_BYTES as u64;
 
 /// A block holds on to no module that is larger than this for each byte of its code. Only a tiny
 /// one with large tables is, and every call of it pays more for those than loading it again takes.
@@ -89,40 +91,33 @@ impl Modules {
     }
 }
 
-/// The distinct code that the calls of one block may start.
-///
-/// Loading a module takes far longer than a short call pays for, and fees may not depend on a
-/// cache. So a call that would go past this budget waits for a later block instead.
-#[derive(Clone)]
-pub(crate) struct CodeBudget {
-    bytes_left: u64,
-    /// Held until the block ends, so that none is loaded twice whatever the cache evicts.
-    admitted: BTreeMap<Hash, Option<Module>>,
+/// The modules that one block has paid the effort of loading, whatever the cache evicts meanwhile.
+#[derive(Clone, Default)]
+pub(crate) struct HeldCode {
+    code_bytes: u64,
+    modules: BTreeMap<Hash, Option<Module>>,
 }
 
-impl CodeBudget {
-    /// As much as loads in a tenth of the ordinary budget, within 4 to 16 of the largest modules.
-    pub(crate) fn new(params: &Params) -> Self {
-        let bytes = params.ordinary_units.to_fuel().0 / 10 / LOAD_FUEL_PER_BYTE;
-        let largest = MAX_CODE_BYTES as u64;
-        Self { bytes_left: bytes.clamp(4 * largest, 16 * largest), admitted: BTreeMap::new() }
-    }
-
-    pub(crate) fn admit(&mut self, modules: &Modules, contract: &ContractRow) -> Result<bool> {
-        if let Entry::Vacant(entry) = self.admitted.entry(contract.deployment.code_hash) {
-            let Some(left) = self.bytes_left.checked_sub(contract.deployment.code_bytes) else {
-                return Ok(false);
-            };
-            self.bytes_left = left;
-            let most_bytes = HELD_BYTES_PER_BYTE * contract.deployment.code_bytes as usize;
-            entry.insert(Some(modules.of(contract)?).filter(|it| it.heap_bytes() <= most_bytes));
+impl HeldCode {
+    /// A contract's module. Unless it is held, it takes effort as if no cache had it.
+    pub(crate) fn module(
+        &mut self,
+        modules: &Modules,
+        contract: &ContractRow,
+        effort: &mut Efforts,
+    ) -> Result<Module> {
+        let Deployment { code_hash, code_bytes, .. } = contract.deployment;
+        if let Some(held) = self.modules.get(&code_hash) {
+            return held.clone().map_or_else(|| modules.of(contract), Ok);
         }
-        Ok(true)
-    }
-
-    /// The module of a contract that has been admitted.
-    pub(crate) fn module(&self, modules: &Modules, contract: &ContractRow) -> Result<Module> {
-        let held = self.admitted[&contract.deployment.code_hash].clone();
-        held.map_or_else(|| modules.of(contract), Ok)
+        effort.spend(Effort::of_loading(code_bytes));
+        if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
+            *self = Self::default();
+        }
+        let module = modules.of(contract)?;
+        let is_small = module.heap_bytes() <= HELD_BYTES_PER_BYTE * code_bytes as usize;
+        self.code_bytes += code_bytes;
+        self.modules.insert(code_hash, is_small.then(|| module.clone()));
+        Ok(module)
     }
 }

@@ -9,9 +9,6 @@ use marrowgate_types::Units;
 /// What a sender pays for its first nonce in a word of 256, other than the first word.
 pub const NONCE_WORD_UNITS: Units = Units(12);
 
-/// What loading the most awkward module costs a node. Deployment pays more than this for its size.
-pub(crate) const LOAD_FUEL_PER_BYTE: u64 = 100;
-
 /// A key costs more for each branch of its tree beyond these. Ten million keys lie about six deep,
 /// but keys that are chosen for it can lie 500 deep.
 pub const FREE_BRANCHES: usize = 16;

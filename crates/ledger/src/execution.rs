@@ -9,11 +9,12 @@ use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Page, Pages};
 
 use crate::contracts::ContractRow;
 use crate::costs::RECORD;
+use crate::effort::Effort;
 use crate::host::{Context, Effects, Host};
 use crate::stores::Stores;
 use crate::table::decode;
 use crate::world::World;
-use crate::{Cause, Failure, Fault, Ledger, Result};
+use crate::{Cause, Failure, Fault, Result};
 
 const MAX_STACK_FRAMES: usize = 16;
 /// What a frame adds to a receipt beside its name.
@@ -103,6 +104,7 @@ impl Execution {
             effects: Effects::default(),
             stores: Stores::new(trees),
             is_view: false,
+            lookups: 0,
         };
         Ok(Ok(Self {
             machine: Machine::start(&module, method, &[]),
@@ -112,15 +114,20 @@ impl Execution {
         }))
     }
 
-    pub(crate) fn thaw(ledger: &Ledger, world: &mut World, frozen: &Tree) -> Result<Self> {
-        let (code_hash, context, input): (_, Context, _) = decode(&entry(frozen, START)?.bytes)?;
-        let module = ledger.modules().of(world.contract(context.contract)?)?;
+    pub(crate) fn thaw(module: &Module, frozen: &Tree) -> Result<Self> {
+        let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
         let saved = entry(frozen, MACHINE)?;
-        let machine = Machine::thaw(&module, &saved.blob(0)?.read()?)
+        let machine = Machine::thaw(module, &saved.blob(0)?.read()?)
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
-        let host =
-            Host { context, input, effects: frozen_effects(frozen)?, stores, is_view: false };
+        let host = Host {
+            context,
+            input,
+            effects: frozen_effects(frozen)?,
+            stores,
+            is_view: false,
+            lookups: 0,
+        };
         Ok(Self { machine, pages: SavedPages(saved.tree(1)?), code_hash, host })
     }
 
@@ -145,6 +152,11 @@ impl Execution {
 
     pub(crate) fn dirty_pages(&self) -> usize {
         self.machine.dirty_pages().count()
+    }
+
+    /// The effort of the one step that it has run since its start or thaw.
+    pub(crate) fn effort(&self) -> Effort {
+        Effort::of_run(self.machine.last_step(), self.host.lookups)
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {

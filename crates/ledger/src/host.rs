@@ -78,6 +78,8 @@ pub(crate) struct Host {
     pub(crate) stores: Stores,
     /// A view leaves no receipt, so its output may be large.
     pub(crate) is_view: bool,
+    /// The keys and accounts that it has named since the start or the thaw. No fee depends on it.
+    pub(crate) lookups: u64,
 }
 
 /// Lists each import once, for both the loader and the dispatch.
@@ -137,17 +139,24 @@ fn take(guest: &mut Guest<'_>, at: u32, len: u32, limit: Limit, price: Price) ->
     Ok(guest.read_vec(at, len)?)
 }
 
-/// Charges for the call, and takes the key that it is about.
-fn take_key(guest: &mut Guest<'_>, at: u32, len: u32, price: Price) -> Answer<Vec<u8>> {
-    guest.charge(price.base)?;
-    take(guest, at, len, Limit::KeyBytes, price)
-}
-
 fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
     Ok(u128::from_le_bytes(guest.read_array(at)?))
 }
 
 impl Host {
+    /// Charges for the call, and takes the key that it is about.
+    fn take_key(
+        &mut self,
+        guest: &mut Guest<'_>,
+        at: u32,
+        len: u32,
+        price: Price,
+    ) -> Answer<Vec<u8>> {
+        guest.charge(price.base)?;
+        self.lookups += 1;
+        take(guest, at, len, Limit::KeyBytes, price)
+    }
+
     fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(costs::COPY.base)?;
         if self.input.len() <= cap as usize {
@@ -198,7 +207,7 @@ impl Host {
 
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
-        let key = take_key(guest, key, key_len, costs::READ)?;
+        let key = self.take_key(guest, key, key_len, costs::READ)?;
         guest.charge(READ_PER_BRANCH * self.stores.excess_depth(store, Space::Data, &key)?)?;
         let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
         guest.charge(costs::READ.of_bytes(value.len()))?;
@@ -210,7 +219,7 @@ impl Host {
 
     fn storage_set(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
         let [key, key_len, value, value_len] = args;
-        let key = take_key(guest, key, key_len, costs::WRITE)?;
+        let key = self.take_key(guest, key, key_len, costs::WRITE)?;
         let value = take(guest, value, value_len, Limit::ValueBytes, costs::WRITE)?;
         // Charged in full beside a large value, the depth would not fit a least step.
         let depth = WRITE_PER_BRANCH * self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
@@ -220,7 +229,7 @@ impl Host {
     }
 
     fn storage_remove(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = take_key(guest, key, len, costs::WRITE)?;
+        let key = self.take_key(guest, key, len, costs::WRITE)?;
         guest.charge(WRITE_PER_BRANCH * self.stores.excess_depth(OWN_STORE, Space::Data, &key)?)?;
         self.stores.write(&key, None);
         Ok(0)
@@ -228,12 +237,13 @@ impl Host {
 
     fn iter_open(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, prefix, prefix_len, from, from_len] = args;
-        let prefix = take_key(guest, prefix, prefix_len, costs::READ)?;
+        let prefix = self.take_key(guest, prefix, prefix_len, costs::READ)?;
         let from = take(guest, from, from_len, Limit::KeyBytes, costs::READ)?;
         self.stores.open_cursor(store, &prefix, &from)
     }
 
     fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        self.lookups += 1;
         let (cursor, tree, origin) = self.stores.cursor(handle)?;
         let price = if cursor.store == OWN_STORE { costs::READ } else { costs::SCAN };
         guest.charge(price.base)?;
@@ -255,7 +265,7 @@ impl Host {
     }
 
     fn snapshot_keep(&mut self, [store, key, len]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = take_key(guest, key, len, costs::KEEP)?;
+        let key = self.take_key(guest, key, len, costs::KEEP)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(WRITE_PER_BRANCH * depth)?;
         self.stores.keep_snapshot(store, &key)?;
@@ -263,7 +273,7 @@ impl Host {
     }
 
     fn snapshot_open(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = take_key(guest, key, len, costs::READ)?;
+        let key = self.take_key(guest, key, len, costs::READ)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(READ_PER_BRANCH * depth)?;
         Ok(self.stores.open_snapshot(&key)?.unwrap_or(ABSENT))
@@ -271,6 +281,7 @@ impl Host {
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(costs::TRANSFER.base)?;
+        self.lookups += 1;
         let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
         let available = self.context.balance - self.effects.paid;
         if amount > available {

@@ -13,6 +13,7 @@ mod block;
 mod calls;
 mod contracts;
 pub mod costs;
+mod effort;
 mod execution;
 mod failure;
 mod fault;

@@ -6,9 +6,9 @@ use std::cmp::Reverse;
 
 use marrowgate_types::{Address, Amount, Hash, Height, Nonce, TxId, Units};
 
+use crate::effort::blocks_to_release;
 use crate::execution::frozen_memory_bytes;
 use crate::prepaid::{Prepaid, Progress};
-use crate::release::{RELEASE_UNITS, release_share};
 use crate::schedule::{Live, blocks_left};
 use crate::table::numbered;
 use crate::world::Location;
@@ -137,9 +137,9 @@ impl State {
             Wait::Line => 1,
             Wait::Place => self.blocks_until_place()?.max(1),
         };
-        let released = ahead * (RELEASE_UNITS + params.step_units).0 / release_share(params).0;
-        let receipt = self.waiting_receipt(&line.calls.get(ticket)?.call, wait);
-        let blocks_left = blocked.saturating_add(released);
+        let call = line.calls.get(ticket)?.call;
+        let receipt = self.waiting_receipt(&call, wait);
+        let blocks_left = blocked.saturating_add(blocks_to_release(params, ahead, call.max_units));
         Ok(Some(OpenCall { receipt, ahead: Some(ahead), blocks_left }))
     }
 

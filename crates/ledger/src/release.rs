@@ -3,36 +3,21 @@
 //! Only the first call of a line ever runs, so each contract sees its calls in the order in which
 //! they were parked.
 
-use marrowgate_types::{Address, Params, Units};
+use marrowgate_types::Address;
 
 use crate::block::Block;
 use crate::calls::FirstRun;
-use crate::lines::NO_LINE;
-use crate::parked::Parked;
+use crate::effort::Effort;
+use crate::lines::{NO_LINE, Turn};
 use crate::prepaid::Progress;
 use crate::{Entry, Result, Status, Wait};
-
-/// What taking a call out of its line costs a node. The call paid more than this for its size.
-pub(crate) const RELEASE_UNITS: Units = Units(32);
-const INPUT_BYTES_PER_UNIT: u64 = 64;
-
-/// What released calls may use in every block, beside the new transactions. A larger share would
-/// drain lines sooner, and delay the ordinary transactions of those blocks.
-pub(crate) fn release_share(params: &Params) -> Units {
-    Units(params.ordinary_units.0 / 5)
-}
-
-/// What a call that runs for `used` takes of that share.
-pub(crate) fn release_weight(parked: &Parked, used: Units) -> Units {
-    RELEASE_UNITS + Units(parked.input.len() as u64 / INPUT_BYTES_PER_UNIT) + used
-}
 
 impl Block {
     /// Offers each free place once, by turns to the highest tip and to the longest wait.
     pub(crate) fn grant_places(&mut self) -> Result<()> {
         for _ in 0..self.free_places {
             let Some(contract) = self.world.lines.next_claimant()? else { break };
-            if self.free_places == 0 || !self.admit_code(contract)? {
+            if self.free_places == 0 || !self.effort.is_on_offer() {
                 break;
             }
             self.world.lines.header.age_is_next ^= true;
@@ -41,28 +26,32 @@ impl Block {
         Ok(())
     }
 
-    /// Runs one call from each ready line in turn, until the share is used.
+    /// Gives each ready line a turn, round and round, until the offer is used. Turns are equal in
+    /// effort, so a line of cheap calls does not crawl at the pace of lines of slow ones.
     pub(crate) fn release(&mut self) -> Result<()> {
-        while self.release_units > Units::ZERO
+        while self.effort.is_on_offer()
             && let Some(contract) = self.world.lines.next_ready()?
-            && self.admit_code(contract)?
         {
             self.world.lines.header.last_released = Some(contract);
-            let weight = self.run_head(contract, false)?;
-            self.release_units = self.release_units.saturating_sub(weight);
+            let turn_ends = self.effort.after(Effort::of_turn());
+            while self.effort.is_on_offer_above(turn_ends)
+                && self.world.turn(contract)? == Some(Turn::Ready)
+            {
+                self.run_head(contract, false)?;
+            }
         }
         Ok(())
     }
 
-    /// Runs the first call of a line, and gives its weight.
-    fn run_head(&mut self, contract: Address, granted: bool) -> Result<Units> {
+    /// Runs the first call of a line.
+    fn run_head(&mut self, contract: Address, granted: bool) -> Result<()> {
         let calls = self.world.lines.calls(contract)?;
         let (ticket, parked) = calls.head()?.cloned().ok_or(NO_LINE)?;
         // Each of them gets a refund.
         self.world.accounts.rows.prefetch(calls.take_senders().iter().map(|it| it.0).collect())?;
         let call = &parked.call;
-        let (run, fuel) = self.first_run(call, &parked.input, granted)?;
-        match run {
+        self.effort.spend(Effort::of_release(parked.input.len()));
+        match self.first_run(call, &parked.input, granted)? {
             FirstRun::Ended => {
                 self.world.lines.remove(contract, ticket)?;
                 self.world.open_calls.set(call.key(), None);
@@ -79,6 +68,6 @@ impl Block {
                 );
             }
         }
-        Ok(release_weight(&parked, fuel.to_units()))
+        Ok(())
     }
 }

@@ -243,7 +243,9 @@ impl Sandbox {
         self.clock
     }
 
-    fn adopt(&mut self, (state, outcome): (State, Outcome)) -> &Outcome {
+    /// Goes on from a block that the caller has made on [`Sandbox::state`].
+    pub fn adopt(&mut self, (state, outcome): (State, Outcome)) -> &Outcome {
+        self.clock = self.clock.max(state.time());
         self.receipts.extend(outcome.receipts.iter().map(|receipt| (receipt.id, receipt.clone())));
         self.nonces.clear();
         (self.state, self.outcome) = (state, outcome);

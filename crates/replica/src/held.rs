@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Batch, Units, encode};
+use marrowgate_types::{Batch, Params, Units, encode};
 
 /// A shared batch.
 #[derive(Debug, Clone)]
@@ -34,8 +34,8 @@ impl HeldBatch {
     }
 
     /// [`Batch::weight`], summed only once. The verifier does that, off the replica's thread.
-    pub fn weight(&self, step_units: Units) -> Units {
-        *self.0.weight.get_or_init(|| self.0.batch.weight(step_units))
+    pub fn weight(&self, params: &Params) -> Units {
+        *self.0.weight.get_or_init(|| self.0.batch.weight(params))
     }
 }
 

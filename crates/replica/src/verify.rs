@@ -119,7 +119,7 @@ impl Verifier {
     fn batches(&self, batches: &[HeldBatch], check_signatures: bool) -> Claims {
         join(batches.iter().map(|batch| {
             require(self.committee.key(batch.author()).is_some(), "a batch has no such author")?;
-            let light = batch.weight(self.params.step_units) <= batch_weight(&self.params);
+            let light = batch.weight(&self.params) <= batch_weight(&self.params);
             match batch.transactions() {
                 [] => Err(BadMessage::Malformed("a batch is empty")),
                 [_, _, ..] if !light => Err(BadMessage::Malformed("a batch is too heavy")),

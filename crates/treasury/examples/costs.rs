@@ -12,7 +12,7 @@ use std::time::Instant;
 use chain::{ANN, Chain, deploy, members, yes_or_no};
 use marrowgate_treasury::load::{self, Churn};
 use marrowgate_treasury::{ImportPlan, Row};
-use marrowgate_types::{Action, Address, Amount, Call, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Units};
 
 fn measure(chain: &mut Chain, name: &str, sender: Address, call: Call) {
     let (max_units, began) = (call.max_units, Instant::now());
@@ -33,8 +33,9 @@ fn main() {
     let (treasury, plan) = (chain.treasury, ImportPlan::first(&members).unwrap());
 
     measure(&mut chain, "begin an import", ANN, treasury.begin_import(&plan));
-    let weigh =
-        |call| chain.sandbox.clone().transaction(ANN, Action::Call(call)).weight(Units(250));
+    let weigh = |call| {
+        chain.sandbox.clone().transaction(ANN, Action::Call(call)).weight(&Params::default())
+    };
     let weight = weigh(treasury.chunks(&plan).next().unwrap()).0 * plan.additions().len() as u64;
     let began = Instant::now();
     let most = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::hash::digest;
-use crate::{BatchHash, ProducerId, Transaction, Units};
+use crate::{BatchHash, Params, ProducerId, Transaction, Units};
 
 /// Which share of a block a batch competes for. This is policy: execution ignores it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -54,8 +54,8 @@ impl Batch {
     }
 
     /// The sum of the transactions' weights.
-    pub fn weight(&self, step_units: Units) -> Units {
-        self.transactions.iter().map(|transaction| transaction.weight(step_units)).sum()
+    pub fn weight(&self, params: &Params) -> Units {
+        self.transactions.iter().map(|transaction| transaction.weight(params)).sum()
     }
 }
 

@@ -146,7 +146,7 @@ impl Params {
         self.max_live.div_ceil(self.step_gap_blocks)
     }
 
-    /// The weight of the heaviest transaction, which a block must be able to hold.
+    /// Room for the largest transaction and a first run.
     pub fn least_ordinary_units(&self) -> Units {
         let size = (MAX_TRANSACTION_BYTES / BYTES_PER_UNIT) as u64;
         Units(size.saturating_add(self.step_units.0))

@@ -8,8 +8,8 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Amount, ChainId, Claim, Hash, Nonce, SecretKey, Signature, Statement, Timestamp, TxId,
-    Units, encode,
+    Address, Amount, ChainId, Claim, Hash, Nonce, Params, SecretKey, Signature, Statement,
+    Timestamp, TxId, Units, encode,
 };
 
 /// The largest module that can be deployed.
@@ -22,8 +22,15 @@ pub const MAX_METHOD_BYTES: usize = 64;
 pub const MAX_READS: usize = 8;
 /// No encoded transaction is larger.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_CODE_BYTES + 1024;
-/// A transaction's size counts one unit for this many bytes, in its weight and in its fee.
+/// A transaction's size counts one unit for this many bytes, in its fee and at least that in its weight.
 pub const BYTES_PER_UNIT: usize = 4;
+
+/// Parking a call, or starting it, takes as long as this many units of transfers.
+const CALL_UNITS: Units = Units(64);
+/// The same for taking a call out of the middle of its line.
+const CANCEL_UNITS: Units = Units(200);
+/// Validating the most awkward module takes this many times as long as transfers of its size.
+const CODE_FACTOR: u64 = 4;
 
 const ID_PREFIX: &[u8; 4] = b"txid";
 
@@ -161,12 +168,23 @@ impl Transaction {
         Units(self.size_bytes.div_ceil(BYTES_PER_UNIT) as u64)
     }
 
-    /// What it takes of a block's ordinary budget, whether it runs or parks.
-    pub fn weight(&self, step_units: Units) -> Units {
+    /// The work that it gives a block even if no contract runs, in units of a transfer's size.
+    pub fn handling(&self) -> Units {
         match &self.body.action {
-            Action::Call(call) => self.size_units() + call.max_units.min(step_units),
-            _ => self.size_units(),
+            Action::Transfer { .. } => self.size_units(),
+            Action::Call(_) => self.size_units() + CALL_UNITS,
+            Action::Cancel { .. } => self.size_units() + CANCEL_UNITS,
+            Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
         }
+    }
+
+    /// What it takes of a block's ordinary budget, whether it runs or parks. Any one fits a block.
+    pub fn weight(&self, params: &Params) -> Units {
+        let first_run = match &self.body.action {
+            Action::Call(call) => call.max_units.min(params.step_units),
+            _ => Units::ZERO,
+        };
+        self.handling().max(self.size_units() + first_run).min(params.ordinary_units)
     }
 
     /// The claim that the sender signed this transaction.

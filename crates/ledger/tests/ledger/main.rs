@@ -3,6 +3,7 @@
 mod costs;
 mod cuts;
 mod disks;
+mod effort;
 mod golden;
 mod host;
 mod landing;

@@ -54,8 +54,8 @@ fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_b
             |index| chain.send(bob(), Action::Transfer { to: member(index), amount: Amount(1) });
         (0..4_000).map(transfer).collect::<Vec<_>>()
     };
-    // Each uses all of a least step, so no short calls drain more slowly.
-    let call = capped(script().forever().on(contract), 250);
+    // Each uses more than a vote, and all on instructions, which take the most effort.
+    let call = capped(script().forever().on(contract), 70);
     let mut line = Vec::new();
     for _ in 0..5 {
         line.extend((0..10_000).map(|_| send(&mut chain, bob(), call.clone())));
@@ -76,26 +76,24 @@ fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_b
 }
 
 #[test]
-fn a_line_shrinks_even_when_every_block_is_full_of_new_calls_for_it() {
+fn a_line_keeps_moving_when_every_block_is_full_of_new_calls_for_it() {
     for padding in [0, 20_000] {
         let mut chain = small_blocks();
         let contract = puppets(&mut chain, 1, 0)[0];
         let holder = lock(&mut chain, contract);
         let call = capped(script().hash(&vec![0; padding]).times(0).forever().on(contract), 250);
         let weight =
-            chain.clone().transaction(bob(), Action::Call(call.clone())).weight(Units(250));
+            chain.clone().transaction(bob(), Action::Call(call.clone())).weight(&Params::default());
         let full_block = |chain: &mut Sandbox| {
             (0..70_000 / weight.0).for_each(|_| _ = send(chain, bob(), call.clone()));
-            chain.block();
-            chain.state().account(contract).unwrap().waiting
+            chain.block().included().count()
         };
-        let mut length = (0..5).map(|_| full_block(&mut chain)).last().unwrap();
+        (0..20).for_each(|_| _ = full_block(&mut chain));
         cancel(&mut chain, holder);
         chain.block();
-        while length > 0 {
-            let shorter = full_block(&mut chain);
-            assert!(shorter < length);
-            length = shorter;
+        let alone = chain.clone().block().included().count();
+        for _ in 0..3 {
+            assert!(full_block(&mut chain) >= alone * 4 / 5 && alone >= 30);
         }
     }
 }
@@ -112,7 +110,7 @@ fn a_long_line_does_not_hold_up_a_short_one() {
     holders.into_iter().for_each(|holder| _ = cancel(&mut chain, holder));
     chain.block();
     let waiting = |index: usize| chain.state().account(contracts[index]).unwrap().waiting;
-    assert!(waiting(0) > 900 && waiting(0).abs_diff(waiting(1)) <= 1);
+    assert!(waiting(0) > 900 && waiting(0).abs_diff(waiting(1)) <= 3, "a turn is three of these");
     assert_eq!(waiting(2), 0);
 }
 
@@ -165,21 +163,4 @@ fn a_sender_whose_money_is_all_reserved_can_cancel() {
         assert_eq!((cancel.status, cancel.fee.0), (Status::Succeeded, u128::from(cancel.units.0)));
         assert_eq!(chain.balance(sender), all - chain.wait(id).fee - cancel.fee);
     }
-}
-
-#[test]
-fn calls_to_more_code_than_a_block_may_load_wait_for_the_next() {
-    let mut chain = small_blocks();
-    chain.fund(alice(), RICH);
-    let large = |index: u8| {
-        let data = format!("{index}{}", "x".repeat(250_000));
-        wat::parse_str(format!(r#"(module (memory 4) (data "{data}") (func (export "run")))"#))
-            .unwrap()
-    };
-    let contracts: Vec<_> = (0..6).map(|index| chain.deploy(alice(), &large(index), &[])).collect();
-    let ids: Vec<_> =
-        contracts.iter().map(|&it| send(&mut chain, alice(), script().on(it))).collect();
-    assert!(chain.block().parked().eq(ids[4..].iter().copied()));
-    chain.block();
-    assert!(ids.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
 }

@@ -113,7 +113,7 @@ impl Batches {
         if late || self.entries.contains_key(&hash) {
             return false;
         }
-        let weight = batch.weight(self.params.step_units);
+        let weight = batch.weight(&self.params);
         self.arrivals += 1;
         self.bytes += batch.size_bytes() as u64;
         let backlog = self.backlogs.entry((kind, author)).or_default();

@@ -19,7 +19,7 @@ impl Leader {
         Self { batches: Batches::new(params, 4, Some(ProducerId(0)), Height(0)), made: 0 }
     }
 
-    /// Receives a batch of exactly `weight`, which is from 40 to 65,000.
+    /// Receives a batch of `weight`, at least 160, rounded up to a multiple of 4.
     fn receive(&mut self, author: u16, kind: BatchKind, weight: u64) -> HeldBatch {
         self.made += 1;
         let of_size = |bytes| {
@@ -28,7 +28,7 @@ impl Leader {
             Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)
                 .unwrap()
         };
-        let transaction = of_size(weight as usize * 4 - of_size(0).size_bytes());
+        let transaction = of_size(weight as usize - of_size(0).size_bytes());
         let batch = HeldBatch::new(Batch::new(ProducerId(author), kind, vec![transaction]));
         self.batches.insert(batch.clone());
         batch
@@ -45,7 +45,11 @@ impl Leader {
 }
 
 fn weight(batches: &[HeldBatch], counts: impl Fn(&HeldBatch) -> bool) -> u64 {
-    batches.iter().filter(|batch| counts(batch)).map(|batch| batch.weight(Units(250)).0).sum()
+    batches
+        .iter()
+        .filter(|batch| counts(batch))
+        .map(|batch| batch.weight(&Params::default()).0)
+        .sum()
 }
 
 fn by(author: u16) -> impl Fn(&HeldBatch) -> bool {
@@ -77,7 +81,7 @@ fn a_big_batch_neither_blocks_the_others_nor_starves() {
     let mut leader = Leader::new();
     leader.receive(1, BatchKind::Ordinary, 20_000);
     let big = leader.receive(2, BatchKind::Ordinary, 65_000).hash();
-    let small = leader.receive(2, BatchKind::Ordinary, 100).hash();
+    let small = leader.receive(2, BatchKind::Ordinary, 160).hash();
     let holds = |turn, hash| leader.choose(turn).iter().any(|batch| batch.hash() == hash);
     assert!(!holds(0, big) && holds(0, small));
     assert!(holds(1, big));
@@ -90,7 +94,7 @@ fn a_flooding_author_loses_only_its_own_batches() {
     let honest = leader.receive(2, BatchKind::Ordinary, 5_000).hash();
     leader.flood(1, BatchKind::Ordinary, 1);
     assert!(leader.batches.get(honest).is_some());
-    assert!(leader.batches.bytes() < 7 * 4 * BLOCK.0);
+    assert!(leader.batches.bytes() < 7 * BLOCK.0);
     assert!(leader.batches.may_send(BatchKind::Ordinary), "the leader is below its own share");
 }
 
@@ -107,7 +111,7 @@ fn an_author_who_withheld_is_held_to_an_equal_share_for_a_while() {
 #[test]
 fn a_late_copy_of_a_confirmed_batch_is_not_proposed_again() {
     let mut leader = Leader::new();
-    let batch = leader.receive(1, BatchKind::Ordinary, 100);
+    let batch = leader.receive(1, BatchKind::Ordinary, 160);
     leader.batches.confirm(Height(1), &[batch.hash()]);
     assert!(!leader.batches.insert(batch) && leader.choose(0).is_empty());
 }
@@ -116,7 +120,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
     fn blocks_stay_within_their_weight_and_take_every_batch_once(
-        received in prop::collection::vec((0..4u16, any::<bool>(), prop_oneof![9 => 40..3_000u64, 1 => 40..65_000u64]), 0..40),
+        received in prop::collection::vec((0..4u16, any::<bool>(), prop_oneof![9 => 160..3_000u64, 1 => 160..65_000u64]), 0..40),
     ) {
         let mut leader = Leader::new();
         let mut left = BTreeSet::new();

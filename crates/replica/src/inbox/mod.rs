@@ -169,8 +169,7 @@ impl Inbox {
             Action::Call(call) if admission.would_wait(call.contract)? => BatchKind::Waiting,
             _ => BatchKind::Ordinary,
         };
-        let (transaction, weight) =
-            (transaction.clone(), transaction.weight(self.params.step_units));
+        let (transaction, weight) = (transaction.clone(), transaction.weight(&self.params));
         Ok(Pending { transaction, kind, weight, reserved: Amount::ZERO, record: None })
     }
 

@@ -210,8 +210,7 @@ impl Replica {
         let Some(parent) = self.state_after(block.parent) else { return };
         let ahead = self.execution.ahead.as_ref().filter(|ahead| ahead.parent == block.parent);
         let begun = ahead.map(|ahead| ahead.begun.clone()).unwrap_or_default();
-        self.execution.last_weight =
-            batches.iter().map(|it| it.weight(self.params.step_units)).sum();
+        self.execution.last_weight = batches.iter().map(|it| it.weight(&self.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         let ledger = self.ledger.clone();

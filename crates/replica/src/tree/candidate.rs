@@ -118,7 +118,7 @@ impl Candidate {
         let Stage::Gathering(gathering) = &mut self.stage else { return false };
         let Some(position) = gathering.missing.remove(&batch.hash()) else { return false };
         gathering.batches[usize::from(position)] = Some(batch.clone());
-        gathering.weight += batch.weight(params.step_units);
+        gathering.weight += batch.weight(params);
         if gathering.weight > params.ordinary_units {
             self.stage = Stage::Invalid("its transactions weigh too much");
         } else if gathering.missing.is_empty() {

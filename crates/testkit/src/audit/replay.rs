@@ -90,7 +90,7 @@ impl Replay {
         let linked = (block.height, block.parent) == (self.last.height.next(), self.last.hash);
         let named = batches.iter().map(Batch::hash).eq(block.batches.iter().copied());
         let later = block.time >= params.next_slot_start(self.state.time());
-        let weight: Units = batches.iter().map(|batch| batch.weight(params.step_units)).sum();
+        let weight: Units = batches.iter().map(|batch| batch.weight(params)).sum();
         found.require(later, Check::Block, "its time is not in a later slot than its parent's");
         found.require(linked, Check::Block, "it is not the child of the block before it")
             & found.require(named, Check::Block, "its batches are not those that it names")

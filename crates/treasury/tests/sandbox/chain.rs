@@ -92,10 +92,12 @@ impl Chain {
         while calls.peek().is_some() {
             let block = calls.by_ref().take(10_000);
             let ids: Vec<_> = block.map(|(sender, call)| self.send(sender, call)).collect();
-            self.sandbox.block();
             for id in ids {
-                let receipt = self.sandbox.receipt(id).unwrap();
-                assert_eq!(receipt.status, Status::Succeeded);
+                let receipt = self.sandbox.wait(id);
+                assert_eq!(
+                    (&receipt.status, receipt.call().unwrap().steps),
+                    (&Status::Succeeded, 0)
+                );
                 most = most.max(receipt.call().unwrap().used.0);
             }
         }

@@ -1,0 +1,123 @@
+//! Effort: the time that a block's work would take if all of it were as slow as it can be made.
+//!
+//! A fee follows the usual cost of an operation, and may not depend on caches or cuts. So fees
+//! cannot bound a block's time, and effort does. It is counted from the state and the block alone,
+//! and is in no fee. A call for which none is left waits in its contract's line, which changes no
+//! result, because a call begins when it runs. No run is cut short, so a part of a block can go
+//! past its offer by one run.
+//!
+//! The figures are nanoseconds, and the `worst` example holds them against a clock. They are part
+//! of the protocol: changing one changes the block in which a call runs.
+
+use marrowgate_types::{Params, Units};
+use marrowgate_vm::Spent;
+
+/// What a block may take for each of its `ordinary_units`: 1.2 s by default.
+const BLOCK_PER_ORDINARY_UNIT: u64 = 240;
+/// Whatever continuations took, calls get one part in this many of a block's effort.
+const LEAST_SHARE: u64 = 8;
+
+/// What a ready line may use before the next has its turn: about one slowest first run.
+const TURN: u64 = 1_000_000;
+
+/// Code in which the processor can foresee no instruction.
+const INSTRUCTION_PER_FUEL: u64 = 9;
+/// Writes that go into a deep tree one by one.
+const HOST_PER_FUEL: u64 = 3;
+/// On top of that, for each key or account: its bucket is read from a file, checked and decoded.
+const LOOKUP: u64 = 9_000;
+/// Memory of which every page is touched.
+const START_PER_FUEL: u64 = 2;
+/// Transfers among many accounts. Other transactions are weighed to match.
+const HANDLING_PER_UNIT: u64 = 100;
+/// Taking a call out of its line, refunding it, and its receipt.
+const RELEASE: u64 = 16_000;
+const RELEASE_PER_INPUT_BYTE: u64 = 8;
+/// A module of the most awkward shape.
+const LOADING_PER_BYTE: u64 = 100;
+/// Reading a saved page, and hashing it again.
+const PAGE: u64 = 10_000;
+
+/// Nanoseconds at the worst.
+#[derive(Clone, Copy)]
+pub(crate) struct Effort(u64);
+
+impl Effort {
+    /// A chain that lets its continuations take longer than the usual bound lets its calls do so.
+    fn of_block(params: &Params) -> Self {
+        let continuations = INSTRUCTION_PER_FUEL * params.block_units.to_fuel().0;
+        Self(continuations.max(BLOCK_PER_ORDINARY_UNIT * params.ordinary_units.0))
+    }
+
+    pub(crate) fn of_run(Spent { start, host, instructions }: Spent, lookups: u64) -> Self {
+        let host = HOST_PER_FUEL * host + LOOKUP * lookups;
+        Self(START_PER_FUEL * start + host + INSTRUCTION_PER_FUEL * instructions)
+    }
+
+    pub(crate) fn of_loading(code_bytes: u64) -> Self {
+        Self(LOADING_PER_BYTE * code_bytes)
+    }
+
+    pub(crate) fn of_turn() -> Self {
+        Self(TURN)
+    }
+
+    pub(crate) fn of_handling(units: Units) -> Self {
+        Self(HANDLING_PER_UNIT * units.0)
+    }
+
+    pub(crate) fn of_release(input_bytes: usize) -> Self {
+        Self(RELEASE + RELEASE_PER_INPUT_BYTE * input_bytes as u64)
+    }
+
+    pub(crate) fn of_freezing(pages: usize) -> Self {
+        Self(PAGE * pages as u64)
+    }
+}
+
+/// An estimate of the blocks that it takes to release `count` calls that each prepay `max_units`.
+pub(crate) fn blocks_to_release(params: &Params, count: u64, max_units: Units) -> u64 {
+    let each = RELEASE + HOST_PER_FUEL * max_units.min(params.step_units).to_fuel().0;
+    count.saturating_mul(each) / Effort::of_block(params).0
+}
+
+/// What is left of one block's effort.
+#[derive(Clone)]
+pub(crate) struct Efforts {
+    left: u64,
+    /// How much of that is kept for the later parts of the block.
+    kept: u64,
+}
+
+impl Efforts {
+    pub(crate) fn new(params: &Params) -> Self {
+        Self { left: Effort::of_block(params).0, kept: 0 }
+    }
+
+    /// Steps that are due run whatever they take, and must not shut calls out.
+    pub(crate) fn keep_some_for_calls(&mut self, params: &Params) {
+        self.left = self.left.max(Effort::of_block(params).0 / LEAST_SHARE);
+    }
+
+    /// Offers the next part of the block one in `parts` of what is left.
+    pub(crate) fn offer_one_in(&mut self, parts: u64) {
+        self.kept = self.left - self.left / parts;
+    }
+
+    pub(crate) fn is_on_offer(&self) -> bool {
+        self.left > self.kept
+    }
+
+    /// What will be left once `effort` more is spent.
+    pub(crate) fn after(&self, effort: Effort) -> Effort {
+        Effort(self.left.saturating_sub(effort.0))
+    }
+
+    pub(crate) fn is_on_offer_above(&self, mark: Effort) -> bool {
+        self.is_on_offer() && self.left > mark.0
+    }
+
+    pub(crate) fn spend(&mut self, effort: Effort) {
+        self.left = self.after(effort).0;
+    }
+}

@@ -1,0 +1,189 @@
+//! A block runs no more calls than it has time for at the worst. The rest wait, and lose nothing.
+
+use marrowgate_ledger::sandbox::{self, Sandbox};
+use marrowgate_ledger::{Admission, Cause, Entry, Refusal, Status, Wait};
+use marrowgate_types::{Action, Address, Amount, Call, MAX_CODE_BYTES, Params, TxId, Units};
+
+use crate::puppet::*;
+
+/// At 9 ns a fuel, two thirds of a slot.
+const MOST_UNITS: u64 = 1_333_000_000 / 9 / 500;
+
+fn burning(contract: Address) -> Call {
+    capped(script().forever().on(contract), 250)
+}
+
+fn send_many(chain: &mut Sandbox, count: usize, call: &Call) -> Vec<TxId> {
+    (0..count).map(|_| send(chain, bob(), call.clone())).collect()
+}
+
+/// Makes a block, and gives the calls that began in it with the units that those used.
+fn calls_run(chain: &mut Sandbox) -> (Vec<TxId>, u64) {
+    let run = chain.block().receipts.iter().filter(|it| it.entry == Entry::Included);
+    let run: Vec<_> = run.filter_map(|it| Some((it.id, it.call()?.used.0))).collect();
+    (run.iter().map(|it| it.0).collect(), run.iter().map(|it| it.1).sum())
+}
+
+/// A module of nearly the largest size that is different for each `index`.
+fn large(index: usize, body: &str) -> Vec<u8> {
+    let data = format!("{index:03}{}", "x".repeat(250_000));
+    let text = format!(r#"(module (memory 4) (data "{data}") (func (export "run") {body}))"#);
+    wat::parse_str(text).unwrap()
+}
+
+#[test]
+fn calls_past_a_blocks_effort_wait_in_order_and_end_as_they_would_have() {
+    let (mut chain, contract) = one_puppet(0);
+    let call = capped(script().idle(200).set(b"key", b"value").on(contract), 250);
+    let alone = chain.clone().call(bob(), call.clone());
+    let (sent, mut run) = (send_many(&mut chain, 4_000, &call), Vec::new());
+    while run.len() < sent.len() {
+        let (ids, units) = calls_run(&mut chain);
+        run.extend(ids);
+        assert!(units <= MOST_UNITS && (units > MOST_UNITS * 2 / 3 || run.len() == sent.len()));
+        if let Some(&next) = sent.get(run.len()) {
+            assert_eq!(chain.receipt(next).unwrap().status, Status::Waiting(Wait::Line));
+        }
+    }
+    assert!(run == sent);
+    for receipt in sent.iter().map(|&id| chain.receipt(id).unwrap()) {
+        assert_eq!(
+            (&receipt.status, receipt.call().unwrap().used),
+            (&alone.status, alone.call().unwrap().used)
+        );
+        assert_eq!(receipt.call().unwrap().output, alone.call().unwrap().output);
+    }
+}
+
+#[test]
+fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
+    let mut chain = Sandbox::new();
+    let contracts = puppets(&mut chain, 2, 0);
+    let old = send_many(&mut chain, 5_000, &burning(contracts[0]));
+    chain.block();
+    let new = send_many(&mut chain, 5_000, &burning(contracts[1]));
+    let (run, units) = calls_run(&mut chain);
+    assert!(units <= MOST_UNITS);
+    for sent in [old, new] {
+        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 3);
+    }
+}
+
+#[test]
+fn a_line_of_cheap_calls_gets_as_much_effort_as_each_line_of_slow_ones() {
+    let mut chain = Sandbox::new();
+    let contracts = puppets(&mut chain, 11, 0);
+    contracts[1..].iter().for_each(|&it| _ = send_many(&mut chain, 400, &burning(it)));
+    let cheap = send_many(&mut chain, 2_000, &capped(script().on(contracts[0]), 250));
+    assert_eq!(chain.block().parked().filter(|id| cheap.contains(id)).count(), cheap.len());
+    let (run, _) = calls_run(&mut chain);
+    assert!(cheap.iter().all(|id| run.contains(id)) && run.len() > cheap.len() + 900);
+}
+
+#[test]
+fn transfers_take_effort_from_calls_and_never_wait_for_it() {
+    let (mut chain, contract) = one_puppet(0);
+    send_many(&mut chain, 2_000, &burning(contract));
+    let (_, alone) = calls_run(&mut chain.clone());
+    let transfer =
+        |index| chain.send(alice(), Action::Transfer { to: member(index), amount: Amount(1) });
+    let transfers: Vec<_> = (0..100_000).map(transfer).collect();
+    let nobody = send(&mut chain, bob(), burning(member(0)));
+    let (_, beside) = calls_run(&mut chain);
+    assert!((alone / 2..alone * 2 / 3).contains(&beside), "{beside} of {alone}");
+    assert!(transfers.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
+    assert_eq!(
+        *cause(chain.receipt(nobody).unwrap()),
+        Cause::NoSuchContract { address: member(0) }
+    );
+}
+
+#[test]
+fn first_runs_that_are_discarded_take_effort_too() {
+    let mut chain = Sandbox::with_params(Params { max_live: 1, ..Params::default() });
+    for contract in puppets(&mut chain, 1_500, 0) {
+        send(&mut chain, bob(), script().forever().on(contract));
+    }
+    let receipts = &chain.block().receipts;
+    let discarded = receipts.iter().filter(|it| it.status == Status::Waiting(Wait::Place)).count();
+    assert!((500..=MOST_UNITS / 250).contains(&(discarded as u64)), "{discarded}");
+}
+
+#[test]
+fn each_lookup_counts_as_if_it_missed_the_cache() {
+    let (mut chain, contract) = one_puppet(0);
+    send_many(&mut chain, 2_000, &capped(script().get(0, b"key").times(100).on(contract), 250));
+    let reads = 100 * calls_run(&mut chain).0.len();
+    assert!((80_000..=133_000).contains(&reads), "{reads}");
+}
+
+#[test]
+fn code_counts_once_in_a_block_as_if_it_were_cold_and_holds_up_no_line_for_ever() {
+    let mut chain = Sandbox::new();
+    chain.fund(bob(), RICH);
+    let contracts: Vec<_> =
+        (0..60).map(|index| chain.deploy(bob(), &large(index, ""), &[])).collect();
+    let call = |contract| sandbox::call(contract, "run", Vec::new());
+    let same = send_many(&mut chain, 1_000, &call(contracts[0]));
+    assert!(calls_run(&mut chain).0 == same);
+
+    contracts.iter().for_each(|&contract| _ = send(&mut chain, bob(), call(contract)));
+    let first = calls_run(&mut chain).0.len();
+    // 100 ns a byte, in two thirds of a slot.
+    assert!((40..=53).contains(&first), "{first}");
+    assert_eq!(calls_run(&mut chain).0.len(), contracts.len() - first);
+}
+
+#[test]
+fn steps_on_large_modules_take_effort_from_calls_but_leave_them_some() {
+    // Every computation steps in every block.
+    let params = Params {
+        max_live: 60,
+        step_gap_blocks: 1,
+        block_units: Units(15_000),
+        ..Params::default()
+    };
+    let mut chain = Sandbox::with_params(params);
+    let contract = puppets(&mut chain, 1, 0)[0];
+    for index in 0..60 {
+        let looping = chain.deploy(bob(), &large(index, "(loop (br 0))"), &[]);
+        send(&mut chain, bob(), sandbox::call(looping, "run", Vec::new()));
+    }
+    (0..20).for_each(|_| _ = chain.block());
+    send_many(&mut chain, 1_000, &burning(contract));
+    let (_, units) = calls_run(&mut chain);
+    assert_eq!(chain.continuations().len(), 60);
+    assert!((MOST_UNITS / 16..MOST_UNITS / 8).contains(&units), "{units}");
+}
+
+#[test]
+fn deployments_and_cancels_weigh_more_than_their_size_and_each_fits_any_block() {
+    let (mut chain, usual) = (Sandbox::new(), Params::default());
+    let least = Params { ordinary_units: usual.least_ordinary_units(), ..Params::default() };
+    let mut in_a_block = |action, params: &Params| {
+        params.ordinary_units.0 / chain.transaction(alice(), action).weight(params).0
+    };
+    let largest = Action::Deploy { code: vec![0; MAX_CODE_BYTES], reads: Vec::new() };
+    assert_eq!((in_a_block(largest.clone(), &usual), in_a_block(largest, &least)), (19, 1));
+    assert_eq!(in_a_block(Action::Transfer { to: bob(), amount: Amount(1) }, &usual), 116_279);
+    assert_eq!(in_a_block(Action::Cancel { nonce: Default::default() }, &usual), 21_459);
+    let free = capped(sandbox::call(bob(), "a", Vec::new()), 0);
+    assert!(in_a_block(Action::Call(free), &usual) < 45_000);
+}
+
+#[test]
+fn after_a_few_bad_modules_a_node_lets_their_senders_pay_for_the_rest() {
+    let mut chain = Sandbox::new();
+    chain.fund(alice(), RICH);
+    let mut admission = Admission::new(chain.state());
+    let mut offer = || {
+        let deploy = Action::Deploy { code: vec![0; MAX_CODE_BYTES], reads: Vec::new() };
+        let deploy = chain.transaction(alice(), deploy);
+        (admission.admit(&deploy, chain.state().time(), Amount::ZERO).unwrap(), deploy)
+    };
+    (0..2).for_each(|_| assert!(matches!(offer().0, Err(Refusal::BadModule(_)))));
+    let (verdict, unseen) = offer();
+    let id = chain.submit(unseen);
+    let receipt = chain.wait(id);
+    assert_eq!((cause(&receipt), Ok(receipt.fee)), (&Cause::BadModule, verdict));
+}
