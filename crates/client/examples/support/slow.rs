@@ -1,0 +1,1 @@
+../../../vm/examples/support/slow.rs
