@@ -171,10 +171,10 @@ class Workload:
     async def long_calls(self, probe: str) -> None:
         """Keeps one probe locked, with a long and a short call in its line, and cancels some."""
         rng, sender = self.rng, self.sender
+        # Two outbid the payouts, so that calls land throughout. Theirs are the shorter, to leave units over.
+        tip, lengths = (LEADING_TIP, LONG[:-1]) if probe in self.probes[1:3] else (0, LONG)
         while True:
-            # Beside a long payout, only calls that outbid it land while the faults last.
-            tip = LEADING_TIP if probe in self.probes[1:4] else 0
-            calls = [self.call(probe, rounds, tip) for rounds in (rng.choice(LONG), rng.choice(LONG), SHORT)]
+            calls = [self.call(probe, rounds, tip) for rounds in (*rng.choices(lengths, k=2), SHORT)]
             await sender.send(calls)
             await sender.wait(calls, sender.held)
             if rng.random() < 0.25:
