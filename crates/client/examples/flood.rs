@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_client::api::TxStatus;
 use marrowgate_client::{Client, Signer, Wait, start_of_word};
-use marrowgate_types::{Action, Address, Amount, Call};
+use marrowgate_types::{Action, Address, Amount, Call, Height};
 
 /// About as much code as a block may start.
 const MODULES: u64 = 24;
@@ -49,6 +49,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         }))
     });
 
+    let first_block = client.status().await?.final_height;
     let (began, mut offered) = (Instant::now(), Vec::new());
     let mut ticks = tokio::time::interval(Duration::from_secs(1) / TICKS_A_SECOND as u32);
     while began.elapsed().as_secs() < seconds {
@@ -63,5 +64,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (offered, ran, waiting) =
         (offered.len(), count(TxStatus::Failed), count(TxStatus::Waiting));
     println!("flood: {offered} calls offered, {ran} ran out of units, {waiting} wait in lines");
+    let mut times = Vec::new();
+    for height in first_block.0..=client.status().await?.final_height.0 {
+        times.push(client.block(Height(height)).await?.time);
+    }
+    let gaps = Vec::from_iter(times.windows(2).map(|pair| pair[1].ms_since(pair[0])));
+    println!("ms between the times of the blocks that became final meanwhile: {gaps:?}");
     Ok(())
 }

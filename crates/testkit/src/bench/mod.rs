@@ -97,7 +97,7 @@ pub async fn run(
     let streams = watch::connect(&nodes, prepared).await;
     let height = client.status().await?.final_height;
     let run = Arc::new(Run {
-        record: Record::new(&genesis.params, book, clients.len()).into(),
+        record: Record::new(&genesis.params, book, clients.len(), scenario.load.crowded).into(),
         start: Instant::now(),
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),

@@ -134,10 +134,12 @@ pub(super) struct Record {
     /// The furthest that the bench itself fell behind its schedule.
     pub(super) generator_lag: Ms,
     unit_price: Amount,
+    /// See `Load::crowded`.
+    crowded: bool,
 }
 
 impl Record {
-    pub(super) fn new(params: &Params, book: Book, nodes: usize) -> Self {
+    pub(super) fn new(params: &Params, book: Book, nodes: usize, crowded: bool) -> Self {
         Self {
             in_flight: HashMap::new(),
             book,
@@ -156,6 +158,7 @@ impl Record {
             reads_checked: 0,
             generator_lag: 0,
             unit_price: params.unit_price,
+            crowded,
         }
     }
 
@@ -278,6 +281,9 @@ impl Record {
                 if waits && outcome.status == TxStatus::Waiting {
                     self.line.extend((!sent.held).then_some(outcome.id));
                     self.longest_line = self.longest_line.max(self.line.len());
+                    return Ok(());
+                }
+                if self.crowded && outcome.status == TxStatus::Waiting {
                     return Ok(());
                 }
                 self.calls_run[usize::from(waits)] += u64::from(succeeded);

@@ -78,6 +78,8 @@ pub struct Load {
     pub resend: bool,
     /// Whether a sender that is told "full" tries again, or gives up.
     pub retry_when_full: bool,
+    /// Whether another client fills the blocks with calls, so that ordinary ones may be parked.
+    pub crowded: bool,
 }
 
 impl Default for Load {
@@ -93,6 +95,7 @@ impl Default for Load {
             request_size: 1,
             resend: false,
             retry_when_full: true,
+            crowded: false,
         }
     }
 }
