@@ -30,8 +30,9 @@ use crate::limits::blocks_in;
 use crate::segments::Location;
 use crate::{Halt, LoggedBlock, Refusal};
 
-/// The pool takes ordinary transactions up to this many blocks' weight.
-const POOL_BLOCKS: u64 = 4;
+/// The pool takes ordinary transactions up to this many blocks' weight: the block that is being
+/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
+const POOL_BLOCKS: u64 = 2;
 /// The share of a block that a node gives to forwarded transactions which it would have refused
 /// a client. They pay nothing, and a follower's word that it once admitted them is unproven.
 const UNPAID_SHARE: u64 = 64;

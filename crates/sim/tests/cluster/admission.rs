@@ -31,13 +31,13 @@ fn a_full_node_refuses_at_once_and_delivers_all_that_it_took() {
     let transfers = net.transfers(ALICE, 10_000);
     let verdicts = net.submit(0, transfers);
     let taken = verdicts.iter().take_while(|verdict| verdict.is_ok()).count();
-    assert!((5_000..8_000).contains(&taken), "four blocks' worth, not {taken}");
+    assert!((2_500..4_000).contains(&taken), "two blocks' worth, not {taken}");
     assert!(
         verdicts[taken..].iter().all(|it| *it == Err(Refusal::Full { retry_after_ms: SLOT_MS }))
     );
     let sent = net.now();
     net.until_paid(ALICE, taken as u128);
-    assert!(net.now().ms_since(sent) <= 6 * SLOT_MS, "one author can fill every block");
+    assert!(net.now().ms_since(sent) <= 4 * SLOT_MS, "one author can fill every block");
     net.pay(0, ALICE, 1);
 }
 
