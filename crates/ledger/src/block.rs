@@ -1,8 +1,9 @@
 //! The order of work in a block.
 //!
-//! Folding and continuations come first, from the parent state alone. Then come the calls that
-//! wait for a place, the released calls, and the new transactions. Each part has a budget of its
-//! own, so none can crowd out another. Calls get theirs as shares of the block's effort.
+//! Folding, continuations, the calls that wait for a place and the released calls come first, from
+//! the parent state alone, so that they can run ahead of the slot. Then come the new transactions.
+//! Each part has a budget of its own, so none can crowd out another. Calls get theirs as shares of
+//! the block's effort.
 
 use marrowgate_types::{Action, Amount, Continuation, Fuel, Timestamp, Transaction};
 
@@ -17,14 +18,19 @@ use crate::{Ledger, Outcome, Result, State};
 const NEW_FROZEN_PAGES: usize = 16_384;
 
 /// Of the effort that is left when their turn comes, calls that wait for a place may take one part
-/// in this many, and released calls one in that many. Those also get what new calls leave.
+/// in this many, and released calls one in that many.
 const PLACES_SHARE: u64 = 4;
 const RELEASE_SHARE: u64 = 2;
+
+/// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
+/// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
+const OWED_RELEASES: u64 = 4_096;
 
 /// How many transactions have their accounts brought into the processor's cache together.
 const WARMED_TRANSACTIONS: usize = 64;
 
-/// A block whose continuations have run. It can be finished with any time and transactions.
+/// A block whose continuations and released calls have run. It can be finished with any valid time
+/// and any transactions.
 #[derive(Clone)]
 pub struct Begun {
     pub(crate) block: Block,
@@ -60,11 +66,14 @@ pub(crate) struct Block {
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
     pub(crate) effort: Efforts,
+    /// How many calls may be released after the new transactions.
+    pub(crate) owed_releases: u64,
     pub(crate) code: HeldCode,
 }
 
 impl Ledger {
-    /// Folds credits and runs the continuations of the block after `parent`.
+    /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
+    /// Its time is not known yet, so those calls see the earliest that it may have.
     pub fn begin_block(&self, parent: &State) -> Result<Begun> {
         let params = self.params();
         let mut block = Block {
@@ -76,20 +85,26 @@ impl Ledger {
             free_places: 0,
             pages_to_freeze: NEW_FROZEN_PAGES,
             effort: Efforts::new(params),
+            owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         };
         block.world.height = parent.height().next();
+        block.world.time = params.next_slot_start(parent.time());
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
         block.world.accounts.fold(2 * params.block_units.to_fuel().0 / TRANSFER.base)?;
         let continuations = block.run_continuations()?;
         block.effort.keep_some_for_calls(params);
         block.free_places = params.max_live - block.world.schedule.count();
+        block.effort.offer_one_in(PLACES_SHARE);
+        block.grant_places()?;
+        block.effort.offer_one_in(RELEASE_SHARE);
+        block.release(u64::MAX)?;
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         Ok(Begun { block, continuations })
     }
 
-    /// Releases waiting calls and applies the transactions, whose signatures, chain id and total
+    /// Applies the transactions, whose signatures, chain id and total
     /// weight the caller has checked.
     pub fn finish_block<'a>(
         &self,
@@ -99,15 +114,11 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.block.clone();
         block.world.time = time;
-        block.effort.offer_one_in(PLACES_SHARE);
-        block.grant_places()?;
-        block.effort.offer_one_in(RELEASE_SHARE);
-        block.release()?;
         let transactions = Vec::from_iter(transactions);
         block.effort.spend(Effort::of_handling(transactions.iter().map(|it| it.handling()).sum()));
         block.effort.offer_one_in(1);
         block.apply_all(&transactions)?;
-        block.release()?;
+        block.release(block.owed_releases)?;
         block.seal()
     }
 }

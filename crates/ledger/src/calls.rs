@@ -45,6 +45,8 @@ impl Block {
         };
         let parked = Parked { call, input: input.to_vec() };
         let call = &parked.call;
+        // A call before it runs in its place, so new calls do not slow a moving line.
+        self.owed_releases += u64::from(turn == Turn::Ready);
         self.report(call, Entry::Parked, Status::Waiting(turn.wait()), Progress::default());
         let (key, contract) = (call.key(), call.contract);
         let ticket = self.world.lines.push(parked, turn)?;

@@ -26,18 +26,23 @@ impl Block {
         Ok(())
     }
 
-    /// Gives each ready line a turn, round and round, until the offer is used. Turns are equal in
-    /// effort, so a line of cheap calls does not crawl at the pace of lines of slow ones.
-    pub(crate) fn release(&mut self) -> Result<()> {
-        while self.effort.is_on_offer()
+    /// Gives each ready line a turn, round and round, until the offer is used or `most` calls have
+    /// run. Turns are equal in effort, so a line of cheap calls does not crawl at the pace of lines
+    /// of slow ones.
+    pub(crate) fn release(&mut self, mut most: u64) -> Result<()> {
+        while most > 0
+            && self.effort.is_on_offer()
             && let Some(contract) = self.world.lines.next_ready()?
         {
             self.world.lines.header.last_released = Some(contract);
             let turn_ends = self.effort.after(Effort::of_turn());
-            while self.effort.is_on_offer_above(turn_ends)
+            while most > 0
+                && self.effort.is_on_offer_above(turn_ends)
                 && self.world.turn(contract)? == Some(Turn::Ready)
             {
                 self.run_head(contract, false)?;
+                most -= 1;
+                self.owed_releases = self.owed_releases.saturating_sub(1);
             }
         }
         Ok(())

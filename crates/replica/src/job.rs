@@ -46,7 +46,7 @@ pub enum JobKind {
     SaveVotes,
     /// Writes the proofs of double votes.
     SaveProofs,
-    /// Runs the continuations that are due, ahead of the slot.
+    /// Runs the continuations and released calls that are due, ahead of the slot.
     Begin,
     /// Runs a block's transactions.
     Execute,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Cause, Event, Limit, Trap};
-use marrowgate_types::{Amount, Call, Hash, Units, encode};
+use marrowgate_types::{Amount, Call, Hash, Params, Units, encode};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -26,6 +26,19 @@ fn the_context_is_pinned_at_the_start_and_tells_when_the_call_was_parked() {
     let expected = (bob(), contract, alice(), Amount(5), Amount(75), height, time, parked_at);
     assert_eq!(Report::of(&chain.wait(id)).scratch()[..152], encode(&expected));
     assert_eq!(chain.balance(contract), Amount(75));
+}
+
+#[test]
+fn a_call_released_into_a_late_block_sees_the_start_of_the_slot_after_the_parents() {
+    let (mut chain, contract) = one_puppet(0);
+    send(&mut chain, alice(), script().idle(5_000).on(contract));
+    let released = send(&mut chain, bob(), script().context().on(contract));
+    chain.block();
+    let earliest = Params::default().next_slot_start(chain.state().time());
+    chain.advance_time(60_000);
+    let new = send(&mut chain, bob(), script().context().on(contract));
+    let times = [released, new].map(|id| Report::of(&chain.wait(id)).number(136, 8));
+    assert_eq!(times, [earliest, chain.state().time()].map(|time| u128::from(time.0)));
 }
 
 #[test]

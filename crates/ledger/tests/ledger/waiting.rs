@@ -99,6 +99,25 @@ fn a_line_keeps_moving_when_every_block_is_full_of_new_calls_for_it() {
 }
 
 #[test]
+fn a_long_line_of_light_calls_runs_ahead_of_the_slot_but_for_one_for_each_that_joins() {
+    let (mut chain, contract) = one_puppet(0);
+    let holder = lock(&mut chain, contract);
+    let join = |chain: &mut Sandbox| send(chain, bob(), capped(script().on(contract), 50));
+    (0..40_000).for_each(|_| _ = join(&mut chain));
+    chain.block();
+    cancel(&mut chain, holder);
+    chain.block();
+    for joining in [0, 100] {
+        (0..joining).for_each(|_| _ = join(&mut chain));
+        let marker = chain.send(alice(), Action::Transfer { to: bob(), amount: Amount(1) });
+        let included: Vec<_> = chain.block().included().collect();
+        let ahead = included.iter().position(|&id| id == marker).unwrap();
+        assert!(ahead > 4_096, "{ahead}");
+        assert_eq!(included.len() - ahead - 1, joining);
+    }
+}
+
+#[test]
 fn a_long_line_does_not_hold_up_a_short_one() {
     let mut chain = small_blocks();
     let contracts = puppets(&mut chain, 3, 0);

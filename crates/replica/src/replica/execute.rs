@@ -1,7 +1,8 @@
 //! Taking candidates from wanted to held: gathering batches, then logging and executing at once.
 //!
-//! Continuations depend on the parent's state alone, so they are run ahead of the slot for the
-//! block that the next proposal will probably extend. A proposal then costs only its transactions.
+//! Continuations and released calls depend on the parent's state alone, so they are run ahead of the
+//! slot for the block that the next proposal will probably extend. A proposal then costs only its
+//! transactions.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
