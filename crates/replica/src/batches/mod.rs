@@ -7,17 +7,19 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
-use marrowgate_types::{BatchHash, BatchKind, Height, Params, ProducerId, Units};
+use marrowgate_types::{BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units};
 
 use crate::HeldBatch;
 use crate::limits::{MAX_BLOCK_BATCHES, blocks_in};
 
-/// Authors stop sending at this many blocks' weight of one kind, unless they are below their share.
+/// Authors stop sending at this many blocks' worth of one kind, unless they are below their share.
 const SEND_BLOCKS: u64 = 2;
-/// Beyond this many blocks' weight, or blocks' number of batches, of one kind, batches are dropped.
+/// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
 /// Honest authors stay below it.
 const HOLD_BLOCKS: u64 = 6;
-/// Waiting calls keep one part in this many of a block.
+/// Waiting calls keep one part in this many of a block by weight, and get no more than that by size.
+/// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
+/// is spread over many blocks.
 const WAITING_SHARE: u64 = 8;
 /// For this many blocks a confirmed batch is remembered, so that a late copy is not proposed again.
 const REMEMBERED_BLOCKS: usize = 8;
@@ -26,6 +28,8 @@ const REMEMBERED_BLOCKS: usize = 8;
 struct Entry {
     batch: HeldBatch,
     weight: Units,
+    /// How much it takes of what blocks hold of its kind.
+    bulk: Units,
     arrival: u64,
     /// The confirmed height when it arrived, or when its author last sent it.
     since: Height,
@@ -36,7 +40,7 @@ struct Entry {
 struct Backlog {
     /// By arrival.
     hashes: BTreeMap<u64, BatchHash>,
-    weight: Units,
+    bulk: Units,
 }
 
 #[derive(Debug)]
@@ -91,7 +95,7 @@ impl Batches {
     /// How full a backlog is, as a weight. A tiny batch counts as its share of a block's list.
     fn fill(&self, backlog: &Backlog) -> u64 {
         let least = self.params.ordinary_units.0 / MAX_BLOCK_BATCHES as u64;
-        backlog.weight.0.max(backlog.hashes.len() as u64 * least)
+        backlog.bulk.0.max(backlog.hashes.len() as u64 * least)
     }
 
     fn total_fill(&self, kind: BatchKind) -> u64 {
@@ -114,13 +118,22 @@ impl Batches {
             return false;
         }
         let weight = batch.weight(&self.params);
+        let bulk = match kind {
+            BatchKind::Ordinary => weight,
+            BatchKind::Waiting => {
+                let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
+                weight.max(Units(WAITING_SHARE * size.0)).min(self.params.ordinary_units)
+            }
+        };
         self.arrivals += 1;
         self.bytes += batch.size_bytes() as u64;
         let backlog = self.backlogs.entry((kind, author)).or_default();
         backlog.hashes.insert(self.arrivals, hash);
-        backlog.weight += weight;
-        self.entries
-            .insert(hash, Entry { batch, weight, arrival: self.arrivals, since: self.height });
+        backlog.bulk += bulk;
+        self.entries.insert(
+            hash,
+            Entry { batch, weight, bulk, arrival: self.arrivals, since: self.height },
+        );
         while self.total_fill(kind) > HOLD_BLOCKS * self.params.ordinary_units.0 {
             let others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
             let fullest = others.max_by_key(|(_, backlog)| self.fill(backlog));
@@ -133,11 +146,11 @@ impl Batches {
     }
 
     fn remove(&mut self, hash: BatchHash) {
-        let Some(Entry { batch, weight, arrival, .. }) = self.entries.remove(&hash) else { return };
+        let Some(Entry { batch, bulk, arrival, .. }) = self.entries.remove(&hash) else { return };
         self.bytes -= batch.size_bytes() as u64;
         let backlog = self.backlogs.entry((batch.kind(), batch.author())).or_default();
         backlog.hashes.remove(&arrival);
-        backlog.weight -= weight;
+        backlog.bulk -= bulk;
     }
 
     /// Drops the batches of the block just confirmed at `height`, and other authors' stale ones.
@@ -194,8 +207,8 @@ impl Batches {
         taken: &BTreeSet<BatchHash>,
         turn: u64,
     ) -> Vec<BatchHash> {
-        let mut choice =
-            Choice { batches: self, taken, turn, chosen: BTreeMap::new(), weight: Units::ZERO };
+        let (chosen, weight, waiting_bulk) = Default::default();
+        let mut choice = Choice { batches: self, taken, turn, chosen, weight, waiting_bulk };
         choice.fill(BatchKind::Waiting, Units(budget.0 / WAITING_SHARE), MAX_BLOCK_BATCHES / 8);
         choice.fill(BatchKind::Ordinary, budget, MAX_BLOCK_BATCHES);
         choice.fill(BatchKind::Waiting, budget, MAX_BLOCK_BATCHES);
@@ -210,6 +223,7 @@ struct Choice<'a> {
     /// By arrival.
     chosen: BTreeMap<u64, BatchHash>,
     weight: Units,
+    waiting_bulk: Units,
 }
 
 impl Choice<'_> {
@@ -230,14 +244,19 @@ impl Choice<'_> {
         while let Some(Reverse((given, at))) = turns.pop().filter(|_| self.chosen.len() < most) {
             let (author, hashes) = &mut backlogs[at];
             let Some(&hash) = hashes.find(|hash| !self.taken.contains(hash)) else { continue };
-            let Entry { weight, arrival, .. } = entries[&hash];
+            let Entry { weight, bulk, arrival, .. } = entries[&hash];
+            let waiting_bulk = match kind {
+                BatchKind::Ordinary => self.waiting_bulk,
+                BatchKind::Waiting => self.waiting_bulk + bulk,
+            };
             let room =
                 if first { params.ordinary_units } else { limit }.saturating_sub(self.weight);
             let capped = withholding.contains_key(author) && given.0 >= limit.0 / producers;
-            if weight <= room && !capped || self.chosen.contains_key(&arrival) {
+            let fits = weight <= room && waiting_bulk <= params.ordinary_units;
+            if fits && !capped || self.chosen.contains_key(&arrival) {
                 first = false;
                 if self.chosen.insert(arrival, hash).is_none() {
-                    self.weight += weight;
+                    (self.weight, self.waiting_bulk) = (self.weight + weight, waiting_bulk);
                 }
                 turns.push(Reverse((given + weight, at)));
             } else if kind == BatchKind::Ordinary && !capped {

@@ -1,6 +1,8 @@
 //! Who gets a block's room, and whose batches are dropped, when authors compete.
 
-use marrowgate_types::{Action, Address, Batch, Body, ChainId, Nonce, Signature, Transaction};
+use marrowgate_types::{
+    Action, Address, Batch, Body, Call, ChainId, Nonce, Signature, Transaction,
+};
 use proptest::prelude::*;
 
 use super::*;
@@ -21,17 +23,33 @@ impl Leader {
 
     /// Receives a batch of `weight`, at least 160, rounded up to a multiple of 4.
     fn receive(&mut self, author: u16, kind: BatchKind, weight: u64) -> HeldBatch {
-        self.made += 1;
-        let of_size = |bytes| {
-            let action = Action::Deploy { code: vec![0; bytes], reads: vec![] };
-            let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
-            Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)
-                .unwrap()
-        };
-        let transaction = of_size(weight as usize - of_size(0).size_bytes());
+        let transaction = self.sized(weight / 4, |code| Action::Deploy { code, reads: vec![] });
         let batch = HeldBatch::new(Batch::new(ProducerId(author), kind, vec![transaction]));
         self.batches.insert(batch.clone());
         batch
+    }
+
+    /// Receives a waiting call whose size is 80 units, a 125th of an eighth of a block, and whose
+    /// weight is 330.
+    fn receive_call(&mut self, author: u16) {
+        let call = self.sized(80, |input| {
+            let (contract, method, max_units) = (Address([1; 32]), String::new(), Units(250));
+            let (value, tip) = Default::default();
+            Action::Call(Call { contract, method, input, value, max_units, tip })
+        });
+        let batch = Batch::new(ProducerId(author), BatchKind::Waiting, vec![call]);
+        self.batches.insert(HeldBatch::new(batch));
+    }
+
+    /// A new transaction whose `action` is padded to a size of `units`.
+    fn sized(&mut self, units: u64, action: impl Fn(Vec<u8>) -> Action) -> Transaction {
+        self.made += 1;
+        let padded = |bytes| {
+            let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
+            let body = Body { chain, sender, nonce, expires: None, action: action(vec![0; bytes]) };
+            Transaction::new(body, Signature::ZERO).unwrap()
+        };
+        padded(units as usize * 4 - padded(0).size_bytes())
     }
 
     fn flood(&mut self, author: u16, kind: BatchKind, blocks: u64) {
@@ -66,14 +84,28 @@ fn busy_authors_share_equally_what_a_quiet_one_leaves() {
     assert_eq!([1, 2, 3].map(|author| weight(&block, by(author))), [39_000, 39_000, 2_000]);
 }
 
+fn waiting(batch: &HeldBatch) -> bool {
+    batch.kind() == BatchKind::Waiting
+}
+
 #[test]
 fn waiting_calls_yield_to_ordinary_transactions_but_keep_an_eighth() {
     let mut leader = Leader::new();
-    leader.flood(1, BatchKind::Waiting, 2);
-    let waiting = |batch: &HeldBatch| batch.kind() == BatchKind::Waiting;
-    assert_eq!(weight(&leader.choose(0), waiting), BLOCK.0);
+    (0..400).for_each(|_| leader.receive_call(1));
+    assert_eq!(weight(&leader.choose(0), waiting), 125 * 330);
     leader.flood(1, BatchKind::Ordinary, 2);
-    assert_eq!(weight(&leader.choose(0), waiting), BLOCK.0 / 8);
+    assert_eq!(weight(&leader.choose(0), waiting), BLOCK.0 / 8 / 330 * 330);
+}
+
+#[test]
+fn a_crowd_of_waiting_calls_stays_with_its_author_until_blocks_have_room() {
+    let mut leader = Leader::new();
+    let mut sent = 0;
+    while leader.batches.may_send(BatchKind::Waiting) {
+        leader.receive_call(0);
+        sent += 1;
+    }
+    assert_eq!(sent, 2 * leader.choose(0).len());
 }
 
 #[test]

@@ -23,6 +23,8 @@ const LOOK_PAUSE: Duration = Duration::from_millis(50);
 pub struct WaitingFigures {
     /// The most that waited at once.
     pub longest_line: usize,
+    /// From the first being due until all were seen parked, if that was before the load ended.
+    pub parking_s: Option<f64>,
     /// From the end of the lock being seen final until the last call was.
     pub release_s: f64,
 }
@@ -79,8 +81,10 @@ pub(super) async fn fill_and_release(
 ) -> anyhow::Result<WaitingFigures> {
     // A block freezes only so much, so among hundreds of others it may start some blocks late.
     lock.until(|progress| (progress.offered > Units::ZERO).then_some(())).await?;
+    let mut parking_s = None;
     let fill = async {
         if run.wait_until(plan.at).await {
+            let first_due = run.now();
             let orders = traffic::spread(run, plan.calls, plan.over).map(|(number, due)| Order {
                 due,
                 from: number % run.scenario.load.senders,
@@ -89,6 +93,7 @@ pub(super) async fn fill_and_release(
             traffic::offer(run, orders, REQUEST_SIZE).await;
             let all_parked = line_reaches(run, plan.calls as usize);
             if run.load_over.run_until_cancelled(all_parked).await == Some(true) {
+                parking_s = Some(f64::from(run.now() - first_due) / 1_000.0);
                 run.say(format!("{} calls wait on a locked contract.", plan.calls));
             }
         }
@@ -100,7 +105,7 @@ pub(super) async fn fill_and_release(
     line_reaches(run, 0).await;
     let release_s = f64::from(run.now() - unlocked) / 1_000.0;
     run.say(format!("The lock is lifted, and {release_s} s later every waiting call has run."));
-    Ok(WaitingFigures { longest_line: run.record.lock().longest_line, release_s })
+    Ok(WaitingFigures { longest_line: run.record.lock().longest_line, parking_s, release_s })
 }
 
 /// Waits until `length` calls wait. A line that stops short of it is a violation.

@@ -193,8 +193,13 @@ impl fmt::Display for Report {
                 )?;
             }
         }
-        if let Some(WaitingFigures { longest_line, release_s }) = &self.waiting {
-            writeln!(f, "waiting  {longest_line} calls, all final {release_s} s after the unlock")?;
+        if let Some(WaitingFigures { longest_line, parking_s, release_s }) = &self.waiting {
+            let parked =
+                parking_s.map(|seconds| format!(" parked in {seconds} s")).unwrap_or_default();
+            writeln!(
+                f,
+                "waiting  {longest_line} calls{parked}, all final {release_s} s after the unlock"
+            )?;
         }
         if let Some(Waits { transactions, p50_ms, p99_ms }) = &self.waiting_senders {
             writeln!(

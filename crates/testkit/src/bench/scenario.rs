@@ -140,7 +140,7 @@ pub struct Waiting {
     /// How long they take to arrive.
     #[serde(with = "humantime_serde")]
     pub over: Duration,
-    /// When the computation is cancelled, which lifts the lock.
+    /// When the computation is cancelled, which lifts the lock, unless calls are still to be parked.
     pub release: When,
 }
 
