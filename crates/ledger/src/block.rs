@@ -20,11 +20,11 @@ const NEW_FROZEN_PAGES: usize = 16_384;
 /// Of the effort that is left when their turn comes, calls that wait for a place may take one part
 /// in this many, and released calls one in that many.
 const PLACES_SHARE: u64 = 4;
-const RELEASE_SHARE: u64 = 2;
+pub(crate) const RELEASE_SHARE: u64 = 2;
 
 /// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
 /// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
-const OWED_RELEASES: u64 = 4_096;
+pub(crate) const OWED_RELEASES: u64 = 4_096;
 
 /// How many transactions have their accounts brought into the processor's cache together.
 const WARMED_TRANSACTIONS: usize = 64;

@@ -12,6 +12,8 @@
 use marrowgate_types::{Params, Units};
 use marrowgate_vm::Spent;
 
+use crate::block::{OWED_RELEASES, RELEASE_SHARE};
+
 /// What a block may take for each of its `ordinary_units`: 1.2 s by default.
 const BLOCK_PER_ORDINARY_UNIT: u64 = 240;
 /// Whatever continuations took, calls get one part in this many of a block's effort.
@@ -78,7 +80,9 @@ impl Effort {
 /// An estimate of the blocks that it takes to release `count` calls that each prepay `max_units`.
 pub(crate) fn blocks_to_release(params: &Params, count: u64, max_units: Units) -> u64 {
     let each = RELEASE + HOST_PER_FUEL * max_units.min(params.step_units).to_fuel().0;
-    count.saturating_mul(each) / Effort::of_block(params).0
+    let blocks_of_effort = count.saturating_mul(each) / Effort::of_block(params).0;
+    // Light calls get only the share that runs ahead of the slot.
+    blocks_of_effort.max((RELEASE_SHARE * blocks_of_effort).min(count / OWED_RELEASES))
 }
 
 /// What is left of one block's effort.
