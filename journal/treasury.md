@@ -36,6 +36,14 @@ after the members, on starting an 80 KB module, the proof, the officers and two 
 now holds five, takes at most 217 units, and still fits with the longest ids in a tree for ten
 million. The proof is half of its bytes. The whole load weighs 40.6 million units, or nine blocks.
 
+**A cliff that the even ids of every test had hidden.** On a new sheet of 523,111 members, whose ids were
+0 to 28 letters `ø` and a number, the import slowed to about 6 chunks a block, with 99,565 waiting: nine
+hours instead of half a minute. A chunk that passes a least step locks the register for a block. I blamed
+the checking of UTF-8, which does add 16 units. But ids of 28 letters each cost 235 units a chunk, and the
+mixed ones 212 to 272. Ids that extend one another lie deep in the trie, and depth is priced. Four members
+a chunk would only have moved the cliff, so the register now keys ids by half their hash. The dearest
+chunk that I could make takes 247 units.
+
 ## Approvals
 
 A proposal's id is the hash of its contract, the officers' term and the action. There is no counter
@@ -83,8 +91,8 @@ allows trades. And `--restore` undoes what an import retired, but never what a m
 
 I reasoned about the first three. Retirements are chunks under the approved root, after the additions,
 and are worked out from the chain, so an import still resumes from the sheet alone. I expected five
-removals with their records to fit a least step. They did not, so those go three to a chunk: 191 units
-with the longest ids in a tree for ten million, where five additions take 234.
+removals with their records to fit a least step. They did not, so those go three to a chunk: 190 units
+with the longest ids in a tree for ten million, where five additions take 231.
 
 ## One cancel stops a payment
 

@@ -5,7 +5,7 @@
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, Change, Member, Summary};
 use treasury_core::check_id;
-use treasury_core::layout::{ADDRESSES, HOLDINGS, Holding, SUMMARY};
+use treasury_core::layout::{ADDRESSES, HOLDINGS, Holding, SUMMARY, key_of};
 
 /// The addresses that members have left, each with the cause and the member's id.
 pub(crate) const FORMER: Map<Address, (Cause, String)> = Map::new(FORMER_PREFIX);
@@ -63,7 +63,8 @@ fn relocate(id: String, address: Address, summary: &mut Summary) {
 
 fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
     check_id(&id);
-    require!(!ADDRESSES.contains(&id), "member {id} is already in the register");
+    let key = key_of(&id);
+    require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
     if let Some(Holding { id: owner, .. }) = HOLDINGS.get(&address) {
         fail!("member {id} cannot have the address of member {owner}");
     }
@@ -71,7 +72,7 @@ fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
         !CAUSES.get(&address).is_some_and(Cause::retires),
         "member {id} cannot have a retired address: give another, or undo what retired it"
     );
-    ADDRESSES.insert(&id, &address);
+    ADDRESSES.insert(&key, &address);
     HOLDINGS.insert(&address, &Holding { shares, id });
     summary.members += 1;
     summary.total_shares += u128::from(shares);
@@ -79,14 +80,15 @@ fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
 
 fn remove(id: String, summary: &mut Summary) -> Member {
     let (address, Holding { shares, .. }) = find(&id);
-    ADDRESSES.remove(&id);
+    ADDRESSES.remove(&key_of(&id));
     HOLDINGS.remove(&address);
     summary.members -= 1;
     summary.total_shares -= u128::from(shares);
     Member { id, address, shares }
 }
 
-fn find(id: &String) -> (Address, Holding) {
-    let found = ADDRESSES.get(id).and_then(|address| Some((address, HOLDINGS.get(&address)?)));
+fn find(id: &str) -> (Address, Holding) {
+    let found =
+        ADDRESSES.get(&key_of(id)).and_then(|address| Some((address, HOLDINGS.get(&address)?)));
     found.unwrap_or_else(|| fail!("member {id} is not in the register"))
 }

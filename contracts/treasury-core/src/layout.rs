@@ -10,8 +10,8 @@ use marrowgate_treasury_types::{MAX_PAGE, Member, Officers, Page, Summary, Who};
 
 /// The members by address.
 pub const HOLDINGS: Map<Address, Holding> = Map::new(HOLDINGS_PREFIX);
-/// The members' addresses by id.
-pub const ADDRESSES: Map<String, Address> = Map::new(b'a');
+/// The members' addresses by the [`key_of`] their ids.
+pub const ADDRESSES: Map<[u8; 16], Address> = Map::new(b'a');
 /// The register as a whole.
 pub const SUMMARY: Value<Summary> = Value::new(b's');
 /// The officers.
@@ -97,8 +97,8 @@ impl Register {
     }
 
     /// The address of the member with this id.
-    pub fn address_of(self, id: &String) -> Option<Address> {
-        ADDRESSES.at(self.0).get(id)
+    pub fn address_of(self, id: &str) -> Option<Address> {
+        ADDRESSES.at(self.0).get(&key_of(id))
     }
 
     /// An item for each of up to `limit` members, beginning at the address `from`.
@@ -126,6 +126,12 @@ impl Register {
         let next = entries.next().map(|(address, _)| address);
         Page { revision: self.summary().revision, items, next }
     }
+}
+
+/// Half of an id's hash. As keys themselves, ids that extend one another would lie so deep in the
+/// trie that a chunk of them no longer fitted a step, and an import would take a block for each.
+pub fn key_of(id: &str) -> [u8; 16] {
+    hash(id.as_bytes()).as_chunks().0[0]
 }
 
 fn member(address: Address, Holding { shares, id }: Holding) -> Member {

@@ -1,11 +1,11 @@
 //! Imports load exactly what was approved, in any order, and resume from the sheet alone.
 
 use marrowgate_treasury::{
-    BadMembers, Change, Chunk, Decision, Difference, ImportPlan, LoadedChunk, Member,
+    BadMembers, Change, Chunk, Decision, Difference, ImportPlan, LoadedChunk, MAX_ID_BYTES, Member,
     RegisterAction, Summary,
 };
-use marrowgate_treasury_types::{leaf_of, parent_of};
-use marrowgate_types::{Address, Amount, Call, Params, encode};
+use marrowgate_treasury_types::{leaf_of, parent_of, proof_len};
+use marrowgate_types::{Address, Amount, Call, Params, Units, encode};
 use proptest::prelude::*;
 
 use crate::chain::*;
@@ -194,21 +194,50 @@ fn an_amendment_is_made_whole_or_not_at_all() {
 
 #[test]
 fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short_call() {
-    let (mut chain, all) = (Chain::empty(), members(30, 64));
-    let (treasury, first) = (chain.treasury, all[..15].to_vec());
-    let moved = first.iter().zip(&all[15..]);
-    let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() }).collect();
-    for sheet in [first.clone(), moved, first] {
-        let plan = chain.plan(&sheet);
-        for Chunk { changes, .. } in plan.removals().chain(plan.additions()) {
-            let chunks = 10_000_000 / changes.len() as u32;
-            let proof = vec![[7; 32]; marrowgate_treasury_types::proof_len(chunks)];
-            let root = proof.iter().fold(leaf_of(&changes), |node, next| parent_of(&node, next));
-            let revision = chain.summary().revision;
-            let input = encode(&RegisterAction::Import { revision, root, chunks });
-            chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-            let units = chain.run_all([(ANN, treasury.load(&Chunk { index: 0, changes, proof }))]);
-            assert!(units <= Params::default().step_units.0);
+    // Checking UTF-8 costs most where the widths of the characters alternate.
+    for letters in ["a", "ø", "語", "𐐀", "aø", "a語", "a𐐀", "aaaaaaaaaaaaaaaø"] {
+        let (mut chain, mut all) = (Chain::empty(), members(30, 2));
+        for member in &mut all {
+            let id: String = member.id.chars().chain(letters.chars().cycle()).take(64).collect();
+            member.id = id[..id.floor_char_boundary(MAX_ID_BYTES)].into();
+        }
+        let first = all[..15].to_vec();
+        let moved = first.iter().zip(&all[15..]);
+        let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() });
+        let richer = first.iter().map(|old| Member { shares: old.shares + 1, ..old.clone() });
+        let (moved, richer) = (moved.collect(), richer.collect());
+        for sheet in [first.clone(), moved, first, richer] {
+            let plan = chain.plan(&sheet);
+            for Chunk { changes, .. } in plan.removals().chain(plan.additions()) {
+                let units = units_in_a_large_import(&mut chain, changes);
+                assert!(units <= Params::default().step_units, "{letters}: {units}");
+            }
         }
     }
+}
+
+#[test]
+fn ids_that_extend_one_another_load_in_short_calls() {
+    let mut members = members(2_000, 8);
+    for (index, member) in members.iter_mut().enumerate() {
+        member.id = format!("{}{index:04}", "x".repeat(index % 60));
+    }
+    let mut chain = Chain::with(&members[..1_900]);
+    let (treasury, plan) = (chain.treasury, chain.plan(&members));
+    chain.sandbox.call(ANN, treasury.begin_import(&plan));
+    let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
+    assert!(units <= Params::default().step_units.0);
+}
+
+/// Loads a chunk as one of ten million members' worth.
+fn units_in_a_large_import(chain: &mut Chain, changes: Vec<Change>) -> Units {
+    let (treasury, chunks) = (chain.treasury, 10_000_000 / changes.len() as u32);
+    let proof = vec![[7; 32]; proof_len(chunks)];
+    let root = proof.iter().fold(leaf_of(&changes), |node, next| parent_of(&node, next));
+    let revision = chain.summary().revision;
+    let input = encode(&RegisterAction::Import { revision, root, chunks });
+    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
+    let receipt = chain.sandbox.call(ANN, treasury.load(&Chunk { index: 0, changes, proof }));
+    assert_eq!(receipt.failure(), None);
+    receipt.call().unwrap().used
 }
