@@ -3,9 +3,9 @@
 //! A key file is readable only by its owner from the moment it exists, is synced before its address
 //! is shown to anyone, and is never overwritten.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use marrowgate_types::{Address, SecretKey};
@@ -91,10 +91,20 @@ pub fn read(path: &Path) -> Result<SecretKey, KeyFileError> {
     }
 }
 
+/// Takes away everybody else's access to a key file, as a copy from a backup may have given them.
+/// Returns whether they had any.
+pub fn make_private(path: &Path) -> Result<bool, KeyFileError> {
+    let failed = |source| KeyFileError::Io { path: path.into(), source };
+    let mode = fs::metadata(path).map_err(failed)?.permissions().mode();
+    let exposed = mode & 0o077 != 0;
+    if exposed {
+        fs::set_permissions(path, Permissions::from_mode(mode & 0o700)).map_err(failed)?;
+    }
+    Ok(exposed)
+}
+
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     #[test]

@@ -161,6 +161,18 @@ impl Home {
         })
     }
 
+    /// Makes the key readable only by its owner. A node still runs if it cannot, since a key that a
+    /// supervisor mounts is not the node's to change.
+    pub(crate) fn guard_key(&self) {
+        match marrowgate_keyfile::make_private(&self.key_file()) {
+            Ok(false) => {}
+            Ok(true) => tracing::warn!("other users had access to the key, and now have none"),
+            Err(error) => {
+                tracing::warn!(%error, "other users have access to the key: take it away")
+            }
+        }
+    }
+
     /// The chain that the home has joined.
     pub fn genesis(&self) -> Result<Genesis, HomeError> {
         let path = self.genesis_file();

@@ -102,6 +102,12 @@ impl Endpoint {
         let port = self.0.rsplit(':').next().and_then(|port| port.parse().ok());
         port.expect("an endpoint ends in a port")
     }
+
+    /// Where a node listens to be reached here: on every interface, unless this is a loopback address.
+    pub fn listen_address(&self) -> SocketAddr {
+        let loopback = self.0.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
+        loopback.unwrap_or((Ipv4Addr::UNSPECIFIED, self.port()).into())
+    }
 }
 
 impl TryFrom<String> for Endpoint {
@@ -197,6 +203,18 @@ mod tests {
         settings.peers.seeds = vec!["a.example:1".parse().unwrap(), "[::1]:2".parse().unwrap()];
         let read: Settings = toml::from_str(&settings.to_commented_toml()).unwrap();
         assert_eq!(toml::to_string(&read).unwrap(), toml::to_string(&settings).unwrap());
+    }
+
+    #[test]
+    fn only_a_loopback_endpoint_narrows_where_a_node_listens() {
+        for (endpoint, listen) in [
+            ("127.0.0.2:1", "127.0.0.2:1"),
+            ("[::1]:2", "[::1]:2"),
+            ("192.0.2.1:3", "0.0.0.0:3"),
+            ("a.example:4", "0.0.0.0:4"),
+        ] {
+            assert_eq!(endpoint.parse::<Endpoint>().unwrap().listen_address().to_string(), listen);
+        }
     }
 
     #[test]

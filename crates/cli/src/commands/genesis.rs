@@ -142,7 +142,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
         settings.peers.advertise = Card::read(&card)?.endpoint;
     }
     if let Some(endpoint) = &settings.peers.advertise {
-        settings.peers.listen.set_port(endpoint.port());
+        settings.peers.listen = endpoint.listen_address();
     }
     home.join(&genesis, &assign(&settings, &args.setting)?)?;
 

@@ -1,6 +1,7 @@
 //! Separate operators set up a network with the commands of the manual, and look after it.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use marrowgate_client::Wait;
@@ -102,6 +103,30 @@ fn data_of_a_newer_format_is_refused_and_left_as_it_is() {
     fs::write(&format, DISK_FORMAT.to_string()).unwrap();
     network.devnet.start_all().unwrap();
     network.assert_agreement();
+}
+
+#[test]
+fn a_key_that_comes_back_from_a_backup_readable_by_all_is_made_private() {
+    let mut network = Network::launch(1, 0, |_| ());
+    assert!(network.devnet.node(0).stop().unwrap().success());
+    let key = network.devnet.node(0).home().join("key.json");
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    network.devnet.start_all().unwrap();
+    network.pay_through(0, Wait::FINAL);
+    assert_eq!(fs::metadata(key).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_follower_that_advertises_no_address_takes_no_port_for_peers() {
+    let mut network = Network::launch(1, 1, |_| ());
+    assert!(network.devnet.node(1).stop().unwrap().success());
+    let [producer, home] = [0, 1].map(|node| Home::new(network.devnet.node(node).home()));
+    let mut settings = home.settings().unwrap();
+    settings.peers.advertise = None;
+    settings.peers.listen = producer.settings().unwrap().peers.listen;
+    home.save_settings(&settings).unwrap();
+    network.devnet.start_all().unwrap();
+    network.pay_through(1, Wait::FINAL);
 }
 
 #[test]

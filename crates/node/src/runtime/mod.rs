@@ -141,6 +141,7 @@ fn stop_token(options: Options) -> io::Result<CancellationToken> {
 
 fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeError> {
     let (key, genesis, settings) = (home.key()?, home.genesis()?, home.settings()?);
+    home.guard_key();
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
         return Err(NodeError::NotADevnet);
     }
@@ -170,7 +171,12 @@ async fn serve(
     let (home, settings) = (parts.home, &parts.settings);
     let handshakes = pool("handshakes", 1, Priority::Background)?;
     let clients = pool("api", settings.process.threads(), Priority::Background)?;
-    let peer_listener = listen(&handshakes, settings.peers.listen, "peers.listen").await?;
+    // Nobody dials a follower that advertises no address, so it opens no port for peers.
+    let is_dialled = replica.view().producer.is_some() || settings.peers.advertise.is_some();
+    let peer_listener = match is_dialled {
+        true => Some(listen(&handshakes, settings.peers.listen, "peers.listen").await?),
+        false => None,
+    };
     let api_listener = listen(&clients, settings.api.listen, "api.listen").await?;
     let (driver, handle) = parts.wire(replica)?;
 
@@ -183,7 +189,9 @@ async fn serve(
         api = %settings.api.listen,
         "started"
     );
-    handshakes.spawn(driver.transport.clone().listen(peer_listener));
+    if let Some(listener) = peer_listener {
+        handshakes.spawn(driver.transport.clone().listen(listener));
+    }
     if view.producer.is_some() {
         let seeds = settings.peers.seeds.clone();
         tokio::spawn(driver.transport.clone().keep_mesh(seeds, home.addresses_file()));
