@@ -6,7 +6,9 @@ use anyhow::Context;
 use marrowgate_treasury::{Ballot, Question, Reader, Tally};
 use serde_json::json;
 
-use super::desk::{Notes, ReadArgs, SendArgs};
+use super::books::ReadArgs;
+use super::desk::SendArgs;
+use super::notes::Notes;
 use crate::Global;
 
 /// The last moment that RFC 3339 can write.

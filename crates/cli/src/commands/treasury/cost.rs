@@ -4,7 +4,8 @@ use anyhow::Context;
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_types::{Amount, Call, Nonce, Units};
 
-use super::desk::{Books, Notes};
+use super::books::Books;
+use super::notes::Notes;
 use crate::show;
 
 /// The default tip is at most this many times the unit price.

@@ -1,37 +1,24 @@
-//! What the treasury's commands share: finding the treasury, sending a call and saying what came
-//! of it.
+//! Sending a call to a treasury, so that no spare one is left behind, and saying what came of it.
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
-use marrowgate_client::Client;
-use marrowgate_client::api::{CallRequest, Computation, Level, TransactionInfo};
+use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
 use marrowgate_treasury::{
-    Attempt, Decision, Error, Order, Reader, Spare, Treasury, next_attempt, spare_attempt,
+    Attempt, Decision, Error, Order, Spare, Treasury, next_attempt, spare_attempt,
 };
-use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId, Units,
-};
-use serde_json::{Map, Value, json};
+use marrowgate_types::{Action, Address, Call, Nonce, TxId, Units};
+use serde_json::Map;
 use tokio::sync::Notify;
 
+use super::books::Books;
 use super::cost::Cost;
+use super::notes::Notes;
 use super::pay;
-use crate::Global;
-use crate::send::{CallArgs, Session, Until, WaitArgs, connect};
-use crate::show::{self, Fields};
+use crate::send::{CallArgs, Session, Until, WaitArgs};
+use crate::{Global, show};
 
 /// Enough to get past every check in a method, and too few to wait for a payout.
 const TRIAL_UNITS: Units = Units(5_000);
-
-/// The arguments of a command that reads.
-#[derive(clap::Args)]
-pub(super) struct ReadArgs {
-    /// The treasury's address
-    treasury: Address,
-    /// The state to read: final or confirmed
-    #[arg(long, value_name = "LEVEL", default_value_t)]
-    at: Level,
-}
 
 /// The arguments of a command that sends one call.
 #[derive(clap::Args)]
@@ -42,134 +29,6 @@ pub(super) struct SendArgs {
     pub(super) call: CallArgs,
     #[command(flatten)]
     wait: WaitArgs,
-}
-
-/// A treasury to read, with no key.
-pub(super) struct Books {
-    pub(super) client: Client,
-    pub(super) reader: Reader,
-    pub(super) params: Params,
-}
-
-impl ReadArgs {
-    pub(super) async fn open(&self, global: &Global) -> anyhow::Result<Books> {
-        Books::open(connect(global).await?.at(self.at), self.treasury).await
-    }
-}
-
-impl Books {
-    pub(super) async fn open(client: Client, treasury: Address) -> anyhow::Result<Self> {
-        let params = client.genesis().await?.params.clone();
-        Ok(Self { reader: Reader::open(&client, treasury).await?, client, params })
-    }
-
-    pub(super) fn coins(&self, amount: Amount) -> String {
-        amount.to_coins(self.params.decimals)
-    }
-
-    pub(super) async fn balance(&self, address: Address) -> anyhow::Result<Amount> {
-        Ok(self.client.account(address).await?.balance)
-    }
-
-    /// The computation that locks `contract`, if one does.
-    pub(super) async fn running(&self, contract: Address) -> anyhow::Result<Option<Computation>> {
-        let live = self.client.computations().await?.computations;
-        Ok(live.into_iter().find(|it| it.contract == contract))
-    }
-
-    /// The computation that is running this very call, with whatever tip and units.
-    async fn running_as(&self, call: &Call) -> anyhow::Result<Option<TxId>> {
-        let Some(Computation { id, sender, max_units, tip, .. }) =
-            self.running(call.contract).await?
-        else {
-            return Ok(None);
-        };
-        let Some(info) = self.client.transaction(id).await? else { return Ok(None) };
-        // The node may lack the block that holds its input, but the id commits to that.
-        let same = self.unsigned(sender, info.nonce, Call { max_units, tip, ..call.clone() });
-        Ok((same.await?.id() == id).then_some(id))
-    }
-
-    /// A call's transaction without a signature, which has the id and the size of the signed one.
-    pub(super) async fn unsigned(
-        &self,
-        sender: Address,
-        nonce: Nonce,
-        call: Call,
-    ) -> anyhow::Result<Transaction> {
-        let (chain, action) = (self.client.genesis().await?.chain(), Action::Call(call));
-        Ok(Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)?)
-    }
-
-    /// Whether the transaction `id` is known to make this very call, with whatever tip and units.
-    async fn is_like(&self, id: TxId, call: &Call) -> anyhow::Result<bool> {
-        let Some(signed) = self.client.signed_transaction(id).await? else { return Ok(false) };
-        let Action::Call(other) = signed.transaction.into_parts().0.action else {
-            return Ok(false);
-        };
-        Ok(Call { max_units: call.max_units, tip: call.tip, ..other } == *call)
-    }
-}
-
-/// What a command has to say, for people and for programs.
-#[derive(Default)]
-pub(super) struct Notes {
-    pub(super) text: Fields,
-    pub(super) json: Map<String, Value>,
-}
-
-impl Notes {
-    /// A fact that reads the same in text and in JSON.
-    pub(super) fn add(&mut self, name: &'static str, value: impl Into<Value>) -> &mut Self {
-        let value = value.into();
-        self.text.add(name, value.as_str().map_or_else(|| value.to_string(), str::to_owned));
-        self.json.insert(name.into(), value);
-        self
-    }
-
-    /// Money: coins in text, base units in JSON.
-    pub(super) fn add_money(
-        &mut self,
-        name: &'static str,
-        amount: Amount,
-        decimals: u8,
-    ) -> &mut Self {
-        self.text.add(name, amount.to_coins(decimals));
-        self.json.insert(name.into(), json!(amount));
-        self
-    }
-
-    /// Notes whether an action was taken, and returns its result if so.
-    pub(super) fn add_decision<T>(
-        &mut self,
-        decision: Decision<T>,
-        treasury: Address,
-    ) -> Option<T> {
-        let (name, text, result) = match decision {
-            Decision::Done(result) => ("done", "done".into(), Some(result)),
-            Decision::AlreadyDone(result) => {
-                ("already_done", "done before; this changed nothing".into(), Some(result))
-            }
-            Decision::Pending { proposal, approvals, threshold } => {
-                let proposal = hex::encode(proposal);
-                let text = format!(
-                    "NOT done yet: the other officers run `marrowgate treasury approve {treasury} \
-                     {proposal}`"
-                );
-                self.add("proposal", proposal)
-                    .add("approvals", approvals)
-                    .add("threshold", threshold);
-                ("pending", text, None)
-            }
-        };
-        self.text.add("decision", text);
-        self.json.insert("decision".into(), name.into());
-        result
-    }
-
-    pub(super) fn print(&self, global: &Global) -> anyhow::Result<()> {
-        global.print(&self.json, &self.text)
-    }
 }
 
 /// A treasury to send calls to. It reads the confirmed state, on which they will run.

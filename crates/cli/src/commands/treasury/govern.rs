@@ -8,7 +8,9 @@ use marrowgate_treasury::{
 use marrowgate_types::{Address, Hash};
 use serde_json::json;
 
-use super::desk::{Books, Notes, ReadArgs, SendArgs};
+use super::books::{Books, ReadArgs};
+use super::desk::SendArgs;
+use super::notes::Notes;
 use super::{ballot, pay, sheet};
 use crate::{Global, show};
 

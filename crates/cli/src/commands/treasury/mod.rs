@@ -1,9 +1,11 @@
 //! `marrowgate treasury`.
 
 mod ballot;
+mod books;
 mod cost;
 mod desk;
 mod govern;
+mod notes;
 mod pay;
 mod report;
 mod rows;

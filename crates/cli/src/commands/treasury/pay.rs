@@ -3,7 +3,8 @@
 use marrowgate_treasury::{Order, Payment, PaymentKind};
 use marrowgate_types::Address;
 
-use super::desk::{Notes, SendArgs};
+use super::desk::SendArgs;
+use super::notes::Notes;
 use super::rows;
 use crate::Global;
 

@@ -4,7 +4,8 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{Payment, Row, Standing, StatementLine, Who};
 use serde_json::{Value, json};
 
-use super::desk::{Books, Notes, ReadArgs};
+use super::books::{Books, ReadArgs};
+use super::notes::Notes;
 use super::{ballot, sheet};
 use crate::{Global, show};
 

@@ -11,8 +11,10 @@ use marrowgate_types::{Address, Amount};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
+use super::books::{Books, ReadArgs};
 use super::cost::Cost;
-use super::desk::{Books, Notes, ReadArgs, SendArgs};
+use super::desk::SendArgs;
+use super::notes::Notes;
 use crate::Global;
 use crate::send::{connect, parse_coins};
 

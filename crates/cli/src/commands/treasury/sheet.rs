@@ -12,7 +12,7 @@ use marrowgate_types::Address;
 use serde_json::json;
 use tokio::sync::Notify;
 
-use super::desk::Notes;
+use super::notes::Notes;
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs, connect};

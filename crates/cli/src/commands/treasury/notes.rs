@@ -1,0 +1,69 @@
+//! What a treasury command prints.
+
+use marrowgate_treasury::Decision;
+use marrowgate_types::{Address, Amount};
+use serde_json::{Map, Value, json};
+
+use crate::Global;
+use crate::show::Fields;
+
+/// What a command has to say, for people and for programs.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub(super) text: Fields,
+    pub(super) json: Map<String, Value>,
+}
+
+impl Notes {
+    /// A fact that reads the same in text and in JSON.
+    pub(super) fn add(&mut self, name: &'static str, value: impl Into<Value>) -> &mut Self {
+        let value = value.into();
+        self.text.add(name, value.as_str().map_or_else(|| value.to_string(), str::to_owned));
+        self.json.insert(name.into(), value);
+        self
+    }
+
+    /// Money: coins in text, base units in JSON.
+    pub(super) fn add_money(
+        &mut self,
+        name: &'static str,
+        amount: Amount,
+        decimals: u8,
+    ) -> &mut Self {
+        self.text.add(name, amount.to_coins(decimals));
+        self.json.insert(name.into(), json!(amount));
+        self
+    }
+
+    /// Notes whether an action was taken, and returns its result if so.
+    pub(super) fn add_decision<T>(
+        &mut self,
+        decision: Decision<T>,
+        treasury: Address,
+    ) -> Option<T> {
+        let (name, text, result) = match decision {
+            Decision::Done(result) => ("done", "done".into(), Some(result)),
+            Decision::AlreadyDone(result) => {
+                ("already_done", "done before; this changed nothing".into(), Some(result))
+            }
+            Decision::Pending { proposal, approvals, threshold } => {
+                let proposal = hex::encode(proposal);
+                let text = format!(
+                    "NOT done yet: the other officers run `marrowgate treasury approve {treasury} \
+                     {proposal}`"
+                );
+                self.add("proposal", proposal)
+                    .add("approvals", approvals)
+                    .add("threshold", threshold);
+                ("pending", text, None)
+            }
+        };
+        self.text.add("decision", text);
+        self.json.insert("decision".into(), name.into());
+        result
+    }
+
+    pub(super) fn print(&self, global: &Global) -> anyhow::Result<()> {
+        global.print(&self.json, &self.text)
+    }
+}
