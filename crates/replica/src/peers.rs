@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Pace, Peer, PeerView, Place, Relation, Request, Status};
+use crate::{Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
 
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
@@ -37,6 +37,12 @@ impl Peers {
     pub(crate) fn matching(&self, condition: impl Fn(Peer, &Link) -> bool) -> Vec<Peer> {
         let links = self.links.iter().filter(|&(&peer, link)| condition(peer, link));
         links.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Where those that match say they can be dialled.
+    pub(crate) fn endpoints(&self, condition: impl Fn(Peer, &Link) -> bool) -> Vec<Endpoint> {
+        let links = self.links.iter().filter(|&(&peer, link)| condition(peer, link));
+        links.filter_map(|(_, link)| link.status.endpoint.clone()).collect()
     }
 
     pub(crate) fn producers(&self) -> Vec<Peer> {

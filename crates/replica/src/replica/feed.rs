@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::Replica;
 use crate::limits::{MAX_DEPTH, MAX_REFERRALS, batch_interval_ms, fill_message};
-use crate::{Endpoint, HeldBatch, Message, Peer, Place};
+use crate::{HeldBatch, Message, Peer, Place};
 
 /// A follower that feeds any feeds this many, and so do the producers between them. With one, the
 /// tree would be a line whose only free place is under its last node, which might be a liar.
@@ -115,28 +115,23 @@ impl Replica {
     }
 
     fn tell_place(&mut self, peer: Peer, asked: Place, place: Place) {
-        let mut producers = self.endpoints(|other, _| other.producer().is_some());
+        let mut producers = self.peers.endpoints(|other, _| other.producer().is_some());
         producers.shuffle(&mut self.random);
         // A spare is as good at any depth, so the search for one should not linger at the top.
         let for_spare = usize::from(self.producer.is_some());
         producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
-        let mut referrals = self.endpoints(|other, gives| other != peer && gives == Place::Fed);
+        let mut referrals =
+            self.peers.endpoints(|other, link| other != peer && link.gives == Place::Fed);
         referrals.append(&mut producers);
         referrals.shuffle(&mut self.random);
         if place == Place::Fed {
             // Its search is over, so these cannot lead it upward. They are for when this node is gone.
-            let above = |other: Peer| other != peer && self.peers.links[&other].gets != Place::None;
-            referrals.splice(..0, self.endpoints(|other, _| above(other)));
+            referrals.splice(..0, self.peers.endpoints(|_, link| link.gets != Place::None));
         }
         referrals.truncate(MAX_REFERRALS);
         // The status goes first, so that the follower never judges a new upstream by an old one.
         self.send(vec![peer], &Message::Status(self.status()));
         self.send(vec![peer], &Message::Placed { place, referrals });
-    }
-
-    fn endpoints(&self, condition: impl Fn(Peer, Place) -> bool) -> Vec<Endpoint> {
-        let links = self.peers.links.iter().filter(|&(&peer, link)| condition(peer, link.gives));
-        links.filter_map(|(_, link)| link.status.endpoint.clone()).collect()
     }
 
     pub(super) fn relay(&mut self, batch: HeldBatch) {

@@ -19,9 +19,10 @@ use crate::{Action, Endpoint, Message, Peer, Place};
 
 /// When a fifth of the followers vanish, one orphan in 600 has lost this many spares as well.
 const SPARES: usize = 4;
-/// A follower that loses a spare and has others looks for the next after between one and two times
-/// this many heartbeats, which leaves the network to those who have lost their upstream.
+/// A follower that loses a spare and has enough others looks for the next after between one and two
+/// times this many heartbeats, which leaves the network to those who have lost their upstream.
 const CALM_BEATS: u64 = 12;
+const ENOUGH_SPARES: usize = 2;
 /// The most endpoints that are remembered for trying.
 const MAX_LEADS: usize = 64;
 /// A follower with fewer seeds than this makes up the number from its upstream's referrals.
@@ -51,7 +52,7 @@ pub(super) struct Follower {
     /// When the next attempt may start, and how many have failed since the last success.
     next_ms: u64,
     failures: u32,
-    /// How many attempts have failed since one met a node that blocks reach.
+    /// How many attempts have failed since blocks reached this node or one that it met.
     dead_ends: u32,
     /// How many spares it had at the last look.
     spares: usize,
@@ -131,8 +132,10 @@ impl Replica {
         }
         let spares = self.peers.matching(|_, link| link.gets == Place::Spare);
         let before = std::mem::replace(&mut self.follower.spares, spares.len());
-        if (1..before).contains(&spares.len()) && self.peers.upstream().is_some() {
-            let calm_ms = CALM_BEATS * heartbeat_ms(&self.params);
+        if spares.len() < before && self.peers.upstream().is_some() {
+            let beats = if spares.len() >= ENOUGH_SPARES { CALM_BEATS } else { 1 };
+            let calm_ms = beats * heartbeat_ms(&self.params);
+            self.follower.failures = 0;
             self.follower.next_ms = self.uptime_ms + self.random.random_range(calm_ms..2 * calm_ms);
         }
         let fit = spares.iter().filter(|spare| self.can_feed(&self.peers.links[spare]));
@@ -206,10 +209,11 @@ impl Replica {
         if self.follower.leads.is_empty() {
             self.follower.leads = self.seeds().into();
         }
-        if let Some(endpoint) = self.follower.leads.pop_front() {
-            self.act(Action::Dial(endpoint.clone()));
-            self.begin_attempt(Attempt::Dialling(endpoint));
-        }
+        let used = self.peers.endpoints(|_, link| link.gets != Place::None);
+        self.follower.leads.retain(|lead| !used.contains(lead));
+        let Some(endpoint) = self.follower.leads.pop_front() else { return self.failed() };
+        self.act(Action::Dial(endpoint.clone()));
+        self.begin_attempt(Attempt::Dialling(endpoint));
     }
 
     /// Where a search starts. What an upstream named comes first once that upstream is gone, since a
@@ -307,7 +311,8 @@ impl Replica {
     /// Sets the time of the next attempt, with jitter so that many followers do not move in step.
     fn failed(&mut self) {
         self.follower.failures = self.follower.failures.saturating_add(1);
-        self.follower.dead_ends = self.follower.dead_ends.saturating_add(1);
+        self.follower.dead_ends =
+            if self.is_rooted() { 0 } else { self.follower.dead_ends.saturating_add(1) };
         let (failures, beat_ms) = (self.follower.failures, heartbeat_ms(&self.params));
         let pause_ms = if self.peers.upstream().is_some() {
             (beat_ms << (failures / 4).min(8)).min(SLOWEST_SEARCH_MS)

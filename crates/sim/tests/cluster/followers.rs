@@ -272,6 +272,23 @@ fn a_follower_outlives_its_only_seed_if_that_is_a_leaf_far_from_any_producer() {
 }
 
 #[test]
+fn a_follower_with_one_seed_misses_no_slot_while_the_producers_restart_in_turn() {
+    for seed in 0..4 {
+        let mut net = Net::with(4, 1, |params, _| params.block_time_ms = 2_000);
+        net.nodes[4].config.advertise = None;
+        restart_with_seed(&mut net, seed);
+        net.run_ms(6_000 - net.now().0 % 2_000 + 1_000);
+        for producer in (0..4).cycle().take(12) {
+            net.kill(producer);
+            net.run_ms(500);
+            net.start(producer);
+            net.run_ms(1_500);
+            assert!(all_current(&net), "{}", net.describe());
+        }
+    }
+}
+
+#[test]
 fn followers_leave_a_producer_that_is_cut_off_from_the_others() {
     let mut net = Net::new(4, 6);
     net.run_slots(10);
