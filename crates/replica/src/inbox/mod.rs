@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_ledger::{Admission, State};
+use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_types::{
     Action, Amount, BYTES_PER_UNIT, BatchKind, BlockRef, ChainId, Height, Params, Timestamp,
     Transaction, TxId, Units,
@@ -171,7 +171,14 @@ impl Inbox {
             _ => BatchKind::Ordinary,
         };
         let (transaction, weight) = (transaction.clone(), transaction.weight(&self.params));
-        Ok(Pending { transaction, kind, weight, reserved: Amount::ZERO, record: None })
+        Ok(Pending {
+            transaction,
+            kind,
+            weight,
+            reserved: Amount::ZERO,
+            record: None,
+            written_off: false,
+        })
     }
 
     /// The most that a transaction can take, if its sender has that beside their pending ones.
@@ -241,18 +248,37 @@ impl Inbox {
             let admission = &mut Admission::new(state);
             for (record, transactions) in records {
                 for transaction in &transactions {
-                    if !self.pool.contains(transaction.id()) {
-                        let reserved = self.price(transaction, admission, state.time())?;
-                        let reserved = reserved.unwrap_or_default();
-                        let pending =
-                            Pending { reserved, ..self.describe(transaction, admission)? };
-                        self.take(pending, state, &mut report);
-                    }
-                    self.pool.lock().stored_at(transaction.id(), record);
+                    self.take_back(transaction, record, admission, &mut report)?;
                 }
             }
         }
         Ok(self.finish(report))
+    }
+
+    /// Returns an acknowledged transaction from disk to the pool, unless it is still there.
+    fn take_back(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        record: Location,
+        admission: &mut Admission,
+        report: &mut Report,
+    ) -> Result<(), Halt> {
+        let (id, state) = (transaction.id(), admission.state().clone());
+        let price = self.price(transaction, admission, state.time())?;
+        let nonce_used = matches!(price, Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })));
+        if !self.pool.contains(id) {
+            let (reserved, record) = (price.unwrap_or_default(), Some(record));
+            let pending = Pending { reserved, record, ..self.describe(transaction, admission)? };
+            self.take(pending, &state, report);
+        }
+        let mut pool = self.pool.lock();
+        pool.stored_at(id, record);
+        // A state sync has probably passed over its block. Nothing shows that, so it goes into
+        // another, but only as fast as the unpaid share allows. Clients must not wait for that.
+        if nonce_used {
+            pool.write_off(id);
+        }
+        Ok(())
     }
 
     fn overdue(&mut self, height: Height, mut room: Units) -> Vec<Pending> {

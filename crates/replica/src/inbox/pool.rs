@@ -21,6 +21,8 @@ pub(crate) struct Pending {
     pub(super) reserved: Amount,
     /// Where it is on disk. One that a follower forwarded is on that follower's disk instead.
     pub(super) record: Option<Location>,
+    /// Whether it is known to have lost its nonce, so that it leaves its room to others.
+    pub(super) written_off: bool,
 }
 
 /// The pool, for looking transactions up from any thread.
@@ -92,7 +94,7 @@ impl Contents {
         }
         self.load.transactions += 1;
         self.load.bytes += transaction.size_bytes() as u64;
-        if pending.kind == BatchKind::Ordinary {
+        if pending.kind == BatchKind::Ordinary && !pending.written_off {
             self.load.ordinary += pending.weight;
         }
         if let Some(record) = pending.record {
@@ -106,6 +108,14 @@ impl Contents {
         if let Some(pending @ Pending { record: None, .. }) = self.by_id.get_mut(&id) {
             pending.record = Some(record);
             *self.records.entry(record).or_default() += 1;
+        }
+    }
+
+    /// Stops counting a pending transaction against its sender's money and the ordinary weight.
+    pub(super) fn write_off(&mut self, id: TxId) {
+        if let Some(pending) = self.by_id.remove(&id) {
+            self.release(&pending.transaction, &pending);
+            self.insert(Pending { reserved: Amount::ZERO, written_off: true, ..pending });
         }
     }
 
@@ -127,7 +137,7 @@ impl Contents {
         }
         self.load.transactions -= 1;
         self.load.bytes -= transaction.size_bytes() as u64;
-        if pending.kind == BatchKind::Ordinary {
+        if pending.kind == BatchKind::Ordinary && !pending.written_off {
             self.load.ordinary -= pending.weight;
         }
         if let Some(Entry::Occupied(mut count)) = pending.record.map(|at| self.records.entry(at)) {

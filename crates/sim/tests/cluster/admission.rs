@@ -68,6 +68,27 @@ fn what_a_cut_off_node_acknowledged_survives_a_power_cut_and_a_state_sync() {
 }
 
 #[test]
+fn a_full_pool_that_a_state_sync_has_passed_over_keeps_no_client_out() {
+    let mut net = Net::with(4, 1, |params, settings| {
+        (params.ordinary_units, settings.sync_gap_blocks) = (Units(70_000), 20);
+    });
+    net.partition([4]);
+    let transfers = net.transfers(ALICE, 10_000);
+    let taken = net.submit(4, transfers.clone()).iter().filter(|it| it.is_ok()).count();
+    assert!(net.submit(0, transfers[..taken].to_vec()).iter().all(Result::is_ok));
+    net.run_slots(80);
+    net.partition([]);
+    net.until_paid(ALICE, taken as u128);
+    assert_eq!(net.view(4).counters.state_syncs, 1);
+    net.run_slots(1);
+    net.pay(4, ALICE, 1_000);
+    let sent = net.now();
+    net.until_paid(ALICE, taken as u128 + 1_000);
+    assert!(net.now().ms_since(sent) <= 3 * SLOT_MS);
+    net.until("it owes nothing", 400 * SLOT_MS, |net| net.view(4).counters.pool_transactions == 0);
+}
+
+#[test]
 fn an_acknowledged_transaction_that_loses_its_nonce_still_reaches_a_block() {
     let mut net = Net::new(4, 1);
     let winner = net.transfers(ALICE, 1).remove(0);
