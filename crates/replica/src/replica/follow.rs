@@ -17,8 +17,8 @@ use crate::limits::{MAX_DEPTH, blocks_in, heartbeat_ms};
 use crate::peers::Link;
 use crate::{Action, Endpoint, Message, Peer, Place};
 
-/// When a fifth of the followers vanish, one orphan in 600 has lost this many spares as well.
-const SPARES: usize = 4;
+/// When a fifth of the followers vanish, one orphan in 3,000 has lost this many spares as well.
+const SPARES: usize = 5;
 /// A follower that loses a spare and has enough others looks for the next after between one and two
 /// times this many heartbeats, which leaves the network to those who have lost their upstream.
 const CALM_BEATS: u64 = 12;
