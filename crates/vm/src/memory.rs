@@ -229,12 +229,11 @@ impl Memory {
         address: u64,
     ) -> Result<u64, AccessError> {
         let range = self.range(address, load.width() as usize)?;
-        let mut bits = 0;
-        for part in Part::split(range) {
-            let word = u64::from_le_bytes(*self.word(source, part.word, false)?);
-            bits |= (word >> part.in_word & part.mask) << part.in_value;
-        }
-        Ok(load.extend(bits))
+        let (first, last, shift, mask) = words(range);
+        let low = u64::from_le_bytes(*self.word(source, first, false)?);
+        let high = u64::from_le_bytes(*self.word(source, last, false)?);
+        let both = u128::from(high) << 64 | u128::from(low);
+        Ok(load.extend(((both & mask) >> shift) as u64))
     }
 
     /// Carries out a store instruction.
@@ -246,10 +245,12 @@ impl Memory {
         address: u64,
         value: u64,
     ) -> Result<(), AccessError> {
-        for part in Part::split(self.range(address, width as usize)?) {
-            let word = self.word(source, part.word, true)?;
-            let kept = u64::from_le_bytes(*word) & !(part.mask << part.in_word);
-            *word = (kept | (value >> part.in_value & part.mask) << part.in_word).to_le_bytes();
+        let (first, last, shift, mask) = words(self.range(address, width as usize)?);
+        let bits = u128::from(value) << shift & mask;
+        for (index, half) in [(first, 0), (last, 64)] {
+            let word = self.word(source, index, true)?;
+            let kept = u64::from_le_bytes(*word) & !(mask >> half) as u64;
+            *word = (kept | (bits >> half) as u64).to_le_bytes();
         }
         Ok(())
     }
@@ -292,30 +293,13 @@ impl Memory {
     }
 }
 
-/// The bits of a load or a store that lie in one aligned word, and so in one page.
-struct Part {
-    word: usize,
-    mask: u64,
-    in_word: usize,
-    in_value: usize,
-}
-
-impl Part {
-    /// The one or two parts of a range of 1 to 8 bytes.
-    #[inline(always)]
-    fn split(range: Range<usize>) -> impl Iterator<Item = Self> {
-        let (word, skipped) = (range.start / 8, range.start % 8);
-        let len = range.len().min(8 - skipped);
-        let mask = |bytes: usize| u64::MAX >> (64 - 8 * bytes);
-        let first = Self { word, mask: mask(len), in_word: 8 * skipped, in_value: 0 };
-        let second = (len < range.len()).then(|| Self {
-            word: word + 1,
-            mask: mask(range.len() - len),
-            in_word: 0,
-            in_value: 8 * len,
-        });
-        [first].into_iter().chain(second)
-    }
+/// The aligned words that hold the first and the last of 1 to 8 bytes, each of which lies in one
+/// page, and the shift and the mask of those bytes in the pair. The two may be the same word.
+#[inline(always)]
+fn words(range: Range<usize>) -> (usize, usize, usize, u128) {
+    let shift = range.start % 8 * 8;
+    let mask = u128::from(u64::MAX >> (64 - 8 * range.len())) << shift;
+    (range.start / 8, (range.end - 1) / 8, shift, mask)
 }
 
 /// The page, the position in it and the length of an access. An address has at most 33 bits.
