@@ -8,6 +8,8 @@
 
 #![allow(clippy::disallowed_types, reason = "a benchmark reads the clock and divides")]
 
+#[path = "support/slow.rs"]
+mod slow;
 mod support;
 
 use std::collections::BTreeMap;
@@ -15,9 +17,6 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use marrowgate_vm::{Import, Limits, Machine, Module, NoPages, Outcome, Page};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
-use rand_chacha::ChaCha8Rng;
 use support::{IdleHost, LEAST_STEP, median};
 
 /// Each leaves the stack as it finds it: one `i32`, which starts as 0. `$a` and `$b` are large,
@@ -113,8 +112,8 @@ fn looping(operations: &str) -> Module {
     )))
 }
 
-fn nanoseconds_per_fuel(operations: &str) -> f64 {
-    let mut machine = start(&looping(operations));
+fn nanoseconds_per_fuel(module: &Module) -> f64 {
+    let mut machine = start(module);
     let mut run = |steps| {
         let (began, before) = (Instant::now(), machine.fuel_used());
         for _ in 0..steps {
@@ -131,14 +130,11 @@ fn nanoseconds_per_fuel(operations: &str) -> f64 {
 fn operations() {
     let mut rows: Vec<_> = OPERATIONS
         .iter()
-        .map(|(name, code)| (*name, nanoseconds_per_fuel(&format!("{code} ").repeat(50))))
+        .map(|(name, code)| (*name, nanoseconds_per_fuel(&looping(&format!("{code} ").repeat(50)))))
         .collect();
-    // Too long for the processor to learn which op comes next.
-    let (mut rng, choices) =
-        (ChaCha8Rng::seed_from_u64(0), ["clz", "ctz", "eqz", "extend8_s", "extend16_s"]);
-    let jumble: String =
-        (0..200_000).map(|_| format!("i32.{} ", choices.choose(&mut rng).unwrap())).collect();
-    rows.push(("200,000 one-byte instructions at random", nanoseconds_per_fuel(&jumble)));
+    let slow =
+        |shape: &slow::Shape| (shape.name, nanoseconds_per_fuel(&load(&shape.module(0, 100_000))));
+    rows.extend(slow::SHAPES.iter().map(slow));
     for (name, fields) in [
         ("start", "(func (export \"main\"))".to_owned()),
         (
@@ -163,6 +159,15 @@ fn operations() {
     println!("{:<50} ns/fuel  x median", "operation");
     for (name, nanoseconds) in rows {
         println!("{name:<50} {nanoseconds:7.2} {:9.1}", nanoseconds / middle);
+    }
+}
+
+/// The same instructions get slower once there are too many for the processor to learn their order.
+fn lengths() {
+    println!("\n{:<50} ns/fuel", slow::SHAPES[0].name);
+    for instructions in [100, 1_000, 3_000, 10_000, 100_000] {
+        let nanoseconds = nanoseconds_per_fuel(&load(&slow::SHAPES[0].module(0, instructions)));
+        println!("{:<50} {nanoseconds:7.2}", format!("a loop of {instructions}"));
     }
 }
 
@@ -228,6 +233,7 @@ fn load_cost(wasm: &[u8]) -> (f64, usize) {
 
 fn main() {
     operations();
+    lengths();
     calls();
     loading();
 }

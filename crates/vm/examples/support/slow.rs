@@ -7,7 +7,7 @@
 /// A kind of slow code.
 pub struct Shape {
     pub name: &'static str,
-    /// Each leaves one `i32` on the stack in place of another. A `_` stands for one of `fillers`.
+    /// Each leaves one `i32` on the stack in place of another. A `?` stands for one of `fillers`.
     pieces: &'static [&'static str],
     fillers: &'static [&'static str],
 }
@@ -18,23 +18,23 @@ const BINARY: &[&str] = &[
     "lt_u", "gt_s",
 ];
 
-pub static SHAPES: [Shape; 6] = [
-    Shape { name: "unary instructions at random", pieces: &["i32._"], fillers: UNARY },
+pub static SHAPES: [Shape; 10] = [
+    Shape { name: "unary instructions at random", pieces: &["i32.?"], fillers: UNARY },
     Shape {
-        name: "the same between globals",
-        pieces: &["i32._", "i32._ global.set 0 global.get 0", "memory.size i32.add"],
+        name: "unary instructions between globals",
+        pieces: &["i32.?", "i32.? global.set 0 global.get 0", "memory.size i32.add"],
         fillers: UNARY,
     },
     Shape {
         name: "binary instructions at random",
-        pieces: &["local.get 0 i32._", "i32.const 5 i32._"],
+        pieces: &["local.get 0 i32.?", "i32.const 5 i32.?"],
         fillers: BINARY,
     },
     Shape {
-        name: "both kinds in turn",
+        name: "unary and binary instructions in turn",
         pieces: &[
-            "local.get 0 i32._ i32.clz",
-            "local.get 0 i32._ i32.eqz",
+            "local.get 0 i32.? i32.clz",
+            "local.get 0 i32.? i32.eqz",
             "i32.ctz",
             "local.tee 1",
         ],
@@ -44,15 +44,40 @@ pub static SHAPES: [Shape; 6] = [
         name: "branches at random",
         pieces: &[
             "local.get 0 if end",
-            "block local.get _ br_if 0 end",
+            "block local.get ? br_if 0 end",
             "block br 0 end",
             "i32.clz",
         ],
         fillers: &["0", "1"],
     },
     Shape {
+        name: "jumps and unary instructions",
+        pieces: &["block (param i32) (result i32) br 0 end i32.?"],
+        fillers: UNARY,
+    },
+    Shape { name: "calls and unary instructions", pieces: &["call $same i32.?"], fillers: UNARY },
+    Shape {
+        name: "short runs of unary instructions",
+        pieces: &[
+            "i32.extend8_s i32.? i32.? local.tee 1",
+            "i32.extend16_s i32.? local.tee 0",
+            "i32.? i32.? local.tee 1",
+        ],
+        fillers: UNARY,
+    },
+    Shape {
+        name: "pushes, and then binary instructions",
+        pieces: &[
+            "memory.size global.get 0 i32.? i32.?",
+            "global.get 0 i32.?",
+            "memory.size i32.?",
+            "i32.clz",
+        ],
+        fillers: BINARY,
+    },
+    Shape {
         name: "loads across pages at random",
-        pieces: &["i32.clz i32._ offset=4063", "i32.ctz i32._ offset=8159"],
+        pieces: &["i32.clz i32.? offset=4063", "i32.ctz i32.? offset=8159"],
         fillers: &["load", "load16_u", "load16_s"],
     },
 ];
@@ -68,13 +93,16 @@ impl Shape {
             choices[(state >> 33) as usize % choices.len()]
         };
         while count < instructions {
-            let piece = pick(self.pieces).replacen("._", &format!(".{}", pick(self.fillers)), 1);
-            let piece = piece.replace(" _", &format!(" {}", pick(self.fillers)));
+            let mut piece = pick(self.pieces).to_owned();
+            while piece.contains('?') {
+                piece = piece.replacen('?', pick(self.fillers), 1);
+            }
             count += piece.split(' ').filter(|word| word.starts_with(char::is_alphabetic)).count();
             body.extend([&piece, " "]);
         }
         let text = format!(
             r#"(module (memory 1) (global (mut i32) (i32.const 0))
+                 (func $same (param i32) (result i32) local.get 0)
                  (func (export "main") (local i32 i32) (local.set 0 (i32.const 3))
                    i32.const 0 loop (param i32) {body} br 0 end))"#
         );
