@@ -3,20 +3,19 @@
 //! The indexer is told only the two tips. It finds fork switches, state syncs and dropped blocks by
 //! comparing hashes and heights with the block log, so no notice can be missed.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use marrowgate_api::BlockSummary;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Kind, Outcome, Receipt, State};
 use marrowgate_replica::{Summary, Tip};
 use marrowgate_types::{BlockRef, ChainId, Height, Nonce, TxId};
 
 use super::index::{Index, Key};
+use super::recent::Recent;
 use super::snapshot::{Shared, Snapshot, summarize};
 use super::{Blocks, HistoryError};
 
-/// How many final blocks stay listed beside the confirmed ones, for event streams.
+/// At least this many final blocks stay listed beside the confirmed ones, for event streams.
 const RECENT_FINAL_BLOCKS: u64 = 256;
 /// The blocks read in one call, so that the node can stop during a long rebuild.
 const BLOCKS_PER_CALL: usize = 64;
@@ -40,7 +39,7 @@ pub(super) struct Indexer {
     /// Every block up to here is final as well.
     settled: Height,
     /// Consecutive blocks that end at `top`, and include all those above `settled`.
-    recent: VecDeque<BlockSummary>,
+    recent: Recent,
     /// Whether the open calls have followed every block since they were read from a state.
     open_calls_known: bool,
     pub(super) max_open_calls: usize,
@@ -61,7 +60,7 @@ impl Indexer {
             shared: Arc::new(Shared::new(blocks)),
             top: settled,
             settled,
-            recent: VecDeque::new(),
+            recent: Recent::default(),
             open_calls_known: false,
             max_open_calls: MAX_OPEN_CALLS,
             ended: Vec::new(),
@@ -130,7 +129,7 @@ impl Indexer {
                 }
                 None if height < first && height <= last_final => {
                     (self.top, self.settled, self.open_calls_known) = (height, height, false);
-                    self.recent.clear();
+                    self.recent = Recent::default();
                     continue;
                 }
                 // The log has changed since the tips were taken, so newer tips are on their way.
@@ -146,16 +145,16 @@ impl Indexer {
     }
 
     fn may_lead_to(&self, tip: BlockRef) -> bool {
-        self.recent.back().is_some_and(|top| top.height < tip.height || top.hash == tip.hash)
+        self.recent.last().is_some_and(|top| top.height < tip.height || top.hash == tip.hash)
     }
 
     fn extends_top(&self, block: &Summary) -> bool {
         self.top == self.settled
-            || self.recent.back().is_some_and(|top| top.hash == block.block.parent)
+            || self.recent.last().is_some_and(|top| top.hash == block.block.parent)
     }
 
     fn retreat(&mut self) {
-        self.recent.pop_back();
+        self.recent.pop();
         self.top = Height(self.top.0 - 1);
         self.open_calls_known = false;
     }
@@ -176,14 +175,13 @@ impl Indexer {
                 }
             }
         }
-        self.recent.push_back(summary);
+        self.recent.push(summary);
         self.shared.cache.insert((self.top, Some(summary.hash)), Arc::new(block));
     }
 
     fn settle(&mut self, height: Height) {
         self.settled = height;
-        let is_old = |block: &mut BlockSummary| block.height.0 + RECENT_FINAL_BLOCKS <= height.0;
-        while self.recent.pop_front_if(is_old).is_some() {}
+        self.recent.forget_below(Height(height.next().0.saturating_sub(RECENT_FINAL_BLOCKS)));
     }
 
     fn forget_ended_calls(&mut self) {

@@ -9,6 +9,7 @@ mod cache;
 mod index;
 mod indexer;
 mod pins;
+mod recent;
 mod snapshot;
 #[cfg(test)]
 mod tests;

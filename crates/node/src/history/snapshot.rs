@@ -4,7 +4,7 @@
 //! ended. A transaction whose nonce was already used has failed only if a different winner can be
 //! named. Otherwise it may be a copy of one that succeeded before this node's history begins.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_api::{BlockSummary, Level};
@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use super::cache::BlockCache;
 use super::index::{Hints, Key, Place};
 use super::indexer::nonces_used;
+use super::recent::Recent;
 use super::{Blocks, HistoryError};
 
 type Result<T> = std::result::Result<T, HistoryError>;
@@ -52,7 +53,7 @@ pub(crate) enum Found {
 pub(crate) struct Snapshot {
     pub(crate) confirmed: Tip,
     pub(crate) finalized: Tip,
-    pub(super) recent: VecDeque<BlockSummary>,
+    pub(super) recent: Recent,
     pub(super) hints: Hints,
     pub(super) shared: Arc<Shared>,
 }
@@ -80,8 +81,7 @@ impl Snapshot {
 
     /// A block that is not final yet or has just become so, without reading the disk.
     pub(crate) fn recent(&self, height: Height) -> Option<BlockSummary> {
-        let offset = height.0.checked_sub(self.recent.front()?.height.0)?;
-        self.recent.get(usize::try_from(offset).ok()?).copied()
+        self.recent.get(height)
     }
 
     /// This chain's block at `height`, if the log holds it.
