@@ -47,7 +47,10 @@ impl Chain {
 
     /// The same before `init`.
     pub(crate) fn deployed() -> Self {
-        let mut sandbox = Sandbox::new();
+        Self::deployed_on(Sandbox::new())
+    }
+
+    pub(crate) fn deployed_on(mut sandbox: Sandbox) -> Self {
         [ANN, BOB, CAT, STRANGER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
         let Ok(treasury) =
             Treasury::deploy(|action| Ok::<_, Infallible>(deploy(&mut sandbox, action)));
