@@ -127,7 +127,13 @@ impl Layers {
         if self.header.published > 0 && self.taken.insert(address) {
             for entry in self.credits.range(&address.0, &[]) {
                 let (key, value) = entry?;
-                sum += self.settle(&key, &value)?.map_or(Amount::ZERO, |(_, amount)| amount);
+                let stage = self.settle(&key)?;
+                if stage != Stage::Staged {
+                    self.spent.push(decode(&key)?);
+                }
+                if stage == Stage::Published {
+                    sum += decode(&value.bytes)?;
+                }
             }
         }
         Ok(sum)
@@ -153,27 +159,38 @@ impl Layers {
             return Ok(published);
         }
         self.commit()?;
-        let mut entries = self.credits.range(&[], &self.header.cursor);
+        let from = std::mem::take(&mut self.header.cursor);
+        let mut entries = self.credits.range(&[], &from);
+        // Then a whole stretch of the tree goes, which need not be read a second time.
+        let takes_all = self.header.staged == 0;
         for entry in entries.by_ref().take(usize::try_from(count).unwrap_or(usize::MAX)) {
             let (key, value) = entry?;
-            published.extend(self.settle(&key, &value)?);
+            let stage = self.settle(&key)?;
+            if stage != Stage::Staged && !takes_all {
+                self.spent.push(decode(&key)?);
+            }
+            if stage == Stage::Published {
+                published.push((parse_key(&key)?.0, decode(&value.bytes)?));
+            }
         }
-        self.header.cursor = entries.next().transpose()?.map(|(key, _)| key).unwrap_or_default();
+        let next = entries.next().transpose()?.map(|(key, _)| key);
+        if takes_all {
+            self.credits.remove_range(&from, next.as_deref())?;
+        }
+        self.header.cursor = next.unwrap_or_default();
         self.commit()?;
         Ok(published)
     }
 
-    /// Removes a credit unless it is staged, and gives it if it is published.
-    fn settle(&mut self, key: &[u8], value: &Value) -> Result<Option<(Address, Amount)>> {
-        let (address, number) = parse_key(key)?;
-        let Layer { stage, credits } = *self.rows.get(number)?.ok_or(NO_LAYER)?;
-        if stage == Stage::Staged {
-            return Ok(None);
+    /// Gives a credit's stage. Unless it is staged, it is counted as gone, and the caller removes it.
+    fn settle(&mut self, key: &[u8]) -> Result<Stage> {
+        let row = self.rows.slot(parse_key(key)?.1)?;
+        let Layer { stage, credits } = row.ok_or(NO_LAYER)?;
+        if stage != Stage::Staged {
+            *row = (credits > 1).then(|| Layer { stage, credits: credits - 1 });
+            *self.header.count(stage) -= 1;
         }
-        self.rows.set(number, (credits > 1).then(|| Layer { stage, credits: credits - 1 }));
-        *self.header.count(stage) -= 1;
-        self.spent.push(numbered(address, u64::from_be_bytes(number)));
-        Ok((stage == Stage::Published).then_some((address, decode(&value.bytes)?)))
+        Ok(stage)
     }
 
     /// Writes the removals, and gives the tree of credits.

@@ -11,6 +11,7 @@ use crate::{
     Result, StateError, Store, Tree,
     node::{Cell, Node, Visitor},
     packs::writer::{BUFFER_BYTES, Writer},
+    store::Want,
 };
 
 impl Store {
@@ -44,7 +45,9 @@ impl Saver<'_> {
     fn release(&mut self) -> Result<()> {
         self.writer.flush()?;
         for (cell, node) in self.waiting.drain(..) {
-            self.store.cache(cell.known_hash(), node.detached());
+            if self.store.admits(&node, Want::InPassing) {
+                self.store.cache(cell.known_hash(), node.detached());
+            }
             cell.release();
         }
         self.addresses.clear();

@@ -35,7 +35,7 @@ impl Tree {
     /// All entries whose keys start with `prefix`. Adds to `proof` what shows that there are no others.
     pub fn prove_prefix(&self, prefix: &[u8], proof: &mut Proof) -> Result<Vec<(Vec<u8>, Value)>> {
         let mut entries = self.range(prefix, &[]);
-        std::iter::from_fn(|| entries.next_with(|link| proof.record(self.store(), link))).collect()
+        std::iter::from_fn(|| entries.next_with(|store, link| proof.record(store, link))).collect()
     }
 }
 

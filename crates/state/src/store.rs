@@ -75,6 +75,20 @@ pub(crate) struct Shared {
     pub(crate) syncs_ended: AtomicU64,
 }
 
+/// Why a chunk is at hand, which tells how likely it is to be read again.
+#[derive(Clone, Copy)]
+pub(crate) enum Want {
+    /// A key leads to it.
+    ByKey,
+    /// A listing or a checkpoint passes it. Such a bucket is cached only while there is room, or
+    /// one pass over a large tree would turn the whole cache over for nothing.
+    InPassing,
+}
+
+fn of_tree(node: Node) -> Result<Node> {
+    if node.kind == Kind::Blob { Err(StateError::WrongLink) } else { Ok(node) }
+}
+
 #[derive(Clone)]
 struct ByMemory;
 
@@ -176,7 +190,7 @@ impl Store {
         self.0.dirty.make(node)
     }
 
-    pub(crate) fn load(&self, link: &Link) -> Result<Node> {
+    pub(crate) fn load(&self, link: &Link, want: Want) -> Result<Node> {
         let hash = match link.dirty() {
             Ok(node) => return Ok(node),
             Err(Hash::ZERO) => return Ok(Node::empty()),
@@ -187,28 +201,54 @@ impl Store {
         }
         let found = self.0.packs.get(hash)?.ok_or_else(|| self.0.packs.damaged(hash))?;
         let node = Node::decode(&found.bytes).ok_or(StateError::Malformed(hash))?;
-        self.cache(hash, node.clone());
+        if self.admits(&node, want) {
+            self.cache(hash, node.clone());
+        }
         Ok(node)
     }
 
     /// Blobs are left to the system's own file cache. A page is seldom read twice before it is
     /// rewritten, so here they would only push out the branches that every read passes through.
-    /// The node must hold none of its children in memory.
-    pub(crate) fn cache(&self, hash: Hash, node: Node) {
-        if node.kind != Kind::Blob {
-            self.0.cache.insert(hash, node);
+    pub(crate) fn admits(&self, node: &Node, want: Want) -> bool {
+        match (node.kind, want) {
+            (Kind::Blob, _) => false,
+            (Kind::Branch, _) | (Kind::Bucket, Want::ByKey) => true,
+            // The cache's shards do not fill quite evenly.
+            (Kind::Bucket, Want::InPassing) => {
+                self.0.cache.weight() < self.0.options.cache_bytes / 16 * 15
+            }
         }
     }
 
+    /// The node must hold none of its children in memory.
+    pub(crate) fn cache(&self, hash: Hash, node: Node) {
+        self.0.cache.insert(hash, node);
+    }
+
     pub(crate) fn load_tree(&self, link: &Link) -> Result<Node> {
-        let node = self.load(link)?;
-        if node.kind == Kind::Blob { Err(StateError::WrongLink) } else { Ok(node) }
+        of_tree(self.load(link, Want::ByKey)?)
+    }
+
+    pub(crate) fn load_listed(&self, link: &Link) -> Result<Node> {
+        of_tree(self.load(link, Want::InPassing)?)
     }
 
     /// A chunk that has a newer version is unlikely to be read again, however hot it has been.
     pub(crate) fn superseded(&self, link: &Link) {
         if let Err(hash) = link.dirty() {
             self.0.cache.remove(&hash);
+        }
+    }
+
+    /// The same for a subtree, as far as it can be followed without reading the packs.
+    pub(crate) fn superseded_whole(&self, link: &Link) {
+        let mut ahead = vec![link.clone()];
+        while let Some(link) = ahead.pop() {
+            let take = |hash| self.0.cache.remove(&hash).map(|(_, node)| node);
+            let node = link.dirty().map_or_else(take, Some);
+            if let Some(branch) = node.filter(|node| node.kind == Kind::Branch) {
+                ahead.extend_from_slice(branch.links());
+            }
         }
     }
 

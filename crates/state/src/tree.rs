@@ -10,6 +10,7 @@ use crate::{
     pin::Pin,
     trie::{
         bucket::Entry,
+        range,
         read::{self, Finder, Scan},
         update::{self, Change},
     },
@@ -133,6 +134,15 @@ impl Tree {
         Ok(())
     }
 
+    /// Removes the keys that are not less than `from`, and are less than `to` if there is one. It
+    /// reads only what lies near the two ends.
+    pub fn remove_range(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<()> {
+        if let Some(root) = range::remove(self.store(), self.link(), from, to)? {
+            *self = Self::new(self.store(), root);
+        }
+        Ok(())
+    }
+
     fn change<'a>(&self, key: &'a [u8], value: Option<&'a Value>) -> Result<Change<'a>> {
         let Some(value) = value else { return Ok(Change::Remove(key)) };
         check_size("a key", key.len(), MAX_KEY_BYTES)?;
@@ -167,9 +177,10 @@ pub struct Iter {
 impl Iter {
     pub(crate) fn next_with(
         &mut self,
-        load: impl FnMut(&Link) -> Result<Node>,
+        mut load: impl FnMut(&Store, &Link) -> Result<Node>,
     ) -> Option<Result<(Vec<u8>, Value)>> {
         let store = self.tree.store();
+        let load = |link: &Link| load(store, link);
         self.scan.next(load, |entry| (entry.key.to_vec(), Value::of(store, entry))).transpose()
     }
 }
@@ -178,8 +189,7 @@ impl Iterator for Iter {
     type Item = Result<(Vec<u8>, Value)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let tree = self.tree.clone();
-        self.next_with(|link| tree.store().load_tree(link))
+        self.next_with(Store::load_listed)
     }
 }
 

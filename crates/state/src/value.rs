@@ -9,6 +9,7 @@ use crate::{
     chunk::Kind,
     node::{Link, Node},
     pin::Pin,
+    store::Want,
     trie::bucket::Entry,
 };
 
@@ -126,7 +127,7 @@ impl Blob {
 
     /// Its bytes.
     pub fn read(&self) -> Result<Arc<[u8]>> {
-        let node = self.0.store.load(&self.0.links[0])?;
+        let node = self.0.store.load(&self.0.links[0], Want::ByKey)?;
         if node.kind == Kind::Blob {
             Ok(node.body.into_shared())
         } else {

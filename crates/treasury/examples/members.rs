@@ -65,7 +65,6 @@ fn checkpoint_if_due(state: &State) {
     }
 }
 
-/// Ids follow the addresses, which makes loading several times faster.
 fn load(store: Store, addresses: Vec<Address>) {
     let mut chain = deployed(store);
     let treasury = chain.treasury;

@@ -8,7 +8,9 @@
 //! order. `count` and `weight` total the entries below, so a removal knows when they fit a bucket
 //! again. An odd prefix ends in a zero nibble.
 
-use super::{SLOTS, Totals, shared_nibbles};
+use std::cmp::Ordering;
+
+use super::{SLOTS, Totals, shared_nibbles, slot};
 use crate::{
     chunk::Kind,
     node::{Link, Node},
@@ -54,6 +56,14 @@ impl<'a> Branch<'a> {
     /// How many nibbles of the prefix `key` starts with.
     pub(super) fn shared_with(&self, key: &[u8]) -> usize {
         shared_nibbles(self.prefix, key).min(self.depth)
+    }
+
+    /// Whether all its keys are less or greater than `key`. It is `Equal` if `key` has the prefix.
+    pub(super) fn side_of(&self, key: &[u8]) -> Ordering {
+        match self.shared_with(key) {
+            shared if shared == self.depth => Ordering::Equal,
+            shared => slot(self.prefix, shared).cmp(&slot(key, shared)),
+        }
     }
 }
 

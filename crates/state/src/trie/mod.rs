@@ -9,6 +9,7 @@
 
 pub(crate) mod branch;
 pub(crate) mod bucket;
+pub(crate) mod range;
 pub(crate) mod read;
 pub(crate) mod update;
 

@@ -2,7 +2,10 @@
 //!
 //! The caller says how a link is loaded, so the same walk reads a store, records a proof and checks one.
 
-use std::ops::Range;
+use std::{
+    cmp::Ordering::{Equal, Greater, Less},
+    ops::Range,
+};
 
 use super::{
     SLOTS, Totals,
@@ -24,12 +27,11 @@ pub(crate) fn rank<E>(
 ) -> Result<u64, E> {
     let (mut node, mut before) = (load(root)?, 0);
     while let Some(branch) = Branch::of(&node) {
-        let shared = branch.shared_with(key);
-        let own = slot(key, shared);
-        if shared < branch.depth {
-            let all_before = own > slot(branch.prefix, shared);
-            return Ok(before + if all_before { branch.totals.count } else { 0 });
-        }
+        let own = match branch.side_of(key) {
+            Less => return Ok(before + branch.totals.count),
+            Equal => slot(key, branch.depth),
+            Greater => return Ok(before),
+        };
         for child in (0..own).filter_map(|slot| branch.child(slot)) {
             before += totals(&load(child)?).count;
         }
@@ -155,11 +157,10 @@ impl Scan {
         if branch.shared_with(&self.prefix) < prefix_nibbles.min(branch.depth) {
             return 0..0;
         }
-        let shared = branch.shared_with(&self.start);
-        let first = match slot(&self.start, shared) {
-            own if shared == branch.depth => own,
-            own if own < slot(branch.prefix, shared) => 0,
-            _ => SLOTS,
+        let first = match branch.side_of(&self.start) {
+            Less => SLOTS,
+            Equal => slot(&self.start, branch.depth),
+            Greater => 0,
         };
         if branch.depth < prefix_nibbles {
             let only = slot(&self.prefix, branch.depth);

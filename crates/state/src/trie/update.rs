@@ -17,18 +17,23 @@ use crate::{
     node::{Link, Node},
 };
 
-/// What to do to one key.
+/// What to do at one key.
 #[derive(Clone, Copy)]
 pub(crate) enum Change<'a> {
     Set(Entry<'a>),
     Remove(&'a [u8]),
+    /// Removes a branch that the tree has, and that no other change lies in.
+    RemoveBranch {
+        prefix: &'a [u8],
+        depth: usize,
+    },
 }
 
 impl<'a> Change<'a> {
     pub(crate) fn key(&self) -> &'a [u8] {
         match self {
             Self::Set(entry) => entry.key,
-            Self::Remove(key) => key,
+            Self::Remove(key) | Self::RemoveBranch { prefix: key, .. } => key,
         }
     }
 }
@@ -136,6 +141,11 @@ impl<'s> Updater<'s> {
                 .apply_to_bucket(&node, changes)
                 .inspect(|_| self.store.superseded(&link)));
         };
+        if matches!(changes, [Change::RemoveBranch { depth, .. }] if *depth == branch.depth) {
+            self.store.superseded_whole(&link);
+            let (before, after) = (branch.totals, Totals::default());
+            return Ok(Some(Changed { link: Link::EMPTY, before, after }));
+        }
         let (depth, rest) = narrow(&branch, changes);
         let (first_replaced, before) = (self.replaced.len(), branch.totals);
         let mut rewrite = Rewrite {
@@ -208,7 +218,7 @@ impl<'s> Updater<'s> {
             merged.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < change.key())));
             let replaced = old.next_if(|entry| entry.key == change.key());
             differs |= match change {
-                Change::Remove(_) => replaced.is_some(),
+                Change::Remove(_) | Change::RemoveBranch { .. } => replaced.is_some(),
                 Change::Set(new) => {
                     merged.push(*new);
                     // Links are not compared, since that would hash them early.

@@ -1,7 +1,9 @@
 //! Memory and writes follow what changed, never what is held.
 
+use std::sync::Arc;
+
 use marrowgate_disk::MemDisk;
-use marrowgate_state::{Store, Tree, Value};
+use marrowgate_state::{Options, Store, Tree, Value};
 
 use crate::world::{SMALL, World, open};
 
@@ -59,4 +61,23 @@ fn a_checkpoint_writes_only_chunks_that_are_not_on_disk() {
     tree.insert(&7u32.to_be_bytes(), vec![1; 16]).unwrap();
     store.checkpoint(&[&tree]).unwrap();
     assert_eq!(store.stats().chunks, first.chunks + 4, "three branches and a bucket");
+}
+
+#[test]
+fn removing_a_range_reads_only_its_ends() {
+    let disk = MemDisk::new();
+    let store = Store::new(Arc::new(disk.clone()), Options::default()).unwrap();
+    let tree = accounts(&store);
+    store.checkpoint(&[&tree]).unwrap();
+    let whole = store.stats().cached_bytes;
+
+    tree.clone().remove_range(&[], None).unwrap();
+    assert_eq!(store.stats().cached_bytes, 0, "what is removed leaves the cache");
+
+    let store = Store::new(Arc::new(disk.crash(0)), Options::default()).unwrap();
+    let mut tree = store.open(tree.root()).unwrap();
+    tree.remove_range(&5u32.to_be_bytes(), Some(&49_990u32.to_be_bytes())).unwrap();
+    assert!(store.stats().cached_bytes < whole / 20);
+    let keys = tree.iter().map(|entry| entry.unwrap().0);
+    assert!(keys.eq((0..5u32).chain(49_990..50_000).map(|n| n.to_be_bytes())));
 }

@@ -28,6 +28,7 @@ pub(crate) fn value() -> impl Strategy<Value = Vec<u8>> {
 enum Step {
     Update(Vec<(Vec<u8>, Option<Vec<u8>>)>),
     RemovePrefix(Vec<u8>),
+    RemoveRange(Vec<u8>, Option<Vec<u8>>),
     Restart,
 }
 
@@ -38,6 +39,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => update(0.05, 300).prop_map(Step::Update),
         3 => update(0.5, 3).prop_map(Step::Update),
         1 => key().prop_map(Step::RemovePrefix),
+        2 => (key(), option::weighted(0.8, key())).prop_map(|(from, to)| Step::RemoveRange(from, to)),
         1 => Just(Step::Restart),
     ]
 }
@@ -97,6 +99,10 @@ proptest! {
                         tree.remove(&key).unwrap();
                     }
                 }
+                Step::RemoveRange(from, to) => {
+                    tree.remove_range(&from, to.as_deref()).unwrap();
+                    model.retain(|key, _| *key < from || to.as_ref().is_some_and(|to| key >= to));
+                }
                 Step::Restart => {
                     tree.store().checkpoint(&[&tree]).unwrap();
                     disk = disk.crash(0);
@@ -135,6 +141,10 @@ fn the_deepest_tree_fits_a_small_stack() {
         assert_eq!(proof.chunks.len(), 2 * MAX_KEY_BYTES + 1);
         tree.remove(&deepest).unwrap();
         model.remove(&deepest);
+        check(&tree, &model, &[]);
+        let (from, to) = (&deepest[..200], [&deepest[..100], &[1]].concat());
+        tree.remove_range(from, Some(&to)).unwrap();
+        model.retain(|key, _| !(from..&to[..]).contains(&&key[..]));
         check(&tree, &model, &[]);
     });
 }
