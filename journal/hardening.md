@@ -58,8 +58,8 @@ The guess was that the 15 MB gained over 5,000 blocks belonged to the unfinal bl
 | 3 of 3, final | 51 | 60 | 72 | 89 | 86 | 89 |
 | 3 of 5, none final after 116 | 54 | 61 | 79 | 97 | 108 | 114 |
 
-With finality it levels off near 88. The rest, 25 MB over 15,000 blocks, is about 1.7 KB a block, or 75 MB a day at the real pace.
-The simulator bounds the replica's share at 500 bytes. Where the remainder goes was not found.
+With finality it levels off near 88. The rest, 25 MB over 15,000 blocks, looked like 1.7 KB a block. A heap profile found 400 bytes:
+see [memory.md](memory.md#without-finality).
 
 ## Floods
 

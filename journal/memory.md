@@ -31,3 +31,24 @@ A block may start 2.5 MB of distinct code and holds it all, so by arithmetic one
 page's pieces weigh 512 bytes. That shape loads at 28 ns a byte and holds 26 times its size; the slowest of eight shapes went from 96 ns a byte to 51.
 
 The cache's weights had also left out tables, segments and names, so a tiny module with 32 KiB of tables weighed almost nothing. They count now, and a block does not hold such modules.
+
+## Without finality
+
+Two single runs had ended 25 MB apart after 15,000 blocks, one with finality and one without, which suggests 1.7 KB a block. Resident memory is too blunt for that:
+between samples 40 s apart it moves by up to 9 MB either way. So one producer of each kind of network ran under heaptrack, with the system's allocator, for 16,800 blocks of 25 ms.
+The load was 400 transfers a second; without finality the bench ended after about 12,400 blocks.
+
+| At the heap's peak, MB | With finality | Without | Bytes a block |
+| --- | --- | --- | --- |
+| the store's index, and the listing of its open pack as it is sealed | 16.8 | 16.7 | |
+| the API's list of blocks that are not final, and its copies | under 0.3 | 3.2 | 195 |
+| the replica's chain, by height and by hash | under 0.3 | 2.1 | 130 |
+| the inbox's marks | under 0.3 | 1.7 | 105 |
+| everything | 26.6 | 33.1 | 400 |
+
+The first row is the largest growth in both, and a pruning ends it. The second was a fault: every snapshot copied the whole list, so each block cost more than the last,
+3.5 MB of copying after a day. Snapshots now share it in pages of 256, which leaves 80 bytes a block. Side by side in the network without finality, a node with
+that change ended at 68 MB and one without it at 80, though they were 6 MB apart from the first sample.
+
+The 320 bytes that remain are not bounded. Until a block is final, a vote or a certificate may name it by hash, a reader must be told if a fork has replaced it, and its
+transactions must return to the pool if it is undone. All three could be read from the disk instead, but 14 MB a day, in a state that calls for an operator anyway, does not pay for that.
