@@ -31,8 +31,11 @@ const LEAST_SEEDS: usize = 4;
 const QUIET_BEATS: u64 = 3;
 /// The next lead is tried when a dial or a request for a place has taken this long.
 const PATIENCE_MS: u64 = 1_000;
-/// Looking for a spare is not urgent, and slows down to this pace while it fails.
+/// The search for a spare slows down to this pace while it fails, and to the second for the
+/// first so many attempts of a follower that has not enough.
 const SLOWEST_SEARCH_MS: u64 = 30_000;
+const SLOWEST_NEEDY_SEARCH_MS: u64 = 1_000;
+const NEEDY_FAILURES: u32 = 64;
 /// Without an upstream, the follower pauses after this many refusals in a row.
 const REFUSALS_PER_PAUSE: u32 = 16;
 /// After this many attempts in a row that met no node with blocks, the chain itself has probably
@@ -315,7 +318,10 @@ impl Replica {
             if self.is_rooted() { 0 } else { self.follower.dead_ends.saturating_add(1) };
         let (failures, beat_ms) = (self.follower.failures, heartbeat_ms(&self.params));
         let pause_ms = if self.peers.upstream().is_some() {
-            (beat_ms << (failures / 4).min(8)).min(SLOWEST_SEARCH_MS)
+            // Where there are too few places, those without one must not go on asking so often.
+            let needy = self.follower.spares < ENOUGH_SPARES && failures < NEEDY_FAILURES;
+            let slowest_ms = if needy { SLOWEST_NEEDY_SEARCH_MS } else { SLOWEST_SEARCH_MS };
+            (beat_ms << (failures / 4).min(8)).min(slowest_ms)
         } else if self.follower.leads.is_empty() || failures.is_multiple_of(REFUSALS_PER_PAUSE) {
             // Referrals can go round in a circle of full nodes, so the seeds get another turn.
             let seeds = self.seeds();
