@@ -69,7 +69,7 @@ memory capped at 1 GiB. No slot was missed under any of seven attacks, and the m
 - 300 followers asking for places made the worst block 100 ms late, against 11 with no attack. Their messages shared one queue with
   the votes. They now wait behind everything else: 46 ms against 28, in one noisy run.
 - A follower relayed transactions for any stranger: 196 MB of junk reached its producer in about a second. Only followers that have
-  a place may now forward. One that has a place can still do this.
+  a place may now forward. [followers.md](followers.md#floods-from-below) has the bounds on those.
 - Under load, a test found that a halted node could exit with status 0 and no reason: the API noticed first that the replica had gone.
 
 ## Fuzzing

@@ -46,13 +46,19 @@ directed test. The numbers are the seeds as they were then.
 | --- | --- | --- | --- |
 | 482 | 25 in 20,000 | Just after a state sync, a node sent a new follower the synced block's certificate with the last block that it had confirmed *before* the sync. The follower would drop it as a liar. | Match the block by its hash. |
 | 9342 | 1 in 20,000 | A follower's upstream fed it blocks but withheld its own batches. The follower only ever resent to that upstream, so what it had acknowledged never became final. | Leave an upstream when the oldest pending transaction has stayed for 12 blocks and 10 s. |
-| 11670 | 1 in about 15,000 | With `max_followers = 1` everywhere the tree is a line. A liar at its end held the only free place, so an empty node never got any state. | A node that feeds any follower feeds two. |
+| 11670 | 1 in about 15,000 | With `max_followers = 1` everywhere the tree is a line. A liar at its end held the only free place, so an empty node never got any state. | A follower that feeds any feeds two, and so do the producers between them. |
 | 13625 | 1 in about 20,000 | A bit flipped in a long-settled inbox record. A later fork switch read the inbox back from the start of the file, stopped at the damage, and lost a transaction that was acknowledged after it. | Read from the mark. |
 | 21615 | not measured | A follower's upstream fed it certified blocks but withheld their batches. Every node that it asked to be a spare was full, so it had nobody else to fetch from and nothing to compare the upstream with. It stayed at block 13 while the chain reached 445. | Leave an upstream after 10 s of asking without headway, in a state sync too. |
 | directed | always | Proofs of double votes were only in memory, and a restart lost them. | Keep them in a file. |
 
 Mending seed 21615 showed one more: a follower whose only seed gave it a place at once threw away the
 referrals, and so could never leave that seed or outlive it. It now keeps enough of them to have four.
+
+Seed 1224 passed, but took 108 s to heal. A follower had 1.4 MB pending when a state sync passed over the blocks that held it. It sent
+it all again, producers took it at the 1/64 of a block that they give to what cannot pay, and the follower refused every client as full
+for 105 s. Such transactions no longer count against the pool's weight. With only that change the seed took 50 s, probably because its
+pool of 1 MiB is too full to read the inbox back, which is when they are found. Dropping them instead would break the promise that what
+is acknowledged reaches a block, since nothing shows which transaction used a nonce.
 
 No seed has found two conflicting final blocks, an honest double vote, a wrong balance or a wrong step.
 Five of the six bugs involved followers.
