@@ -77,7 +77,7 @@ anything. And no ended transaction had to say `final` after its node had called 
 three are now checked, each with a planted bug. A node that lacks the first block that held a loser may
 name a later one that did, since it cannot know better.
 
-## On separate machines, after the last fix
+## The first run on separate machines
 
 Sixty producers ran on 49 machines, under dividend day's load with 440 endless computations instead of
 499, which left places for the check's own. The recorder watched 12 of the nodes for 190 s. Meanwhile
@@ -88,4 +88,41 @@ All 29 checks held, over 56,204 of the recorder's transactions, one dividend and
 waited. The bench beside it found no violation in 343,056 transactions and 50,000 waiting calls. Its
 own payout was cancelled when the load ended, as a 3-minute run cannot hold one.
 
-The recorder does not exercise ballots, approvals, balance proofs or lying producers.
+The recorder did not yet exercise ballots, approvals, balance proofs or followers.
+
+## The treasury, proofs and followers
+
+Listing the docs' promises afresh left most of `treasury.md` unchecked, and proofs and followers too. The checks went from 29 to 41.
+
+| Way to check the treasury | For | Against |
+| --- | --- | --- |
+| a script with an expected answer for each call | short | under faults the calls of one step reach blocks in any order, and each order has another answer |
+| a model of the three contracts, replayed in the blocks' order | any order is a test, and a view can be compared at any height | it sees only calls that the recorder signed |
+| run the commands, and compare what they leave | it tests what officers use, crashes included | it cannot tell which transactions did what |
+
+The model checks approvals, amendments, payments and ballots. Its books are replaced and never changed, so "the register of the block in
+which the payout begins" is a reference taken at the call's start. The commands check imports, whose chunks the docs do not define, and
+a command that is killed and run again. Inputs and results are encoded by each contract's own interface, so when the register gained
+two kinds of change meanwhile, the model needed none.
+
+Two cases do not come by chance, and are staged. A dividend's last approval travels with that of an amendment, so the register changes
+under the payout. A tally without a tip holds the ballots' lock until another ballot's deadline has passed with its votes in line, and
+is then cancelled. The summary counts every case that a run reached.
+
+**One thing came from the source.** No page said what a certificate's signatures cover, and guessing against the published vectors failed.
+Those ten lines were read in the TypeScript client, and `api.md` now has them. The Merkle part and the genesis hash come from the docs.
+
+| Wrong guess | In fact | The check now |
+| --- | --- | --- |
+| spare units never pass a higher tip | a remainder under 250 makes no step, and went to a computation without a tip that had one: 347 units, once in 339 blocks | allows only that, and only past one that has no step in the block |
+| a ballot opens even if its deadline has passed | it is refused | demands the refusal |
+| a running call's `fee` has reached the fee account | it gets there when the call ends | skips the heights at which a command's call is open; an error would still show at the next |
+| a funded key is never refused as `cannot_pay` | a follower at block 149 refused three votes of a key funded in block 150 | allows it only if the key had nothing at the last final height that this node had shown |
+
+The first three were missing from the docs, which now state them.
+
+**Beside a full chain.** Among 440 other computations about 4,000 units a block are spare. In the first rehearsal three probes outbid the
+recorder's own dividend to 20,000 members, which ended after 390 s, when the faults were long over. With two probes, shorter calls and 8,000
+members, seven dividends landed in 308 s. The record of such a run takes 80 MB, and 22 s to check.
+
+A lost run on many machines is dear, so a part of the recorder that fails no longer stops the others. The run is then called incomplete.

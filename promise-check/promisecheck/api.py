@@ -162,6 +162,11 @@ class TransactionInfo(Outcome):
     failure: Failure | None = None
 
 
+class Outcomes(Struct):
+    height: int
+    outcomes: list[Outcome | None]
+
+
 class Account(Struct):
     height: int
     address: str

@@ -105,16 +105,29 @@ class Client:
     async def lookup(self, node: int, id: str) -> api.TransactionInfo | None:
         asked = now()
         try:
-            if not (
-                reply := await self.request(
-                    node, f"/v1/transactions/{id}", api.TransactionInfo, may_lack=True
-                )
-            ):
+            if not (reply := await self.status_at(node, f"/v1/transactions/{id}")):
                 return None
         except NotFound:
             reply = None
         self.add(rec.Lookup(node, asked, now(), id, reply))
         return reply
+
+    async def status_at(self, node: int, path: str) -> api.TransactionInfo | None:
+        return await self.request(node, path, api.TransactionInfo, may_lack=True)
+
+    async def nonce(self, node: int, sender: str, nonce: int) -> None:
+        asked = now()
+        try:
+            if reply := await self.status_at(node, f"/v1/accounts/{sender}/nonces/{nonce}"):
+                self.add(rec.NonceRead(node, asked, now(), sender, nonce, reply.id))
+                self.add(rec.Lookup(node, asked, now(), reply.id, reply))
+        except NotFound:
+            self.add(rec.NonceRead(node, asked, now(), sender, nonce, None))
+
+    async def outcomes(self, node: int, ids: list[str]) -> None:
+        asked = now()
+        if reply := await self.request(node, "/v1/outcomes", api.Outcomes, {"ids": ids}):
+            self.add(rec.OutcomesRead(node, asked, now(), ids, reply))
 
     async def account(self, node: int, at: api.Level, address: str) -> None:
         asked = now()

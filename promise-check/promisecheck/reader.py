@@ -45,11 +45,16 @@ class Reader:
             contract, method, args = society.question(status.final_height if status else 0)
             data = abi.encode_input(society.treasury.interfaces[contract], method, args)
             await client.view(node, at, contract, method, data)
-            for ids in (sender.ids, sender.ids[-300:], workload.calls[-300:] or sender.ids):
-                await client.lookup(node, rng.choice(ids))
+            calls = [id for id in workload.calls[-300:] if id in sender.signed] or sender.ids
+            ids = [rng.choice(among) for among in (sender.ids, sender.ids[-300:], calls)]
+            for id in ids:
+                await client.lookup(node, id)
             if rng.random() < 0.2:
                 await client.block(node, rng.randint(self.first_height, sender.height))
                 await client.double_votes(node)
+                await client.outcomes(node, ids)
+                transaction = sender.signed[rng.choice(ids)].transaction
+                await client.nonce(node, transaction.sender, transaction.nonce)
             if rng.random() < 0.05:
                 await client.proof(node, rng.choice([*sample, address(os.urandom(32))]))
             await asyncio.sleep(len(client.nodes) / ROUNDS_PER_S if node in client.answering else 0.05)

@@ -170,6 +170,18 @@ class Lookup(Exchange):
     reply: api.TransactionInfo | None
 
 
+class NonceRead(Exchange):
+    sender: str
+    nonce: int
+    user: str | None
+    """The transaction that the node names. Its status is recorded as a lookup."""
+
+
+class OutcomesRead(Exchange):
+    ids: list[str]
+    reply: api.Outcomes
+
+
 class AccountRead(Exchange):
     at: api.Level
     reply: api.Account
@@ -211,7 +223,10 @@ class VotesRead(Exchange):
 
 
 StateRead = AccountRead | BalancesRead | ProbeRead | ViewRead | ProofRead
-Reply = Down | Verdicts | StatusRead | BlockRead | Streamed | Lookup | Simulated | VotesRead | StateRead
+TransactionRead = Lookup | NonceRead | OutcomesRead
+Reply = (
+    Down | Verdicts | StatusRead | BlockRead | Streamed | TransactionRead | Simulated | VotesRead | StateRead
+)
 Clerical = Imported | Shared | Planned | Earned
 Entry = (
     Setup | Signed | Archived | Dissent | Exported | Fault | Trouble | Mishap | Finished | Clerical | Reply

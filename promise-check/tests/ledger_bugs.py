@@ -381,6 +381,26 @@ def a_waiting_call_unknown_after_a_sync(model: Model) -> None:
     model.record.entries.append(rec.Lookup(status.node, later, later, life.signed.id, None))
 
 
+@caught_by("nodes_know_what_their_blocks_hold")
+def a_used_nonce_without_a_user(model: Model) -> None:
+    read = [read for read in model.record.all(rec.NonceRead) if read.user in model.lives][-1]
+    later = ready_statuses(model)[-1].answered
+    model.record.entries.append(
+        rec.NonceRead(model.setup.spared[0], later, later, read.sender, read.nonce, None)
+    )
+
+
+@caught_by("nonces_name_their_user")
+def a_nonce_given_to_another(model: Model) -> None:
+    next(read for read in model.record.all(rec.NonceRead) if read.user).user = OTHER_HASH
+
+
+@caught_by("statuses_never_contradict")
+def a_failure_among_many_outcomes(model: Model) -> None:
+    told = (outcome for read in model.record.all(rec.OutcomesRead) for outcome in read.reply.outcomes)
+    next(outcome for outcome in told if outcome and outcome.status == "succeeded").status = "failed"
+
+
 @caught_by("waiting_calls_know_their_place")
 def a_wrong_place_in_line(model: Model) -> None:
     replies = (read.reply for read in model.record.all(rec.Lookup))

@@ -1,5 +1,7 @@
 """What nodes say of transactions: verdicts, statuses, and that what was acknowledged is kept."""
 
+from collections.abc import Iterator
+
 from .. import api
 from .. import record as rec
 from ..model import Model
@@ -103,6 +105,13 @@ def statuses_never_contradict(model: Model) -> Evidence:
                 if getattr(info.failure if name in ("code", "winner") else info, name, None) != expected:
                     yield f"node {read.node} at {read.asked:.2f} s: {name} should be {expected} in {info}"
                     break
+    for many in model.record.all(rec.OutcomesRead):
+        for id, told in zip(many.ids, many.reply.outcomes, strict=True):
+            status, life = model.statuses.at(id, many.reply.height), model.lives.get(id)
+            if told and many.reply.height <= model.height:
+                paid = (life.paid if life else 0) if status in api.ENDED else int(told.fee)
+                if (told.id, told.status, int(told.fee)) != (id, status, paid):
+                    yield f"node {many.node} at height {many.reply.height}: {id} is {status}, not {told}"
 
 
 @check
@@ -115,16 +124,32 @@ def outputs_match_one_piece(model: Model) -> Evidence:
                 yield f"node {read.node}: {info.id} returned {info.output}, not {life.output}"
 
 
+def unknown(model: Model) -> Iterator[tuple[rec.Exchange, str]]:
+    """What a node said that it did not know, when asked by id, by nonce or among others."""
+    yield from ((read, read.id) for read in model.record.all(rec.Lookup) if not read.reply)
+    for read in model.record.all(rec.NonceRead):
+        if not read.user and (used := model.nonces.get((read.sender, read.nonce))):
+            yield read, used[0]
+    for many in model.record.all(rec.OutcomesRead):
+        yield from ((many, id) for id, told in zip(many.ids, many.reply.outcomes, strict=True) if not told)
+
+
 @check
 def nodes_know_what_their_blocks_hold(model: Model) -> Evidence:
     """That includes a call that began before the node's history, and had not ended by then."""
     starts, final = history_starts(model.record), final_at_each_node(model)
-    for read in model.record.all(rec.Lookup):
-        life = model.lives.get(read.id)
-        if life and life.ended and life.ended >= starts[read.node] and not read.reply:
-            height = final[read.node].before(read.asked)
-            if life.held <= height:
-                yield f"node {read.node} had block {height}, but not {read.id} of block {life.held}"
+    for read, id in unknown(model):
+        life, height = model.lives.get(id), final[read.node].before(read.asked)
+        if life and life.ended and life.ended >= starts[read.node] and life.held <= height:
+            yield f"node {read.node} had block {height}, but a {type(read).__name__} missed {id}"
+
+
+@check
+def nonces_name_their_user(model: Model) -> Evidence:
+    for read in model.record.all(rec.NonceRead):
+        winner, _ = model.nonces.get((read.sender, read.nonce), (None, 0))
+        if read.user and read.user != winner:
+            yield f"node {read.node} says that {read.user} used the nonce that {winner} used"
 
 
 @check
