@@ -37,10 +37,13 @@ fn main() {
         chain.sandbox.clone().transaction(ANN, Action::Call(call)).weight(&Params::default())
     };
     let weight = weigh(treasury.chunks(&plan).next().unwrap()).0 * plan.additions().len() as u64;
-    let began = Instant::now();
+    let (began, first) = (Instant::now(), chain.sandbox.state().height());
     let most = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
-    let chunks = plan.additions().len();
-    println!("{chunks} chunks of at most {most} units, weighing {weight}, {:.2?}", began.elapsed());
+    let (chunks, blocks) = (plan.additions().len(), chain.sandbox.state().height().0 - first.0);
+    println!(
+        "{chunks} chunks of at most {most} units, weighing {weight}, in {blocks} blocks, {:.2?}",
+        began.elapsed()
+    );
 
     measure(&mut chain, "dividend", ANN, treasury.dividend("d", Amount(10u128.pow(15)), count));
     let began = Instant::now();
