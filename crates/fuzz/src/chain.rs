@@ -114,7 +114,7 @@ static RECURSIVE: LazyLock<Module> = LazyLock::new(|| {
 pub(crate) fn frozen_states() -> Vec<Vec<u8>> {
     let frozen_after = |fuel| {
         let mut machine = Machine::start(&RECURSIVE, RECURSIVE.export("main").unwrap(), &[]);
-        machine.run(&mut NoHost, &NoPages, RECURSIVE.start_price() + fuel).unwrap();
+        machine.run(&mut NoHost, &NoPages, RECURSIVE.start_price() + Fuel(fuel)).unwrap();
         machine.freeze()
     };
     [0, 30, 300, 3_000].map(frozen_after).into()
@@ -124,7 +124,8 @@ pub(crate) fn frozen_states() -> Vec<Vec<u8>> {
 pub(crate) fn check_thaw(bytes: &[u8]) -> bool {
     let Ok(mut machine) = Machine::thaw(&RECURSIVE, bytes) else { return false };
     assert_eq!(machine.freeze(), bytes);
-    if machine.run(&mut NoHost, &NoPages, 3_000).unwrap() == marrowgate_vm::Outcome::OutOfFuel {
+    if machine.run(&mut NoHost, &NoPages, Fuel(3_000)).unwrap() == marrowgate_vm::Outcome::OutOfFuel
+    {
         Machine::thaw(&RECURSIVE, &machine.freeze()).unwrap();
     }
     true

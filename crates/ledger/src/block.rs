@@ -91,7 +91,7 @@ impl Ledger {
         block.world.height = parent.height().next();
         block.world.time = params.next_slot_start(parent.time());
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
-        block.world.accounts.fold(2 * params.block_units.to_fuel().0 / TRANSFER.base)?;
+        block.world.accounts.fold(2 * params.block_units.to_fuel().0 / TRANSFER.base.0)?;
         let continuations = block.run_continuations()?;
         block.effort.keep_some_for_calls(params);
         block.free_places = params.max_live - block.world.schedule.count();

@@ -4,7 +4,7 @@
 //! are part of the protocol: changing one changes fees and state roots. A price depends on the
 //! operation's arguments and on what the call pinned, and every operation fits an empty least step.
 
-use marrowgate_types::Units;
+use marrowgate_types::{Fuel, Units};
 
 /// What a sender pays for its first nonce in a word of 256, other than the first word.
 pub const NONCE_WORD_UNITS: Units = Units(12);
@@ -13,31 +13,31 @@ pub const NONCE_WORD_UNITS: Units = Units(12);
 /// but keys that are chosen for it can lie 500 deep.
 pub const FREE_BRANCHES: usize = 16;
 /// What each such branch adds to a read.
-pub const READ_PER_BRANCH: u64 = 100;
+pub const READ_PER_BRANCH: Fuel = Fuel(100);
 /// What each such branch adds to a write.
-pub const WRITE_PER_BRANCH: u64 = 200;
+pub const WRITE_PER_BRANCH: Fuel = Fuel(200);
 
 /// The price of a host call, beside the interpreter's own price for making it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Price {
-    /// Fuel for each call.
-    pub base: u64,
-    /// Fuel for each 16 bytes. The product is rounded down.
-    pub per_16_bytes: u64,
+    /// For each call.
+    pub base: Fuel,
+    /// For each 16 bytes. The product is rounded down.
+    pub per_16_bytes: Fuel,
 }
 
 impl Price {
     const fn new(base: u64, per_16_bytes: u64) -> Self {
-        Self { base, per_16_bytes }
+        Self { base: Fuel(base), per_16_bytes: Fuel(per_16_bytes) }
     }
 
     /// The part of the price that `bytes` add.
-    pub const fn of_bytes(self, bytes: usize) -> u64 {
-        self.per_16_bytes * bytes as u64 / 16
+    pub const fn of_bytes(self, bytes: usize) -> Fuel {
+        Fuel(self.per_16_bytes.0 * bytes as u64 / 16)
     }
 
     /// The whole price of a call that handles `bytes`.
-    pub const fn of(self, bytes: usize) -> u64 {
+    pub fn of(self, bytes: usize) -> Fuel {
         self.base + self.of_bytes(bytes)
     }
 }

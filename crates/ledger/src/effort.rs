@@ -52,8 +52,8 @@ impl Effort {
     }
 
     pub(crate) fn of_run(Spent { start, host, instructions }: Spent, lookups: u64) -> Self {
-        let host = HOST_PER_FUEL * host + LOOKUP * lookups;
-        Self(START_PER_FUEL * start + host + INSTRUCTION_PER_FUEL * instructions)
+        let host = HOST_PER_FUEL * host.0 + LOOKUP * lookups;
+        Self(START_PER_FUEL * start.0 + host + INSTRUCTION_PER_FUEL * instructions.0)
     }
 
     pub(crate) fn of_loading(code_bytes: u64) -> Self {

@@ -160,13 +160,13 @@ impl Execution {
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {
-        Fuel(self.machine.fuel_used())
+        self.machine.fuel_used()
     }
 
     /// Runs one step of at most `offer`, and says how the call ended if it did.
     pub(crate) fn run(&mut self, offer: Fuel, max_units: Units) -> Result<Option<Ending>> {
         let prepaid = max_units.to_fuel() - self.fuel_used();
-        let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid).0);
+        let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel if offer < prepaid => return Ok(None),
@@ -179,7 +179,7 @@ impl Execution {
 
     /// Every node keeps the stack in a receipt, so it is no larger than the call has paid for.
     fn failure(&self, cause: Cause) -> Failure {
-        let allowance = self.fuel_used().0 / 2 + RECORD.of_bytes(FREE_STACK_BYTES);
+        let allowance = Fuel(self.fuel_used().0 / 2) + RECORD.of_bytes(FREE_STACK_BYTES);
         let mut bytes = 0;
         let frames = self.machine.backtrace().into_iter().take(MAX_STACK_FRAMES);
         let stack = frames.take_while(|frame| {

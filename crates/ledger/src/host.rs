@@ -208,7 +208,8 @@ impl Host {
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
         let key = self.take_key(guest, key, key_len, costs::READ)?;
-        guest.charge(READ_PER_BRANCH * self.stores.excess_depth(store, Space::Data, &key)?)?;
+        let depth = self.stores.excess_depth(store, Space::Data, &key)?;
+        guest.charge(READ_PER_BRANCH.times(depth))?;
         let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
         guest.charge(costs::READ.of_bytes(value.len()))?;
         if value.len() <= cap as usize {
@@ -222,7 +223,8 @@ impl Host {
         let key = self.take_key(guest, key, key_len, costs::WRITE)?;
         let value = take(guest, value, value_len, Limit::ValueBytes, costs::WRITE)?;
         // Charged in full beside a large value, the depth would not fit a least step.
-        let depth = WRITE_PER_BRANCH * self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
+        let depth =
+            WRITE_PER_BRANCH.times(self.stores.excess_depth(OWN_STORE, Space::Data, &key)?);
         guest.charge(depth.saturating_sub(costs::WRITE.of_bytes(value.len())))?;
         self.stores.write(&key, Some(value));
         Ok(0)
@@ -230,7 +232,8 @@ impl Host {
 
     fn storage_remove(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         let key = self.take_key(guest, key, len, costs::WRITE)?;
-        guest.charge(WRITE_PER_BRANCH * self.stores.excess_depth(OWN_STORE, Space::Data, &key)?)?;
+        let depth = self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
+        guest.charge(WRITE_PER_BRANCH.times(depth))?;
         self.stores.write(&key, None);
         Ok(0)
     }
@@ -247,7 +250,7 @@ impl Host {
         let (cursor, tree, origin) = self.stores.cursor(handle)?;
         let price = if cursor.store == OWN_STORE { costs::READ } else { costs::SCAN };
         guest.charge(price.base)?;
-        guest.charge(READ_PER_BRANCH * cursor.excess_depth(tree, origin)?)?;
+        guest.charge(READ_PER_BRANCH.times(cursor.excess_depth(tree, origin)?))?;
         let Some((key, value)) = cursor.peek(tree)? else { return Ok(ABSENT) };
         let entry = [&(key.len() as u16).to_le_bytes(), key, value].concat();
         guest.charge(price.of_bytes(entry.len()))?;
@@ -267,7 +270,7 @@ impl Host {
     fn snapshot_keep(&mut self, [store, key, len]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
         let key = self.take_key(guest, key, len, costs::KEEP)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
-        guest.charge(WRITE_PER_BRANCH * depth)?;
+        guest.charge(WRITE_PER_BRANCH.times(depth))?;
         self.stores.keep_snapshot(store, &key)?;
         Ok(0)
     }
@@ -275,7 +278,7 @@ impl Host {
     fn snapshot_open(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         let key = self.take_key(guest, key, len, costs::READ)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
-        guest.charge(READ_PER_BRANCH * depth)?;
+        guest.charge(READ_PER_BRANCH.times(depth))?;
         Ok(self.stores.open_snapshot(&key)?.unwrap_or(ABSENT))
     }
 

@@ -151,6 +151,12 @@ impl Units {
 }
 
 impl Fuel {
+    /// This much for each of `count`.
+    #[must_use]
+    pub const fn times(self, count: u64) -> Self {
+        Self(self.0.strict_mul(count))
+    }
+
     /// The units that pay for this fuel, rounded up.
     pub fn to_units(self) -> Units {
         Units(self.0.div_ceil(FUEL_PER_UNIT))

@@ -31,7 +31,7 @@ fn ours(kernel: &Kernel) -> (u64, f64, u64) {
         match machine.run(&mut IdleHost, &NoPages, LEAST_STEP).unwrap() {
             Outcome::OutOfFuel => {}
             Outcome::Returned(results) => {
-                return (results[0], began.elapsed().as_secs_f64(), machine.fuel_used());
+                return (results[0], began.elapsed().as_secs_f64(), machine.fuel_used().0);
             }
             outcome => panic!("{}: {outcome:?}", kernel.name),
         }

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::Instant;
 
+use marrowgate_types::Fuel;
 use marrowgate_vm::{Import, Limits, Machine, Module, NoPages, Outcome, Page};
 use support::{IdleHost, LEAST_STEP, median};
 
@@ -115,12 +116,12 @@ fn looping(operations: &str) -> Module {
 fn nanoseconds_per_fuel(module: &Module) -> f64 {
     let mut machine = start(module);
     let mut run = |steps| {
-        let (began, before) = (Instant::now(), machine.fuel_used());
+        let (began, before) = (Instant::now(), machine.fuel_used().0);
         for _ in 0..steps {
             let outcome = machine.run(&mut IdleHost, &NoPages, LEAST_STEP).unwrap();
             assert_eq!(outcome, Outcome::OutOfFuel);
         }
-        began.elapsed().as_secs_f64() * 1e9 / (machine.fuel_used() - before) as f64
+        began.elapsed().as_secs_f64() * 1e9 / (machine.fuel_used().0 - before) as f64
     };
     // This gets past the loop that fills memory.
     run(10);
@@ -150,7 +151,7 @@ fn operations() {
         let call = || {
             let mut machine = start(&module);
             machine.run(&mut IdleHost, &NoPages, LEAST_STEP).unwrap();
-            machine.fuel_used()
+            machine.fuel_used().0
         };
         rows.push((name, time(100, call) / call() as f64));
     }
@@ -178,13 +179,13 @@ fn calls() {
     println!("\na short call of a compiled module: {short:.0} ns");
 
     let mut machine = call("sort", 200_000);
-    machine.run(&mut IdleHost, &NoPages, 100 * LEAST_STEP).unwrap();
+    machine.run(&mut IdleHost, &NoPages, LEAST_STEP.times(100)).unwrap();
     let pages: BTreeMap<u32, Box<Page>> =
         machine.dirty_pages().map(|(index, page)| (index, Box::new(*page))).collect();
     let frozen = machine.freeze();
     let resume = || {
         let mut machine = Machine::thaw(&module, &frozen).unwrap();
-        machine.run(&mut IdleHost, &pages, 100).unwrap();
+        machine.run(&mut IdleHost, &pages, Fuel(100)).unwrap();
         machine.freeze()
     };
     let (bytes, saved, resume) = (frozen.len(), pages.len(), time(1000, resume));

@@ -3,6 +3,8 @@
 //! A host call is indivisible. It reads what it needs, charges, and only then has effects, so one
 //! that does not fit the step can be made again in the next as if for the first time.
 
+use marrowgate_types::Fuel;
+
 use crate::error::{Fault, Trap};
 use crate::memory::{AccessError, Memory, Source};
 
@@ -116,8 +118,8 @@ pub struct Guest<'a> {
 impl Guest<'_> {
     /// Takes `fuel` from the step, or fails without taking any.
     #[inline]
-    pub fn charge(&mut self, fuel: u64) -> Result<(), GuestError> {
-        self.meter.charge(fuel)
+    pub fn charge(&mut self, fuel: Fuel) -> Result<(), GuestError> {
+        self.meter.charge(fuel.0)
     }
 
     /// Fills `out` from the guest's memory.

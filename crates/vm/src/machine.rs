@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::Fuel;
 
 use crate::code::{Body, Function};
 use crate::error::{Fault, Trap};
@@ -40,11 +41,11 @@ pub struct Machine {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Spent {
     /// Instantiating the module.
-    pub start: u64,
+    pub start: Fuel,
     /// The host's own prices, in the calls that returned.
-    pub host: u64,
+    pub host: Fuel,
     /// All the rest.
-    pub instructions: u64,
+    pub instructions: Fuel,
 }
 
 /// Everything but the stack that code can change.
@@ -156,11 +157,11 @@ impl Machine {
         &mut self,
         host: &mut H,
         pages: &dyn Pages,
-        fuel: u64,
+        fuel: Fuel,
     ) -> Result<Outcome<H::Stop>, Fault> {
         assert!(!self.ended, "the call has ended");
         let parts = &*self.module.0;
-        let offered = fuel.min(MAX_FUEL - self.fuel_used);
+        let offered = fuel.0.min(MAX_FUEL - self.fuel_used);
         let mut meter = Meter { left: offered };
         let start = if self.fuel_used == 0 { parts.start_price } else { 0 };
         self.last_step = Spent::default();
@@ -184,7 +185,8 @@ impl Machine {
         self.top = step.top;
         let (used, host) = (offered - step.meter.left, step.host_fuel);
         self.fuel_used += used;
-        self.last_step = Spent { start, host, instructions: used - start - host };
+        self.last_step =
+            Spent { start: Fuel(start), host: Fuel(host), instructions: Fuel(used - start - host) };
         self.ended = !matches!(result, Err(Interrupt::OutOfFuel));
         self.values.clear();
         if !self.ended {
@@ -206,8 +208,8 @@ impl Machine {
     }
 
     /// The price of every operation begun since the start, across thaws. One that trapped counts.
-    pub fn fuel_used(&self) -> u64 {
-        self.fuel_used
+    pub fn fuel_used(&self) -> Fuel {
+        Fuel(self.fuel_used)
     }
 
     /// The fuel of the last [`Machine::run`], by kind.

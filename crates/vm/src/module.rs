@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use marrowgate_types::Fuel;
+
 use crate::code::{Code, Function};
 use crate::error::LoadError;
 use crate::fast::Fused;
@@ -114,8 +116,8 @@ impl Module {
     }
 
     /// What every call pays before its first instruction, for the code, memory and tables.
-    pub fn start_price(&self) -> u64 {
-        self.0.start_price
+    pub fn start_price(&self) -> Fuel {
+        Fuel(self.0.start_price)
     }
 
     /// About how much memory the loaded module holds, for a cache to weigh it by.

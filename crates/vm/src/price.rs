@@ -3,6 +3,8 @@
 //! A price depends on the Wasm and on the operation's operands, never on a cache, a cut or the
 //! interpreter's inner form. `block`, `loop`, `nop` and a block's `end` do nothing and are free.
 
+use marrowgate_types::Fuel;
+
 use crate::code::{Body, Code, Instruction};
 use crate::limits::{Limits, MAX_FRAME_VALUES, MAX_MODULE_BYTES, MAX_TABLE_ELEMENTS};
 
@@ -22,7 +24,7 @@ const BULK: u16 = 20;
 const START: u64 = 256;
 
 /// The costliest indivisible operation under the default [`Limits`].
-pub const LARGEST_PRICE: u64 = Limits::DEFAULT.largest_price();
+pub const LARGEST_PRICE: Fuel = Limits::DEFAULT.largest_price();
 
 /// The part of an instruction's price that does not depend on its operands.
 pub(crate) fn of(instruction: Instruction, code: &Code) -> u16 {
@@ -72,11 +74,11 @@ pub(crate) const fn start(module_bytes: usize, memory_pages: u32, table_elements
 impl Limits {
     /// The costliest indivisible operation, host calls aside. A step that offers less could stall
     /// a call for ever.
-    pub const fn largest_price(&self) -> u64 {
+    pub const fn largest_price(&self) -> Fuel {
         // Growing memory or a table, and anything priced by a frame's size, cost less than this.
         let start = start(MAX_MODULE_BYTES, self.max_wasm_pages(), MAX_TABLE_ELEMENTS);
         let copy = BULK as u64 + bytes(self.max_memory_bytes);
-        if start > copy { start } else { copy }
+        Fuel(if start > copy { start } else { copy })
     }
 }
 

@@ -81,7 +81,11 @@ fn a_host_call_is_charged_its_price_for_the_bytes_that_it_handles() {
     let kept = || script().reopen(b"key");
     for (dear, cheap, difference) in [
         (script().set(b"key", &[0; 93]), script().event(b"", b""), WRITE.of(96) - RECORD.of(16)),
-        (script().remove(b"key"), script().pay(bob(), 0), WRITE.of(3).wrapping_sub(TRANSFER.base)),
+        (
+            script().remove(b"key"),
+            script().pay(bob(), 0),
+            Fuel(WRITE.of(3).0.wrapping_sub(TRANSFER.base.0)),
+        ),
         (script().get(0, b"key"), script().get(0, b""), READ.of_bytes(3) + READ.of_bytes(93)),
         (script().hash(&[0; 100]), script().hash(b""), HASH.of_bytes(100)),
         (script().keep(0, b"ab"), script().keep(0, b""), KEEP.of_bytes(2)),
@@ -91,7 +95,7 @@ fn a_host_call_is_charged_its_price_for_the_bytes_that_it_handles() {
             READ.base - SCAN.base,
         ),
     ] {
-        assert_eq!(fuel(&dear).wrapping_sub(fuel(&cheap)), difference);
+        assert_eq!(fuel(&dear).wrapping_sub(fuel(&cheap)), difference.0);
     }
 }
 
@@ -117,7 +121,7 @@ fn keys_chosen_to_lie_deep_pay_for_their_depth_wherever_the_call_is_cut() {
     }
     for (script, per_branch) in scripts {
         let surcharge = (units(&chain, &script, 0) - units(&shallow, &script, 0)) * FUEL_PER_UNIT;
-        assert!((470..510).contains(&(surcharge / per_branch)), "{surcharge}");
+        assert!((470..510).contains(&(surcharge / per_branch.0)), "{surcharge}");
         assert_eq!(units(&chain, &script, 0), units(&chain, &script, 30));
     }
     let digs_and_reads = script().deepen().get(0, &DEEP_KEY);
@@ -126,7 +130,7 @@ fn keys_chosen_to_lie_deep_pay_for_their_depth_wherever_the_call_is_cut() {
 
 #[test]
 fn the_costliest_operations_get_through_least_steps_whatever_fuel_is_left() {
-    assert!(marrowgate_vm::LARGEST_PRICE <= Params::default().step_units.to_fuel().0);
+    assert!(marrowgate_vm::LARGEST_PRICE <= Params::default().step_units.to_fuel());
     let least = Params { block_units: Units(250), max_live: 1, ..Params::default() };
     let mut chain = Sandbox::with_params(least);
     let contract = puppets(&mut chain, 1, 0)[0];

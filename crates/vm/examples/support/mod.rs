@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 
+use marrowgate_types::Fuel;
 use marrowgate_vm::{Guest, Host, Interrupt};
 
 /// The node's allocator. glibc's gives pages back to the kernel after every call.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-pub(crate) const LEAST_STEP: u64 = 100_000;
+pub(crate) const LEAST_STEP: Fuel = Fuel(100_000);
 
 /// Does nothing and charges nothing, so that only the way to the host is timed.
 pub(crate) struct IdleHost;

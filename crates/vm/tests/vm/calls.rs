@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use marrowgate_types::Fuel;
 use marrowgate_vm::{Fault, LARGEST_PRICE, Machine, Module, Outcome, Page, Pages, Trap};
 
 use crate::driver::{Call, Recorder, module};
@@ -31,7 +32,7 @@ fn the_frozen_state_at_a_fuel_value_does_not_depend_on_earlier_cuts() {
     let module = sampler();
     let mut crawling = Call::main(&module, &[1000]);
     for fuel in 0..Call::main(&module, &[1000]).uncut().fuel {
-        let outcome = crawling.step(fuel - crawling.machine.fuel_used());
+        let outcome = crawling.step(fuel - crawling.machine.fuel_used().0);
         let direct = Call::main(&module, &[1000]).finish(&[fuel], fuel);
         assert_eq!(crawling.clone().ending(outcome), direct, "at {fuel}");
     }
@@ -118,13 +119,13 @@ fn the_costliest_operations_wait_for_a_step_that_fits_them() {
         locals = "i64 ".repeat(4090),
         len = padding.len(),
     ));
-    const { assert!(LARGEST_PRICE < 100_000) };
+    const { assert!(LARGEST_PRICE.0 < 100_000) };
     let mut call = Call::main(&module, &[]);
     let outcome = loop {
-        let before = call.machine.fuel_used();
+        let before = call.machine.fuel_used().0;
         assert_eq!(call.step(1), Outcome::OutOfFuel);
-        match call.step(LARGEST_PRICE) {
-            Outcome::OutOfFuel => assert!(call.machine.fuel_used() > before + 1),
+        match call.step(LARGEST_PRICE.0) {
+            Outcome::OutOfFuel => assert!(call.machine.fuel_used().0 > before + 1),
             outcome => break outcome,
         }
     };
@@ -156,7 +157,7 @@ fn a_step_loads_only_the_pages_it_touches_and_a_failed_load_is_no_result() {
     let run = |broken| {
         let pages = Watched { asked: RefCell::default(), broken };
         let mut machine = Machine::thaw(&module, &frozen).unwrap();
-        let outcome = machine.run(&mut Recorder::default(), &pages, u64::MAX);
+        let outcome = machine.run(&mut Recorder::default(), &pages, Fuel(u64::MAX));
         let dirty: Vec<u32> = machine.dirty_pages().map(|(index, _)| index).collect();
         (outcome.map_err(|fault| fault.to_string()), pages.asked.take(), dirty)
     };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use marrowgate_types::Fuel;
 use marrowgate_vm::{
     Export, Guest, Host, Import, Interrupt, Limits, LoadError, MAX_FROZEN_BYTES, Machine, Module,
     Outcome, Page, StackFrame,
@@ -29,18 +30,18 @@ impl Host for Recorder {
         guest: &mut Guest<'_>,
     ) -> Result<u32, Interrupt<u32>> {
         // Two charges, so that a step can end between them.
-        guest.charge(3)?;
+        guest.charge(Fuel(3))?;
         match (import, args) {
             (0, &[address, len]) => {
                 let bytes = guest.read_vec(address, len)?;
-                guest.charge(u64::from(len) / 64 + 2)?;
+                guest.charge(Fuel(u64::from(len) / 64 + 2))?;
                 self.0.push(bytes);
                 Ok(self.0.len() as u32)
             }
             (1, &[address, len]) => {
                 let bytes: Vec<u8> =
                     (self.0.len()..).take(len as u16 as _).map(|n| n as u8).collect();
-                guest.charge(bytes.len() as u64 / 64 + 2)?;
+                guest.charge(Fuel(bytes.len() as u64 / 64 + 2))?;
                 guest.write(address, &bytes)?;
                 Ok(0)
             }
@@ -96,10 +97,10 @@ impl Call {
 
     /// Runs one step. If the call goes on, the machine is replaced by one thawed from its bytes.
     pub(crate) fn step(&mut self, fuel: u64) -> Outcome<u32> {
-        let before = self.machine.fuel_used();
-        let outcome = self.machine.run(&mut self.host, &self.pages, fuel).unwrap();
-        assert!(self.machine.fuel_used() - before <= fuel);
-        if outcome == Outcome::OutOfFuel && self.machine.fuel_used() == before && self.thaws > 0 {
+        let before = self.machine.fuel_used().0;
+        let outcome = self.machine.run(&mut self.host, &self.pages, Fuel(fuel)).unwrap();
+        assert!(self.machine.fuel_used().0 - before <= fuel);
+        if outcome == Outcome::OutOfFuel && self.machine.fuel_used().0 == before && self.thaws > 0 {
             // Nothing ran, and the machine is one that was thawed.
             return outcome;
         }
@@ -119,10 +120,10 @@ impl Call {
     /// the call after every instruction.
     pub(crate) fn run(&mut self, steps: &[u64], limit: u64) -> Outcome<u32> {
         let (mut offered, limit) =
-            (self.machine.fuel_used(), self.machine.fuel_used().saturating_add(limit));
+            (self.machine.fuel_used().0, self.machine.fuel_used().0.saturating_add(limit));
         for step in steps.iter().cycle() {
             offered = offered.saturating_add(*step).min(limit);
-            let outcome = self.step(offered - self.machine.fuel_used());
+            let outcome = self.step(offered - self.machine.fuel_used().0);
             if outcome != Outcome::OutOfFuel || offered == limit {
                 return outcome;
             }
@@ -143,7 +144,7 @@ impl Call {
         Ending {
             frozen: (outcome == Outcome::OutOfFuel).then(|| self.machine.freeze()),
             outcome,
-            fuel: self.machine.fuel_used(),
+            fuel: self.machine.fuel_used().0,
             backtrace: self.machine.backtrace(),
             host: self.host,
             pages: self.pages,

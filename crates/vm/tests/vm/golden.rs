@@ -17,7 +17,7 @@ fn price(body: &str) -> u64 {
              (func (export "main") (param i32) {body}))"#,
         "x".repeat(64)
     ));
-    Call::main(&module, &[0]).uncut().fuel - module.start_price() - 2
+    Call::main(&module, &[0]).uncut().fuel - module.start_price().0 - 2
 }
 
 #[test]
@@ -52,8 +52,11 @@ fn each_price_is_the_published_one() {
     ] {
         assert_eq!(price(body), fuel, "{body}");
     }
-    assert_eq!(module("(module (memory 2) (table 40 funcref))").start_price(), 256 + 2 + 2048 + 10);
-    assert_eq!(LARGEST_PRICE, 67_840);
+    assert_eq!(
+        module("(module (memory 2) (table 40 funcref))").start_price().0,
+        256 + 2 + 2048 + 10
+    );
+    assert_eq!(LARGEST_PRICE.0, 67_840);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Damaged modules and damaged frozen states are refused or run, and never panic.
 
 use borsh::BorshDeserialize;
+use marrowgate_types::Fuel;
 use marrowgate_vm::{MAX_FROZEN_BYTES, Machine, NoPages, Outcome, ThawError};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -39,7 +40,7 @@ fn a_damaged_module_is_refused_or_runs_alike_under_any_cuts() {
             loaded += 1;
             let Some((_, export)) = module.exports().next() else { continue };
             let call = Call::new(&module, export, &vec![0; export.params()]);
-            let limit = module.start_price() + 4000;
+            let limit = module.start_price().0 + 4000;
             assert_eq!(call.clone().finish(&[23], limit), call.finish(&[limit], limit));
         }
     });
@@ -52,7 +53,7 @@ fn a_damaged_frozen_state_is_refused_or_is_canonical_and_runs() {
     let module = sampler();
     let total = Call::main(&module, &[1000]).uncut().fuel;
     let state_at = |fuel| Call::main(&module, &[1000]).finish(&[fuel], fuel).frozen.unwrap();
-    let states: Vec<Vec<u8>> = (module.start_price() - 1..total).map(state_at).collect();
+    let states: Vec<Vec<u8>> = (module.start_price().0 - 1..total).map(state_at).collect();
     let decode = |state: &Vec<u8>| Frozen::try_from_slice(state).unwrap();
     let offsets: Vec<u32> = states.iter().flat_map(|state| decode(state).offsets).collect();
     let mut thawed = 0;
@@ -72,7 +73,7 @@ fn a_damaged_frozen_state_is_refused_or_is_canonical_and_runs() {
             let Ok(mut machine) = Machine::thaw(&module, &bytes) else { continue };
             thawed += 1;
             assert_eq!(machine.freeze(), bytes);
-            let outcome = machine.run(&mut Recorder::default(), &NoPages, 3000).unwrap();
+            let outcome = machine.run(&mut Recorder::default(), &NoPages, Fuel(3000)).unwrap();
             assert!(!machine.backtrace().is_empty());
             if outcome == Outcome::OutOfFuel {
                 Machine::thaw(&module, &machine.freeze()).unwrap();

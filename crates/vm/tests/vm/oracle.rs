@@ -59,7 +59,7 @@ impl Oracle {
         let args: Vec<u64> = values.iter().map(bits).collect();
 
         let export = module.export(name).unwrap();
-        let limit = module.start_price() + self.limit;
+        let limit = module.start_price().0 + self.limit;
         let mut run = |steps: &[u64]| {
             let mut call = Call::new(module, export, &args);
             let outcome = call.run(steps, limit);
