@@ -9,22 +9,13 @@ use marrowgate_types::{Action, Amount, Continuation, Fuel, Timestamp, Transactio
 
 use crate::contracts::HeldCode;
 use crate::costs::TRANSFER;
-use crate::effort::{Effort, Efforts};
+use crate::effort::{Effort, Efforts, OWED_RELEASES, PLACES_SHARE, RELEASE_SHARE};
 use crate::world::World;
 use crate::{Ledger, Outcome, Result, State};
 
 /// A first run can write to every page of its memory, and pays nothing for their hashing. This is
 /// 64 MiB, or 32 pages for each of 500 computations that start together.
 const NEW_FROZEN_PAGES: usize = 16_384;
-
-/// Of the effort that is left when their turn comes, calls that wait for a place may take one part
-/// in this many, and released calls one in that many.
-const PLACES_SHARE: u64 = 4;
-pub(crate) const RELEASE_SHARE: u64 = 2;
-
-/// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
-/// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
-pub(crate) const OWED_RELEASES: u64 = 4_096;
 
 /// How many transactions have their accounts brought into the processor's cache together.
 const WARMED_TRANSACTIONS: usize = 64;

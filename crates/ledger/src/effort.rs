@@ -4,7 +4,8 @@
 //! cannot bound a block's time, and effort does. It is counted from the state and the block alone,
 //! and is in no fee. A call for which none is left waits in its contract's line, which changes no
 //! result, because a call begins when it runs. No run is cut short, so a part of a block can go
-//! past its offer by one run.
+//! past its offer by one run. Continuations take effort only for their code and pages, since
+//! `block_units` bounds their fuel.
 //!
 //! The figures are nanoseconds, and the `worst` example holds them against a clock. They are part
 //! of the protocol: changing one changes the block in which a call runs.
@@ -12,12 +13,19 @@
 use marrowgate_types::{Params, Units};
 use marrowgate_vm::Spent;
 
-use crate::block::{OWED_RELEASES, RELEASE_SHARE};
-
 /// What a block may take for each of its `ordinary_units`: 1.2 s by default.
 const BLOCK_PER_ORDINARY_UNIT: u64 = 240;
-/// Whatever continuations took, calls get one part in this many of a block's effort.
+/// Whatever the code and pages of continuations took, calls get one part in this many of a block's effort.
 const LEAST_SHARE: u64 = 8;
+
+/// Of the effort that is left when their turn comes, calls that wait for a place may take one part
+/// in this many, and released calls one in that many.
+pub(crate) const PLACES_SHARE: u64 = 4;
+pub(crate) const RELEASE_SHARE: u64 = 2;
+
+/// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
+/// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
+pub(crate) const OWED_RELEASES: u64 = 4_096;
 
 /// What a ready line may use before the next has its turn: about one slowest first run.
 const TURN: u64 = 1_000_000;

@@ -154,7 +154,7 @@ impl Execution {
         self.machine.dirty_pages().count()
     }
 
-    /// The effort of the one step that it has run since its start or thaw.
+    /// The effort of its first run.
     pub(crate) fn effort(&self) -> Effort {
         Effort::of_run(self.machine.last_step(), self.host.lookups)
     }
