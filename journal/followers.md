@@ -37,7 +37,7 @@ random walk needed no change: it fills the levels with 120, 960 and 1,860, which
 
 **Spares that shared the upstream's fate.** An upstream's answer named the followers that it fed, so a node's two spares were likely to be
 its siblings, and all were cut off together. They then had to dial, and a dial under way also kept them from a spare that had recovered.
-Now there are four spares, none below the upstream; a fit spare overtakes any dial; a late dial is used; and a lost spare is replaced
+So it got four spares, none below the upstream; a fit spare overtakes any dial; a late dial is used; and a lost spare is replaced
 only after 6 to 12 s. These were changed together, so their shares are not known.
 
 | A dial takes | | Last to join | A fifth lost: p99, last | Dials meanwhile |
@@ -63,6 +63,64 @@ network, idle and at a load average of 90, made every slot. Sixty producers with
 **The feed's priority.** Followers that dial in are served at a low priority, which protects a producer's votes. A follower has no votes,
 so it now feeds at the chain's priority. That is by reasoning: the machine was too noisy to show a difference.
 
+## Slow dials, and followers with no spare
+
+On some networks the first packet to a new peer takes seconds. With dials of up to 5 s and a limit of 3 s, the last of 2,940 joined after
+86 s: a dial that was given up was followed by one to another node, which was no nearer. With a limit of 10 s it takes 26 to 35 s.
+
+The last to recover from a loss were not the unlucky, as I had assumed when I went from four spares to five. That made no difference that
+three runs could show. It stays for the arithmetic: with four, 0.7 orphans are expected to lose all of theirs in each loss. Listing the
+stragglers showed followers that had one spare or none. There were five ways to end up so, or to be slow without one:
+
+- Half of a producer's referrals were other producers, which are always full, and the search went round among them until it had backed
+  off to 30 s. For a spare a producer now names one other, and a follower none.
+- After a minute, 2 to 5 of 2,940 still had no spare. With fewer than two the search now pauses for 1 s at most, for 64 attempts.
+- A follower whose only seed was its upstream searched from that seed alone, and so never found any. If the seed was a leaf it had
+  named nobody, and the follower died with it. A node that grants a place now names its own upstream and spares.
+- While four producers restarted in turn, each lost spare put the search off by another 6 to 12 s. A real follower stood still for 8 s.
+- Searches for a spare that failed counted as signs of a stopped chain, and slowed the search for an upstream.
+
+| The last is current after a fifth are lost | Dials of up to 2 s | Up to 5 s |
+| --- | --- | --- |
+| four spares | 2.3, 1.7 s | 7.9 s |
+| five spares | 3.2, 3.1 s | 7.6 s |
+| five, and the quicker search | 2.3, 2.1, 1.8, 1.7 s | 3.0, 4.1 s |
+
+## Floods from below
+
+A follower with a place could send anything at any rate. Its upstream checked the signatures on the thread that feeds its other followers,
+and passed all of it up. The difficulty is that an honest branch may carry the whole network's load, so no rate tells the two apart.
+Only the last of these options was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| a fixed rate for each link | it must allow full blocks, so a flood at that rate still reaches the producer, through every node between |
+| a rate earned by the weight of recent blocks | a relay that passes on a flood at its limit leaves its honest followers to share the losses above it |
+| acknowledged windows | no losses, but honest transactions queue behind junk, and a small window caps a distant branch |
+| dropping a follower whose transactions are wasted | it returns with a new key, and clients that send to two nodes make honest relays look wasteful |
+| every node admits what is forwarded, as a producer does | what goes on is new and will pay a fee, so it is load like any other. The code was there already |
+
+Admission comes after the signature check, so reading is paced as well, and the checks have a thread of their own. The pace also replaced
+the 64 MiB that strangers shared for large messages, which are now not read at all. A relay keeps what it forwards for two blocks, one
+fewer than the sender waits, or it would take the next attempt for a repeat.
+
+| Real nodes, one run each | Before | After |
+| --- | --- | --- |
+| of about 60 MB of unpayable transfers that a follower read, it relayed | 30 MB | 0.28 MB |
+| 30,000 transfers a second through one leaf and its relay: p50, p99 (load average about 50) | 1,527, 2,589 ms | 1,716, 2,836 ms |
+| the relay's processor time for those 600,600 | 9.0 s | 10.7 s |
+| an empty follower then replays 112 MB, or fetches the state | 1.7 s, 0.4 s | 1.7 s, 0.3 s |
+
+Two things went wrong on the way. A relay forgot only while its outbox was empty, which a busy one's seldom is, so what was lost above it
+stayed lost. And a closed link kept its pace while it lingered: 300 attackers that were dropped and came back had 2,267 MB read in one
+test, and 257 MB once it fell to a stranger's and they asked for a place less often.
+
+## One rule for an upstream that keeps a follower waiting
+
+Replies and transactions each had a rule, in different modules. They are one now, but with two clocks. With one clock an upstream could
+keep transactions back for ever by answering a request late now and then. Using the replies' clock only while the node is not ready would
+have let withheld batches go unpunished until it was 8 blocks behind.
+
 ## What a follower costs
 
 Four followers pinned to one core, which other programs also used, kept up with 2,000 transactions a second and a payout to 400,000 at
@@ -70,6 +128,31 @@ Four followers pinned to one core, which other programs also used, kept up with 
 being ready while the members were loaded in blocks of 1 and 2 million units. In a profile 60% of their time was the API and the inbox,
 since each took an eighth of all requests, and 21% was running blocks. So the plan to slim followers down was dropped.
 
-A producer feeds two followers however many there are, and up to four after a loss. With all load sent to four producers, each took
-0.15, 0.16 and 0.16 cores alone, and 0.15, 0.17 and 0.17 with 24 followers at the same time. It sent 256 kB/s alone and 937 with them:
-the two feeds are nearly free in processor time, but not in bytes.
+## What followers cost a producer
+
+With all load sent to four producers that fed two followers each, they took 0.15, 0.16 and 0.16 cores alone, and 0.15, 0.17 and 0.17 with
+24 followers. Each sent 256 kB/s alone and 937 with them: a feed is nearly free in processor time, but not in bytes. The reason is that a
+producer sends so little otherwise. Its own batches to all the others come to one copy of all batches, and so does every feed.
+
+The simulator counted bytes for 60 producers and 300 followers, at 2,000 transfers a second sent to all nodes by turns. The designs differ
+only in the producers' `max_followers`: 120, 8, or 0 on all but six.
+
+| Producers feed | A producer sends, mean, kB/s | The busiest |
+| --- | --- | --- |
+| nobody | 357 | 446 |
+| two followers each | 1,036 | 1,361 |
+| one each | 696 | 966 |
+| one each, but only six of them do | 389 | 3,566 |
+
+The last is within 10% on average and useless: most transactions then enter through six producers, who send them to all the others. One
+each was kept. It puts 2% of 2,940 followers on a fourth level, and recovery took 1.7 to 1.9 s against 1.7 to 1.8. Ten real producers sent
+644 kB/s each against 848 to 948, and the lag's p99 was 55 to 103 ms against 80 to 112, in three runs each.
+
+So bytes still double. To stay within 10%, each producer could send only its own batches, to at most five followers that gather from all
+60. That was not built. Those few would be strangers through whom every other follower's blocks pass, and the tree would be a level deeper.
+
+## Joining before the first checkpoint
+
+An empty follower that joined a chain of under 64 blocks took 11 s to replay the loading of 400,000 members. Earlier checkpoints would
+not cure that: at any age a joiner replays up to 63 blocks after the last one. Checkpoints would have to follow the work that blocks take
+as well as their bytes, which costs every node under load. It was left.
