@@ -79,21 +79,28 @@ between cuts, or from wasmi in the 25,000 calls that ended within the fuel and s
 
 ## Where time per fuel is uneven
 
-The aim was no operation above 3 times the median. Of 43 measured, five miss it:
+The aim was no operation above 3 times the median, which is 0.5 to 0.7 ns a fuel. **It is missed, by up to 13 times.** Eleven of the 52 rows of the
+`prices` example miss it, and they are of three kinds:
 
 | Operation | ns a fuel | Why |
 | --- | --- | --- |
-| 200,000 one-byte instructions in random order | 8 to 9 | the processor mispredicts the jump to most ops |
+| nine kinds of long code in a random order | 3.7 to 8.4 | the processor mispredicts the jump to most ops |
 | a chain of loads over 2 MiB | 5 to 7; once 66 | each waits on the cache, which other work shares |
 | a chain of `popcnt` | 3.6 to 4.4 | baseline x86-64 has no such instruction |
-| a load or a store across two pages | 1.8 to 4.1 | leaves the short path |
 
-The median is 0.5 to 0.8, and prices assume 1.25. Splitting by words instead of copying two pieces
-took the crossing load from 3.4 to 1.8, and did nothing for the store. The first two rows come
-from the processor, and any interpreter that charges 1 for a plain instruction has them. Pricing
-for them would make honest code pay ten times over. Their effect is bounded: at 9 ns, a block's
-4 million fuel of continuations takes 36 ms of a 2 s slot.
+The machine has no counters for branches, so the profile is by length. The same random unary instructions take 1.0 ns a fuel in a loop of 100 or of 1,000,
+4.6 in one of 3,000, and 6.5 and 6.9 in ones of 10,000 and 100,000. Nothing differs but whether the processor can learn their order. A missed jump
+takes about 8 ns and a plain instruction costs 1, so the aim needs at most one miss in about five instructions, whatever their order.
+
+| Design | Result | |
+| --- | --- | --- |
+| Two words and a mask for an access across pages, with no branch on its width or place | a load from 2.2 to 1.2, a store from 2.6 to 1.4 | kept |
+| Folding any run of unary instructions into three ops: a change of width, a count, and a table of 65 results | the known worst row and the `popcnt` chain fell to under the median. A shape written afterwards, of `global.get` and `memory.size` among binary instructions, took 8.1 | not kept: it cures the benchmark, and leaves the worst case where it was |
+| No jump at all: work out all 24 possible results, and pick one by index | even, at 6.1 to 8.0 ns an instruction, where jumping takes 1.1 to 1.7 in a short loop and 9.5 to 11 in a long one | not kept: it meets the ratio by making all code as slow as the worst |
+| Higher prices for loads, `popcnt` and branches | not built | the worst rows use plain instructions alone, and every honest fee would rise |
+
+The second and third are in `experiments/even-dispatch`. The guess was that one-byte instructions were the problem. Of nine more shapes, eight were
+within a factor of about two of them. So the ratio stays, and what it threatened is bounded another way: a block counts every instruction at 9 ns a fuel in its [effort](effort.md).
 
 A call pays for its code at one fuel for 8 bytes, far less than the 20 ns a byte that loading it
-takes. So the ledger caches loaded modules, which can hold 65 times their size, and bounds the
-distinct code that one block may start.
+takes. So the ledger caches loaded modules, which can hold 65 times their size, and counts their loading as effort too.

@@ -35,7 +35,7 @@ Prices that fit honest use were not enough. Each of these was found by asking wh
 | Attack | Effect | Bound |
 | --- | --- | --- |
 | Keys that part ways at every nibble, 500 branches deep | measured: 54 ns a fuel for writes, 30 for reads | each branch beyond 16 is charged: now 4.6 to 5.3, and 1.5 |
-| Calls to many large modules, so that none is cached | loading takes up to 96 ns a byte, and a call pays 1 fuel for 8 | a block starts at most 2.5 MB of distinct code, counted as if cold; further calls wait |
+| Calls to many large modules, so that none is cached | loading takes up to 96 ns a byte, and a call pays 1 fuel for 8 | each module takes a block's [effort](effort.md) as if it were cold; further calls wait |
 | 500 first runs that each touch all their pages | a gigabyte to hash in one block | no more places once a block has frozen 64 MiB |
 | Start and cancel in the same block, over and over | a freeze for each pair | a place that a cancel frees is free from the next block |
 | The largest output in every call, at the price of a copy | a gigabyte of receipts in a block | 25 fuel a byte and 4 KiB; a failure's stack is cut to what the call has paid for |
@@ -50,7 +50,5 @@ Where a fee cannot carry a cost, because the cost depends on a cache or a cut, t
 
 - Writes at the greatest depth take 3.0 ns a fuel, against a median of 1.0 for host calls. They took 4.5 to 5.3 until keys were compared by words and
   branches copied without their empty slots. A higher price would not fit a least step.
-- The interpreter's slowest code, at 6.6 to 9 ns a fuel, can also fill `ordinary_units` with short calls. By arithmetic such a block takes over 10 s. No price was changed for it.
+- No price covers the interpreter's slowest code, a cold module or a key that is not in the cache. [effort.md](effort.md) is about what bounds those.
 - One long call can dig a deep tree and use it at the shallow price. That is confined to `block_units`.
-- Continuations do not count against the code bound. Forty steps on cold, awkward modules of the largest size would take about half a second, ahead of the slot.
-- Prices assume that the state is in memory. A cold disk makes a read dearer, and that was not measured.

@@ -70,13 +70,9 @@ That pair overstates the gain. Three quiet pairs against the baseline, with 4 pr
 
 ## The default `ordinary_units`
 
-It stays at 5,000,000. That is 58,000 transfers a second, or 65% of the 90,000 above. A block full of calls
-that each use their whole step runs for 0.99 s if they compute, and 1.26 s (1.65 at worst) if they write new keys.
-
-The third to spare does not cover everything. A full share of released calls adds a fifth to such a block.
-If no sender is ever seen twice, each transfer costs 5.5 µs more, which implies a peak near 72,000.
-Lowering the default to cover both would put 50,000 transfers a second out of reach, so a block that is
-too slow is left to the rule that halves the next proposal.
+It stays at 5,000,000. That is 58,000 transfers a second, or 65% of the 90,000 above. If no sender is ever seen twice, each transfer
+costs 5.5 µs more, which implies a peak near 72,000. A default low enough to cover calls too would put 50,000 transfers a second out of
+reach, so calls have a bound of their own: see [effort.md](effort.md).
 
 ## Not tried
 
