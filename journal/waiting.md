@@ -45,21 +45,57 @@ Each call copied a path of the line's tree, so both ends of a line are now gathe
 The profile is flat, led by misses of the processor's cache in tree walks. A line is written in order, but the table that finds a call by sender and nonce, for
 cancels and receipts, is written at random.
 
-**Still missed.** On four real producers with 2 cores each, 500,000 calls in 10 s took the ordinary p99 from 2,091 to 2,865 ms, against an aim of 5%. Blocks took 145 ms on
-average to execute, against 20, which alone is 6%. The rest was not separated. In a profile of a smaller burst, execution was 12% of the node's time, and the API, signature checks and the inbox 77%; a side pool
-would pay those too. The load generator also had only 2 cores.
+## Keeping a crowd off the slot
+
+500,000 calls in 10 s raised the ordinary p99 by 15%, against an aim of 5%, which is 105 ms. The slowest 1% are those who just missed a block,
+so the p99 moves by about as much as the slower blocks take from their slot to final. **The wrong guess was that waiting itself, or checking
+the crowd's signatures, cost something.** Block by block, with three producers on 2 cores each of a shared machine, only parking and release did:
+
+| A block of 4,000 transactions that | Executes, ms | Logs its outcome | Slot to final |
+| --- | --- | --- | --- |
+| has 500,000 waiting, or none | 11 to 35 | 1 to 9 | 29 to 59 |
+| parks 52,000 | 161 to 255; once 490 | 73 to 100 | 313 to 443; once 665 |
+| releases 19,600 | 151 to 329 | 10 to 39 | 197 to 405 |
+| *now:* parks 11,800 | 58 to 146 | 6 to 45 | 97 to 200 |
+| *now:* has released 9,800 ahead of its slot | 17 to 52 | 5 to 44 | 63 to 154 |
+
+**Release** depends on the parent state, but for one thing: a call can read the time, and the leader picks that.
+
+- A node could guess the time, if leaders always stamped the start of their slot. No rule of the ledger would change. But a wrong guess runs the
+  calls twice, and guesses go wrong just when the chain is already late, or when a leader wants them to. Not built.
+- Or the rule changes: these calls see the earliest time that their block may have. That is a few milliseconds early as a rule, it never
+  goes back, and after missed slots it lags for one block. A deadline is judged by when the call was parked, which is exact. This was chosen.
+
+**Parking** depends on which batches the leader names.
+
+- The leader could announce them a second early, for everyone to run ahead. That is a new message and a new way to lie, and the table
+  shows that it removes only half: logging, syncing and indexing 52,000 receipts took another 150 ms or so. Not built.
+- Or fewer go into a block. This was chosen: an eighth of the block by size. Size and not weight, because a parked call runs nothing,
+  and by weight votes would have been parked three times slower than cheap calls. It is the leader's policy, so no format changed.
+
+The p99 now rises by 3.1, 3.1 and 5.0%; [docs/performance.md](../docs/performance.md#waiting-calls) has the runs. In the worst of them a block of the arrival
+executed in 86 ms on average, against 63 and 69 in the others. A smaller share would buy more margin, at this price:
+
+| 500,000 calls | Before | Now |
+| --- | --- | --- |
+| until all are parked | 20 s | 86 s |
+| from the unlock until all are final | 50 s | 102 s |
+| the same for 50,000 | 4 s | 10 s |
+
+Until it is parked, a call is on one node's disk only, and has no time of arrival on the chain: a vote sent into such a crowd a minute before
+its deadline can be late. A chain takes about 6,000 such calls a second for good, and a node that holds 128 MiB of them says to retry.
+Authors hold back what two blocks will not take. Otherwise batches would wait in the mesh for the 8 blocks after which they are sent again.
 
 ## How fast to release
 
-The first idea was to let released calls use whatever new transactions leave of the ordinary budget. On a quiet chain that puts all 50,000
-in one block, and its ordinary transactions wait a second longer. So release has a fixed share, a fifth of the ordinary budget. That is about the least
-that clears 50,000 calls in 15 blocks when each uses its whole first step. Cheap calls take 3 blocks of 280 to 410 ms.
+The first idea was to let released calls use whatever new transactions leave. On a quiet chain that puts tens of thousands into one slot, and its
+ordinary transactions wait for them. So release gets half of a block's effort, ahead of the slot, and as a rule no more. There are two exceptions.
 
-A fixed share alone loses to a flood: a block can park five times what it releases. So a call that joins a moving line adds its own weight to
-the share. It was counted in the block's weight as if it would run, and the call at the front runs in its place. The line then shrinks by
-the fixed share in every block, however fast it fills, and a block's work stays within its weight and that share.
+Heavy calls are few to a block, and half would take too long over 50,000. So a block that has released fewer than 4,096 goes on after its
+transactions. And a busy contract that once has a line would be held to half for ever, since all new calls join the back. So for each call that
+joins a moving line, one at the front may run in its place.
 
-Ready lines take one call each in turn, and the round goes on where the last block stopped. So a line of 20 is not stuck behind one of 500,000.
+Ready lines take turns, and the round goes on where the last block stopped. So a line of 20 is not stuck behind one of 500,000.
 
 ## Cancelling with no money
 
