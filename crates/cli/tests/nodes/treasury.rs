@@ -82,7 +82,7 @@ impl Office {
     /// Starts a command, and returns it with its transaction once the node has that.
     fn pending(&self, key: &str, words: &str) -> (Running, TxId) {
         let mut command = command(self.dir(), &self.words(key, words));
-        command.args(["--json", "--wait", "none"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = Running(command.spawn().unwrap());
         let mut lines = BufReader::new(child.0.stderr.as_mut().unwrap()).lines();
         let call =
@@ -94,7 +94,9 @@ impl Office {
 
     /// Has commands send before a block holds any of them, and returns what each then follows.
     fn race(&self, commands: [(&str, &str); 2]) -> [TxId; 2] {
-        let racers = self.without_blocks(|| commands.map(|(key, words)| self.pending(key, words)));
+        let racers = self.without_blocks(|| {
+            commands.map(|(key, words)| self.pending(key, &format!("{words} --wait none")))
+        });
         racers.map(|(mut child, _)| {
             let mut printed: Value =
                 serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
@@ -323,6 +325,21 @@ fn a_spare_approval_whose_command_was_killed_is_cancelled_by_running_it_again() 
     assert_eq!(calls[0], calls[1]);
     office.run(if calls[0] == sent[0] { "ann" } else { "bob" }, &format!("cancel {}", calls[0]));
     office.assert_nothing_is_paid(treasury);
+}
+
+#[test]
+fn of_two_tallies_that_are_sent_at_once_the_second_is_cancelled() {
+    let (office, treasury) = slow_office(3);
+    let ballot = |verb| format!("treasury ballot {verb} {treasury} --id agm");
+    office.run("ann", &format!("{} Merge?", ballot("open")));
+    office.run("ann", &ballot("close"));
+    let racers =
+        office.without_blocks(|| [(); 2].map(|()| office.pending("ann", &ballot("tally"))));
+    let client = office.network.client(0);
+    let failure = |call| block_on(client.transaction(call)).unwrap()?.failure;
+    let spare = support::until("a cancel", || racers.iter().find_map(|(_, call)| failure(*call)));
+    assert_eq!(spare.code, "cancelled");
+    assert_eq!(block_on(client.computations()).unwrap().computations.len(), 1);
 }
 
 #[test]
