@@ -35,7 +35,6 @@ Hashing frozen state, the scheduler and the landing do not appear, because steps
 
 - **Blocks full of calls are too slow for these machines.** While the members were loaded, three blocks
   of the full `ordinary_units` needed three to five rounds. The budget was chosen from transfers, and from
-  calls timed on a faster processor. Either calls should weigh more, or the budget should fall, and
-  the release of waiting calls depends on it too.
+  calls timed on a faster processor. Calls now have [a bound of their own](effort.md).
 - **The worst 10 s is 2,975 ms**, just inside the aim of 3 s. The kill costs its block 500 ms.
 - **500,000 waiting calls** raise the p99 by 15%, where 50,000 raise it by under 1%.

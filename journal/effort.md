@@ -45,7 +45,7 @@ The times are medians, on a shared 32-core AMD EPYC.
 
 ## What it costs, and what is left
 
-- An honest block of calls uses a fraction of the time that it is counted for. An import of 400,000 takes 56 blocks, where its weight would fit in 8.
+- An honest block of calls uses a fraction of the time that it is counted for. An import of 400,000 takes 56 blocks, where its weight would fit in 9.
   A chain that raises `block_units` has accepted slow blocks, and its calls get as much time as its continuations.
 - 50,000 waiting calls clear in 15 blocks if each uses up to 70 units of instructions, and votes take 13. Calls that compute for a whole first step take 50.
   Fifteen blocks for those would be 3.7 s each at the worst.
