@@ -121,6 +121,9 @@ Replies and transactions each had a rule, in different modules. They are one now
 keep transactions back for ever by answering a request late now and then. Using the replies' clock only while the node is not ready would
 have let withheld batches go unpunished until it was 8 blocks behind.
 
+With one place on each producer, the place that a follower has just left is often the only free one at the top. In one seed of 100,000 a
+follower went back to the same producer six times, and healing took 71 s. It now passes that node over for four heartbeats.
+
 ## What a follower costs
 
 Four followers pinned to one core, which other programs also used, kept up with 2,000 transactions a second and a payout to 400,000 at

@@ -43,6 +43,9 @@ const REFUSALS_PER_PAUSE: u32 = 16;
 /// doubles with each attempt, up to so many heartbeats.
 const HASTY_DEAD_ENDS: u32 = 8;
 const LONGEST_PAUSE_BEATS: u32 = 8;
+/// An upstream that kept a follower waiting now has the likeliest free place, so it is passed over
+/// for this long. It may be blameless, and the only node there is.
+const AVOIDED_BEATS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -191,6 +194,8 @@ impl Replica {
             self.leave(upstream);
             if starved {
                 self.follower.starvation = Starvation::default();
+                let until_ms = self.uptime_ms + AVOIDED_BEATS * heartbeat_ms(&self.params);
+                self.peers.shunned.insert(upstream, until_ms);
             }
             (self.follower.next_ms, self.follower.failures) = (self.uptime_ms, 0);
         }

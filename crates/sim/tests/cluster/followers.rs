@@ -225,6 +225,19 @@ fn a_follower_with_no_spare_leaves_an_upstream_that_keeps_chunks_back() {
 }
 
 #[test]
+fn a_follower_does_not_go_straight_back_to_an_upstream_that_kept_it_waiting() {
+    let mut net = Net::new(1, 1);
+    net.tamper = Some(Box::new(|_, _, it| (!matches!(it, Message::Transactions(_))).then_some(it)));
+    net.pay(1, ALICE, 1);
+    let alone = |net: &Net| related(net, 1, Relation::Upstream).is_empty();
+    net.until("it has left", 20_000, alone);
+    net.run_ms(500);
+    assert!(alone(&net), "any other node has time to take it on");
+    net.tamper = None;
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
 fn a_follower_outlives_its_only_seed() {
     let mut net = Net::new(4, 1);
     restart_with_seed(&mut net, 0);
