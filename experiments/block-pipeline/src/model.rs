@@ -218,7 +218,10 @@ impl Model {
                     self.blocks.entry(block.height).or_default().final_us = self.now_us;
                 }
                 Action::Halt(halt) => panic!("{halt}"),
-                Action::Publish(_) | Action::Dial(_) | Action::Disconnect { .. } => {}
+                Action::Publish(_)
+                | Action::Dial(_)
+                | Action::Disconnect { .. }
+                | Action::Pace { .. } => {}
             }
         }
     }
