@@ -126,3 +126,8 @@ recorder's own dividend to 20,000 members, which ended after 390 s, when the fau
 members, seven dividends landed in 308 s. The record of such a run takes 80 MB, and 22 s to check.
 
 A lost run on many machines is dear, so a part of the recorder that fails no longer stops the others. The run is then called incomplete.
+
+**What it found.** No broken promise. Six runs of 90 to 100 s, with 4 to 10 producers and 3 followers on one shared machine, held 355,538
+transactions. So far as power cuts and partitions go these say nothing, since a killed process keeps its unsynced writes. Beside the bench,
+223 of the bench's calls to an unlocked contract were parked while the recorder loaded its members, and the bench called each a violation.
+That is the bound on a block's effort at work, so a bench beside the recorder needs `load.crowded`.
