@@ -49,6 +49,12 @@ What it costs:
 Two rules keep most traffic away from the layers. A credit never reads them, and a debit reads them only if the base falls short.
 A computation keeps up to 256 credits in its frozen state and lands them directly, so small ones never start a sweep.
 
+## Folding a stretch at once
+
+When no credit is staged, the sweep takes all that it passes, so it removes that stretch of the tree whole instead of key by key. While a payout is live it still goes by key.
+A payout to 400,000 at the default `block_units` then folds in 3.3 to 3.5 ms a block on real nodes, where it took 4.0 to 4.8 (three runs each, in turn).
+[state-store.md](state-store.md#ten-million-members) has the figures for 10 million.
+
 ## What is still missed
 
 When members hold enough to pay without the dividend, the landing block is 9 to 18% slower than one with no payout, at 400,000 and 4 million accounts and when

@@ -90,15 +90,44 @@ to 7.2 ns a fuel. Meeting a waiting chunk now ends the batch.
 With the packs dropped from the system's cache ten times a second, a block's 40 steps took 242 ms, and 657 at worst, against 18. They already run ahead of the
 slot, with nearly 2 s in hand, so a prefetch would shorten no wait. It was not built.
 
+## Ten million members
+
+The aim is that 10 million members cost at most twice what 400,000 do, for each member paid and for a block. A member's payment seemed to take 3 to 3.5 times as long.
+
+**Most of that gap was in the measuring.** The smaller figure left out its checkpoint, and both came from nodes that shared a processor's caches with other work. The treasury's
+`members` example counts checkpoints and pruning at both sizes. On a quiet machine it gave 3.2 and 3.6 µs before anything was changed.
+
+The profile of a real node paying 10 million was flat: execution 55 to 61%, checkpoints 13 to 17%, pruning 7%, and no function above 6%. But the cache's functions were all over it. The register
+as it was listed, the credits as they were written and again as they were swept, and the accounts as they were written each went through a cache of a fifth of their size or less, and were
+mostly evicted before a second use. Then the sweep looked every credit up again, to remove it.
+
+Medians of three runs, old and new in turn, on 2 cores of a quiet AMD EPYC (Zen 3). The transfers are 4,000 a block, between uniform accounts.
+
+| | µs a member, 400,000 | 10 million | Block, ms, 400,000 | 10 million |
+| --- | --- | --- | --- | --- |
+| before | 3.23 | 3.64 | 27.3 | 56.6 |
+| **a bucket that is only passed evicts nothing, and a sweep removes its stretch whole** | 2.46 | 2.81 | 22.2 | 57.8 |
+| and cold chunks are read in batches (`experiments/batched-reads`) | 2.61 | 2.98 | 24.0 | 56.8 |
+
+- `remove_range` follows only the two ends of the stretch, and drops the branches between them unread. The roots are the same as before. The first version left the dropped chunks in the
+  cache, and a node's peak during a payout to 400,000 rose from about 285 to 326 MB. They are now taken out.
+- It costs nothing that was seen elsewhere: at 50,000 transfers a second the busiest of 4 nodes took 1.29 to 1.40 cores before, and 1.22 to 1.28 with both changes.
+- **The wrong guess was that cold reads are the cost of a block.** BLAKE3 on single chunks was the largest line of the profile, at 13%. Batches brought all of BLAKE3 down to 6%, and the
+  block took as long as before. With call graphs, fetching cold chunks is a tenth of the time.
+- Huge pages took a block at 10 million from 73 and 75 ms to 65 and 71, on a loaded machine. That does not pay for their memory.
+
 ## Still missed
 
-The aim is that 10 million members cost at most twice what 400,000 do. On real nodes with skewed traffic, blocks at 4 million took 1.0 to 1.6 times as long. With uniform
-senders the ledger takes 2.8 times as long at 10 million for 4,000 transfers, and 6 times for 100,000: among a million buckets they share almost nothing, so each transfer
-reads, checks, copies, hashes and writes chunks of its own. A member's payment takes 7 to 8 µs at 4 and 10 million, against 2.3 at 400,000, where the register is in the
-cache and the credits are folded before any checkpoint writes them.
+Blocks of uniform transfers take 2.6 times as long at 10 million, and their processor time, with checkpoints and pruning, is 3.6 times. The ratio was 2.1 before the change above, which
+happened to help only the smaller state. By arithmetic, 8,000 uniform accounts lie in about 11,500 chunks at 400,000 and 19,000 at 10 million, so the shape alone gives 1.7. At 400,000
+the same chunks change again before a checkpoint comes, and at 10 million nearly every one is read, written and later pruned.
 
-No one place is left to fix. In the profile of loading millions of members, following links to dirty chunks is 9%, entering and rewriting branches 9%, BLAKE3 7%, allocation 8%,
-and checkpoints and pruning 22%. Links that carry no reference count would remove much of that, but dirty chunks would then need a collector of their own. That was not built.
+No one place is left to fix. Of such a block's processor time, rewriting paths is 23%, looking accounts up 19%, pruning 18% and checkpoints 17%; hashing and freeing are most of the rest. The hottest
+lines are loads that miss the processor's cache. Two designs were not built:
+
+- Links that carry no reference count would spare a miss for each sibling of a changed chunk, but dirty chunks would then need a collector of their own.
+- A small tree of recently changed accounts in front of the large one would spare rewriting branches. A debit must still read its bucket, and with uniform traffic the merge still rewrites a
+  bucket for each account. Every proof would need two paths.
 
 ## What the tests were shown to catch
 
