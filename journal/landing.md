@@ -52,7 +52,7 @@ A computation keeps up to 256 credits in its frozen state and lands them directl
 ## Folding a stretch at once
 
 When no credit is staged, the sweep takes all that it passes, so it removes that stretch of the tree whole instead of key by key. While a payout is live it still goes by key.
-A payout to 400,000 at the default `block_units` then folds in 3.3 to 3.5 ms a block on real nodes, where it took 4.0 to 4.8 (three runs each, in turn).
+A payout to 400,000 at the default `block_units` then folds in 3.3 to 3.5 ms a block on real nodes, where it took 4.0 to 4.8 (three runs each, in turn, with the batched reads that were later dropped).
 [state-store.md](state-store.md#ten-million-members) has the figures for 10 million.
 
 ## What is still missed

@@ -102,10 +102,11 @@ as it was listed, the credits as they were written and again as they were swept,
 mostly evicted before a second use. Then the sweep looked every credit up again, to remove it.
 
 Medians of three runs, old and new in turn, on 2 cores of a quiet AMD EPYC (Zen 3). The transfers are 4,000 a block, between uniform accounts.
+The old code, run twice in each turn, differed from itself by up to 6%.
 
 | | µs a member, 400,000 | 10 million | Block, ms, 400,000 | 10 million |
 | --- | --- | --- | --- | --- |
-| before | 3.23 | 3.64 | 27.3 | 56.6 |
+| before | 3.16 | 3.58 | 25.7 | 57.0 |
 | **a bucket that is only passed evicts nothing, and a sweep removes its stretch whole** | 2.46 | 2.81 | 22.2 | 57.8 |
 | and cold chunks are read in batches (`experiments/batched-reads`) | 2.61 | 2.98 | 24.0 | 56.8 |
 
@@ -118,7 +119,7 @@ Medians of three runs, old and new in turn, on 2 cores of a quiet AMD EPYC (Zen 
 
 ## Still missed
 
-Blocks of uniform transfers take 2.6 times as long at 10 million, and their processor time, with checkpoints and pruning, is 3.6 times. The ratio was 2.1 before the change above, which
+Blocks of uniform transfers take 2.6 times as long at 10 million, and their processor time, with checkpoints and pruning, is 3.6 times. Blocks of 100,000 take 6.6 times as long. The first ratio was 2.2 before the change above, which
 happened to help only the smaller state. By arithmetic, 8,000 uniform accounts lie in about 11,500 chunks at 400,000 and 19,000 at 10 million, so the shape alone gives 1.7. At 400,000
 the same chunks change again before a checkpoint comes, and at 10 million nearly every one is read, written and later pruned.
 
