@@ -136,6 +136,8 @@ pub(super) struct Record {
     unit_price: Amount,
     /// See `Load::crowded`.
     crowded: bool,
+    /// The last block that the bench's own computations can have crowded, by starting together.
+    crowded_until: Height,
 }
 
 impl Record {
@@ -159,6 +161,7 @@ impl Record {
             generator_lag: 0,
             unit_price: params.unit_price,
             crowded,
+            crowded_until: Height::ZERO,
         }
     }
 
@@ -259,6 +262,10 @@ impl Record {
                 {
                     self.book.credit(account, amount);
                 }
+                if outcome.status == TxStatus::Running {
+                    // Calls that found no effort left form a line, which the next block clears.
+                    self.crowded_until = height.next();
+                }
                 progress.send_modify(|progress| {
                     progress.first.get_or_insert((height, outcome.status));
                     progress.end = outcome.status.has_ended().then_some((height, *outcome));
@@ -283,7 +290,8 @@ impl Record {
                     self.longest_line = self.longest_line.max(self.line.len());
                     return Ok(());
                 }
-                if self.crowded && outcome.status == TxStatus::Waiting {
+                let crowded = self.crowded || height <= self.crowded_until;
+                if crowded && outcome.status == TxStatus::Waiting {
                     return Ok(());
                 }
                 self.calls_run[usize::from(waits)] += u64::from(succeeded);
