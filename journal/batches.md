@@ -74,3 +74,17 @@ read back. Restart, fork switch and state sync then need no code of their own.
 
 Four real producers on one shared machine were offered 110,000 transfers a second for 20 s. Blocks stayed
 full at about 110,000 transactions, at most 2.4 s apart, and the largest node used 873 MB.
+
+The pool first held four blocks. Offered twice its capacity, one producer then gave every accepted transaction a wait of three slots that bought
+nothing, since one block in hand is enough to fill the next:
+
+| The pool holds | Final a second | p50, p99 | Most resident |
+| --- | --- | --- | --- |
+| 4 blocks, one run of 5.5 minutes | 57,709 | 6.5, 8.2 s | 1,266 MB |
+| **2 blocks**, three runs of 8 to 12 | 57,825 to 57,884 | 2.5, 4.0 to 4.3 s | 938 to 1,051 MB |
+
+One block would not do, because a block stays in the pool until it is confirmed. The price of two is that a burst of more than that, sent to one node, is told to retry sooner.
+
+Resident memory crept up in some runs, and **the wrong guess was a leak**. An allocator that counts live bytes by size showed none: in
+each 40 s from the second to the tenth minute the mean was 534 to 575 MB, with 35 million transactions gone through. For five minutes about 40 MB moved from blocks of 256 to 511 bytes
+to blocks of 512 to 1,023, and then stayed. The 200 to 300 MB above the live bytes are the allocator's; why they grew in one run of three was not found.

@@ -27,9 +27,20 @@ Hashing frozen state, the scheduler and the landing do not appear, because steps
 - The bench assumed that the first of 499 computations would start in its first block. A block freezes
   only 64 MiB of new computations, so it can start several blocks late, and the first soak died of it.
 - Memory was blamed on the state's cache. It was the allocator's huge pages: 730 MB against 420 without.
-- The heaps are not full from the start. On guaranteed steps alone, filling 2 MB takes about 28 steps,
-  or 560 blocks, so only about the last third of the payout ran beside a full gigabyte. That third
-  includes the wipe, the landing, the rush and the kill.
+- The heaps were taken to be full from the start. On guaranteed steps alone, making 2 MB of random words took about 28 steps,
+  or 560 blocks, so in the first whole day only the last third of the payout ran beside a full gigabyte.
+
+## Filling a gigabyte in a minute
+
+Spare units cannot do it: 499 heaps at 7,000 units are 350 whole blocks, or 12 minutes. A cheaper generator cannot either, since a word costs at least 8 fuel
+to make and store. But `memory.copy` costs 1 fuel for 32 bytes. So a computation makes three pages of random words, and copies each of its other pages
+from a different offset in them. That takes at most three steps, and 499 heaps were full within 32 blocks. The bench asks a node what each computation
+holds, calls the payout only then, and reports the sum: 1,007 MB at the start and at the end, in a run of all 799 blocks on one producer with short slots.
+
+No two pages are equal, in one heap or in two, and no page can be compressed. A whole heap could be, at first. The state stores, hashes and sends each page
+by itself and compresses nothing, so a node's cost is that of random bytes. Each write then puts about 185 new random words into its page, where it used to spend that fuel on arithmetic.
+
+Among 3 producers of 2 cores, the minute of filling took a node to 661 MB, against 560 afterwards.
 
 ## What it left open
 
@@ -37,4 +48,3 @@ Hashing frozen state, the scheduler and the landing do not appear, because steps
   of the full `ordinary_units` needed three to five rounds. The budget was chosen from transfers, and from
   calls timed on a faster processor. Calls now have [a bound of their own](effort.md).
 - **The worst 10 s is 2,975 ms**, just inside the aim of 3 s. The kill costs its block 500 ms.
-- **500,000 waiting calls** raise the p99 by 15%, where 50,000 raise it by under 1%.
