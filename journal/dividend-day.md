@@ -40,7 +40,7 @@ holds, calls the payout only then, and reports the sum: 1,007 MB at the start an
 No two pages are equal, in one heap or in two, and no page can be compressed. A whole heap could be, at first. The state stores, hashes and sends each page
 by itself and compresses nothing, so a node's cost is that of random bytes. Each write then puts about 185 new random words into its page, where it used to spend that fuel on arithmetic.
 
-Among 3 producers of 2 cores, the minute of filling took a node to 661 MB, against 560 afterwards.
+Among 3 producers of 2 cores, the minute of filling took a node to 661 and 694 MB in two runs, against 550 to 560 afterwards.
 
 ## What it left open
 
