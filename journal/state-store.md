@@ -115,6 +115,8 @@ The old code, run twice in each turn, differed from itself by up to 6%.
 - It costs nothing that was seen elsewhere: at 50,000 transfers a second the busiest of 4 nodes took 1.29 to 1.40 cores before, and 1.22 to 1.28 with both changes.
 - **The wrong guess was that cold reads are the cost of a block.** BLAKE3 on single chunks was the largest line of the profile, at 13%. Batches brought all of BLAKE3 down to 6%, and the
   block took as long as before. With call graphs, fetching cold chunks is a tenth of the time.
+- Real nodes on the shared machine do not show the gain. Paying and folding 10 million beside the traffic took a node 68 processor seconds before and 68 after, and 53 in a run with batched
+  reads and the nodes' files in memory. Those are single runs, and runs of one version differ by as much.
 - Huge pages took a block at 10 million from 73 and 75 ms to 65 and 71, on a loaded machine. That does not pay for their memory.
 
 ## Still missed
