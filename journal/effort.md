@@ -41,6 +41,10 @@ The times are medians, on a shared 32-core AMD EPYC.
   block ran 168 calls instead of 959, whoever had sent them. Loading is now effort like the rest, and no line stops the others.
 - **"One call for each line is fair."** On real nodes, an honest contract that had been parked once was then one line among 25, each turn of the others taking a
   millisecond. The run did not end in five minutes. A turn is now a millisecond of effort, and the honest line empties.
+- **"Then turns are equal."** Loading a large module takes 25 ms, and cannot be cut short. Twelve such lines are more code than a block holds on to, so each
+  was loaded again in every round, and a line whose own 75 KB had been let go spent its whole turn on loading them. It ran 4 calls a block, where alone it ran 31,000.
+  A turn is now longer by its own loading, or by the mean loading of the turns before it, and that line runs 1,470. Turns of a fixed 27 ms would also be equal,
+  but a short line would wait that long for each other line. The mean starts afresh in each release, so the line that happens to be first gets a plain turn.
 - **"Writes are the dear host calls."** For their fuel, reads that miss the cache are dearer.
 
 ## What it costs, and what is left

@@ -11,7 +11,7 @@ use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params, encode};
 use marrowgate_vm::{Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
-use crate::effort::{Effort, Efforts};
+use crate::effort::Efforts;
 use crate::host::IMPORTS;
 use crate::table::{Row, decode};
 use crate::{Fault, Result};
@@ -110,7 +110,7 @@ impl HeldCode {
         if let Some(held) = self.modules.get(&code_hash) {
             return held.clone().map_or_else(|| modules.of(contract), Ok);
         }
-        effort.spend(Effort::of_loading(code_bytes));
+        effort.spend_on_loading(code_bytes);
         if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
             *self = Self::default();
         }

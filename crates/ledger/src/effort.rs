@@ -27,7 +27,7 @@ pub(crate) const RELEASE_SHARE: u64 = 2;
 /// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
 pub(crate) const OWED_RELEASES: u64 = 4_096;
 
-/// What a ready line may use before the next has its turn: about one slowest first run.
+/// What a ready line may use, beside loading, before the next has its turn: about one slowest first run.
 const TURN: u64 = 1_000_000;
 
 /// Code in which the processor can foresee no instruction.
@@ -64,14 +64,6 @@ impl Effort {
         Self(START_PER_FUEL * start.0 + host + INSTRUCTION_PER_FUEL * instructions.0)
     }
 
-    pub(crate) fn of_loading(code_bytes: u64) -> Self {
-        Self(LOADING_PER_BYTE * code_bytes)
-    }
-
-    pub(crate) fn of_turn() -> Self {
-        Self(TURN)
-    }
-
     pub(crate) fn of_handling(units: Units) -> Self {
         Self(HANDLING_PER_UNIT * units.0)
     }
@@ -99,11 +91,13 @@ pub(crate) struct Efforts {
     left: u64,
     /// How much of that is kept for the later parts of the block.
     kept: u64,
+    /// What loading modules has taken so far.
+    loading: u64,
 }
 
 impl Efforts {
     pub(crate) fn new(params: &Params) -> Self {
-        Self { left: Effort::of_block(params).0, kept: 0 }
+        Self { left: Effort::of_block(params).0, kept: 0, loading: 0 }
     }
 
     /// Steps that are due run whatever they take, and must not shut calls out.
@@ -120,16 +114,43 @@ impl Efforts {
         self.left > self.kept
     }
 
-    /// What will be left once `effort` more is spent.
-    pub(crate) fn after(&self, effort: Effort) -> Effort {
-        Effort(self.left.saturating_sub(effort.0))
-    }
-
-    pub(crate) fn is_on_offer_above(&self, mark: Effort) -> bool {
-        self.is_on_offer() && self.left > mark.0
-    }
-
     pub(crate) fn spend(&mut self, effort: Effort) {
-        self.left = self.after(effort).0;
+        self.left = self.left.saturating_sub(effort.0);
+    }
+
+    pub(crate) fn spend_on_loading(&mut self, code_bytes: u64) {
+        let effort = LOADING_PER_BYTE * code_bytes;
+        self.loading += effort;
+        self.spend(Effort(effort));
+    }
+}
+
+/// Measures out the turns of ready lines.
+///
+/// Loading a module cannot be cut short, and can take 26 turns. So a turn is longer by its own
+/// loading, or by the mean loading of the turns before it if that is more. Otherwise lines with
+/// large modules would take nearly everything.
+pub(crate) struct Round {
+    turns: u64,
+    loading_before: u64,
+    mean_loading: u64,
+    at_turn_start: Efforts,
+}
+
+impl Round {
+    pub(crate) fn new(now: &Efforts) -> Self {
+        Self { turns: 0, loading_before: now.loading, mean_loading: 0, at_turn_start: now.clone() }
+    }
+
+    pub(crate) fn start_turn(&mut self, now: &Efforts) {
+        self.mean_loading = (now.loading - self.loading_before) / self.turns.max(1);
+        self.turns += 1;
+        self.at_turn_start = now.clone();
+    }
+
+    pub(crate) fn turn_goes_on(&self, now: &Efforts) -> bool {
+        let start = &self.at_turn_start;
+        let length = TURN + self.mean_loading.max(now.loading - start.loading);
+        now.is_on_offer() && start.left - now.left < length
     }
 }

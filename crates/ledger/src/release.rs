@@ -7,7 +7,7 @@ use marrowgate_types::Address;
 
 use crate::block::Block;
 use crate::calls::FirstRun;
-use crate::effort::Effort;
+use crate::effort::{Effort, Round};
 use crate::lines::{NO_LINE, Turn};
 use crate::prepaid::Progress;
 use crate::{Entry, Result, Status, Wait};
@@ -30,14 +30,15 @@ impl Block {
     /// run. Turns are equal in effort, so a line of cheap calls does not crawl at the pace of lines
     /// of slow ones.
     pub(crate) fn release(&mut self, mut most: u64) -> Result<()> {
+        let mut round = Round::new(&self.effort);
         while most > 0
             && self.effort.is_on_offer()
             && let Some(contract) = self.world.lines.next_ready()?
         {
             self.world.lines.header.last_released = Some(contract);
-            let turn_ends = self.effort.after(Effort::of_turn());
+            round.start_turn(&self.effort);
             while most > 0
-                && self.effort.is_on_offer_above(turn_ends)
+                && round.turn_goes_on(&self.effort)
                 && self.world.turn(contract)? == Some(Turn::Ready)
             {
                 self.run_head(contract, false)?;

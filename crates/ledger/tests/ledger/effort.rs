@@ -81,6 +81,28 @@ fn a_line_of_cheap_calls_gets_as_much_effort_as_each_line_of_slow_ones() {
 }
 
 #[test]
+fn lines_whose_code_is_loaded_again_in_every_round_leave_a_cheap_line_its_share() {
+    let mut chain = Sandbox::new();
+    chain.fund(bob(), RICH);
+    let call = |contract| sandbox::call(contract, "run", Vec::new());
+    // More code than a block holds on to.
+    let others: Vec<_> = (0..12).map(|index| chain.deploy(bob(), &large(index, ""), &[])).collect();
+    // As large as the treasury's, so that loading it takes more than a usual turn.
+    let data = "x".repeat(75_000);
+    let text = format!(r#"(module (memory 2) (data "{data}") (func (export "run")))"#);
+    let cheap = call(chain.deploy(bob(), &wat::parse_str(text).unwrap(), &[]));
+    let mut undisturbed = chain.clone();
+    send_many(&mut undisturbed, 40_000, &cheap);
+    let alone = calls_run(&mut undisturbed).0.len();
+
+    (0..2_000).for_each(|_| others.iter().for_each(|&it| _ = send(&mut chain, bob(), call(it))));
+    let sent = send_many(&mut chain, 20_000, &cheap);
+    assert!(chain.block().parked().count() > sent.len());
+    let run = (0..5).flat_map(|_| calls_run(&mut chain).0).filter(|id| sent.contains(id)).count();
+    assert!(run / 5 >= alone / 13 / 2, "{run} in five blocks, and {alone} in one when alone");
+}
+
+#[test]
 fn transfers_take_effort_from_calls_and_never_wait_for_it() {
     let (mut chain, contract) = one_puppet(0);
     send_many(&mut chain, 2_000, &burning(contract));
