@@ -47,6 +47,17 @@ fn a_withdrawal_waits_behind_the_lock_and_holds_up_nothing_else_of_its_sender() 
 
 #[test]
 fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_blocks() {
+    // More than a vote uses.
+    release_fifty_thousand(70, 15);
+}
+
+#[test]
+fn fifty_thousand_that_each_use_a_whole_first_step_are_released_within_50_blocks() {
+    release_fifty_thousand(250, 50);
+}
+
+/// Each call uses all of its `units` on instructions, which take the most effort.
+fn release_fifty_thousand(units: u64, blocks: u64) {
     let (mut chain, contract) = one_puppet(0);
     let holder = lock(&mut chain, contract);
     let transfers = |chain: &mut Sandbox| {
@@ -54,8 +65,7 @@ fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_b
             |index| chain.send(bob(), Action::Transfer { to: member(index), amount: Amount(1) });
         (0..4_000).map(transfer).collect::<Vec<_>>()
     };
-    // Each uses more than a vote, and all on instructions, which take the most effort.
-    let call = capped(script().forever().on(contract), 70);
+    let call = capped(script().forever().on(contract), units);
     let mut line = Vec::new();
     for _ in 0..5 {
         line.extend((0..10_000).map(|_| send(&mut chain, bob(), call.clone())));
@@ -65,7 +75,7 @@ fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_b
     assert_eq!(ahead(&chain, line[49_999]), Some(49_999));
     cancel(&mut chain, holder);
     let mut released = Vec::new();
-    for _ in 0..15 {
+    for _ in 0..blocks {
         transfers(&mut chain);
         let receipts = &chain.block().receipts;
         assert_eq!(receipts.iter().filter(|it| it.kind == Kind::Transfer).count(), 4_000);
@@ -73,6 +83,29 @@ fn fifty_thousand_wait_beside_full_traffic_and_are_released_in_order_within_15_b
         released.extend(calls.map(|receipt| receipt.id));
     }
     assert!(released == line);
+}
+
+#[test]
+fn a_line_of_light_calls_shrinks_even_when_every_block_is_full_of_new_ones() {
+    let mut chain = small_blocks();
+    let contract = puppets(&mut chain, 1, 0)[0];
+    let holder = lock(&mut chain, contract);
+    let call = capped(script().on(contract), 50);
+    let action = Action::Call(call.clone());
+    let weight = chain.clone().transaction(bob(), action).weight(&Params::default());
+    let full_block = |chain: &mut Sandbox| {
+        (0..70_000 / weight.0).for_each(|_| _ = send(chain, bob(), call.clone()));
+        chain.block();
+        chain.state().account(contract).unwrap().waiting
+    };
+    let mut length = (0..20).map(|_| full_block(&mut chain)).last().unwrap();
+    cancel(&mut chain, holder);
+    chain.block();
+    while length > 0 {
+        let shorter = full_block(&mut chain);
+        assert!(shorter < length);
+        length = shorter;
+    }
 }
 
 #[test]
@@ -127,10 +160,18 @@ fn a_long_line_does_not_hold_up_a_short_one() {
     }
     chain.block();
     holders.into_iter().for_each(|holder| _ = cancel(&mut chain, holder));
-    chain.block();
-    let waiting = |index: usize| chain.state().account(contracts[index]).unwrap().waiting;
-    assert!(waiting(0) > 900 && waiting(0).abs_diff(waiting(1)) <= 3, "a turn is three of these");
-    assert_eq!(waiting(2), 0);
+    let mut next_block = || {
+        chain.block();
+        [0, 1, 2].map(|index| chain.state().account(contracts[index]).unwrap().waiting)
+    };
+    let mut before = [1_000, 1_000];
+    for _ in 0..20 {
+        let [first, second, short] = next_block();
+        let run = [before[0] - first, before[1] - second];
+        assert!(run[0] < 100 && run[0].abs_diff(run[1]) <= 3, "a turn is three of these");
+        assert_eq!(short, 0);
+        before = [first, second];
+    }
 }
 
 #[test]

@@ -21,9 +21,14 @@ impl Leader {
         Self { batches: Batches::new(params, 4, Some(ProducerId(0)), Height(0)), made: 0 }
     }
 
-    /// Receives a batch of `weight`, at least 160, rounded up to a multiple of 4.
+    /// Receives a batch of `weight`, rounded down to a multiple of 4. Below 160 it is one transfer.
     fn receive(&mut self, author: u16, kind: BatchKind, weight: u64) -> HeldBatch {
-        let transaction = self.sized(weight / 4, |code| Action::Deploy { code, reads: vec![] });
+        let transaction = if weight < 160 {
+            self.made += 1;
+            self.transaction(Action::Transfer { to: Address([1; 32]), amount: Default::default() })
+        } else {
+            self.sized(weight / 4, |code| Action::Deploy { code, reads: vec![] })
+        };
         let batch = HeldBatch::new(Batch::new(ProducerId(author), kind, vec![transaction]));
         self.batches.insert(batch.clone());
         batch
@@ -44,12 +49,14 @@ impl Leader {
     /// A new transaction whose `action` is padded to a size of `units`.
     fn sized(&mut self, units: u64, action: impl Fn(Vec<u8>) -> Action) -> Transaction {
         self.made += 1;
-        let padded = |bytes| {
-            let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
-            let body = Body { chain, sender, nonce, expires: None, action: action(vec![0; bytes]) };
-            Transaction::new(body, Signature::ZERO).unwrap()
-        };
+        let padded = |bytes| self.transaction(action(vec![0; bytes]));
         padded(units as usize * 4 - padded(0).size_bytes())
+    }
+
+    fn transaction(&self, action: Action) -> Transaction {
+        let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
+        let body = Body { chain, sender, nonce, expires: None, action };
+        Transaction::new(body, Signature::ZERO).unwrap()
     }
 
     fn flood(&mut self, author: u16, kind: BatchKind, blocks: u64) {
@@ -113,7 +120,7 @@ fn a_big_batch_neither_blocks_the_others_nor_starves() {
     let mut leader = Leader::new();
     leader.receive(1, BatchKind::Ordinary, 20_000);
     let big = leader.receive(2, BatchKind::Ordinary, 65_000).hash();
-    let small = leader.receive(2, BatchKind::Ordinary, 160).hash();
+    let small = leader.receive(2, BatchKind::Ordinary, 100).hash();
     let holds = |turn, hash| leader.choose(turn).iter().any(|batch| batch.hash() == hash);
     assert!(!holds(0, big) && holds(0, small));
     assert!(holds(1, big));
@@ -143,7 +150,7 @@ fn an_author_who_withheld_is_held_to_an_equal_share_for_a_while() {
 #[test]
 fn a_late_copy_of_a_confirmed_batch_is_not_proposed_again() {
     let mut leader = Leader::new();
-    let batch = leader.receive(1, BatchKind::Ordinary, 160);
+    let batch = leader.receive(1, BatchKind::Ordinary, 100);
     leader.batches.confirm(Height(1), &[batch.hash()]);
     assert!(!leader.batches.insert(batch) && leader.choose(0).is_empty());
 }
@@ -152,7 +159,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
     fn blocks_stay_within_their_weight_and_take_every_batch_once(
-        received in prop::collection::vec((0..4u16, any::<bool>(), prop_oneof![9 => 160..3_000u64, 1 => 160..65_000u64]), 0..40),
+        received in prop::collection::vec((0..4u16, any::<bool>(), prop_oneof![9 => 40..3_000u64, 1 => 40..65_000u64]), 0..40),
     ) {
         let mut leader = Leader::new();
         let mut left = BTreeSet::new();
