@@ -4,14 +4,14 @@
 
 ## What was planned, and what could be had
 
-The plan was 60 machines, once at one site and once over three. Only 49 could be had, and time for one
+The plan was 60 machines, once at one site and once over three. At first only 49 could be had, and time for one
 run. The choice was between 49 producers with a machine each, and 60 producers with 11 machines
 doubled. The second keeps the real quorums and the real number of messages, and errs on the slow side.
 Three sites were chosen over one for the same reason.
 
 ## Where the wait goes
 
-The p99 was 2,342 ms, and waiting for a slot accounts for 1,980 of them.
+In that run the p99 was 2,342 ms, and waiting for a slot accounts for 1,980 of them.
 
 | Part | ms | Source |
 | --- | --- | --- |
@@ -42,9 +42,20 @@ by itself and compresses nothing, so a node's cost is that of random bytes. Each
 
 Among 3 producers of 2 cores, the minute of filling took a node to 661 and 694 MB in two runs, against 550 to 560 afterwards.
 
-## What it left open
+## What that run left open, and what came of it
 
-- **Blocks full of calls are too slow for these machines.** While the members were loaded, three blocks
-  of the full `ordinary_units` needed three to five rounds. The budget was chosen from transfers, and from
-  calls timed on a faster processor. Calls now have [a bound of their own](effort.md).
-- **The worst 10 s is 2,975 ms**, just inside the aim of 3 s. The kill costs its block 500 ms.
+| Left open | Then |
+| --- | --- |
+| three blocks full of import calls needed three to five rounds | a block's calls are bounded by [effort](effort.md). Those blocks now become final in 0.13 to 0.30 s, and loading takes 120 s instead of 20 |
+| the heaps were full only for the last third | they fill by copying, in 32 blocks, and the payout waits for them. Memory rose from at most 619 MB to at most 700 |
+| the worst 10 s was 2,975 ms, with an aim of 3,000 | 2,878 ms over three sites. The kill still costs its block 560 to 610 ms |
+| 500,000 waiting calls raised the p99 by 15% | 3 to 5%: see [waiting.md](waiting.md). The release of 50,000 went from 3.8 s to 9.9 |
+
+## On 60 machines
+
+There are three runs, because the first at one site had no kill. The script that was to kill the leader asked for a block that was only
+confirmed, got the 404 that the API gives until it is final, and died. The report gave it away: its longest gap was 2,150 ms, where a kill costs
+over 500. So the day was run again, and the first run shows what the kill costs: at least 330 ms of the worst 10 s.
+
+The two runs at one site differ by 54 ms in p99, which is more than one late block among 851 explains. Other networks shared the hosts during both,
+more of them during the second. The cause was not looked for.

@@ -159,3 +159,21 @@ So bytes still double. To stay within 10%, each producer could send only its own
 An empty follower that joined a chain of under 64 blocks took 11 s to replay the loading of 400,000 members. Earlier checkpoints would
 not cure that: at any age a joiner replays up to 63 blocks after the last one. Checkpoints would have to follow the work that blocks take
 as well as their bytes, which costs every node under load. It was left.
+
+## On separate machines
+
+[docs/performance.md](../docs/performance.md#followers) has the figures. Three things went otherwise than planned.
+
+**A smaller budget made the set-up ten minutes long.** The scenario lowered `ordinary_units` to a million, so that followers who share a core would keep up while
+the members were loaded. Once effort followed from that parameter, a block held 273 import calls. The first rehearsal was stopped, and the default is used now.
+
+**Ten followers cannot share one core through a bulk import.** In the rehearsal with 960 nodes, 20,000 import calls arrived at once, and the three followers that were sampled fell 11 to 16 s
+behind. Many left upstreams that were no slower than the rest, and some stopped being ready. All were back within a minute, unaided. Under
+the ordinary load the same machines had a lag of 1.1 s at p99. Ten to 2 cores had 0.7 s, and four to one core 0.4 s, so the lag seems to follow the sharing more than the depth.
+
+**The large run was cut down.** Of 1,000 machines 770 came up, and that took 20 minutes, which left under 7 of the time that could be paid for. The choice was all 3,000 nodes
+for 70 s with 40,000 members, or nothing. So the tree was tried at full size, but not with the full state, and the run with no followers, made just before, is not its twin.
+
+The guess was that 2,940 followers starting at once would be the trouble. They were all ready, and the members loaded, in about 35 s. What missed was the tail of the recovery:
+99% of the survivors were current 3.0 s after the last block before the loss, and the last after 7.3 s. That follower's log was not kept. In virtual time the last takes up to 4.1 s when
+dials take up to 5 s, and on those machines a first packet to a new peer can take seconds. So a follower that lost its upstream and its spares together is the likely cause, but it was not shown.

@@ -131,3 +131,14 @@ A lost run on many machines is dear, so a part of the recorder that fails no lon
 transactions. So far as power cuts and partitions go these say nothing, since a killed process keeps its unsynced writes. Beside the bench,
 223 of the bench's calls to an unlocked contract were parked while the recorder loaded its members, and the bench called each a violation.
 That is the bound on a block's effort at work, so a bench beside the recorder needs `load.crowded`.
+
+## The run after the last fix
+
+At `82ad0f7`, 60 producers had a 2-core machine each, at three sites 40 to 90 ms apart, with four followers. The bench sent dividend day's load with 440 computations
+and 50,000 waiting calls. In 250 s one site lost power, then every producer did. One site was cut off, one was paused, all three were parted, and one went unheard.
+Two producers and a follower lost their disks.
+
+All 41 checks held, and no case that the recorder requires was missed. The record has 56,332 transactions, 19 dividends, 18 tallies, 668 proofs, and 195 exports, of which 20 came from
+a node that never had the dividend's block. The bench found no violation in its own 800,019 transactions and 400,000 balances. Its longest gap between blocks was 15.1 s.
+
+The run is shorter than the payout to 400,000, so that landing was not in it. The fee account was not compared, since other senders pay into it.
