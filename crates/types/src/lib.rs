@@ -10,6 +10,7 @@ mod block;
 mod committee;
 mod genesis;
 mod hash;
+pub mod json_number;
 mod numbers;
 mod signature;
 mod transaction;

@@ -17,7 +17,7 @@ macro_rules! number {
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[derive(serde::Serialize, serde::Deserialize)]
         #[serde(transparent)]
-        pub struct $name(pub $inner);
+        pub struct $name(#[serde(with = "crate::json_number")] pub $inner);
 
         impl $name {
             /// Zero.
