@@ -2,10 +2,20 @@
 
 #![no_std]
 
+extern crate alloc;
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
 use marrowgate_sdk::prelude::*;
 
 const NOTES: Map<(String, i32), Vec<u8>> = Map::new(b'n');
 const OWNER: Value<Address> = Value::new(b'o');
+const SUMS: Map<u64, u128> = Map::new(b's');
+/// Another probe's `SUMS` and `OWNER`: as they are, and declared wrongly.
+const THEIR_SUMS: ForeignMap<u64, u128> = ForeignMap::new(b's');
+const SHORT_SUMS: ForeignMap<u64, u32> = ForeignMap::new(b's');
+const SHORT_KEYS: ForeignMap<u32, u128> = ForeignMap::new(b's');
+const SHORT_OWNER: ForeignValue<u32> = ForeignValue::new(b'o');
 
 #[data]
 enum Edit {
@@ -60,6 +70,28 @@ mod methods {
     #[view]
     fn kept_notes(key: u8) -> Option<Notes> {
         Snapshot::kept(&key).map(|snapshot| NOTES.at(snapshot).iter().collect())
+    }
+
+    #[call]
+    fn set_sums(sums: BTreeMap<u64, u128>, tags: Vec<Option<BTreeSet<u8>>>) -> u32 {
+        for (key, sum) in sums {
+            SUMS.insert(&key, &sum);
+        }
+        tags.iter().flatten().flatten().count() as u32
+    }
+
+    #[view]
+    fn their_sum(read_as: String) -> Option<u128> {
+        let theirs = Snapshot::named(0);
+        match &*read_as {
+            "declared" => THEIR_SUMS.at(theirs).get(&1),
+            "head" => THEIR_SUMS.at(theirs).heads::<u32>().get(&1).map(u128::from),
+            "own" => THEIR_SUMS.at(Snapshot::OWN).get(&1),
+            "short" => SHORT_SUMS.at(theirs).get(&1).map(u128::from),
+            "short entry" => SHORT_SUMS.at(theirs).iter().next().map(|(_, sum)| sum.into()),
+            "short key" => SHORT_KEYS.at(theirs).iter().next().map(|(_, sum)| sum),
+            _ => SHORT_OWNER.at(theirs).get().map(u128::from),
+        }
     }
 
     /// It has the name of a host function, which the linker must not confuse it with.

@@ -8,11 +8,7 @@ use treasury_core::check_id;
 use treasury_core::layout::{ADDRESSES, HOLDINGS, Holding, SUMMARY, key_of};
 
 /// The addresses that members have left, each with the cause and the member's id.
-pub(crate) const FORMER: Map<Address, (Cause, String)> = Map::new(FORMER_PREFIX);
-
-const FORMER_PREFIX: u8 = b'r';
-/// `FORMER` without the ids, which an addition need not decode.
-const CAUSES: Map<Address, Cause> = Map::new(FORMER_PREFIX);
+pub(crate) const FORMER: Map<Address, (Cause, String)> = Map::new(b'r');
 
 /// Makes the changes in order, as one new revision.
 pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
@@ -69,7 +65,7 @@ fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
         fail!("member {id} cannot have the address of member {owner}");
     }
     require!(
-        !CAUSES.get(&address).is_some_and(Cause::retires),
+        !FORMER.heads().get(&address).is_some_and(Cause::retires),
         "member {id} cannot have a retired address: give another, or undo what retired it"
     );
     ADDRESSES.insert(&key, &address);

@@ -19,6 +19,7 @@ pub struct Approvals<A> {
 
 impl<A: BorshSerialize + BorshDeserialize> Approvals<A> {
     /// The proposals stored under `prefix`, for the officers of `register`.
+    #[track_caller]
     pub const fn new(prefix: u8, register: Register) -> Self {
         Self { register, proposals: Map::new(prefix) }
     }

@@ -9,17 +9,13 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{MAX_PAGE, Member, Officers, Page, Summary, Who};
 
 /// The members by address.
-pub const HOLDINGS: Map<Address, Holding> = Map::new(HOLDINGS_PREFIX);
+pub const HOLDINGS: Map<Address, Holding> = Map::new(b'h');
 /// The members' addresses by the [`key_of`] their ids.
 pub const ADDRESSES: Map<[u8; 16], Address> = Map::new(b'a');
 /// The register as a whole.
 pub const SUMMARY: Value<Summary> = Value::new(b's');
 /// The officers.
 pub const TERM: Value<Term> = Value::new(b'o');
-
-const HOLDINGS_PREFIX: u8 = b'h';
-/// `HOLDINGS` without the ids, which long loops need not decode.
-const SHARES: Map<Address, u64> = Map::new(HOLDINGS_PREFIX);
 
 /// What an address holds.
 #[data]
@@ -82,9 +78,9 @@ impl Register {
         summary
     }
 
-    /// Every member's address and shares.
+    /// Every member's address and shares. Long loops need not decode the ids.
     pub fn shares(self) -> impl Iterator<Item = (Address, u64)> {
-        SHARES.at(self.0).iter()
+        HOLDINGS.at(self.0).heads().iter()
     }
 
     /// The member with this id or address.

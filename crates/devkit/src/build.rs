@@ -11,11 +11,16 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_types::MAX_CODE_BYTES;
 use serde_json::Value;
 
+use crate::survey::{self, BadStorage};
 use crate::tidy::tidy;
 
 const TARGET: &str = "wasm32-unknown-unknown";
-/// Every call pays for its memory, and the linker's own stack is 1 MiB.
-const SMALL_STACK: &str = "-Clink-arg=-zstack-size=32768";
+/// Every call pays for its memory, and the linker's own stack is 1 MiB. A sum that overflows must
+/// fail the call, whatever the project's profile says.
+const DEPLOY: [&str; 2] = ["-Clink-arg=-zstack-size=32768", "-Coverflow-checks=on"];
+/// Optimising would drop the records that the survey reads. Warnings have been shown once already.
+const SURVEY: [&str; 4] =
+    ["--cfg=marrowgate_survey", "-Copt-level=0", "-Cdebug-assertions=off", "-Awarnings"];
 
 /// A module that is ready to deploy.
 #[derive(Debug, Clone)]
@@ -54,19 +59,27 @@ pub enum BuildError {
     NoInterface,
     #[error(transparent)]
     Interface(#[from] BadInterface),
+    #[error(transparent)]
+    Storage(#[from] BadStorage),
 }
 
 /// Compiles the project in `dir` with its release profile. Cargo reports on standard error.
 pub fn build(dir: &Path) -> Result<Built, BuildError> {
-    let path = compile(dir)?;
+    let path = compile(dir, Purpose::Deploy)?;
     let code = tidy(&std::fs::read(&path)?)?;
     if code.len() > MAX_CODE_BYTES {
         return Err(BuildError::TooLarge(code.len()));
     }
     Sandbox::new().state().ledger().check_module(&code)?;
     let interface = Interface::of_module(&code)?.ok_or(BuildError::NoInterface)?;
+    check_storage(dir)?;
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into();
     Ok(Built { name, code, interface })
+}
+
+/// Checks that no two collections of the contract in `dir` have one prefix, as [`build`] does.
+pub fn check_storage(dir: &Path) -> Result<(), BuildError> {
+    Ok(survey::check(&std::fs::read(compile(dir, Purpose::Survey)?)?, dir)?)
 }
 
 /// The module of the project under test, built from its present source once for each test program.
@@ -79,14 +92,14 @@ pub fn this_module() -> &'static [u8] {
     &MODULE.as_ref().unwrap_or_else(|error| panic!("{error}")).code
 }
 
-fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
+fn compile(dir: &Path, purpose: Purpose) -> Result<PathBuf, BuildError> {
     if !dir.join("Cargo.toml").is_file() {
         return Err(BuildError::NoProject(dir.into()));
     }
     let run = |program, words: &[&str]| {
         let mut command = Command::new(program);
         command.args(words).args(["--target", TARGET]).current_dir(dir).stderr(Stdio::inherit());
-        let output = command.env("CARGO_ENCODED_RUSTFLAGS", flags()).output();
+        let output = command.env("CARGO_ENCODED_RUSTFLAGS", purpose.flags()).output();
         let output = output.map_err(|cause| BuildError::NoRust { program, cause })?;
         let text = String::from_utf8_lossy(&output.stdout).into_owned();
         output.status.success().then_some(text).ok_or(BuildError::Compiler)
@@ -94,8 +107,11 @@ fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
     if !Path::new(run("rustc", &["--print", "target-libdir"])?.trim()).is_dir() {
         return Err(BuildError::NoTarget);
     }
-    let messages =
-        run("cargo", &["build", "--release", "--message-format=json-render-diagnostics"])?;
+    let profile = match purpose {
+        Purpose::Deploy => "--profile=release",
+        Purpose::Survey => "--profile=dev",
+    };
+    let messages = run("cargo", &["build", profile, "--message-format=json-render-diagnostics"])?;
     let files = messages.lines().filter_map(|line| {
         serde_json::from_value::<Vec<PathBuf>>(line.parse::<Value>().ok()?["filenames"].clone())
             .ok()
@@ -107,9 +123,20 @@ fn compile(dir: &Path) -> Result<PathBuf, BuildError> {
     }
 }
 
-/// Panic messages name source files, and the chain should not learn the author's home folder.
-fn flags() -> String {
-    let hidden =
-        env::home_dir().map(|home| format!("\x1f--remap-path-prefix={}=~", home.display()));
-    format!("{SMALL_STACK}{}", hidden.unwrap_or_default())
+/// What a module is compiled for. Each has its own profile, and so its own folder.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Deploy,
+    Survey,
+}
+
+impl Purpose {
+    /// These come after the profile's, and so overrule them.
+    fn flags(self) -> String {
+        let Self::Deploy = self else { return SURVEY.join("\x1f") };
+        // Panic messages name source files, and the chain should not learn the author's home.
+        let hidden =
+            env::home_dir().map(|home| format!("--remap-path-prefix={}=~", home.display()));
+        DEPLOY.into_iter().chain(hidden.as_deref()).collect::<Vec<_>>().join("\x1f")
+    }
 }

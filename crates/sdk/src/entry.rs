@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use borsh::io::{self, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::interface::Describe;
 use crate::storage::{INITIALISED_KEY, OWN_STORE};
 use crate::{Amount, OrFail, context, host, require};
 
@@ -29,10 +30,17 @@ pub fn refuse_value() {
     require!(context().value == Amount::ZERO, "this method takes no money: attach none");
 }
 
-pub fn read_input<T: BorshDeserialize>(max_bytes: usize) -> T {
+pub fn read_input<T: BorshDeserialize + BorshSerialize + Describe>(max_bytes: usize) -> T {
     let (mut short, mut long) = ([0; SHORT_BYTES], Vec::new());
     let bytes = input_bytes(max_bytes, &mut short, &mut long);
-    borsh::from_slice(bytes).or_fail("the input does not have the types of the method's arguments")
+    let arguments = borsh::from_slice(bytes)
+        .or_fail("the input does not have the types of the method's arguments");
+    if const { T::SHAPE.has_keys() } {
+        // Decoding drops a repeated key, and nothing else, so the lengths tell.
+        let is_whole = borsh::object_length(&arguments).is_ok_and(|len| len == bytes.len());
+        require!(is_whole, "a map or a set in the input has the same key twice");
+    }
+    arguments
 }
 
 fn input_bytes<'a>(max_bytes: usize, short: &'a mut [u8], long: &'a mut Vec<u8>) -> &'a [u8] {

@@ -20,6 +20,8 @@ pub enum Shape {
     FixedBytes(usize),
     /// A length and that many items.
     List(&'static Shape),
+    /// A map or a set. It is sent as this list, in which no key may repeat.
+    Keyed(&'static Shape),
     /// Nothing or a value.
     Option(&'static Shape),
     /// Values in order.
@@ -28,6 +30,35 @@ pub enum Shape {
     Struct(Fields),
     /// One of several named values.
     Enum(Fields),
+}
+
+impl Shape {
+    /// Whether it has a map or a set, at any depth.
+    pub(crate) const fn has_keys(&self) -> bool {
+        match *self {
+            Shape::Keyed(_) => true,
+            Shape::List(inner) | Shape::Option(inner) => inner.has_keys(),
+            Shape::Tuple(mut parts) => {
+                while let [first, rest @ ..] = parts {
+                    if first.has_keys() {
+                        return true;
+                    }
+                    parts = rest;
+                }
+                false
+            }
+            Shape::Struct(mut fields) | Shape::Enum(mut fields) => {
+                while let [(_, first), rest @ ..] = fields {
+                    if first.has_keys() {
+                        return true;
+                    }
+                    fields = rest;
+                }
+                false
+            }
+            Shape::Plain(_) | Shape::FixedBytes(_) => false,
+        }
+    }
 }
 
 /// A type that can be an argument, a result or an event. `#[data]` implements it.
@@ -64,8 +95,8 @@ describe! {
     [] Amount => Shape::Plain("amount");
     [T] Box<T> => T::SHAPE;
     [T] Vec<T> => T::LIST;
-    [T] BTreeSet<T> => T::LIST;
-    [K, V] BTreeMap<K, V> => <(K, V)>::LIST;
+    [T] BTreeSet<T> => Shape::Keyed(&T::LIST);
+    [K, V] BTreeMap<K, V> => Shape::Keyed(&<(K, V)>::LIST);
     [T] Option<T> => Shape::Option(&T::SHAPE);
     [A, B] (A, B) => Shape::Tuple(&[A::SHAPE, B::SHAPE]);
     [A, B, C] (A, B, C) => Shape::Tuple(&[A::SHAPE, B::SHAPE, C::SHAPE]);
@@ -151,6 +182,7 @@ impl<const N: usize> Json<N> {
     const fn shape(&mut self, shape: &Shape) -> &mut Self {
         match shape {
             Shape::Plain(name) => return self.text("\"").text(name).text("\""),
+            Shape::Keyed(list) => return self.shape(list),
             Shape::FixedBytes(len) => self.text(r#"{"fixed_bytes":"#).number(*len),
             Shape::List(item) => self.text(r#"{"list":"#).shape(item),
             Shape::Option(inner) => self.text(r#"{"option":"#).shape(inner),

@@ -68,7 +68,7 @@ pub mod prelude {
     pub use alloc::vec::Vec;
     pub use alloc::{format, vec};
 
-    pub use crate::storage::{Map, Snapshot, Value};
+    pub use crate::storage::{ForeignMap, ForeignValue, Map, Snapshot, Value};
     pub use crate::{
         Address, Amount, OrFail, context, contract, data, emit, fail, hash, hash_of, mul_div,
         require, transfer,

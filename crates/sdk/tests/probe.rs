@@ -110,6 +110,37 @@ fn a_kept_snapshot_stays_as_it_was() {
 }
 
 #[test]
+fn a_map_or_set_arrives_in_any_order_but_not_with_a_key_twice() {
+    let mut probe = Probe::new();
+    probe.run("set_sums", json!({ "sums": [[2, 5], [1, 5]], "tags": [null, "0201"] }));
+    for arguments in [
+        json!({ "sums": [[1, 5], [2, 6], [1, 7]], "tags": [] }),
+        json!({ "sums": [], "tags": [null, "0101"] }),
+    ] {
+        assert!(message(&probe.send("set_sums", arguments)).contains("the same key twice"));
+    }
+}
+
+#[test]
+fn what_is_stored_cannot_be_read_as_a_shorter_type_unless_its_head_is_asked_for() {
+    let (mut probe, sum) = (Probe::new(), (1u64 << 40) + 7);
+    probe.run("set_sums", json!({ "sums": [[1, sum]], "tags": [] }));
+    probe.contract = probe.sandbox.deploy(OWNER, CODE, &[probe.contract]);
+    assert_eq!(probe.view("their_sum", json!({ "read_as": "declared" })), sum.to_string());
+    assert_eq!(probe.view("their_sum", json!({ "read_as": "head" })), "7");
+    for (read_as, cause) in [
+        ("short", "a stored value is not of the type"),
+        ("short entry", "a stored value is not of the type"),
+        ("short value", "a stored value is not of the type"),
+        ("short key", "a stored key is not of the type"),
+        ("own", "not in this contract's storage"),
+    ] {
+        let failure = probe.sandbox.view(probe.contract, "their_sum", &encode(&read_as));
+        assert!(failure.unwrap_err().to_string().contains(cause), "{read_as}");
+    }
+}
+
+#[test]
 fn a_payable_call_sees_its_context_and_its_transfer_and_event_land() {
     let (mut probe, to) = (Probe::new(), Address([2; 32]));
     probe.sandbox.fund(probe.contract, Amount(100));

@@ -7,15 +7,26 @@ use core::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Key, KeyBytes, OWN_STORE, Snapshot, checked_prefix, decode, read, write};
+use super::site::Site;
+use super::{Key, KeyBytes, OWN_STORE, Snapshot, decode, read, write};
 use crate::entry::SHORT_BYTES;
 use crate::{OrFail, host};
 
 /// A map in this contract's storage. It is read through [`MapReader`].
-pub struct Map<K, V>(MapReader<K, V>);
+pub struct Map<K, V> {
+    own: MapReader<K, V>,
+    _site: Site,
+}
 
-/// A map, in this contract's storage or in a snapshot.
-pub struct MapReader<K, V> {
+/// A map of another contract. Its prefix may be one that this contract uses too.
+pub struct ForeignMap<K, V> {
+    prefix: u8,
+    types: PhantomData<(K, V)>,
+}
+
+/// A map, in this contract's storage or in a snapshot. Unless `WHOLE`, a stored value may go on
+/// after its `V`.
+pub struct MapReader<K, V, const WHOLE: bool = true> {
     store: u32,
     prefix: u8,
     types: PhantomData<(K, V)>,
@@ -23,13 +34,15 @@ pub struct MapReader<K, V> {
 
 impl<K: Key, V: BorshSerialize> Map<K, V> {
     /// The map with this prefix, which no other collection of the contract may have.
+    #[track_caller]
     pub const fn new(prefix: u8) -> Self {
-        Self(MapReader { store: OWN_STORE, prefix: checked_prefix(prefix), types: PhantomData })
+        let own = MapReader { store: OWN_STORE, prefix, types: PhantomData };
+        Self { own, _site: Site::of(prefix) }
     }
 
     /// The map with the same prefix in another contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> MapReader<K, V> {
-        MapReader { store: snapshot.store, ..self.0 }
+        MapReader { store: snapshot.store, ..self.own }
     }
 
     /// Sets the value of a key.
@@ -47,14 +60,32 @@ impl<K, V> Deref for Map<K, V> {
     type Target = MapReader<K, V>;
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.own
     }
 }
 
-impl<K: Key, V: BorshDeserialize> MapReader<K, V> {
+impl<K, V> ForeignMap<K, V> {
+    /// The map with this prefix. `K` and `V` must be as the other contract declares them.
+    pub const fn new(prefix: u8) -> Self {
+        Self { prefix, types: PhantomData }
+    }
+
+    /// The map in that contract's storage.
+    pub fn at(&self, snapshot: Snapshot) -> MapReader<K, V> {
+        MapReader { store: snapshot.foreign_store(), prefix: self.prefix, types: PhantomData }
+    }
+}
+
+impl<K: Key, V: BorshDeserialize, const WHOLE: bool> MapReader<K, V, WHOLE> {
+    /// The same map, with each value read as an `H` that has only its first fields. That saves
+    /// decoding the rest.
+    pub fn heads<H>(&self) -> MapReader<K, H, false> {
+        MapReader { store: self.store, prefix: self.prefix, types: PhantomData }
+    }
+
     /// The value of a key.
     pub fn get(&self, key: &K) -> Option<V> {
-        read(self.store, KeyBytes::of(self.prefix, key).as_slice())
+        read::<V, WHOLE>(self.store, KeyBytes::of(self.prefix, key).as_slice())
     }
 
     /// Whether the key has a value.
@@ -63,24 +94,24 @@ impl<K: Key, V: BorshDeserialize> MapReader<K, V> {
     }
 
     /// Every entry, in ascending order. A call may have 16 iterators open at once.
-    pub fn iter(&self) -> Entries<K, V> {
+    pub fn iter(&self) -> Entries<K, V, WHOLE> {
         self.open(&[self.prefix], &[self.prefix])
     }
 
     /// The entries whose key is `first` or greater.
-    pub fn iter_from(&self, first: &K) -> Entries<K, V> {
+    pub fn iter_from(&self, first: &K) -> Entries<K, V, WHOLE> {
         self.open(&[self.prefix], KeyBytes::of(self.prefix, first).as_slice())
     }
 
-    fn open(&self, prefix: &[u8], from: &[u8]) -> Entries<K, V> {
+    fn open(&self, prefix: &[u8], from: &[u8]) -> Entries<K, V, WHOLE> {
         let iterator = host::iter_open(self.store, prefix, from);
         Entries { iterator, buffer: vec![0; SHORT_BYTES], types: PhantomData }
     }
 }
 
-impl<A: Key, B: Key, V: BorshDeserialize> MapReader<(A, B), V> {
+impl<A: Key, B: Key, V: BorshDeserialize, const WHOLE: bool> MapReader<(A, B), V, WHOLE> {
     /// The entries whose key begins with `first`.
-    pub fn iter_under(&self, first: &A) -> Entries<(A, B), V> {
+    pub fn iter_under(&self, first: &A) -> Entries<(A, B), V, WHOLE> {
         let mut prefix = KeyBytes::new(self.prefix);
         first.write_first(&mut prefix);
         self.open(prefix.as_slice(), prefix.as_slice())
@@ -88,13 +119,13 @@ impl<A: Key, B: Key, V: BorshDeserialize> MapReader<(A, B), V> {
 }
 
 /// A map's entries in ascending order. It sees the call's own writes ahead of its position.
-pub struct Entries<K, V> {
+pub struct Entries<K, V, const WHOLE: bool = true> {
     iterator: u32,
     buffer: Vec<u8>,
     types: PhantomData<(K, V)>,
 }
 
-impl<K: Key, V: BorshDeserialize> Iterator for Entries<K, V> {
+impl<K: Key, V: BorshDeserialize, const WHOLE: bool> Iterator for Entries<K, V, WHOLE> {
     type Item = (K, V);
 
     #[inline]
@@ -105,7 +136,7 @@ impl<K: Key, V: BorshDeserialize> Iterator for Entries<K, V> {
         }
         let (key, value) = split_entry(&self.buffer[..len])
             .or_fail("a stored key is not of the type that it is read as");
-        Some((key, decode(value)))
+        Some((key, decode::<V, WHOLE>(value)))
     }
 }
 
@@ -121,10 +152,11 @@ fn read_long_entry(iterator: u32, len: usize) -> Vec<u8> {
 fn split_entry<K: Key>(entry: &[u8]) -> Option<(K, &[u8])> {
     let (key_len, rest) = entry.split_first_chunk()?;
     let (key, value) = rest.split_at_checked(u16::from_le_bytes(*key_len).into())?;
-    Some((K::read(&mut key.get(1..)?)?, value))
+    let mut key = key.get(1..)?;
+    Some((K::read(&mut key).filter(|_| key.is_empty())?, value))
 }
 
-impl<K, V> Drop for Entries<K, V> {
+impl<K, V, const WHOLE: bool> Drop for Entries<K, V, WHOLE> {
     fn drop(&mut self) {
         host::iter_close(self.iterator);
     }

@@ -1,7 +1,7 @@
 //! Another contract's storage as it was at one moment.
 
 use super::{Key, KeyBytes, OWN_STORE};
-use crate::host;
+use crate::{host, require};
 
 /// Kept snapshots have a key space of their own, so any prefix would do.
 const KEPT_PREFIX: u8 = b's';
@@ -31,5 +31,11 @@ impl Snapshot {
     /// The snapshot kept under this key. A call may open 16.
     pub fn kept(key: &impl Key) -> Option<Self> {
         host::snapshot_open(KeyBytes::of(KEPT_PREFIX, key).as_slice()).map(|store| Self { store })
+    }
+
+    /// A foreign collection's prefix is unchecked, so here it could be another collection's.
+    pub(super) fn foreign_store(self) -> u32 {
+        require!(self.store != OWN_STORE, "a foreign collection is not in this contract's storage");
+        self.store
     }
 }

@@ -5,11 +5,21 @@ use core::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{OWN_STORE, Snapshot, checked_prefix, read, write};
+use super::site::Site;
+use super::{OWN_STORE, Snapshot, read, write};
 use crate::host;
 
 /// One value in this contract's storage. It is read through [`ValueReader`].
-pub struct Value<V>(ValueReader<V>);
+pub struct Value<V> {
+    own: ValueReader<V>,
+    _site: Site,
+}
+
+/// One value of another contract. Its prefix may be one that this contract uses too.
+pub struct ForeignValue<V> {
+    key: [u8; 1],
+    ty: PhantomData<V>,
+}
 
 /// One value, in this contract's storage or in a snapshot.
 pub struct ValueReader<V> {
@@ -20,13 +30,15 @@ pub struct ValueReader<V> {
 
 impl<V: BorshSerialize> Value<V> {
     /// The value with this prefix, which no other collection of the contract may have.
+    #[track_caller]
     pub const fn new(prefix: u8) -> Self {
-        Self(ValueReader { store: OWN_STORE, key: [checked_prefix(prefix)], ty: PhantomData })
+        let own = ValueReader { store: OWN_STORE, key: [prefix], ty: PhantomData };
+        Self { own, _site: Site::of(prefix) }
     }
 
     /// The value with the same prefix in another contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> ValueReader<V> {
-        ValueReader { store: snapshot.store, ..self.0 }
+        ValueReader { store: snapshot.store, ..self.own }
     }
 
     /// Replaces the value.
@@ -44,13 +56,30 @@ impl<V> Deref for Value<V> {
     type Target = ValueReader<V>;
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.own
+    }
+}
+
+impl<V> ForeignValue<V> {
+    /// The value with this prefix. `V` must be as the other contract declares it.
+    pub const fn new(prefix: u8) -> Self {
+        Self { key: [prefix], ty: PhantomData }
+    }
+
+    /// The value in that contract's storage.
+    pub fn at(&self, snapshot: Snapshot) -> ValueReader<V> {
+        ValueReader { store: snapshot.foreign_store(), key: self.key, ty: PhantomData }
     }
 }
 
 impl<V: BorshDeserialize> ValueReader<V> {
     /// The value, if one is set.
     pub fn get(&self) -> Option<V> {
-        read(self.store, &self.key)
+        read::<V, true>(self.store, &self.key)
+    }
+
+    /// The value, read as an `H` that has only its first fields.
+    pub fn head<H: BorshDeserialize>(&self) -> Option<H> {
+        read::<H, false>(self.store, &self.key)
     }
 }

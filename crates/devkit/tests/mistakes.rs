@@ -1,0 +1,79 @@
+//! An author's mistakes that would give wrong results fail the build, or else the call.
+
+use std::fs;
+use std::path::Path;
+
+use marrowgate_devkit::{BuildError, Built, Chain, build, check_storage, json};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Builds a contract with these items and one method, in a project that sets no profile.
+fn built(project: &str, items: &str, body: &str) -> Result<Built, BuildError> {
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(project);
+    let manifest = format!(
+        "[package]\nname = '{project}'\nedition = '2024'\n[lib]\ncrate-type = ['cdylib']\n\
+         [dependencies]\nmarrowgate-sdk.path = '{ROOT}/crates/sdk'\n[workspace]\n"
+    );
+    let source = format!(
+        "#![no_std]\nuse marrowgate_sdk::prelude::*;\n{items}\n\
+         #[contract] mod methods {{ use super::*; #[call] fn run(n: u8) -> u8 {{ {body} }} }}\n"
+    );
+    fs::create_dir_all(dir.join("src")).unwrap();
+    fs::copy(format!("{ROOT}/Cargo.lock"), dir.join("Cargo.lock")).unwrap();
+    fs::write(dir.join("Cargo.toml"), manifest).unwrap();
+    fs::write(dir.join("src/lib.rs"), source).unwrap();
+    build(&dir)
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_collections_with_one_prefix_are_refused_and_named() {
+    let first = "const BALANCES: Map<u8, u8> = Map::new(b'b');";
+    let with = |items: &str, using: &str| {
+        let body = format!("BALANCES.insert(&n, &n); {using}; n");
+        built("prefixes", &format!("{first}\n{items}"), &body)
+    };
+    let wrapper = "struct Log(Map<u8, u8>);
+        impl Log { #[track_caller] const fn new(prefix: u8) -> Self { Self(Map::new(prefix)) } }";
+    for (items, using) in [
+        ("const BIDS: Map<u8, u8> = Map::new(b'b');", "BIDS.insert(&n, &n)"),
+        ("const B: u8 = 97; static BIDS: Value<[u8; 1]> =\n Value::new(B + 1);", "BIDS.set(&[n])"),
+        ("mod m { use super::*; pub const BIDS: Value<u8> = Value::new(98); }", "m::BIDS.get()"),
+        ("", "const BIDS: Value<u8> = Value::new(b'b'); let bids = BIDS; bids.set(&n)"),
+        (&format!("{wrapper} const BIDS: Log = Log::new(b'b');"), "BIDS.0.remove(&n)"),
+    ] {
+        let refusal = with(items, using).unwrap_err().to_string();
+        assert!(refusal.starts_with("BALANCES (src/lib.rs:3) and BIDS (src/lib.rs:"), "{refusal}");
+    }
+    let refusal = with("", "Value::new(n).set(&n)").unwrap_err().to_string();
+    assert!(refusal.contains("declare each collection as a `const`"), "{refusal}");
+    let apart = "const BIDS: Value<u8> = Value::new(b'c');
+        const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
+    with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_sums_that_overflow_fail_the_call_whatever_the_profile() {
+    let mut chain = Chain::new();
+    let user = chain.user(0);
+    let contract = chain.deploy(user, &built("sums", "", "n + 200").unwrap().code, &[]);
+    assert_eq!(chain.call(user, contract, "run", json!({ "n": 55 })).unwrap(), 255);
+    assert!(
+        chain.call(user, contract, "run", json!({ "n": 56 })).unwrap_err().contains("overflow")
+    );
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_contracts_of_this_repository_keep_their_collections_apart() {
+    let dirs = fs::read_dir(format!("{ROOT}/contracts")).unwrap().map(|it| it.unwrap().path());
+    let is_module = |dir: &Path| {
+        fs::read_to_string(dir.join("Cargo.toml")).is_ok_and(|text| text.contains("cdylib"))
+    };
+    let modules: Vec<_> = dirs.filter(|dir| is_module(dir)).collect();
+    assert!(!modules.is_empty());
+    for dir in modules {
+        check_storage(&dir).unwrap_or_else(|error| panic!("{}: {error}", dir.display()));
+    }
+}
