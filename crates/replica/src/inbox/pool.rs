@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map;
-use marrowgate_types::{Address, Amount, BatchKind, Transaction, TxId, Units};
+use marrowgate_types::{
+    Action, Address, Amount, BatchKind, COUNTED_NONCES, Nonce, Transaction, TxId, Units,
+};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::segments::Location;
@@ -40,6 +42,12 @@ impl Pool {
         self.0.read().get(id).map(|pending| Transaction::clone(&pending.transaction))
     }
 
+    /// A nonce above every counted one that the sender's pending transactions use or cancel. It is
+    /// zero if none is pending.
+    pub fn next_nonce(&self, sender: Address) -> Nonce {
+        self.0.read().senders.get(&sender).map_or(Nonce::ZERO, |sender| sender.next_nonce)
+    }
+
     pub(super) fn lock(&self) -> RwLockWriteGuard<'_, Contents> {
         self.0.write()
     }
@@ -53,10 +61,18 @@ pub(crate) struct Load {
     pub(crate) ordinary: Units,
 }
 
+/// What is kept of a sender for as long as any of their transactions is pending.
+#[derive(Debug, Default)]
+struct Sender {
+    transactions: u32,
+    reserved: Amount,
+    next_nonce: Nonce,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Contents {
     by_id: HashMap<TxId, Pending>,
-    reserved: HashMap<Address, Amount>,
+    senders: HashMap<Address, Sender>,
     /// How many pending transactions each record of the inbox's log holds.
     records: BTreeMap<Location, u64>,
     pub(super) load: Load,
@@ -69,7 +85,7 @@ impl Contents {
 
     /// The most that the sender's pending transactions can take.
     pub(super) fn reserved(&self, sender: Address) -> Amount {
-        self.reserved.get(&sender).copied().unwrap_or_default()
+        self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved)
     }
 
     /// The first record that holds a pending transaction.
@@ -88,10 +104,46 @@ impl Contents {
 
     /// Adds a transaction that is not in the pool.
     pub(super) fn insert(&mut self, pending: Pending) {
-        let transaction = &pending.transaction;
-        if pending.reserved > Amount::ZERO {
-            *self.reserved.entry(transaction.body().sender).or_default() += pending.reserved;
-        }
+        self.count(&pending);
+        self.by_id.insert(pending.transaction.id(), pending);
+    }
+
+    /// Changes a transaction, if it is in the pool, and returns what it has become.
+    pub(super) fn update(
+        &mut self,
+        id: TxId,
+        change: impl FnOnce(&mut Pending),
+    ) -> Option<Pending> {
+        let pending = self.by_id.get_mut(&id)?;
+        let before = pending.clone();
+        change(pending);
+        let after = pending.clone();
+        let next_nonce = self.senders[&before.transaction.body().sender].next_nonce;
+        self.discount(&before.transaction, &before);
+        self.count(&after).next_nonce = next_nonce;
+        Some(after)
+    }
+
+    /// Notes that a pending transaction is on disk at `record`, unless it already is elsewhere.
+    pub(super) fn stored_at(&mut self, id: TxId, record: Location) {
+        self.update(id, |pending| pending.record = pending.record.or(Some(record)));
+    }
+
+    /// Stops counting a pending transaction against its sender's money and the ordinary weight.
+    pub(super) fn write_off(&mut self, id: TxId) {
+        self.update(id, |pending| (pending.reserved, pending.written_off) = (Amount::ZERO, true));
+    }
+
+    /// Drops those of `transactions` that are in the pool.
+    pub(super) fn remove(&mut self, transactions: &[Transaction]) {
+        // Short loops, for the reason given at `warm`.
+        let removed = transactions.iter().filter_map(|it| Some((it, self.by_id.remove(&it.id())?)));
+        let removed: Vec<_> = removed.collect();
+        removed.iter().for_each(|(transaction, pending)| self.discount(transaction, pending));
+    }
+
+    fn count(&mut self, pending: &Pending) -> &mut Sender {
+        let (transaction, body) = (&pending.transaction, pending.transaction.body());
         self.load.transactions += 1;
         self.load.bytes += transaction.size_bytes() as u64;
         if pending.kind == BatchKind::Ordinary && !pending.written_off {
@@ -100,39 +152,23 @@ impl Contents {
         if let Some(record) = pending.record {
             *self.records.entry(record).or_default() += 1;
         }
-        self.by_id.insert(transaction.id(), pending);
-    }
-
-    /// Notes that a pending transaction is on disk at `record`, unless it already is elsewhere.
-    pub(super) fn stored_at(&mut self, id: TxId, record: Location) {
-        if let Some(pending @ Pending { record: None, .. }) = self.by_id.get_mut(&id) {
-            pending.record = Some(record);
-            *self.records.entry(record).or_default() += 1;
+        let sender = self.senders.entry(body.sender).or_default();
+        sender.transactions += 1;
+        sender.reserved += pending.reserved;
+        let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
+        for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
+            sender.next_nonce = sender.next_nonce.max(nonce.next());
         }
+        sender
     }
 
-    /// Stops counting a pending transaction against its sender's money and the ordinary weight.
-    pub(super) fn write_off(&mut self, id: TxId) {
-        if let Some(pending) = self.by_id.remove(&id) {
-            self.release(&pending.transaction, &pending);
-            self.insert(Pending { reserved: Amount::ZERO, written_off: true, ..pending });
-        }
-    }
-
-    /// Drops those of `transactions` that are in the pool.
-    pub(super) fn remove(&mut self, transactions: &[Transaction]) {
-        // Short loops, for the reason given at `warm`.
-        let removed = transactions.iter().filter_map(|it| Some((it, self.by_id.remove(&it.id())?)));
-        let removed: Vec<_> = removed.collect();
-        removed.iter().for_each(|(transaction, pending)| self.release(transaction, pending));
-    }
-
-    fn release(&mut self, transaction: &Transaction, pending: &Pending) {
-        if let hash_map::Entry::Occupied(mut left) = self.reserved.entry(transaction.body().sender)
+    fn discount(&mut self, transaction: &Transaction, pending: &Pending) {
+        if let hash_map::Entry::Occupied(mut sender) = self.senders.entry(transaction.body().sender)
         {
-            *left.get_mut() -= pending.reserved;
-            if *left.get() == Amount::ZERO {
-                left.remove();
+            sender.get_mut().transactions -= 1;
+            sender.get_mut().reserved -= pending.reserved;
+            if sender.get().transactions == 0 {
+                sender.remove();
             }
         }
         self.load.transactions -= 1;

@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};
-use marrowgate_types::{Action, Amount, Body, Units};
+use marrowgate_types::{Action, Amount, Body, Nonce, Units};
 
 use crate::ALICE;
 use crate::net::{FUNDS, Net, SLOT_MS, key};
@@ -152,4 +152,19 @@ fn a_pool_that_is_full_of_waiting_calls_takes_ordinary_transactions_and_puts_the
     assert!(net.now().ms_since(sent) <= SLOT_MS * 3 / 2);
     let parked = |net: &Net| net.view(1).finalized.state.lines(None, 1).unwrap()[0].length;
     net.until("all are parked", 40 * SLOT_MS, |net| parked(net) == taken);
+}
+
+#[test]
+fn the_pool_names_a_nonce_above_those_that_are_pending_or_being_cancelled() {
+    let mut net = Net::new(4, 0);
+    let next_nonce = |net: &Net| net.replica(0).pool().next_nonce(key("client", 0).address());
+    net.mid_slot();
+    net.pay(0, ALICE, 3);
+    assert_eq!(next_nonce(&net), Nonce(3));
+    let cancels = [9, u64::MAX].map(|nonce| net.sign(Action::Cancel { nonce: Nonce(nonce) }));
+    assert_eq!(net.submit(0, cancels.into()), [Ok(()), Ok(())]);
+    assert_eq!(next_nonce(&net), Nonce(10));
+    net.until_paid(ALICE, 3);
+    net.run_slots(1);
+    assert_eq!(next_nonce(&net), Nonce::ZERO);
 }
