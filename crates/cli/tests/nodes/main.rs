@@ -14,3 +14,4 @@ mod program;
 mod siege;
 mod support;
 mod treasury;
+mod upgrade;

@@ -8,8 +8,7 @@
 //!     cargo test -p marrowgate --test nodes make_the_folder -- --ignored
 //! ```
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::Path;
 use std::process::Command;
 
@@ -18,7 +17,9 @@ use marrowgate_client::api::{CallRequest, TransactionInfo, TxStatus};
 use marrowgate_testkit::devnet::Devnet;
 use marrowgate_treasury::{Member, Reader};
 use marrowgate_types::{Action, Address, Amount, Height, Transaction, TxId, Units};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
 
 use crate::support::{Network, PATIENCE, PROGRAM, block_on, client, until};
 use crate::treasury::{Office, members};
@@ -47,18 +48,27 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").arg(from).arg(to).status().unwrap().success());
 }
 
-#[test]
-fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
+pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> T {
+    serde_json::from_slice(&fs::read(file).unwrap()).unwrap()
+}
+
+/// Starts every node of a copy of the devnet in `folder`.
+pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     let scratch = tempfile::tempdir().unwrap();
-    let dir = scratch.path().join("net");
-    copy(FOLDER.as_ref(), &dir);
-    for key in ["key.json", "node0/key.json"] {
-        fs::set_permissions(dir.join(key), Permissions::from_mode(0o600)).unwrap();
-    }
-    let story: Story = serde_json::from_slice(&fs::read(dir.join("story.json")).unwrap()).unwrap();
-    let devnet = Devnet::open(PROGRAM.as_ref(), &dir, None).unwrap();
+    copy(&Path::new(folder).join("."), scratch.path());
+    // Git does not keep the modes that key files need.
+    let private = Command::new("chmod").args(["-R", "go="]).arg(scratch.path()).status();
+    assert!(private.unwrap().success());
+    let devnet = Devnet::open(PROGRAM.as_ref(), scratch.path(), None).unwrap();
     devnet.start_all().unwrap();
     devnet.wait_ready(PATIENCE).unwrap();
+    (scratch, devnet)
+}
+
+#[test]
+fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
+    let (scratch, devnet) = start_copy(FOLDER);
+    let story: Story = read_json(&scratch.path().join("story.json"));
     let node = devnet.node(0);
     let client = client(node.api());
     let outcome = |id| block_on(self::client(node.api()).wait(id, Wait::FINAL, |_| ())).unwrap();

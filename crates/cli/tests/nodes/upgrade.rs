@@ -1,0 +1,138 @@
+//! Four producers of format 1, killed in mid-payout, carry on under this release.
+//!
+//! `tests/make-four-producers` made the folder. Three withdrawals wait behind the payout, two ballots
+//! are open and a dividend has one approval of two. Node 3 stopped some blocks before the others, and
+//! nodes 0 and 1 are locked on a confirmed block that is not final.
+
+use std::fs;
+use std::path::Path;
+
+use marrowgate_client::Wait;
+use marrowgate_client::api::TxStatus;
+use marrowgate_testkit::devnet::Devnet;
+use marrowgate_types::{Address, Amount, Height, TxId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::old_data::{read_json, start_copy};
+use crate::program::{Ran, command};
+use crate::support::{self, block_on, client, until};
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-four-producers");
+const COIN: u128 = 1_000_000;
+/// The dividend that was paid, the one that was running, and the one that was proposed.
+const DIVIDENDS: [u128; 3] = [1_234_567_891, 777_000_001, 55_500_000];
+
+#[derive(Deserialize)]
+struct Story {
+    treasury: Address,
+    payee: Address,
+    payout: TxId,
+    pending: String,
+    waiting: Vec<TxId>,
+    locked: Value,
+}
+
+struct Row {
+    address: Address,
+    shares: u128,
+}
+
+fn sheet(dir: &Path) -> Vec<Row> {
+    let text = fs::read_to_string(dir.join("sheet.csv")).unwrap();
+    let row = |line: &str| {
+        let cells: Vec<_> = line.split(',').collect();
+        Row { address: cells[1].parse().unwrap(), shares: cells[2].parse().unwrap() }
+    };
+    text.lines().skip(1).map(row).collect()
+}
+
+/// Later releases may add fields, but must not change or drop one.
+#[track_caller]
+fn assert_keeps(old: &Value, new: &Value) {
+    match (old, new) {
+        (Value::Object(old), Value::Object(_)) => {
+            old.iter().for_each(|(name, value)| assert_keeps(value, &new[name]));
+        }
+        (Value::Array(old), Value::Array(new)) if old.len() == new.len() => {
+            old.iter().zip(new).for_each(|(old, new)| assert_keeps(old, new));
+        }
+        _ => assert_eq!(old, new),
+    }
+}
+
+fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: Height) {
+    let blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
+    let statuses: Vec<Value> = read_json(&dir.join("statuses.json"));
+    let mut tops = Vec::new();
+    for node in devnet.nodes() {
+        until("finality", || node.status().filter(|it| it.final_height >= top));
+        let client = client(node.api());
+        block_on(async {
+            for old in blocks.iter().chain([&story.locked]) {
+                let height = Height(old["height"].as_u64().unwrap());
+                assert_keeps(old, &json!(client.block(height).await.unwrap()));
+            }
+            for old in &statuses {
+                let id = old["id"].as_str().unwrap().parse().unwrap();
+                let mut new = json!(client.transaction(id).await.unwrap().unwrap());
+                new["height"] = old["height"].clone();
+                assert_keeps(old, &new);
+            }
+            tops.push(client.block(top).await.unwrap().state_root);
+        });
+        let export = format!("treasury export {} --id q1 --api {}", story.treasury, node.api());
+        let export = Ran::success(&mut command(dir, &export)).out;
+        assert_eq!(export, fs::read_to_string(dir.join("q1.csv")).unwrap());
+    }
+    assert!(tops.iter().all(|root| *root == tops[0]));
+}
+
+#[test]
+fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
+    let (scratch, devnet) = start_copy(FOLDER);
+    let (dir, api) = (scratch.path(), devnet.node(3).api());
+    let story: Story = read_json(&dir.join("story.json"));
+    let (treasury, client) = (story.treasury, client(api));
+    let run = |key: &str, words: &str| {
+        support::json(dir, &format!("{words} --key {key}.json --api {api}"))
+    };
+
+    for &id in [&story.payout].into_iter().chain(&story.waiting) {
+        let outcome = block_on(client.wait(id, Wait::FINAL, |_| ())).unwrap();
+        assert_eq!(outcome.status, TxStatus::Succeeded, "{outcome:?}");
+    }
+    run("bob", &format!("treasury approve {treasury} {}", story.pending));
+
+    // Members 1 and 2 voted yes before.
+    run("m2", &format!("treasury ballot vote {treasury} --id agm no"));
+    run("m3", &format!("treasury ballot vote {treasury} --id agm no"));
+    for officer in ["key", "bob"] {
+        run(officer, &format!("treasury ballot close {treasury} --id agm"));
+    }
+    run("bob", &format!("treasury ballot tally {treasury} --id agm"));
+    let members = sheet(dir);
+    let shown = run("bob", &format!("treasury ballot show {treasury} --id agm"));
+    let (yes, no) = (members[0].shares, members[1].shares + members[2].shares);
+    let tally = json!([
+        { "choice": "yes", "shares": yes.to_string(), "voters": 1 },
+        { "choice": "no", "shares": no.to_string(), "voters": 2 },
+    ]);
+    assert_keeps(&tally, &shown["tally"]);
+
+    let total: u128 = members.iter().map(|member| member.shares).sum();
+    let owed = |member: &Row| {
+        COIN + DIVIDENDS.iter().map(|amount| amount * member.shares / total).sum::<u128>()
+    };
+    let left = 10_000 * COIN - 6 * COIN - members.iter().map(owed).sum::<u128>();
+    // The first three have paid fees.
+    let expected = members[3..].iter().map(|member| (member.address, owed(member)));
+    let expected = expected.chain([(story.payee, 6 * COIN), (treasury, left)]);
+    let (addresses, amounts): (Vec<_>, Vec<_>) =
+        expected.map(|(address, amount)| (address, Amount(amount))).unzip();
+    let balances = block_on(client.balances(&addresses)).unwrap();
+    assert_eq!(balances.balances, amounts);
+
+    assert_the_past_is_served(&devnet, dir, &story, balances.height);
+    support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
+}
