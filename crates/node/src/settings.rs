@@ -1,7 +1,7 @@
 //! What an operator may choose for one node, and the commented file that holds it.
 
 use std::fmt::Write;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::str::FromStr;
 
@@ -103,10 +103,14 @@ impl Endpoint {
         port.expect("an endpoint ends in a port")
     }
 
-    /// Where a node listens to be reached here: on every interface, unless this is a loopback address.
+    /// Where a node listens to be reached here: on every interface, in the address's own family,
+    /// unless this is a loopback address.
     pub fn listen_address(&self) -> SocketAddr {
-        let loopback = self.0.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
-        loopback.unwrap_or((Ipv4Addr::UNSPECIFIED, self.port()).into())
+        match self.0.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => address,
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, self.port()).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, self.port()).into(),
+        }
     }
 }
 
@@ -212,6 +216,7 @@ mod tests {
             ("[::1]:2", "[::1]:2"),
             ("192.0.2.1:3", "0.0.0.0:3"),
             ("a.example:4", "0.0.0.0:4"),
+            ("[2001:db8::1]:5", "[::]:5"),
         ] {
             assert_eq!(endpoint.parse::<Endpoint>().unwrap().listen_address().to_string(), listen);
         }

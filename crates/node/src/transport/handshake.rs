@@ -1,10 +1,11 @@
 //! Making links: dialling out, and gathering the connections that come in.
 //!
-//! A dial opens one connection per lane, all at once. When every one has proven the same peer, the
+//! A dial opens one connection per lane, all to one address. When every one has proven the same peer, the
 //! dialler either sends one byte on each, which makes them a link, or hangs up because the two are
 //! linked already.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,16 +13,17 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{Greeting, HandshakeError};
 use super::link::Origin;
+use super::reach::{connect_any, look_up};
 use super::tls::Connection;
 use super::{LANES, Transport};
 
-/// Covers a name look-up and four round trips.
+/// Covers five round trips, and the head starts of a few addresses that are silent.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// The owner turns to another node long before this, and that one is no quicker to reach if it is
 /// the network that is slow. So its dials get longer than the mesh's, which are simply repeated.
@@ -54,28 +56,41 @@ impl Transport {
         caller: Caller,
     ) -> Option<Address> {
         let limit = if caller == Caller::Owner { OWNER_DIAL_TIME } else { HANDSHAKE_TIME };
-        let attempt = timeout(limit, self.try_dial(endpoint, caller)).await;
+        let began = Instant::now();
+        let attempt = async {
+            let addresses = look_up(endpoint).await?;
+            let dial = timeout(limit, self.try_dial(endpoint, &addresses, caller)).await;
+            dial.unwrap_or(Err(HandshakeError::Silent))
+        };
         let note = |error: &HandshakeError| {
-            if error.is_misconfiguration() && self.may_warn() {
+            let lasting = self.failing.lock().note(endpoint, began);
+            if lasting || error.is_misconfiguration() && self.may_warn() {
                 tracing::warn!(?endpoint, "cannot link to a peer: {error}");
             } else {
                 tracing::debug!(?endpoint, "cannot link to a peer: {error}");
             }
         };
-        attempt.unwrap_or(Err(HandshakeError::Silent)).inspect_err(note).ok()
+        attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint)).ok()
     }
 
     async fn try_dial(
         self: &Arc<Self>,
         endpoint: &str,
+        addresses: &[SocketAddr],
         caller: Caller,
     ) -> Result<Address, HandshakeError> {
         let dial = self.dials.fetch_add(1, Ordering::Relaxed);
-        let addresses: Vec<_> = lookup_host(endpoint).await?.collect();
-        let addresses = addresses.as_slice();
-        let open = |lane| async move {
-            let socket = TcpStream::connect(addresses).await?;
-            self.tls.connect(socket, self.greeting.opening(dial, lane)).await
+        let first = connect_any(addresses).await?;
+        let (address, mut first) = (first.peer_addr()?, Some(first));
+        let open = |lane| {
+            let made = first.take();
+            async move {
+                let socket = match made {
+                    Some(socket) => socket,
+                    None => TcpStream::connect(address).await?,
+                };
+                self.tls.connect(socket, self.greeting.opening(dial, lane)).await
+            }
         };
         let (mut lanes, greetings): (Vec<_>, Vec<_>) =
             try_join_all((0..LANES as u8).map(open)).await?.into_iter().unzip();

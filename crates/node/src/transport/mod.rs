@@ -14,6 +14,7 @@ mod greeting;
 mod handshake;
 mod link;
 mod mesh;
+mod reach;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -97,6 +98,7 @@ pub(crate) struct Transport {
     addresses: Mutex<AddressBook>,
     dials: AtomicU64,
     last_warning: Mutex<Option<Instant>>,
+    failing: Mutex<reach::Failing>,
     sent_bytes: Counter,
     received_bytes: Counter,
     overflows: Counter,
@@ -128,6 +130,7 @@ impl Transport {
             addresses: Mutex::new(addresses),
             dials: AtomicU64::default(),
             last_warning: Mutex::default(),
+            failing: Mutex::default(),
             sent_bytes: Counter::default(),
             received_bytes: Counter::default(),
             overflows: Counter::default(),
