@@ -1,11 +1,11 @@
-//! A batch together with its encoding, so that passing it on or logging it is a copy of bytes.
+//! A batch that the store, the blocks and the links share. It is encoded behind its length.
 
 use std::io::{self, Read, Write};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Batch, Params, Units, encode};
+use marrowgate_types::{Batch, Params, Units};
 
 /// A shared batch.
 #[derive(Debug, Clone)]
@@ -14,19 +14,18 @@ pub struct HeldBatch(Arc<Inner>);
 #[derive(Debug)]
 struct Inner {
     batch: Batch,
-    bytes: Vec<u8>,
     weight: OnceLock<Units>,
 }
 
 impl HeldBatch {
-    /// Encodes `batch`.
+    /// Shares `batch`.
     pub fn new(batch: Batch) -> Self {
-        Self(Arc::new(Inner { bytes: encode(&batch), batch, weight: OnceLock::new() }))
+        Self(Arc::new(Inner { batch, weight: OnceLock::new() }))
     }
 
     /// The length of the encoding.
     pub fn size_bytes(&self) -> usize {
-        self.0.bytes.len()
+        self.bytes().len()
     }
 
     pub(crate) fn total_bytes(batches: &[Self]) -> u64 {
@@ -49,14 +48,12 @@ impl Deref for HeldBatch {
 
 impl BorshSerialize for HeldBatch {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0.bytes.serialize(writer)
+        self.bytes().serialize(writer)
     }
 }
 
 impl BorshDeserialize for HeldBatch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
-        let batch = borsh::from_slice(&bytes)?;
-        Ok(Self(Arc::new(Inner { batch, bytes, weight: OnceLock::new() })))
+        Batch::from_bytes(Vec::deserialize_reader(reader)?).map(Self::new)
     }
 }

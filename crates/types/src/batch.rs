@@ -4,8 +4,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::hash::digest;
-use crate::{BatchHash, Params, ProducerId, Transaction, Units};
+use crate::{BatchHash, Params, ProducerId, Transaction, Units, encode};
 
 /// Which share of a block a batch competes for. This is policy: execution ignores it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -18,19 +17,37 @@ pub enum BatchKind {
 
 /// Transactions that one producer gathered. It needs no signature, because a block names it by
 /// hash and producers otherwise take it only from its author.
+///
+/// It keeps its encoding, so hashing, sending and logging it never encode it again.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
     author: ProducerId,
     kind: BatchKind,
     transactions: Vec<Transaction>,
+    bytes: Vec<u8>,
     hash: BatchHash,
 }
 
 impl Batch {
     /// A batch of `transactions`, in the order in which they will run.
     pub fn new(author: ProducerId, kind: BatchKind, transactions: Vec<Transaction>) -> Self {
-        let hash = BatchHash(digest(b"btch", &(author, kind, &transactions)));
-        Self { author, kind, transactions, hash }
+        let bytes = encode(&(author, kind, &transactions));
+        Self { author, kind, transactions, hash: Self::hash_of(&bytes), bytes }
+    }
+
+    /// The batch whose encoding is `bytes`.
+    pub fn from_bytes(bytes: Vec<u8>) -> io::Result<Self> {
+        let (author, kind, transactions) = borsh::from_slice(&bytes)?;
+        Ok(Self { author, kind, transactions, hash: Self::hash_of(&bytes), bytes })
+    }
+
+    fn hash_of(bytes: &[u8]) -> BatchHash {
+        BatchHash(blake3::Hasher::new().update(b"btch").update(bytes).finalize().into())
+    }
+
+    /// The encoding.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// The hash of the encoding.
@@ -61,7 +78,7 @@ impl Batch {
 
 impl BorshSerialize for Batch {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.author, self.kind, &self.transactions).serialize(writer)
+        writer.write_all(&self.bytes)
     }
 }
 
