@@ -8,6 +8,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `inbox` | admits transactions and keeps them on disk until a confirmed block holds them |
+//! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `log` | the block log |
@@ -22,9 +23,11 @@ mod error;
 mod event;
 mod held;
 mod inbox;
+mod io;
 mod job;
 mod limits;
 mod log;
+mod mempool;
 mod message;
 mod pace;
 mod peers;

@@ -84,22 +84,6 @@ impl Replica {
         self.check(result);
     }
 
-    /// Keeps a batch that came ahead of its block, or just behind it.
-    pub(super) fn hold_batch(&mut self, batch: HeldBatch) {
-        for hash in self.fetcher.gathering.clone() {
-            let changed = self.tree.changed;
-            let Some(candidate) = self.tree.get_mut(hash) else { continue };
-            let taken = candidate.offer(&batch, &self.params);
-            if let Stage::Gathering(gathering) = &mut candidate.stage {
-                gathering.progress_ms = if taken { self.uptime_ms } else { gathering.progress_ms };
-                self.tree.changed = changed;
-            }
-        }
-        if self.batches.insert(batch.clone()) {
-            self.relay(batch);
-        }
-    }
-
     /// Starts whatever work the tree is ready for.
     pub(super) fn work_on_tree(&mut self) -> Result<(), Halt> {
         self.sweep()?;

@@ -4,6 +4,7 @@ use marrowgate_types::Address;
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
+use crate::mempool::Mempool;
 use crate::peers::Link;
 use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status};
 
@@ -32,7 +33,7 @@ impl Replica {
             self.peers.links.insert(peer, link);
             self.send(vec![peer], &Message::Status(self.status()));
             if peer.producer().is_some() {
-                self.offer_batches(peer);
+                self.with_mempool(|_, around| Mempool::offer_batches(around, peer));
             }
         }
         if let Some(endpoint) = dialled {

@@ -10,9 +10,8 @@ mod execute;
 mod feed;
 mod fetch;
 mod follow;
-mod intake;
 mod links;
-mod outbox;
+mod mempool;
 mod produce;
 mod readiness;
 mod serve;
@@ -32,6 +31,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::batches::Batches;
 use crate::limits::heartbeat_ms;
+use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::recovery::{Recovered, recover};
 use crate::tree::Tree;
@@ -70,8 +70,7 @@ pub struct Replica {
     execution: execute::Execution,
     committing: bool,
     checkpoints: checkpoint::Checkpoints,
-    intake: intake::Intake,
-    outbox: outbox::Outbox,
+    mempool: Mempool,
     feed: feed::Feed,
     service: serve::Service,
     fetcher: fetch::Fetcher,
@@ -98,7 +97,7 @@ impl Replica {
         let height = tree.chain.confirmed().block.height;
         let mut replica = Self {
             producer: producer.transpose()?,
-            intake: intake::Intake::open(&config, me, &disk, &log, height.max(log_final))?,
+            mempool: mempool::open(&config, me, &disk, &log, height.max(log_final))?,
             batches: Batches::new(params.clone(), committee.size(), me.producer(), height),
             verifier: Verifier {
                 committee,
@@ -130,7 +129,6 @@ impl Replica {
             follower: follow::Follower::default(),
             execution: execute::Execution::default(),
             committing: false,
-            outbox: outbox::Outbox::default(),
             feed: feed::Feed::default(),
             service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
@@ -156,7 +154,9 @@ impl Replica {
             Event::DialFailed { endpoint } => self.dial_ended(&endpoint, None),
             Event::Disconnected { peer } => self.disconnected(peer),
             Event::Received { from, message } => self.receive(from, message),
-            Event::Submit { ticket, transactions } => self.submit(Some(ticket), transactions),
+            Event::Submit { ticket, transactions } => self.with_mempool(|mempool, around| {
+                mempool.submit(around, Some(ticket), transactions);
+            }),
             Event::Done(done) => {
                 let result = done.apply(self);
                 self.check(result);
@@ -195,7 +195,12 @@ impl Replica {
             finalized: self.tree.chain.finalized().clone(),
             peers: self.peers.view(self.producer.is_some()),
             double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),
-            counters: Counters { held_batch_bytes: self.batches.bytes(), ..self.counters },
+            counters: Counters {
+                held_batch_bytes: self.batches.bytes(),
+                pool_transactions: self.mempool.load().transactions,
+                pool_bytes: self.mempool.load().bytes,
+                ..self.counters
+            },
         }
     }
 
@@ -211,7 +216,7 @@ impl Replica {
 
     /// The transactions that await a block.
     pub fn pool(&self) -> Pool {
-        self.intake.pool.clone()
+        self.mempool.pool()
     }
 
     /// The checks that a message or a transaction must pass before it is handed in.
@@ -221,7 +226,7 @@ impl Replica {
 
     fn pass(&mut self) -> Result<(), Halt> {
         self.wake_ms = self.uptime_ms + heartbeat_ms(&self.params);
-        self.send_transactions();
+        self.with_mempool(Mempool::send_transactions);
         loop {
             if std::mem::take(&mut self.tree.changed) {
                 self.work_on_tree()?;
@@ -234,7 +239,7 @@ impl Replica {
         self.run_ahead();
         self.feed_downstream();
         self.judge_readiness();
-        self.admit();
+        self.with_mempool(Mempool::admit);
         self.checkpoint();
         self.follow();
         self.sync_state();
@@ -259,12 +264,14 @@ impl Replica {
             Message::UpToDate if from_upstream => self.follower.up_to_date = true,
             Message::UpToDate => {}
             Message::Batches(batches) if from_upstream || self.producer.is_some() => {
-                batches.into_iter().for_each(|batch| self.hold_batch(batch));
+                self.with_mempool(|_, around| batches.into_iter().for_each(|it| around.hold(it)));
             }
             // A former upstream's last batches are still on their way.
             Message::Batches(_) => {}
             Message::Transactions(_) if link.gives == crate::Place::None => {}
-            Message::Transactions(transactions) => self.submit(None, transactions),
+            Message::Transactions(transactions) => {
+                self.with_mempool(|mempool, around| mempool.submit(around, None, transactions));
+            }
             Message::Certified { certificate, block } => {
                 block.into_iter().for_each(|block| self.tree.add_certified(block));
                 self.certify(&certificate);

@@ -57,7 +57,7 @@ impl Replica {
             batches: self.counters.fetched_batches,
             chunks: self.sync.as_ref().map_or(0, |sync| sync.chunks),
         });
-        let oldest = self.intake.oldest.filter(|_| self.readiness.ready);
+        let oldest = self.mempool.oldest().filter(|_| self.readiness.ready);
         let Starvation { replies, transactions } = &mut self.follower.starvation;
         let (asked_ms, sent_at) =
             (replies.since(headway, self.uptime_ms), transactions.since(oldest, confirmed.0));

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use marrowgate_types::{Batch, BatchKind, Params, Timestamp, Transaction, Units};
 
-use super::Replica;
+use super::{Around, Mempool};
 use crate::inbox::Pending;
 use crate::limits::{batch_interval_ms, batch_weight, blocks_in, fill_message};
 use crate::pace::forwarded_bytes_per_s;
@@ -86,9 +86,9 @@ fn next_seal(params: &Params, now: Timestamp, busy: bool) -> Timestamp {
     Timestamp(last - steps * interval)
 }
 
-impl Replica {
+impl Mempool {
     /// Drops from the outbox what the blocks that this node has caught up on already hold.
-    pub(super) fn sift_outbox(&mut self) {
+    pub(crate) fn sift_outbox(&mut self, around: &mut Around<'_>) {
         if self.outbox.is_empty() {
             return;
         }
@@ -98,89 +98,89 @@ impl Replica {
                 backlogs.into_iter().flat_map(|backlog| backlog.queued).map(|(_, pending)| pending);
             Ok(all.filter(|pending| pool.contains(pending.transaction.id())).collect())
         };
-        self.run(JobKind::Settle, sift, |replica, left| {
-            replica.outbox.extend(left, replica.uptime_ms)
+        around.run(JobKind::Settle, sift, |mempool, around, left| {
+            mempool.outbox.extend(left, around.io.uptime_ms)
         });
     }
 
     /// Whether the outbox holds more than what has only just come. A busy relay's is seldom empty.
-    pub(super) fn is_backed_up(&self) -> bool {
+    pub(crate) fn is_backed_up(&self, around: &Around<'_>) -> bool {
         let mut oldest = self.outbox.backlogs.iter().filter_map(|backlog| backlog.queued.front());
-        oldest.any(|(at, _)| at + batch_interval_ms(&self.params) < self.uptime_ms)
+        oldest.any(|(at, _)| at + batch_interval_ms(around.io.params) < around.io.uptime_ms)
     }
 
-    pub(super) fn is_congested(&self) -> bool {
+    pub(crate) fn is_congested(&self, around: &Around<'_>) -> bool {
         let oldest = self.outbox.backlogs[BatchKind::Ordinary as usize].queued.front();
-        let patience_ms = CONGESTED_SLOTS * self.params.block_time_ms.max(500);
-        self.producer.is_some() && oldest.is_some_and(|(at, _)| at + patience_ms < self.uptime_ms)
+        let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
+        around.io.me.producer().is_some()
+            && oldest.is_some_and(|(at, _)| at + patience_ms < around.io.uptime_ms)
     }
 
-    pub(super) fn send_transactions(&mut self) {
-        if self.outbox.is_empty() || !self.readiness.ready {
+    pub(crate) fn send_transactions(&mut self, around: &mut Around<'_>) {
+        if self.outbox.is_empty() || !around.ready {
             self.outbox.seal_at = None;
-        } else if self.producer.is_some() {
-            let due = self.outbox.seal_at.is_some_and(|at| at <= self.now);
-            self.seal_batches(due);
-            let next = next_seal(&self.params, self.now, self.outbox.len() >= BUSY_TRANSACTIONS);
+        } else if around.io.me.producer().is_some() {
+            let due = self.outbox.seal_at.is_some_and(|at| at <= around.io.now);
+            self.seal_batches(around, due);
+            let next =
+                next_seal(around.io.params, around.io.now, self.outbox.len() >= BUSY_TRANSACTIONS);
             self.outbox.seal_at = Some(next).filter(|_| !self.outbox.is_empty());
-            self.reached(self.uptime_ms + next.ms_since(self.now));
+            around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
         } else {
-            self.forward();
+            self.forward(around);
         }
     }
 
     /// Seals every full batch that may be sent, and with `all` the rest too.
-    pub(super) fn seal_batches(&mut self, all: bool) {
-        let Some(author) = self.me.producer().filter(|_| self.readiness.ready) else { return };
-        let limit = batch_weight(&self.params);
+    pub(crate) fn seal_batches(&mut self, around: &mut Around<'_>, all: bool) {
+        let Some(author) = around.io.me.producer().filter(|_| around.ready) else { return };
+        let limit = batch_weight(around.io.params);
         for kind in KINDS {
             while let backlog = &mut self.outbox.backlogs[kind as usize]
                 && (backlog.weight >= limit || all && !backlog.queued.is_empty())
-                && self.batches.may_send(kind)
+                && around.batches.may_send(kind)
             {
                 let batch = HeldBatch::new(Batch::new(author, kind, backlog.take(limit)));
-                self.send(self.peers.producers(), &Message::Batches(vec![batch.clone()]));
-                self.hold_batch(batch);
+                around.io.send(around.peers.producers(), &Message::Batches(vec![batch.clone()]));
+                around.hold(batch);
             }
         }
     }
 
-    fn forward(&mut self) {
-        let Some((upstream, _)) = self.peers.upstream().filter(|_| self.is_rooted()) else {
-            return;
-        };
-        if self.reached(self.outbox.forward_at_ms) {
+    fn forward(&mut self, around: &mut Around<'_>) {
+        let Some(upstream) = around.upstream else { return };
+        if around.io.reached(self.outbox.forward_at_ms) {
             for kind in KINDS {
                 let transactions =
-                    self.outbox.backlogs[kind as usize].take(batch_weight(&self.params));
+                    self.outbox.backlogs[kind as usize].take(batch_weight(around.io.params));
                 if !transactions.is_empty() {
                     let bytes = transactions.iter().map(|it| it.size_bytes() as u64).sum();
-                    let per_s = forwarded_bytes_per_s(&self.params);
-                    self.outbox.forwarded.spend(self.uptime_ms, bytes, per_s);
-                    self.send(vec![upstream], &Message::Transactions(transactions));
+                    let per_s = forwarded_bytes_per_s(around.io.params);
+                    self.outbox.forwarded.spend(around.io.uptime_ms, bytes, per_s);
+                    around.io.send(vec![upstream], &Message::Transactions(transactions));
                 }
             }
             self.outbox.forward_at_ms =
-                self.outbox.forwarded.due_ms().max(self.uptime_ms + FORWARD_GAP_MS);
-            self.reached(self.outbox.forward_at_ms);
+                self.outbox.forwarded.due_ms().max(around.io.uptime_ms + FORWARD_GAP_MS);
+            around.io.reached(self.outbox.forward_at_ms);
         }
     }
 
     /// Sends a producer that has just been linked the oldest batches that it may have missed.
-    pub(super) fn offer_batches(&mut self, peer: Peer) {
-        let batches = fill_message(self.batches.own(0), HeldBatch::size_bytes);
+    pub(crate) fn offer_batches(around: &mut Around<'_>, peer: Peer) {
+        let batches = fill_message(around.batches.own(0), HeldBatch::size_bytes);
         if !batches.is_empty() {
-            self.send(vec![peer], &Message::Batches(batches));
+            around.io.send(vec![peer], &Message::Batches(batches));
         }
     }
 
     /// Sends again the oldest own batches that several blocks have passed over.
-    pub(super) fn resend_batches(&mut self) {
-        let overdue = self.batches.own(blocks_in(&self.params, 2_000, 8));
+    pub(crate) fn resend_batches(around: &mut Around<'_>) {
+        let overdue = around.batches.own(blocks_in(around.io.params, 2_000, 8));
         let batches = fill_message(overdue, HeldBatch::size_bytes);
-        if !batches.is_empty() && self.readiness.ready {
-            batches.iter().for_each(|batch| self.batches.resent(batch.hash()));
-            self.send(self.peers.producers(), &Message::Batches(batches));
+        if !batches.is_empty() && around.ready {
+            batches.iter().for_each(|batch| around.batches.resent(batch.hash()));
+            around.io.send(around.peers.producers(), &Message::Batches(batches));
         }
     }
 }

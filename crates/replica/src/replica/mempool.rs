@@ -1,0 +1,97 @@
+//! Where the mempool meets the rest of the node.
+
+use std::sync::Arc;
+
+use marrowgate_disk::Disk;
+use marrowgate_types::{BlockRef, Height};
+
+use super::Replica;
+use crate::inbox::Inbox;
+use crate::io::Io;
+use crate::mempool::{Around, Mempool};
+use crate::tree::Stage;
+use crate::{BlockLog, Config, Halt, HeldBatch, LoggedBlock, Peer};
+
+/// The mempool of a node whose log is confirmed up to `confirmed`.
+pub(super) fn open(
+    config: &Config,
+    me: Peer,
+    disk: &Arc<dyn Disk>,
+    log: &BlockLog,
+    confirmed: Height,
+) -> Result<Mempool, Halt> {
+    let (params, pool_bytes) = (config.genesis.params.clone(), config.settings.pool_bytes);
+    let logged = |block: &BlockRef| {
+        block.height <= confirmed
+            && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
+    };
+    let (chain, is_producer) = (config.genesis.chain(), me.producer().is_some());
+    Inbox::open(disk.clone(), chain, params, pool_bytes, is_producer, logged).map(Mempool::new)
+}
+
+impl Replica {
+    /// Lets the mempool work, and passes on the batches that it has come by.
+    pub(crate) fn with_mempool<T>(
+        &mut self,
+        work: impl FnOnce(&mut Mempool, &mut Around<'_>) -> T,
+    ) -> T {
+        let upstream = self.peers.upstream().filter(|_| self.is_rooted()).map(|(peer, _)| peer);
+        let mut unheard = Default::default();
+        let mut around = Around {
+            io: Io {
+                params: &self.params,
+                me: self.me,
+                now: self.now,
+                uptime_ms: self.uptime_ms,
+                wake_ms: &mut self.wake_ms,
+                actions: if self.halted { &mut unheard } else { &mut self.actions },
+            },
+            peers: &self.peers,
+            chain: &self.tree.chain,
+            batches: &mut self.batches,
+            ready: self.readiness.ready,
+            upstream,
+            arrived: Vec::new(),
+        };
+        let result = work(&mut self.mempool, &mut around);
+        for (batch, new) in around.arrived {
+            self.offer_to_candidates(&batch);
+            if new {
+                self.relay(batch);
+            }
+        }
+        result
+    }
+
+    fn offer_to_candidates(&mut self, batch: &HeldBatch) {
+        for hash in self.fetcher.gathering.clone() {
+            let changed = self.tree.changed;
+            let Some(candidate) = self.tree.get_mut(hash) else { continue };
+            let taken = candidate.offer(batch, &self.params);
+            if let Stage::Gathering(gathering) = &mut candidate.stage {
+                gathering.progress_ms = if taken { self.uptime_ms } else { gathering.progress_ms };
+                self.tree.changed = changed;
+            }
+        }
+    }
+
+    /// Tells the mempool that the blocks above `fork` are undone, and that `blocks` are confirmed.
+    pub(super) fn settle(&mut self, fork: Option<Height>, blocks: Vec<Arc<LoggedBlock>>) {
+        self.with_mempool(|mempool, around| mempool.settle(around, fork, blocks));
+    }
+
+    /// Drops from the outbox what the blocks that this node has caught up on already hold.
+    pub(super) fn sift_outbox(&mut self) {
+        self.with_mempool(Mempool::sift_outbox);
+    }
+
+    /// Seals every full batch that may be sent, and with `all` the rest too.
+    pub(super) fn seal_batches(&mut self, all: bool) {
+        self.with_mempool(|mempool, around| mempool.seal_batches(around, all));
+    }
+
+    /// Sends again the oldest own batches that several blocks have passed over.
+    pub(super) fn resend_batches(&mut self) {
+        self.with_mempool(|_, around| Mempool::resend_batches(around));
+    }
+}
