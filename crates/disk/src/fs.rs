@@ -44,12 +44,23 @@ impl Disk for FsDisk {
         Ok(Arc::new(FsFile(file)))
     }
 
+    fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let file = fs::File::options().read(true).append(true).open(self.folder.join(name));
+        Ok(if_found(file)?.map(|file| Arc::new(FsFile(file)) as _))
+    }
+
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         if_found(fs::read(self.folder.join(name)))
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         replace_file(&self.folder.join(name), bytes)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let path = self.folder.join(to);
+        fs::rename(self.folder.join(from), &path)?;
+        sync_name(&path)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -6,6 +6,7 @@
 //! Every operation is durable when it returns, except [`File::append`], which is durable only after
 //! [`File::sync`]. A crash may leave any part of the unsynced bytes, in any state.
 
+mod frame;
 mod fs;
 mod mem;
 mod path;
@@ -13,18 +14,19 @@ mod record;
 
 use std::{fmt::Debug, io, sync::Arc};
 
+pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use path::{create_folder, replace_file, sync_name};
-pub use record::{
-    Format, MAX_RECORD_BYTES, Position, RecordReader, RecordWriter, Scanned, load_record,
-    save_record,
-};
+pub use record::{Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record};
 
 /// A folder of files.
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file, creating it empty if there is none.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file, if it exists.
+    fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
 
     /// The whole of a file, if it exists.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
@@ -32,6 +34,9 @@ pub trait Disk: Debug + Send + Sync {
     /// Sets a file's contents, so that a crash leaves either the old ones or the new.
     /// Handles that are already open go on seeing the old file.
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Gives a file another name, in place of any file that has it. The caller syncs it first.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, if it exists. Handles that are already open stay readable.
     fn remove(&self, name: &str) -> io::Result<()>;

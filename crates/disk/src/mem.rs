@@ -112,7 +112,15 @@ impl MemDisk {
         self.0.lock().used_bytes()
     }
 
-    /// Damages one byte.
+    /// Damages one byte beyond what reading corrects.
+    ///
+    /// # Panics
+    /// If there is no such byte.
+    pub fn spoil(&self, name: &str, offset: u64) {
+        self.0.lock().files[name].write().bytes[offset as usize] ^= 0b1111;
+    }
+
+    /// Flips one bit, which reading corrects.
     ///
     /// # Panics
     /// If there is no such byte.
@@ -137,6 +145,11 @@ impl Disk for MemDisk {
         Ok(Arc::new(MemFile { disk: self.clone(), contents }))
     }
 
+    fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let contents = self.0.lock().files.get(name).cloned();
+        Ok(contents.map(|contents| Arc::new(MemFile { disk: self.clone(), contents }) as _))
+    }
+
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         Ok(self.0.lock().files.get(name).map(|file| file.read().bytes.clone()))
     }
@@ -146,6 +159,14 @@ impl Disk for MemDisk {
         folder.admit(bytes.len())?;
         let contents = Contents { bytes: bytes.to_vec(), synced: bytes.len() };
         folder.files.insert(name.to_owned(), Arc::new(RwLock::new(contents)));
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        folder.admit(0)?;
+        let file = folder.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        folder.files.insert(to.to_owned(), file);
         Ok(())
     }
 

@@ -23,8 +23,9 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let unfinished = unfinished(path);
     let mut file = fs::File::create(&unfinished)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
+    // On a full disk, what did fit must not keep the last of the room.
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    written.inspect_err(|_| _ = fs::remove_file(&unfinished))?;
     fs::rename(unfinished, path)?;
     sync_name(path)
 }

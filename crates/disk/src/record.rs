@@ -1,25 +1,21 @@
-//! The record format of every file that a node writes.
+//! Files of records, which is what a node writes.
 //!
 //! ```text
-//! file   = magic[4] version:u32 check:u32 record*
-//! record = length:u32 seal:u32 check:u32 payload[length]
+//! file = magic[4] version:u32 check:u32 record*
 //! ```
 //!
-//! Numbers are little-endian, and checks are CRC-32. The *seal* binds the length to the record's
-//! offset, so neither zeros nor a record in the wrong place pass for data, and the next record can
-//! be found after damage in one pass. The check covers the seal and the payload.
+//! A record that is handed out has passed its check. One flipped bit in it is corrected on the way,
+//! and stays on the disk.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::frame::{self, FRAME_BYTES, MAX_STORED_BYTES, Opened, u32_at};
 use crate::{Disk, DiskError, File};
 
-/// The largest payload of one record.
-pub const MAX_RECORD_BYTES: usize = 256 << 20;
-
 const HEADER_BYTES: usize = 12;
-const FRAME_BYTES: usize = 12;
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// What a file holds, and in which version of its layout.
@@ -37,16 +33,15 @@ impl Format {
         [&named[..], &crc32fast::hash(&named).to_le_bytes()].concat()
     }
 
-    /// Whether `header` is this format's. An intact header of another version is an error, so that
-    /// such a file is never taken for a damaged one and cut.
-    fn matches(self, name: &str, header: &[u8; HEADER_BYTES]) -> Result<bool, DiskError> {
+    /// Refuses an intact header of another version, so that such a file is never taken for a damaged
+    /// one and cut. Records carry their own checks, so a damaged header costs none of them.
+    fn admit(self, name: &str, header: &[u8; HEADER_BYTES]) -> Result<(), DiskError> {
         let found = u32_at(header, 4);
-        let intact = header[..] == Self { version: found, ..self }.header();
-        if intact && found != self.version {
+        if found != self.version && header[..] == (Self { version: found, ..self }).header() {
             let name = name.to_owned();
             return Err(DiskError::Version { name, found, supported: self.version });
         }
-        Ok(intact)
+        Ok(())
     }
 }
 
@@ -55,7 +50,7 @@ impl Format {
 pub struct Position {
     /// Where the record starts.
     pub offset: u64,
-    /// The length of its payload.
+    /// The length of what follows its frame.
     pub len: u32,
 }
 
@@ -66,42 +61,6 @@ impl Position {
     }
 }
 
-fn u32_at(bytes: &[u8], at: usize) -> u32 {
-    u32::from_le_bytes(*bytes[at..].first_chunk().expect("the caller checked the length"))
-}
-
-/// Never zero. It is tried at every byte of a damaged stretch, so it is one multiplication.
-fn seal(offset: u64, len: u32) -> u32 {
-    let mixed = (offset ^ u64::from(len).rotate_left(36)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (mixed >> 32) as u32 | 1
-}
-
-fn frame(offset: u64, payload: &[u8]) -> [u8; FRAME_BYTES] {
-    let len = payload.len() as u32;
-    let mut check = crc32fast::Hasher::new_with_initial(seal(offset, len));
-    check.update(payload);
-    let words = [len, seal(offset, len), check.finalize()].map(u32::to_le_bytes);
-    *words.as_flattened().first_chunk().expect("a frame is three words")
-}
-
-/// The length that the frame at the start of `bytes` gives, if it was written at `offset`.
-fn sealed_len(offset: u64, bytes: &[u8]) -> Option<u32> {
-    let len = u32_at(bytes, 0);
-    (len as usize <= MAX_RECORD_BYTES && u32_at(bytes, 4) == seal(offset, len)).then_some(len)
-}
-
-fn push_record(buffer: &mut Vec<u8>, offset: u64, payload: &[u8]) {
-    assert!(payload.len() <= MAX_RECORD_BYTES, "a record of {} bytes is too large", payload.len());
-    buffer.extend_from_slice(&frame(offset, payload));
-    buffer.extend_from_slice(payload);
-}
-
-/// The payload of `record`, if it is exactly one intact record that belongs at `offset`.
-fn payload(offset: u64, record: &[u8]) -> Option<&[u8]> {
-    let (found, payload) = record.split_first_chunk()?;
-    (*found == frame(offset, payload)).then_some(payload)
-}
-
 /// Atomically and durably sets the file `name` to hold just `record`.
 pub fn save_record(
     disk: &dyn Disk,
@@ -110,7 +69,7 @@ pub fn save_record(
     record: &[u8],
 ) -> Result<(), DiskError> {
     let mut bytes = format.header();
-    push_record(&mut bytes, HEADER_BYTES as u64, record);
+    frame::push(&mut bytes, HEADER_BYTES as u64, record);
     disk.replace(name, &bytes).map_err(DiskError::io(name))
 }
 
@@ -120,14 +79,10 @@ pub fn load_record(
     name: &str,
     format: Format,
 ) -> Result<Option<Vec<u8>>, DiskError> {
-    let Some(bytes) = disk.read(name).map_err(DiskError::io(name))? else { return Ok(None) };
-    if let Some((header, record)) = bytes.split_first_chunk()
-        && format.matches(name, header)?
-        && let Some(payload) = payload(HEADER_BYTES as u64, record)
-    {
-        return Ok(Some(payload.to_vec()));
-    }
-    Err(DiskError::Damaged { name: name.to_owned(), offset: 0 })
+    let Some(reader) = RecordReader::find(disk, name, format)? else { return Ok(None) };
+    let len = reader.size()?.checked_sub((HEADER_BYTES + FRAME_BYTES) as u64);
+    let len = len.and_then(|len| len.try_into().ok()).ok_or_else(|| reader.damaged(0))?;
+    reader.read(Position { offset: HEADER_BYTES as u64, len }).map(Some)
 }
 
 /// A stretch of a file.
@@ -145,20 +100,34 @@ pub enum Scanned<'a> {
 pub struct RecordReader {
     name: Arc<str>,
     file: Arc<dyn File>,
+    corrected: Arc<AtomicBool>,
 }
 
 impl RecordReader {
-    /// Opens a file without reading its records. Only another version's header is refused: records
-    /// carry their own checks, so a damaged header costs none of them.
+    /// Opens or creates a file without reading its records. Only another version is refused.
     pub fn open(disk: &dyn Disk, name: &str, format: Format) -> Result<Self, DiskError> {
-        let reader =
-            Self { name: name.into(), file: disk.open(name).map_err(DiskError::io(name))? };
+        Self::of(disk.open(name).map_err(DiskError::io(name))?, name, format)
+    }
+
+    /// The same, if the file exists.
+    pub fn find(disk: &dyn Disk, name: &str, format: Format) -> Result<Option<Self>, DiskError> {
+        let file = disk.find(name).map_err(DiskError::io(name))?;
+        file.map(|file| Self::of(file, name, format)).transpose()
+    }
+
+    fn of(file: Arc<dyn File>, name: &str, format: Format) -> Result<Self, DiskError> {
+        let reader = Self { name: name.into(), file, corrected: Arc::default() };
         if reader.size()? >= HEADER_BYTES as u64 {
             let mut header = [0; HEADER_BYTES];
             reader.read_at(0, &mut header)?;
-            format.matches(name, &header)?;
+            format.admit(name, &header)?;
         }
         Ok(reader)
+    }
+
+    /// Whether this reader or a clone of it has had to correct a bit.
+    pub fn has_corrected(&self) -> bool {
+        self.corrected.load(Relaxed)
     }
 
     /// The file's length in bytes.
@@ -168,13 +137,15 @@ impl RecordReader {
 
     /// The payload at `at`, once it has passed its check.
     pub fn read(&self, at: Position) -> Result<Vec<u8>, DiskError> {
-        if at.len as usize > MAX_RECORD_BYTES {
+        if at.len as usize > MAX_STORED_BYTES {
             return Err(self.damaged(at.offset));
         }
         let mut record = vec![0; at.stored_bytes() as usize];
         self.read_at(at.offset, &mut record)?;
-        payload(at.offset, &record).ok_or_else(|| self.damaged(at.offset))?;
+        let payload = self.payload(at.offset, &mut record);
+        let len = payload.ok_or_else(|| self.damaged(at.offset))?.len();
         record.drain(..FRAME_BYTES);
+        record.truncate(len);
         Ok(record)
     }
 
@@ -184,38 +155,69 @@ impl RecordReader {
     }
 
     /// The same from the record that starts at `offset`.
-    pub fn scan_from(&self, offset: u64, mut visit: impl FnMut(Scanned)) -> Result<u64, DiskError> {
+    pub fn scan_from(&self, offset: u64, visit: impl FnMut(Scanned)) -> Result<u64, DiskError> {
+        self.walk(offset, true, visit)
+    }
+
+    /// Visits only the records that unbroken frames lead to, so none of them can be forged. Damage
+    /// to a payload costs that record, and damage to a frame the rest of the file.
+    pub fn scan_framed(&self, visit: impl FnMut(Scanned)) -> Result<u64, DiskError> {
+        self.walk(0, false, visit)
+    }
+
+    fn walk(
+        &self,
+        offset: u64,
+        search: bool,
+        mut visit: impl FnMut(Scanned),
+    ) -> Result<u64, DiskError> {
         let size = self.size()?;
         let mut end = size.min(offset.max(HEADER_BYTES as u64));
         let (mut offset, mut window_start, mut window) = (end, end, Vec::new());
+        // Where the last frame says that the next record starts.
+        let mut next = offset;
         while offset + FRAME_BYTES as u64 <= size {
-            let rest = window.get((offset - window_start) as usize..).unwrap_or_default();
-            let len = if rest.len() < FRAME_BYTES { Some(0) } else { sealed_len(offset, rest) };
-            let Some(at) = len.map(|len| Position { offset, len }) else {
-                offset += 1;
+            let rest = window.get_mut((offset - window_start) as usize..).unwrap_or_default();
+            let len = match rest.len() {
+                0..FRAME_BYTES => Some(0),
+                _ if offset == next => frame::corrected_len(offset, rest),
+                _ => frame::sealed_len(offset, rest),
+            };
+            let at = len.map(|len| Position { offset, len });
+            let Some(at) = at.filter(|at| at.stored_bytes() <= size - offset) else {
+                // A record that the file cuts short is its last.
+                offset = if search && at.is_none() { offset + 1 } else { size };
                 continue;
             };
-            if let Some(record) = rest.get(..at.stored_bytes() as usize) {
+            if let Some(record) = rest.get_mut(..at.stored_bytes() as usize) {
                 offset += at.stored_bytes();
-                let Some(payload) = payload(at.offset, record) else { continue };
+                next = offset;
+                let Some(payload) = self.payload(at.offset, record) else { continue };
                 if end < at.offset {
                     visit(Scanned::Lost(end..at.offset));
                 }
                 visit(Scanned::Record(at, payload));
                 end = offset;
-            } else if at.stored_bytes() <= size - offset {
+            } else {
                 let wanted = at.stored_bytes() + READ_AHEAD_BYTES;
                 window.resize(wanted.min(size - offset) as usize, 0);
                 self.read_at(offset, &mut window)?;
                 window_start = offset;
-            } else {
-                break;
             }
         }
         if end < size {
             visit(Scanned::Lost(end..size));
         }
         Ok(end)
+    }
+
+    fn payload<'a>(&self, offset: u64, record: &'a mut [u8]) -> Option<&'a [u8]> {
+        let Opened { len, corrected } = frame::open(offset, record)?;
+        if corrected && !self.corrected.swap(true, Relaxed) {
+            let file = &*self.name;
+            tracing::warn!(file, offset, "corrected a flipped bit: check the disk's health");
+        }
+        Some(&record[FRAME_BYTES..][..len])
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
@@ -264,10 +266,10 @@ impl RecordWriter {
     /// Buffers a record. It can be read after [`Self::flush`], and is durable after [`Self::sync`].
     ///
     /// # Panics
-    /// If it is longer than [`MAX_RECORD_BYTES`].
+    /// If it is longer than [`MAX_RECORD_BYTES`](crate::MAX_RECORD_BYTES).
     pub fn append(&mut self, record: &[u8]) -> Position {
-        let at = Position { offset: self.size, len: record.len() as u32 };
-        push_record(&mut self.buffer, at.offset, record);
+        let len = frame::push(&mut self.buffer, self.size, record);
+        let at = Position { offset: self.size, len };
         self.size += at.stored_bytes();
         at
     }

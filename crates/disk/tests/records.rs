@@ -36,7 +36,9 @@ fn both_disks_give_back_what_was_written() {
 
         assert_eq!(load_record(disk, "one", FORMAT).unwrap(), None);
         save_record(disk, "one", FORMAT, b"old").unwrap();
-        save_record(disk, "one", FORMAT, b"new").unwrap();
+        save_record(disk, "two", FORMAT, b"new").unwrap();
+        disk.rename("two", "one").unwrap();
+        assert!(disk.find("two").unwrap().is_none());
         assert_eq!(load_record(disk, "one", FORMAT).unwrap().unwrap(), b"new");
         assert_eq!(disk.list().unwrap(), ["log", "one"]);
 
@@ -82,8 +84,35 @@ fn what_reopening_visits_is_durable() {
     assert!((0..20).all(|seed| open(&disk.crash(seed)).1.len() == 1));
 }
 
+fn scanned(disk: &MemDisk) -> Vec<Vec<u8>> {
+    open(&disk.snapshot()).1
+}
+
 #[test]
-fn any_flipped_bit_in_a_record_is_reported() {
+fn any_one_flipped_bit_is_corrected() {
+    let disk = MemDisk::new();
+    let (mut writer, _) = open(&disk);
+    let written = records(&[9, 0, 300, 7]);
+    let positions: Vec<_> = written.iter().map(|record| writer.append(record)).collect();
+    writer.sync().unwrap();
+    save_record(&disk, "one", FORMAT, b"precious").unwrap();
+    for name in ["log", "one"] {
+        let bytes = disk.read(name).unwrap().unwrap();
+        for bit in 0..8 * bytes.len() {
+            let (disk, mut bytes) = (disk.snapshot(), bytes.clone());
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            disk.replace(name, &bytes).unwrap();
+            let reader = RecordReader::open(&disk, "log", FORMAT).unwrap();
+            assert!(positions.iter().map(|&at| reader.read(at).unwrap()).eq(written.clone()));
+            assert_eq!(reader.has_corrected(), name == "log" && bit >= 8 * 12);
+            assert_eq!(scanned(&disk), written, "bit {bit}");
+            assert_eq!(load_record(&disk, "one", FORMAT).unwrap().unwrap(), b"precious");
+        }
+    }
+}
+
+#[test]
+fn wider_damage_to_a_record_is_reported() {
     let disk = MemDisk::new();
     let (mut writer, _) = open(&disk);
     let at = writer.append(b"precious");
@@ -91,12 +120,47 @@ fn any_flipped_bit_in_a_record_is_reported() {
     save_record(&disk, "one", FORMAT, b"precious").unwrap();
     for offset in 0..writer.size() {
         let disk = disk.snapshot();
-        disk.flip_bit("log", offset);
-        disk.flip_bit("one", offset);
+        disk.spoil("log", offset);
+        disk.spoil("one", offset);
         let read = RecordReader::open(&disk, "log", FORMAT).unwrap().read(at);
-        assert_eq!(matches!(read, Err(DiskError::Damaged { .. })), offset >= at.offset);
-        assert!(matches!(load_record(&disk, "one", FORMAT), Err(DiskError::Damaged { .. })));
+        for read in [read.map(Some), load_record(&disk, "one", FORMAT)] {
+            assert_eq!(matches!(read, Err(DiskError::Damaged { .. })), offset >= at.offset);
+        }
     }
+}
+
+#[test]
+fn wider_damage_that_imitates_one_flipped_bit_is_not_corrected() {
+    let disk = MemDisk::new();
+    save_record(&disk, "one", FORMAT, &[0; 64]).unwrap();
+    let mut bytes = disk.read("one").unwrap().unwrap();
+    // A multiple of the polynomial leaves the check as it was.
+    let multiple = 0x1_db71_0641_u64.to_le_bytes();
+    let before = crc32fast::hash(&bytes);
+    bytes[40..].iter_mut().zip(multiple).for_each(|(byte, change)| *byte ^= change);
+    assert_eq!(crc32fast::hash(&bytes), before);
+    bytes[30] ^= 1;
+    disk.replace("one", &bytes).unwrap();
+    assert!(matches!(load_record(&disk, "one", FORMAT), Err(DiskError::Damaged { .. })));
+}
+
+#[test]
+fn a_framed_scan_passes_a_damaged_payload_and_stops_at_a_damaged_frame() {
+    let disk = MemDisk::new();
+    let (mut writer, _) = open(&disk);
+    let at: Vec<_> = records(&[9; 5]).iter().map(|record| writer.append(record)).collect();
+    writer.sync().unwrap();
+    disk.spoil("log", at[1].offset + 14);
+    disk.spoil("log", at[3].offset);
+    let mut found = Vec::new();
+    let reader = writer.reader();
+    let visit = |scanned: Scanned| {
+        if let Scanned::Record(at, _) = scanned {
+            found.push(at);
+        }
+    };
+    reader.scan_framed(visit).unwrap();
+    assert_eq!(found, [at[0], at[2]]);
 }
 
 #[test]
@@ -110,7 +174,7 @@ fn damage_costs_only_the_records_that_it_touches_and_is_reported() {
     let offsets = || positions[0].offset..writer.size();
     for (first, last) in offsets().flat_map(|first| offsets().map(move |last| (first, last))) {
         let disk = disk.snapshot();
-        (first..=last).for_each(|offset| disk.flip_bit("log", offset));
+        (first..=last).for_each(|offset| disk.spoil("log", offset));
         let touched = |at: &Position| (first..=last).any(|offset| span(at).contains(&offset));
         let (hit, spared): (Vec<Position>, Vec<_>) = positions.iter().partition(|at| touched(at));
         let (mut found, mut lost) = (Vec::new(), Vec::new());
@@ -155,6 +219,11 @@ fn a_writer_that_met_a_full_disk_stays_failed_until_reopened() {
 fn the_format_is_pinned() {
     let disk = MemDisk::new();
     save_record(&disk, "one", FORMAT, b"hi").unwrap();
-    let expected = b"TEST\x01\0\0\0\xbc\x0c\x48\x5d\x02\0\0\0\x51\x37\xe9\x53\x5f\xb0\x8e\xc3hi";
-    assert_eq!(disk.read("one").unwrap().unwrap(), expected);
+    let pinned = |record: &[u8]| [b"TEST\x01\0\0\0\xbc\x0c\x48\x5d", record].concat();
+    assert_eq!(
+        disk.read("one").unwrap().unwrap(),
+        pinned(b"\x06\0\0\0\x6e\xc3\x77\xd9\xe8\xe8\x2e\x05hi\x9a\x6e\xea\xd7")
+    );
+    disk.replace("format 1", &pinned(b"\x02\0\0\0\x51\x37\xe9\x53\x5f\xb0\x8e\xc3hi")).unwrap();
+    assert_eq!(load_record(&disk, "format 1", FORMAT).unwrap().unwrap(), b"hi");
 }

@@ -4,7 +4,10 @@
 //! may be deleted or replaced by an older copy while the node is stopped.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{InvalidData, NotFound},
+};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +20,7 @@ use marrowgate_types::{BadGenesis, Committee, Genesis, SecretKey};
 use crate::Settings;
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
-pub const DISK_FORMAT: u32 = 1;
+pub const DISK_FORMAT: u32 = 2;
 /// How long a node that was just killed is given to let go of its home and ports.
 pub(crate) const HANDOVER_TIME: Duration = Duration::from_secs(2);
 pub(crate) const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -40,7 +43,7 @@ pub enum HomeError {
     InUse(PathBuf),
     #[error(
         "the data in {path} has format {found}, and this release reads format {DISK_FORMAT}: run \
-         the release that wrote it, or a later one"
+         the release that wrote it, or a later one. If none did, delete the file FORMAT there"
     )]
     Format { path: PathBuf, found: u32 },
     /// Its message already holds its cause.
@@ -104,6 +107,11 @@ impl Home {
     /// Exists from the making of the key until the home joins a chain.
     fn unused_key_mark(&self) -> PathBuf {
         self.data().join("UNUSED-KEY")
+    }
+
+    /// Exists if the data began in format 1, when every node kept all blocks by default.
+    fn upgraded_mark(&self) -> PathBuf {
+        self.data().join("FROM-FORMAT-1")
     }
 
     /// Makes the folder and a new key in it.
@@ -198,20 +206,25 @@ impl Home {
         Ok(Arc::new(FsDisk::new(&folder).map_err(at(&folder))?))
     }
 
-    /// Makes `data` if it is absent, and refuses one in a format that this release cannot read.
+    /// Makes `data` if it is absent, refuses a later format, and closes an earlier one to the
+    /// release that wrote it. The files of format 1 are read as they are.
     fn prepare_data(&self) -> Result<(), HomeError> {
         let (data, path) = (self.data(), self.data().join("FORMAT"));
-        match fs::read_to_string(&path) {
-            Ok(text) => match text.trim().parse().map_err(invalid(&path))? {
-                DISK_FORMAT => Ok(()),
-                found => Err(HomeError::Format { path: data, found }),
-            },
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                create_folder(&self.chain_data()).map_err(at(&data))?;
-                save(&path, &format!("{DISK_FORMAT}\n"))
+        // Each file of records names its own version too, so a lost number is just written again.
+        let found = match fs::read_to_string(&path) {
+            Ok(text) => text.trim().parse().ok(),
+            Err(error) if matches!(error.kind(), NotFound | InvalidData) => None,
+            Err(error) => return Err(at(&path)(error)),
+        };
+        match found {
+            Some(DISK_FORMAT) => return Ok(()),
+            Some(found) if found > DISK_FORMAT => {
+                return Err(HomeError::Format { path: data, found });
             }
-            Err(error) => Err(at(&path)(error)),
+            Some(1) => save(&self.upgraded_mark(), "")?,
+            _ => create_folder(&self.chain_data()).map_err(at(&data))?,
         }
+        save(&path, &format!("{DISK_FORMAT}\n"))
     }
 }
 
@@ -239,7 +252,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> HomeError {
 
 fn missing_or_at(path: &Path) -> impl Fn(io::Error) -> HomeError {
     move |error| match error.kind() {
-        io::ErrorKind::NotFound => HomeError::Missing(path.into()),
+        NotFound => HomeError::Missing(path.into()),
         _ => at(path)(error),
     }
 }

@@ -52,7 +52,7 @@ fn a_damaged_disk_is_a_fault_and_never_a_contracts_result() {
     for name in disk.list().unwrap() {
         let bytes = disk.read(&name).unwrap().unwrap();
         if let Some(offset) = bytes.windows(8192).position(|window| window == [0xab; 8192]) {
-            disk.flip_bit(&name, offset as u64);
+            disk.spoil(&name, offset as u64);
         }
     }
     let fault = chain.state().ledger().begin_block(chain.state()).unwrap_err();

@@ -318,7 +318,7 @@ fn damage_to_the_index_is_reported_and_cured_by_rebuilding() {
     world.snapshot();
     world.indexer = None;
     let run = world.disk.list().unwrap().pop().unwrap();
-    world.disk.flip_bit(&run, 24);
+    world.disk.spoil(&run, 24);
     let open = Indexer::open(Arc::new(world.disk.clone()), ChainId::ZERO, world.log.clone());
     assert!(open.is_err_and(|error| error.spoils_index()));
     Index::discard(&world.disk).unwrap();

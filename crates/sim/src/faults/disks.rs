@@ -46,7 +46,7 @@ impl Run {
         Some(at)
     }
 
-    /// Flips a bit under a node, which is restarted in half the cases and otherwise left to meet it.
+    /// Spoils a byte under a node, which is restarted in half the cases and otherwise left to meet it.
     fn damage(&mut self, at: usize, may_forget: bool) -> Option<usize> {
         let cluster = &mut self.cluster;
         let (disk, copy) = (&cluster.nodes[at].disk, cluster.nodes[at].disk.snapshot());
@@ -55,7 +55,7 @@ impl Run {
         let sized = names.filter_map(|it| Some((copy.open(&it).ok()?.size().ok()?, it)));
         let (size, name) = sized.filter(|it| it.0 > 0).choose(&mut cluster.random)?;
         tracing::info!(at, name, "damaging");
-        disk.flip_bit(&name, cluster.random.random_range(0..size));
+        disk.spoil(&name, cluster.random.random_range(0..size));
         cluster.audit.damaged(at);
         if name == "votes" {
             cluster.audit.may_vote_twice(at);

@@ -43,7 +43,7 @@ fn a_full_disk_halts_the_node_until_there_is_room() {
 }
 
 #[test]
-fn a_flipped_bit_in_any_file_costs_time_but_never_a_wrong_state() {
+fn a_spoilt_byte_in_any_file_costs_time_but_never_a_wrong_state() {
     let mut net = Net::with(4, 0, |_, settings| settings.sync_gap_blocks = 40);
     let mut paid = 0;
     for part in 0..8 {
@@ -57,7 +57,7 @@ fn a_flipped_bit_in_any_file_costs_time_but_never_a_wrong_state() {
             for name in net.files(3, prefix) {
                 let size = net.nodes[3].disk.open(&name).unwrap().size().unwrap();
                 if size > 0 {
-                    net.nodes[3].disk.flip_bit(&name, (size - 1) * part / 7);
+                    net.nodes[3].disk.spoil(&name, (size - 1) * part / 7);
                 }
             }
             net.start(3);
@@ -87,7 +87,7 @@ fn damage_in_the_inbox_costs_one_record_and_lets_no_forged_transaction_in() {
     let mut file = RecordWriter::open(&disk, &name, format, |_| {}).unwrap();
     file.append(&encode(&(0_u8, vec![forged])));
     file.sync().unwrap();
-    disk.flip_bit(&name, 12);
+    disk.spoil(&name, 12);
 
     [0, 1].into_iter().for_each(|at| net.start(at));
     net.until_paid(ALICE, 7);

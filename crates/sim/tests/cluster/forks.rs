@@ -89,7 +89,7 @@ fn transactions_of_an_abandoned_block_are_sent_again_even_after_a_restart() {
         net.until_paid(key("client", 1).address(), 1);
         if !restart {
             // Damage to a record that is no longer needed must not hide those that follow it.
-            net.nodes[4].disk.flip_bit(&net.files(4, "inbox-")[0], 40);
+            net.nodes[4].disk.spoil(&net.files(4, "inbox-")[0], 40);
         }
         net.mid_slot();
         (0..3).for_each(|node| net.audit.may_vote_twice(node));

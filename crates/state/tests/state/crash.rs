@@ -58,7 +58,7 @@ fn a_crash_during_recovery_is_recovered_from() {
     let disk = MemDisk::new();
     let mut world = World::new(&open(&disk), 4);
     world.advance(3000);
-    files(&disk, ".index").iter().for_each(|name| disk.flip_bit(name, 30));
+    files(&disk, ".index").iter().for_each(|name| disk.spoil(name, 30));
     for writes in 0.. {
         let disk = disk.snapshot();
         disk.fail_after(Some(writes));
@@ -98,7 +98,7 @@ fn damage_anywhere_is_a_typed_fault_that_a_sync_repairs() {
     for name in disk.list().unwrap() {
         for offset in (0..disk.read(&name).unwrap().unwrap().len() as u64).step_by(397) {
             let disk = disk.snapshot();
-            disk.flip_bit(&name, offset);
+            disk.spoil(&name, offset);
             match open(&disk).open(root).map(|tree| contents(&tree)) {
                 Some(Ok(found)) => assert!(found == world.expected),
                 Some(Err(error)) => {

@@ -28,6 +28,12 @@ impl Disk for Interrupted<MemDisk> {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(Interrupted(self.0.open(name)?, self.1.clone())))
     }
+    fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        self.0.find(name)?.map(|_| self.open(name)).transpose()
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         self.0.read(name)
     }

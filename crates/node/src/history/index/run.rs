@@ -107,7 +107,9 @@ impl Run {
         let Label { entries, first_page, .. } = self.label;
         let count = (entries - index * PAGE_ENTRIES as u64).min(PAGE_ENTRIES as u64);
         let offset = first_page.offset + index * first_page.stored_bytes();
-        let bytes = self.file.read(Position { offset, len: count as u32 * ENTRY_BYTES as u32 })?;
+        let fewer = (entries.min(PAGE_ENTRIES as u64) - count) as u32;
+        let len = first_page.len - fewer * ENTRY_BYTES as u32;
+        let bytes = self.file.read(Position { offset, len })?;
         Ok(bytes.as_chunks().0.iter().map(|&bytes| Entry::from_le_bytes(bytes)).collect())
     }
 
