@@ -24,7 +24,7 @@ mod worker;
 
 pub use check::{Audit, Checked, Checker, Position, Violation};
 pub use clients::Clients;
-pub use cluster::{Cluster, Node, Tamper, Weather};
+pub use cluster::{Cluster, Line, Node, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{Report, Run};

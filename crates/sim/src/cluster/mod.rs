@@ -3,6 +3,7 @@
 //! Time moves in whole milliseconds. A node is handed everything that is due at one instant and is
 //! then polled once. All that it says passes the [`Audit`] on its way out.
 
+mod line;
 mod node;
 mod wire;
 
@@ -16,6 +17,7 @@ use marrowgate_types::{Committee, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::line::Line;
 pub use self::node::Node;
 pub use self::wire::{Tamper, Weather};
 use crate::{Audit, Checked, Seen, Setup, key};
@@ -26,9 +28,21 @@ const REDIAL_MS: u64 = 100;
 /// Something that is due at one node.
 enum Step {
     Event(Event),
-    Run { job: Job, done_ms: u64 },
+    Run {
+        job: Job,
+        done_ms: u64,
+    },
     Dial(Endpoint),
-    Deliver { from: usize, link: u64, message: Rc<Message> },
+    /// A message of so many bytes reaches the node's line.
+    Arrive(Delivery, u64),
+    Deliver(Delivery),
+}
+
+/// A message on its way.
+struct Delivery {
+    from: usize,
+    link: u64,
+    message: Rc<Message>,
 }
 
 /// Nodes, the network between them, and the checkers that watch both.
@@ -227,7 +241,8 @@ impl Cluster {
             }
             Step::Run { job, .. } => Some(Event::Done(job.run())),
             Step::Dial(endpoint) => self.dial(at, endpoint),
-            Step::Deliver { from, link, message } => self.deliver(from, at, link, message)?,
+            Step::Arrive(delivery, bytes) => self.arrive(at, delivery, bytes)?,
+            Step::Deliver(delivery) => self.deliver(at, delivery)?,
         };
         let (clock, node) = (self.clock(at), &mut self.nodes[at]);
         if let (Some(event), Some(replica)) = (event, &mut node.replica) {

@@ -7,8 +7,9 @@ use marrowgate_replica::{Config, Halt, Peer, Queue, Replica, Update, create_prod
 use marrowgate_types::{Committee, Genesis, SecretKey};
 use rand::RngExt;
 
+use super::line::Queues;
 use super::wire::Link;
-use super::{Cluster, Step};
+use super::{Cluster, Line, Step};
 use crate::{Checked, Lie, Seen, Setup};
 
 /// A machine.
@@ -29,6 +30,8 @@ pub struct Node {
     pub skew_ms: i64,
     /// The longest that a job takes.
     pub job_ms: u64,
+    /// Its connection to the network.
+    pub line: Line,
     /// How it lies, if it does.
     pub lie: Option<Lie>,
     /// The bytes that it has sent.
@@ -43,6 +46,9 @@ pub struct Node {
     pub(crate) has_twin: bool,
     /// By the other end's identity.
     pub(super) links: Vec<Option<Link>>,
+    /// What waits for its line, going out and coming in.
+    pub(super) outward: Queues,
+    pub(super) inward: Queues,
     pub(super) starts: u64,
     /// What has come due while it is paused.
     pub(super) backlog: Option<Vec<Step>>,
@@ -82,6 +88,7 @@ impl Node {
             peer,
             skew_ms: 0,
             job_ms: 1,
+            line: Line::default(),
             lie: None,
             sent_bytes: 0,
             identity,
@@ -90,6 +97,8 @@ impl Node {
             camp: false,
             has_twin: false,
             links: vec![None; setup.producers + setup.followers],
+            outward: Queues::default(),
+            inward: Queues::default(),
             starts: 0,
             backlog: None,
             deadline_ms: 0,
@@ -142,6 +151,7 @@ impl Cluster {
     fn end_process(&mut self, at: usize) {
         let node = &mut self.nodes[at];
         node.links.fill(None);
+        (node.outward, node.inward) = Default::default();
         (node.replica, node.backlog) = (None, None);
     }
 

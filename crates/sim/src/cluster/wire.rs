@@ -11,7 +11,8 @@ use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer};
 use marrowgate_types::Phase;
 use rand::RngExt;
 
-use super::{Cluster, Step};
+use super::line::{Path, Queues};
+use super::{Cluster, Delivery, Step};
 use crate::check::violation;
 use crate::{Checked, Seen};
 
@@ -38,6 +39,8 @@ pub(super) struct Link {
     to: usize,
     /// When each lane's last message arrives.
     last_ms: [u64; Lane::ALL.len()],
+    /// What waits for a lossy path.
+    queues: Queues,
     /// Whether a message towards this end has been lost.
     has_gap: bool,
     /// How fast this end would read.
@@ -110,8 +113,14 @@ impl Cluster {
         self.unlink(to, self.nodes[from].identity);
         for (at, to, dialled) in [(to, from, None), (from, to, dialled)] {
             let (identity, peer) = (self.nodes[to].identity, self.nodes[to].peer);
-            let link =
-                Link { number: self.serial, to, last_ms: [0; _], has_gap: false, pace: None };
+            let link = Link {
+                number: self.serial,
+                to,
+                last_ms: [0; _],
+                queues: Queues::default(),
+                has_gap: false,
+                pace: None,
+            };
             self.nodes[at].links[identity] = Some(link);
             self.hand(at, Event::Connected { peer, dialled });
         }
@@ -155,35 +164,56 @@ impl Cluster {
             }
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
                 Some(told) => {
-                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it)))
+                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), packet))
                 }
-                None => self.post(from, identity, message.clone()),
+                None => self.post(from, identity, message.clone(), packet),
             }
         }
         Ok(())
     }
 
-    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>) {
+    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>, packet: &Packet) {
         let Weather { delay_ms, duplicate_percent, .. } = self.weather;
         let twice = duplicate_percent > 0 && self.random.random_ratio(duplicate_percent, 100);
         self.audit.counts[Seen::Delayed] += u64::from(delay_ms > 0);
         self.audit.counts[Seen::Duplicated] += u64::from(twice);
         for message in std::iter::repeat_n(message, 1 + usize::from(twice)) {
-            let link = self.nodes[from].links[identity].as_mut().expect("the caller found it");
-            let last_ms = &mut link.last_ms[message.lane() as usize];
-            *last_ms = (self.now_ms + self.random.random_range(2..=5 + delay_ms)).max(*last_ms);
-            let (to, time_ms, link) = (link.to, *last_ms, link.number);
-            self.schedule(to, time_ms, Step::Deliver { from, link, message });
+            let (lane, bytes) = (message.lane(), packet.bytes.len() as u64);
+            let mut link = self.nodes[from].links[identity].expect("the caller found it");
+            let (line, far) = (self.nodes[from].line, self.nodes[link.to].line);
+            let path = Path::new(line, far);
+            let left_us = self.nodes[from].outward.pass(line, lane, bytes, self.now_ms * 1_000);
+            let mut time_ms = link.queues.cross(path, lane, bytes, left_us) / 1_000 + path.delay_ms;
+            let stall = path.stall_per_10k(bytes);
+            if stall > 0 && self.random.random_ratio(stall, 10_000) {
+                time_ms += path.round_trip_ms();
+            }
+            let last_ms = &mut link.last_ms[lane as usize];
+            *last_ms = (time_ms + self.random.random_range(2..=5 + delay_ms)).max(*last_ms);
+            let delivery = Delivery { from, link: link.number, message };
+            self.schedule(link.to, *last_ms, Step::Arrive(delivery, bytes));
+            self.nodes[from].links[identity] = Some(link);
         }
     }
 
-    pub(super) fn deliver(
+    /// Takes a message through its receiver's line.
+    pub(super) fn arrive(
         &mut self,
-        from: usize,
         to: usize,
-        number: u64,
-        message: Rc<Message>,
+        delivery: Delivery,
+        bytes: u64,
     ) -> Checked<Option<Event>> {
+        let (node, now_us) = (&mut self.nodes[to], self.now_ms * 1_000);
+        let passed_us = node.inward.pass(node.line, delivery.message.lane(), bytes, now_us);
+        if passed_us == now_us {
+            return self.deliver(to, delivery);
+        }
+        self.schedule(to, passed_us.div_ceil(1_000), Step::Deliver(delivery));
+        Ok(None)
+    }
+
+    pub(super) fn deliver(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
+        let Delivery { from, link: number, message } = delivery;
         let (identity, peer) = (self.nodes[from].identity, self.nodes[from].peer);
         let reaches = self.reaches(from, to);
         let strict = identity.max(self.nodes[to].identity) >= self.setup.producers;
