@@ -8,8 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use crate::path::{UNFINISHED, create_folder, replace_file, sync_name, unfinished};
-use crate::{Disk, File};
+use crate::path::{UNFINISHED, create_folder, identity, replace_file_with, sync_name, unfinished};
+use crate::{Disk, File, Identity};
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -53,8 +53,8 @@ impl Disk for FsDisk {
         if_found(fs::read(self.folder.join(name)))
     }
 
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        replace_file(&self.folder.join(name), bytes)
+    fn replace_with(&self, name: &str, contents: &dyn Fn(Identity) -> Vec<u8>) -> io::Result<()> {
+        replace_file_with(&self.folder.join(name), |file| Ok(contents(identity(file)?)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -101,6 +101,10 @@ impl FsFile {
 impl File for FsFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        identity(&self.0)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

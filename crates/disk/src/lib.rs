@@ -14,11 +14,27 @@ mod record;
 
 use std::{fmt::Debug, io, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use path::{create_folder, replace_file, sync_name};
-pub use record::{Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record};
+pub use record::{
+    Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record,
+    save_record_with,
+};
+
+/// The name of an empty file that `backup` leaves in its copy of a folder.
+pub const COPY_MARK: &str = "COPY";
+
+/// What a file keeps while it is written or renamed, and a copy of it does not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    /// Its number in the file system.
+    pub inode: u64,
+    /// When it was created, or 0 if the file system does not say.
+    pub born_ns: u128,
+}
 
 /// A folder of files.
 pub trait Disk: Debug + Send + Sync {
@@ -33,7 +49,12 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Sets a file's contents, so that a crash leaves either the old ones or the new.
     /// Handles that are already open go on seeing the old file.
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_with(name, &|_| bytes.to_vec())
+    }
+
+    /// The same with contents that depend on the new file's identity.
+    fn replace_with(&self, name: &str, contents: &dyn Fn(Identity) -> Vec<u8>) -> io::Result<()>;
 
     /// Gives a file another name, in place of any file that has it. The caller syncs it first.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -49,6 +70,9 @@ pub trait Disk: Debug + Send + Sync {
 pub trait File: Debug + Send + Sync {
     /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
+
+    /// What tells it from a copy.
+    fn identity(&self) -> io::Result<Identity>;
 
     /// Adds bytes at the end. On failure, some of them may have been added.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;

@@ -10,7 +10,7 @@ use rand_chacha::{
     rand_core::{Rng, SeedableRng},
 };
 
-use crate::{Disk, File};
+use crate::{Disk, File, Identity};
 
 /// A simulated folder. A clone is another handle on the same one.
 #[derive(Clone, Default)]
@@ -19,18 +19,32 @@ pub struct MemDisk(Arc<Mutex<Folder>>);
 #[derive(Default)]
 struct Folder {
     files: BTreeMap<String, Arc<RwLock<Contents>>>,
+    last_inode: u64,
     writes: u64,
     last_good_write: Option<u64>,
     capacity_bytes: Option<u64>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Contents {
+    identity: Identity,
     bytes: Vec<u8>,
     synced: usize,
 }
 
 impl Folder {
+    fn new_identity(&mut self) -> Identity {
+        self.last_inode += 1;
+        Identity { inode: self.last_inode, born_ns: 0 }
+    }
+
+    fn create(&mut self, name: &str, identity: Identity, bytes: Vec<u8>) -> io::Result<()> {
+        self.admit(bytes.len())?;
+        let contents = Contents { identity, synced: bytes.len(), bytes };
+        self.files.insert(name.to_owned(), Arc::new(RwLock::new(contents)));
+        Ok(())
+    }
+
     fn used_bytes(&self) -> u64 {
         self.files.values().map(|file| file.read().bytes.len() as u64).sum()
     }
@@ -56,9 +70,21 @@ impl MemDisk {
         Self::default()
     }
 
-    /// An independent copy, with no faults set: what killing the process leaves, or a backup.
+    /// An independent copy, with no faults set: what killing the process leaves, or a snapshot of
+    /// the volume. Files keep their identities.
     pub fn snapshot(&self) -> Self {
         self.copy_with(|_| {})
+    }
+
+    /// What `cp -r` makes: the same bytes in new files.
+    pub fn copy(&self) -> Self {
+        let copy = self.snapshot();
+        let mut folder = copy.0.lock();
+        for file in folder.files.clone().values() {
+            file.write().identity = folder.new_identity();
+        }
+        drop(folder);
+        copy
     }
 
     /// What a power cut leaves, as a new disk. By `seed`, each file's unsynced bytes are lost, kept,
@@ -82,8 +108,9 @@ impl MemDisk {
     }
 
     fn copy_with(&self, mut change: impl FnMut(&mut Contents)) -> Self {
-        let mut copy = Folder::default();
-        for (name, file) in &self.0.lock().files {
+        let folder = self.0.lock();
+        let mut copy = Folder { last_inode: folder.last_inode, ..Folder::default() };
+        for (name, file) in &folder.files {
             let mut contents = file.read().clone();
             change(&mut contents);
             copy.files.insert(name.clone(), Arc::new(RwLock::new(contents)));
@@ -139,10 +166,10 @@ impl Disk for MemDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut folder = self.0.lock();
         if !folder.files.contains_key(name) {
-            folder.admit(0)?;
+            let identity = folder.new_identity();
+            folder.create(name, identity, Vec::new())?;
         }
-        let contents = folder.files.entry(name.to_owned()).or_default().clone();
-        Ok(Arc::new(MemFile { disk: self.clone(), contents }))
+        Ok(Arc::new(MemFile { disk: self.clone(), contents: folder.files[name].clone() }))
     }
 
     fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
@@ -154,12 +181,10 @@ impl Disk for MemDisk {
         Ok(self.0.lock().files.get(name).map(|file| file.read().bytes.clone()))
     }
 
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn replace_with(&self, name: &str, contents: &dyn Fn(Identity) -> Vec<u8>) -> io::Result<()> {
         let mut folder = self.0.lock();
-        folder.admit(bytes.len())?;
-        let contents = Contents { bytes: bytes.to_vec(), synced: bytes.len() };
-        folder.files.insert(name.to_owned(), Arc::new(RwLock::new(contents)));
-        Ok(())
+        let identity = folder.new_identity();
+        folder.create(name, identity, contents(identity))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -197,6 +222,10 @@ impl fmt::Debug for MemFile {
 impl File for MemFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.contents.read().bytes.len() as u64)
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        Ok(self.contents.read().identity)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

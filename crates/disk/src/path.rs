@@ -5,8 +5,12 @@
 use std::{
     fs,
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
+
+use crate::Identity;
 
 /// Ends the name of a replacement that is still being written.
 pub(crate) const UNFINISHED: &str = ".unfinished";
@@ -21,13 +25,26 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
 
 /// Sets a file's contents, so that a crash or a reader meets either the old ones or the new.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file_with(path, |_| Ok(bytes))
+}
+
+pub(crate) fn replace_file_with<B: AsRef<[u8]>>(
+    path: &Path,
+    contents: impl FnOnce(&fs::File) -> io::Result<B>,
+) -> io::Result<()> {
     let unfinished = unfinished(path);
     let mut file = fs::File::create(&unfinished)?;
+    let written = contents(&file).and_then(|bytes| file.write_all(bytes.as_ref()));
     // On a full disk, what did fit must not keep the last of the room.
-    let written = file.write_all(bytes).and_then(|()| file.sync_all());
-    written.inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+    written.and_then(|()| file.sync_all()).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
     fs::rename(unfinished, path)?;
     sync_name(path)
+}
+
+pub(crate) fn identity(file: &fs::File) -> io::Result<Identity> {
+    let metadata = file.metadata()?;
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(Identity { inode: metadata.ino(), born_ns: born.unwrap_or_default().as_nanos() })
 }
 
 /// Makes it durable that `path` was created, renamed to or removed.

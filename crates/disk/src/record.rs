@@ -13,7 +13,7 @@ use std::{io, ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::frame::{self, FRAME_BYTES, MAX_STORED_BYTES, Opened, u32_at};
-use crate::{Disk, DiskError, File};
+use crate::{Disk, DiskError, File, Identity};
 
 const HEADER_BYTES: usize = 12;
 const READ_AHEAD_BYTES: u64 = 1 << 20;
@@ -68,9 +68,22 @@ pub fn save_record(
     format: Format,
     record: &[u8],
 ) -> Result<(), DiskError> {
-    let mut bytes = format.header();
-    frame::push(&mut bytes, HEADER_BYTES as u64, record);
-    disk.replace(name, &bytes).map_err(DiskError::io(name))
+    save_record_with(disk, name, format, |_| record)
+}
+
+/// The same for a record that names the new file's own identity.
+pub fn save_record_with<R: AsRef<[u8]>>(
+    disk: &dyn Disk,
+    name: &str,
+    format: Format,
+    record: impl Fn(Identity) -> R,
+) -> Result<(), DiskError> {
+    let contents = |identity| {
+        let mut bytes = format.header();
+        frame::push(&mut bytes, HEADER_BYTES as u64, record(identity).as_ref());
+        bytes
+    };
+    disk.replace_with(name, &contents).map_err(DiskError::io(name))
 }
 
 /// What [`save_record`] last saved as `name`, if anything.
@@ -133,6 +146,11 @@ impl RecordReader {
     /// The file's length in bytes.
     pub fn size(&self) -> Result<u64, DiskError> {
         self.file.size().map_err(DiskError::io(&self.name))
+    }
+
+    /// The file's identity.
+    pub fn identity(&self) -> Result<Identity, DiskError> {
+        self.file.identity().map_err(DiskError::io(&self.name))
     }
 
     /// The payload at `at`, once it has passed its check.
@@ -307,6 +325,11 @@ impl RecordWriter {
     /// How much the next flush will write.
     pub fn buffered_bytes(&self) -> usize {
         self.buffer.len()
+    }
+
+    /// The file's identity.
+    pub fn identity(&self) -> Result<Identity, DiskError> {
+        self.reader.identity()
     }
 
     /// A reader of the same file.

@@ -164,6 +164,23 @@ fn a_framed_scan_passes_a_damaged_payload_and_stops_at_a_damaged_frame() {
 }
 
 #[test]
+fn a_file_keeps_its_identity_under_a_new_name_and_a_copy_does_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let (real, simulated) = (FsDisk::new(folder.path()).unwrap(), MemDisk::new());
+    let of = |disk: &dyn Disk, name| disk.find(name).unwrap().unwrap().identity().unwrap();
+    for disk in [&real as &dyn Disk, &simulated] {
+        save_record_with(disk, "a", FORMAT, |identity| borsh::to_vec(&identity).unwrap()).unwrap();
+        disk.rename("a", "b").unwrap();
+        let saved = load_record(disk, "b", FORMAT).unwrap().unwrap();
+        assert_eq!(borsh::from_slice::<Identity>(&saved).unwrap(), of(disk, "b"));
+    }
+    std::fs::copy(folder.path().join("b"), folder.path().join("c")).unwrap();
+    assert_ne!(of(&real, "c"), of(&real, "b"));
+    assert_ne!(of(&simulated.copy(), "b"), of(&simulated, "b"));
+    assert_eq!(of(&simulated.crash(0), "b"), of(&simulated, "b"));
+}
+
+#[test]
 fn damage_costs_only_the_records_that_it_touches_and_is_reported() {
     let disk = MemDisk::new();
     let (mut writer, _) = open(&disk);

@@ -2,7 +2,7 @@
 
 use std::{fmt, io, sync::Arc};
 
-use marrowgate_disk::{Disk, File, MemDisk};
+use marrowgate_disk::{Disk, File, Identity, MemDisk};
 use marrowgate_state::Store;
 use parking_lot::Mutex;
 
@@ -37,8 +37,8 @@ impl Disk for Interrupted<MemDisk> {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         self.0.read(name)
     }
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.0.replace(name, bytes)
+    fn replace_with(&self, name: &str, contents: &dyn Fn(Identity) -> Vec<u8>) -> io::Result<()> {
+        self.0.replace_with(name, contents)
     }
     fn remove(&self, name: &str) -> io::Result<()> {
         self.0.remove(name)
@@ -60,6 +60,9 @@ impl File for Interrupted<Arc<dyn File>> {
     }
     fn size(&self) -> io::Result<u64> {
         self.0.size()
+    }
+    fn identity(&self) -> io::Result<Identity> {
+        self.0.identity()
     }
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.0.append(bytes)
