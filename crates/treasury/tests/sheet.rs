@@ -1,8 +1,11 @@
 //! Sheets as spreadsheets save them give the clean sheet's members, or a message with the cause.
 
 use marrowgate_treasury::Member;
-use marrowgate_treasury::sheet::{BadRow, BadShares, Mistake, SheetErrors, read};
+use marrowgate_treasury::sheet::{
+    BadRow, BadShares, Flaw, Layout, Mistake, SheetErrors, read, read_with,
+};
 use marrowgate_types::{Address, ParseAddressError};
+use rust_xlsxwriter::{Format, Workbook, Worksheet};
 
 /// Replaces `@1` to `@3` by addresses.
 fn sheet(template: &str) -> String {
@@ -36,7 +39,13 @@ fn every_way_of_saving_a_sheet_gives_the_same_members() {
         "sep=;\nShares;Name;MEMBER;Address\n12,00;A, B;007;@1\n1.234.567;\"C\nD\";Zo\u{eb};@2\n;;;\n",
         "Members, 2027\t\t\n\n member \taddress\tshares\n\n 007\t@1\u{a0}\t12\nZo\u{eb}\t@2\t1 234 567\n",
         "member, \"address\", shares,\n007, \"@1\", 12.0,\nZo\u{eb},@2,\"1,234,567.00\",,\n",
+        "member,address,shares\n007,@1,1.2E+01\nZo\u{eb},@2,1.2345670000e+06\n",
         "member,address,shares\n007,@1,12\nmember,address,shares\nZo\u{eb},@2,1'234'567\n",
+        "Treasury,@3\nMember No.,Wallet,Shares held,Shares %\n=\"007\",@1,12,0\nZo\u{eb},@2,1234567,100\n",
+        "member,name,address,shares\n007,\"Al\" B,@1,\"12\" \nZo\u{eb},\"\"\"Z\"\"\",@2,1234567\n",
+        "member,address,shares\n007,@1,12\nZo\u{eb},@2,1234567\nTotal,,1234579\nPrinted in May\n",
+        "member;address;shares\n007;@1;12\nSubtotal;1;12\nZo\u{eb};@2;1.234.567\n;;1.234.579\n",
+        "member,address,shares\n007,@1,12\nZo\u{eb},@2,1234567\n\nEnd of report\n",
     ] {
         assert_eq!(read(sheet(template).as_bytes()), Ok(clean()), "{template:?}");
     }
@@ -59,15 +68,17 @@ fn every_bad_row_is_named_with_its_line() {
     let mistyped = sheet("@3").replacen("qv", "vq", 1);
     let text = sheet(&format!(
         "Title\r\n\r\nmember,address,shares\r\na,@1,1\r\n\r\n\r\na,@2,2\r\nb,@1,-3\r\n\
-         c,{mistyped},4\r\nd,@3,1,234\r\nTotal,,10\r\n"
+         c,{mistyped},4\r\nd,@3,1,234\r\ne,,10\r\nf,@3,1,x\r\ng\r\n"
     ));
     let expected = [
         (7, Mistake::RepeatedId { id: "a".into(), first_line: 4 }),
         (8, Mistake::RepeatedAddress { address: Address([1; 32]), first_line: 4 }),
         (8, Mistake::Shares("-3".into(), BadShares::Negative)),
         (9, Mistake::Address(mistyped, ParseAddressError::Mistyped)),
-        (10, Mistake::TooManyCells(',')),
-        (11, Mistake::Empty("address")),
+        (10, Mistake::SplitNumber("1,234".into())),
+        (11, Mistake::NoAddress),
+        (12, Mistake::TooManyCells(',')),
+        (13, Mistake::NoMember),
     ];
     assert_eq!(mistakes(text.as_bytes()), expected);
 }
@@ -100,12 +111,138 @@ fn an_open_quote_cannot_hide_members() {
 
 #[test]
 fn a_file_that_is_no_member_sheet_is_refused_with_the_cause() {
-    assert_eq!(read(b"PK\x03\x04rest"), Err(SheetErrors::Workbook));
-    assert_eq!(
-        read(b"member;wallet;shares\n"),
-        Err(SheetErrors::NoHeader { missing: vec!["address"] })
-    );
+    assert!(matches!(read(b"PK\x03\x04rest"), Err(SheetErrors::Workbook(_))));
+    let message = read(b"member;konto;shares\n").unwrap_err().to_string();
+    assert!(message.contains("\"konto\"") && message.ends_with("--address-column"), "{message}");
+    assert_eq!(read(b"\n \n"), Err(SheetErrors::Empty));
     assert_eq!(read(b"member,address,shares\n"), Err(SheetErrors::NoMembers));
     let repeated = SheetErrors::RepeatedColumn { line: 1, column: "shares" };
     assert_eq!(read(b"member,address,shares,Shares\n"), Err(repeated));
+}
+
+fn shares_of(template: &str) -> Result<Vec<u64>, Vec<usize>> {
+    match read(sheet(template).as_bytes()) {
+        Ok(members) => Ok(members.iter().map(|member| member.shares).collect()),
+        Err(_) => Err(mistakes(sheet(template).as_bytes()).iter().map(|bad| bad.0).collect()),
+    }
+}
+
+#[test]
+fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
+    for (cells, expected) in [
+        (["1,200", "35", "2,534"], Ok(vec![1_200, 35, 2_534])),
+        (["1.234", "1.234.567", "5"], Ok(vec![1_234, 1_234_567, 5])),
+        (["1,234", "1,000.00", "5"], Ok(vec![1_234, 1_000, 5])),
+        (["1,000", "35,000", "2,000"], Err(vec![2, 3, 4])),
+        (["1.234", "35", "2"], Err(vec![2])),
+        (["1,200", "35", "2500"], Err(vec![2])),
+        (["1,200", "35", "2,00"], Err(vec![2])),
+        (["1,200", "35", "2.500"], Err(vec![2, 4])),
+    ] {
+        let [a, b, c] = cells;
+        let text = format!("member;address;shares\na;@1;{a}\nb;@2;{b}\nc;@3;{c}\n");
+        assert_eq!(shares_of(&text), expected, "{cells:?}");
+    }
+}
+
+#[test]
+fn a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read() {
+    for (headings, cells, expected) in [
+        ("shares,joined", ["1,200", "35", "2,500"], Err(vec![2, 4])),
+        ("shares,joined", ["1,200", "35,2019", "7"], Err(vec![2])),
+        ("shares,note", ["1,000,", "35,", "7,"], Err(vec![2])),
+        ("shares,note", ["1,000", "35,", "7,new"], Err(vec![2])),
+        ("shares,", ["1,200", "3,500", "7,000"], Err(vec![2, 3, 4])),
+        ("paid,shares,note", ["1,200,5,", "35,6,", "7,7,"], Err(vec![2])),
+        ("shares,branch", ["1,200", "35,104", "7,000"], Ok(vec![1, 35, 7])),
+        ("shares,branch", ["1,200", "35,", "7,12"], Ok(vec![1, 35, 7])),
+    ] {
+        let [a, b, c] = cells;
+        let text = format!("member,address,{headings}\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
+        assert_eq!(shares_of(&text), expected, "{text}");
+    }
+}
+
+#[test]
+fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
+    let broken = |column| Mistake::Flawed(column, Flaw::BrokenQuote);
+    for (above, rows, expected) in [
+        ("Title\na,@1,1\n", "b,@2,2\n", (2, Mistake::AboveHeader(3))),
+        ("1;@1;a\n", "b,@2,2\n", (1, Mistake::AboveHeader(2))),
+        ("", "a,@1,\"1\"2\n", (2, broken("shares"))),
+        ("", "a,@1,\"12", (2, broken("shares"))),
+        ("", "\"a\"b,@1,2\n", (2, broken("member"))),
+        ("", "1.23457E+11,@1,2\n", (2, Mistake::IdRounded("1.23457E+11".into()))),
+        ("", "a,@1,2\nb,,2\n", (3, Mistake::NoAddress)),
+        ("", "a,@1,2\n\nb\nc,@2,2\n", (4, Mistake::NoMember)),
+        ("", "a,@1,2\nTotal,,5\n", (3, Mistake::WrongTotal { written: 5, sum: 2 })),
+    ] {
+        let text = sheet(&format!("{above}member,address,shares\n{rows}"));
+        assert_eq!(mistakes(text.as_bytes()), [expected], "{text}");
+    }
+    assert_eq!(shares_of("member,address,shares\na,@1,2\nTotal,@2,2\n"), Ok(vec![2, 2]));
+}
+
+#[test]
+fn the_users_own_headings_come_before_the_usual_ones() {
+    let text = sheet("Nr.;Member;Address;Konto;Anteile\n007;Al;1 Mill Lane;@1;12\n");
+    let named = |names: [&str; 3]| {
+        let layout = Layout { columns: names.map(|name| Some(name.into())), worksheet: None };
+        read_with(text.as_bytes(), &layout, &[])
+    };
+    assert_eq!(named(["nr", "Konto", "ANTEILE"]).unwrap(), clean()[..1]);
+    assert_eq!(named(["nr", "Konto", "nr"]), Err(SheetErrors::SharedColumn("shares")));
+}
+
+#[test]
+fn a_mistake_that_repeats_is_summed_up_and_hides_no_other() {
+    let row = |n: u32| format!("{n},1 Mill Lane,{}\n", if n == 9_000 { "x" } else { "1" });
+    let text = format!("member,address,shares\n{}", (2..=10_000).map(row).collect::<String>());
+    let message = read(text.as_bytes()).unwrap_err().to_string();
+    assert_eq!(message.lines().count(), 8, "{message}");
+    assert!(message.contains("and 9994 more like that, at lines 7 to 10000"), "{message}");
+    assert!(message.contains("line 9000: shares \"x\""), "{message}");
+}
+
+/// The clean sheet under a title, from the second column on. `007` is a number in a format.
+fn worksheet(name: &str) -> Worksheet {
+    let mut worksheet = Worksheet::new();
+    worksheet.set_name(name).unwrap().write(0, 0, "Members").unwrap();
+    worksheet.write_row(2, 1, ["Member", "Address", "Shares"]).unwrap();
+    worksheet.write_with_format(3, 1, 7, &Format::new().set_num_format("000")).unwrap();
+    worksheet.write(3, 2, sheet("@1")).unwrap().write(3, 3, 11.999_999_999_999_998).unwrap();
+    worksheet.write_row(4, 1, ["Zo\u{eb}".into(), sheet("@2")]).unwrap();
+    worksheet.write_with_format(4, 3, 1_234_567, &Format::new().set_num_format("#,##0")).unwrap();
+    worksheet
+}
+
+fn workbook(worksheets: impl IntoIterator<Item = Worksheet>) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    worksheets.into_iter().for_each(|worksheet| workbook.push_worksheet(worksheet));
+    workbook.save_to_buffer().unwrap()
+}
+
+#[test]
+fn a_workbook_gives_the_members_that_its_owner_sees() {
+    assert_eq!(read(&workbook([Worksheet::new(), worksheet("Now")])), Ok(clean()));
+    let both = workbook([worksheet("Then"), worksheet("Now")]);
+    assert_eq!(read(&both), Err(SheetErrors::SeveralWorksheets(vec!["Then".into(), "Now".into()])));
+    let layout = Layout { worksheet: Some("now".into()), ..Layout::default() };
+    assert_eq!(read_with(&both, &layout, &[]), Ok(clean()));
+}
+
+#[test]
+fn a_workbooks_cell_that_may_not_be_what_was_typed_is_refused() {
+    for (column, number, format, expected) in [
+        (3, 1.234, "General", Mistake::Flawed("shares", Flaw::Fraction)),
+        (3, 1e16, "0", Mistake::Flawed("shares", Flaw::Rounded)),
+        (1, 46_000.0, "d-mmm", Mistake::Flawed("member", Flaw::OtherType)),
+        (1, 7.0, "\"M-\"000", Mistake::Flawed("member", Flaw::Formatted)),
+    ] {
+        let mut worksheet = worksheet("Now");
+        worksheet
+            .write_with_format(3, column, number, &Format::new().set_num_format(format))
+            .unwrap();
+        assert_eq!(mistakes(&workbook([worksheet])), [(4, expected)]);
+    }
 }

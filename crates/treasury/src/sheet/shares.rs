@@ -1,4 +1,6 @@
 //! Reads a number of shares as any locale's spreadsheet writes it, when that has one meaning.
+//!
+//! `1,200` has two by itself, and is read only if the rest of its column leaves one.
 
 /// Why a cell is not a number of shares.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -22,21 +24,92 @@ pub enum BadShares {
 
 const DECIMAL_MARKS: [char; 2] = ['.', ','];
 
-pub(super) fn parse(cell: &str) -> Result<u64, BadShares> {
+/// What a cell says.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub(super) shares: u64,
+    /// The cell is like `1,200`, and `shares` holds only if its mark groups thousands.
+    pub(super) is_doubtful: bool,
+}
+
+/// What a column's cells show of the meaning of each of [`DECIMAL_MARKS`] in it.
+#[derive(Default)]
+pub(super) struct Marks {
+    /// Some cell has no mark, so the column is not shown to three decimal places.
+    has_bare: bool,
+    /// Some cell of a thousand or more has no mark, so the column does not group thousands.
+    has_ungrouped: bool,
+    uses: [Uses; 2],
+}
+
+#[derive(Default)]
+struct Uses {
+    as_group: bool,
+    as_point: bool,
+    /// In a doubtful cell that ends in 0. A fraction does so only in a column of fixed places.
+    before_last_zero: bool,
+}
+
+impl Marks {
+    pub(super) fn add(&mut self, cell: &str, reading: Reading) {
+        if is_digits(cell) {
+            self.has_bare = true;
+            self.has_ungrouped |= reading.shares >= 1_000;
+            return;
+        }
+        for (mark, uses) in DECIMAL_MARKS.into_iter().zip(&mut self.uses) {
+            match cell.contains(mark) {
+                false => {}
+                true if reading.is_doubtful => uses.before_last_zero |= cell.ends_with('0'),
+                true if read_with(cell, mark).is_some() => uses.as_point = true,
+                true => uses.as_group = true,
+            }
+        }
+    }
+
+    /// Whether the column shows that the mark in this doubtful cell groups thousands.
+    pub(super) fn group_thousands_in(&self, cell: &str) -> bool {
+        let groups = |uses: &Uses| uses.as_group || (uses.before_last_zero && self.has_bare);
+        let own = usize::from(cell.contains(DECIMAL_MARKS[1]));
+        let (own, other) = (&self.uses[own], &self.uses[1 - own]);
+        groups(own) && !(own.as_point || groups(other) || self.has_ungrouped)
+    }
+}
+
+pub(super) fn parse(cell: &str) -> Result<Reading, BadShares> {
+    if is_digits(cell) {
+        let shares = cell.parse().map_err(|_| BadShares::TooLarge)?;
+        return Ok(Reading { shares, is_doubtful: false });
+    }
     if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
         return Err(BadShares::Negative);
     }
     let cell = cell.strip_prefix('+').unwrap_or(cell);
-    if cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok() {
-        return Err(BadShares::Scientific);
+    if is_scientific(cell) {
+        return parse(&without_exponent(cell).ok_or(BadShares::Scientific)?);
     }
-    // Try the cell under each convention. It must mean the same under all that can read it.
+    // Try the cell under each convention. If they differ, the larger took the mark for a separator.
     let mut readings = DECIMAL_MARKS.into_iter().filter_map(|mark| read_with(cell, mark));
     match (readings.next(), readings.next()) {
         (None, _) => Err(BadShares::NotANumber),
-        (Some(one), Some(other)) if one != other => Err(BadShares::Ambiguous),
-        (Some(reading), _) => reading,
+        (Some(one), Some(other)) if one != other => {
+            let shares = one.ok().max(other.ok()).ok_or(BadShares::Ambiguous)?;
+            Ok(Reading { shares, is_doubtful: true })
+        }
+        (Some(reading), _) => reading.map(|shares| Reading { shares, is_doubtful: false }),
     }
+}
+
+pub(super) fn is_scientific(cell: &str) -> bool {
+    cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
+}
+
+/// The whole number, if the cell spells out every digit of it, as `1.20E+02` does.
+fn without_exponent(cell: &str) -> Option<String> {
+    let (digits, exponent) = cell.split_once(['e', 'E'])?;
+    let (whole, fraction) = digits.split_once(DECIMAL_MARKS).unwrap_or((digits, ""));
+    let (moved, rest) = fraction.split_at_checked(exponent.parse().ok()?)?;
+    rest.bytes().all(|digit| digit == b'0').then(|| format!("{whole}{moved}"))
 }
 
 /// The cell's meaning if `mark` is the decimal mark, or `None` if it is then no number.
@@ -66,6 +139,6 @@ fn ungrouped(whole: &str) -> Option<String> {
     grouped.then(|| groups.concat())
 }
 
-fn is_digits(text: &str) -> bool {
+pub(super) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

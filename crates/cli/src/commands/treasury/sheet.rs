@@ -1,9 +1,10 @@
 //! `create` and `import`: from a member sheet to the register.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use marrowgate_client::api::Level;
+use marrowgate_treasury::sheet::Layout;
 use marrowgate_treasury::{
     self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
 };
@@ -21,10 +22,28 @@ use crate::send::{Session, WaitArgs, connect};
 const MOVES_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
+struct Sheet {
+    /// ALL the members, as CSV or .xlsx with the columns member, address and shares
+    #[arg(value_name = "SHEET")]
+    path: PathBuf,
+    /// The heading of the column of ids, if it is not "member"
+    #[arg(long, value_name = "HEADING")]
+    member_column: Option<String>,
+    /// The heading of the column of addresses, if it is not "address"
+    #[arg(long, value_name = "HEADING")]
+    address_column: Option<String>,
+    /// The heading of the column of shares, if it is not "shares"
+    #[arg(long, value_name = "HEADING")]
+    shares_column: Option<String>,
+    /// The worksheet to read, if several list members
+    #[arg(long, value_name = "NAME")]
+    worksheet: Option<String>,
+}
+
+#[derive(clap::Args)]
 pub(super) struct Create {
-    /// The members, in the columns member, address and shares
-    #[arg(value_name = "SHEET.csv")]
-    sheet: PathBuf,
+    #[command(flatten)]
+    sheet: Sheet,
     #[command(flatten)]
     wait: WaitArgs,
 }
@@ -33,9 +52,8 @@ pub(super) struct Create {
 pub(super) struct Import {
     /// The treasury's address
     treasury: Address,
-    /// ALL the members, in the columns member, address and shares. Any others are removed
-    #[arg(value_name = "SHEET.csv")]
-    sheet: PathBuf,
+    #[command(flatten)]
+    sheet: Sheet,
     /// Send nothing. Count the members that would be added, changed and removed
     #[arg(long)]
     dry_run: bool,
@@ -103,10 +121,12 @@ fn describe_moves(moves: &[&Member], notes: &mut Notes) {
     notes.json.insert("moved".into(), all.collect());
 }
 
-fn read(sheet: &Path, retired: &[Former]) -> anyhow::Result<Vec<Member>> {
-    let name = sheet.display();
-    let bytes = std::fs::read(sheet).with_context(|| format!("cannot read {name}"))?;
-    treasury::sheet::read_avoiding(&bytes, retired)
+fn read(sheet: &Sheet, retired: &[Former]) -> anyhow::Result<Vec<Member>> {
+    let name = sheet.path.display();
+    let bytes = std::fs::read(&sheet.path).with_context(|| format!("cannot read {name}"))?;
+    let columns = [&sheet.member_column, &sheet.address_column, &sheet.shares_column];
+    let layout = Layout { columns: columns.map(Clone::clone), worksheet: sheet.worksheet.clone() };
+    treasury::sheet::read_with(&bytes, &layout, retired)
         .with_context(|| format!("nothing was sent, because of {name}"))
 }
 
@@ -114,15 +134,15 @@ fn sender<'a>(session: &'a Session) -> Sender<'a> {
     Sender { client: &session.client, signer: &session.signer, wait: session.wait() }
 }
 
-fn remedy(treasury: Treasury, sheet: &Path) -> String {
-    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.display())
+fn remedy(treasury: Treasury, sheet: &Sheet) -> String {
+    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.path.display())
 }
 
 async fn load(
     session: &Session<'_>,
     treasury: Treasury,
     plan: &ImportPlan,
-    sheet: &Path,
+    sheet: &Sheet,
     notes: &mut Notes,
 ) -> anyhow::Result<()> {
     let (mut progress, moved, mut most_done) = (Progress::new(), Notify::new(), 0);

@@ -1,0 +1,169 @@
+//! Why a sheet is refused, in words that say what to do.
+
+use std::fmt;
+use std::mem::discriminant;
+
+use marrowgate_types::{Address, ParseAddressError};
+
+use super::{BadShares, Flaw, MAX_TITLE_ROWS};
+use crate::{Cause, Former, MAX_ID_BYTES};
+
+/// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
+const ROWS_SHOWN: usize = 5;
+const STRETCHES_SHOWN: usize = 20;
+
+/// Why a sheet cannot be used.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SheetErrors {
+    #[error("this workbook cannot be read ({0}): save it as .xlsx with no password, or as CSV")]
+    Workbook(String),
+    #[error("name one of the workbook's worksheets with --worksheet: it has {0:?}")]
+    NoWorksheet(Vec<String>),
+    #[error("the worksheets {0:?} each list members: name the whole list with --worksheet")]
+    SeveralWorksheets(Vec<String>),
+    #[error(
+        "no row among the first {MAX_TITLE_ROWS} names the columns member, address and shares: \
+         the closest lacks {}, and has [{}]. Rename the columns, or name yours with {}",
+        .missing.join(" and "),
+        .headings.iter().take(20).map(|it| quoted(it)).collect::<Vec<_>>().join(", "),
+        .missing.iter().map(|it| format!("--{it}-column")).collect::<Vec<_>>().join(" and "),
+    )]
+    NoHeader { missing: Vec<&'static str>, headings: Vec<String> },
+    #[error(
+        "line {line}: two columns could be {column}: rename or remove one, or name one with \
+         --{column}-column"
+    )]
+    RepeatedColumn { line: usize, column: &'static str },
+    #[error("the column for {0} is also that of something else: give each its own")]
+    SharedColumn(&'static str),
+    #[error("the sheet is empty")]
+    Empty,
+    #[error("the sheet has a header but no members")]
+    NoMembers,
+    #[error("the sheet has mistakes:{}", summary(.0))]
+    BadRows(Vec<BadRow>),
+}
+
+/// One mistake in one row.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BadRow {
+    /// The line of the file on which the row begins, or its number in a worksheet, from 1.
+    pub line: usize,
+    /// What is wrong.
+    pub mistake: Mistake,
+}
+
+impl fmt::Display for BadRow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "line {}: {}", self.line, self.mistake)
+    }
+}
+
+/// What can be wrong with a row.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Mistake {
+    #[error("the {0} cell is empty")]
+    Empty(&'static str),
+    #[error(
+        "the address cell is empty. For a member who has no key yet, make one to hold for them with \
+         `marrowgate key new FILE`, and put its address here. A row of totals begins with \"Total\""
+    )]
+    NoAddress,
+    #[error("the row has neither an address nor shares: complete it or delete it")]
+    NoMember,
+    #[error("the {0} cell {1}")]
+    Flawed(&'static str, Flaw),
+    #[error("member {} is not UTF-8: save the sheet as \"CSV UTF-8\" or .xlsx", quoted(.0))]
+    IdNotUtf8(String),
+    #[error("member {} holds a line break or another control character", quoted(.0))]
+    IdNotPrintable(String),
+    #[error("member {} is longer than {MAX_ID_BYTES} bytes", quoted(.0))]
+    IdTooLong(String),
+    #[error("member {0:?} is a long number that a spreadsheet has rounded: enter the ids as text")]
+    IdRounded(String),
+    #[error("member {id:?} is already on line {first_line}")]
+    RepeatedId { id: String, first_line: usize },
+    #[error("address {}: {}", quoted(.0), .1)]
+    Address(String, ParseAddressError),
+    #[error("address {address} is already on line {first_line}")]
+    RepeatedAddress { address: Address, first_line: usize },
+    #[error(
+        "address {} was retired when member {:?} was moved away from it: write the new address, \
+         or {}", .0.address, .0.id, undoing(.0.cause)
+    )]
+    RetiredAddress(Former),
+    #[error("shares {}: {}", quoted(.0), .1)]
+    Shares(String, BadShares),
+    #[error(
+        "{0} may be one number that its comma cut in two: write it without the comma. If it is \
+         two cells, save the sheet as .xlsx or with semicolons"
+    )]
+    SplitNumber(String),
+    #[error("the row has more cells than the header: put quotes around cells that hold a {0:?}")]
+    TooManyCells(char),
+    #[error("a quotation mark is not closed, which hides the members on the following lines")]
+    OpenQuote,
+    #[error("this member stands above the header: move the header from line {0} to the top")]
+    AboveHeader(usize),
+    #[error(
+        "this row of totals has {written} shares, but the members hold {sum}: look for missing or \
+         changed rows, then correct or delete it"
+    )]
+    WrongTotal { written: u64, sum: u128 },
+}
+
+impl Mistake {
+    fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Shares(_, why), Self::Shares(_, other)) => why == other,
+            (Self::Address(_, why), Self::Address(_, other)) => why == other,
+            (Self::Empty(_) | Self::Flawed(..), _) => self == other,
+            _ => discriminant(self) == discriminant(other),
+        }
+    }
+}
+
+fn undoing(cause: Cause) -> &'static str {
+    if cause == Cause::Moved {
+        "undo a mistaken move with `treasury move`"
+    } else {
+        "undo a mistaken import with --restore"
+    }
+}
+
+/// The start of a cell, with escapes so that it cannot drive a terminal.
+fn quoted(cell: &str) -> String {
+    let start = &cell[..cell.floor_char_boundary(100)];
+    format!("{start:?}{}", if start == cell { "" } else { "…" })
+}
+
+/// The first rows with each kind of mistake, and the lines of the others.
+fn summary(rows: &[BadRow]) -> String {
+    let mut kinds: Vec<Vec<&BadRow>> = Vec::new();
+    for row in rows {
+        match kinds.iter_mut().find(|kind| kind[0].mistake.is_like(&row.mistake)) {
+            Some(kind) => kind.push(row),
+            None => kinds.push(vec![row]),
+        }
+    }
+    let mut lines = vec![String::new()];
+    for kind in &kinds {
+        let (shown, rest) = kind.split_at(kind.len().min(ROWS_SHOWN));
+        lines.extend(shown.iter().map(ToString::to_string));
+        if !rest.is_empty() {
+            lines.push(format!("and {} more like that, at {}", rest.len(), stretches(rest)));
+        }
+    }
+    lines.join("\n  ")
+}
+
+fn stretches(rows: &[&BadRow]) -> String {
+    let mut all = rows.chunk_by(|a, b| a.line + 1 == b.line).map(|run| match run {
+        [first, .., last] => format!("lines {} to {}", first.line, last.line),
+        _ => format!("line {}", run[0].line),
+    });
+    let shown: Vec<_> = all.by_ref().take(STRETCHES_SHOWN).collect();
+    shown.join(", ") + if all.next().is_some() { " and later" } else { "" }
+}

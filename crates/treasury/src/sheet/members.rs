@@ -1,0 +1,238 @@
+//! Sorts a table's rows into members, totals and notes, and checks each.
+
+use std::collections::HashMap;
+
+use marrowgate_types::Address;
+use unicode_normalization::UnicodeNormalization;
+
+use super::header::{COLUMNS, Header};
+use super::row::{Flaw, Row, resembles_address};
+use super::shares::{self, BadShares, Marks};
+use super::split::Splits;
+use super::text::DELIMITERS;
+use super::{BadRow, Mistake, SheetErrors};
+use crate::{Former, MAX_ID_BYTES, Member};
+
+/// The words that mark a row of totals. Its sum is checked, so one that misleads loses nobody.
+const TOTALS: [&str; 12] = [
+    "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
+    "summa", "somme",
+];
+
+pub(super) struct Members<'a> {
+    header: Header,
+    /// That of a CSV file.
+    delimiter: Option<char>,
+    retired: HashMap<Address, &'a Former>,
+    good: Vec<Member>,
+    bad_rows: Vec<BadRow>,
+    id_lines: HashMap<String, usize>,
+    address_lines: HashMap<Address, usize>,
+    splits: Splits,
+    marks: Marks,
+    /// Shares such as `1,200`, which only the whole column can explain: the line and the cell.
+    doubtful: Vec<(usize, String)>,
+    totals: Vec<Total>,
+    /// The lines since the last member that hold neither an address nor shares.
+    notes: Vec<usize>,
+    last_member_line: usize,
+}
+
+struct Total {
+    line: usize,
+    members_above: usize,
+    shares: u64,
+}
+
+impl<'a> Members<'a> {
+    pub(super) fn new(header: Header, delimiter: Option<char>, retired: &'a [Former]) -> Self {
+        Self {
+            last_member_line: header.row.line,
+            header,
+            delimiter,
+            retired: retired.iter().map(|it| (it.address, it)).collect(),
+            good: Vec::new(),
+            bad_rows: Vec::new(),
+            id_lines: HashMap::new(),
+            address_lines: HashMap::new(),
+            splits: Splits::default(),
+            marks: Marks::default(),
+            doubtful: Vec::new(),
+            totals: Vec::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    /// Takes each row in turn, the titles and the header too.
+    pub(super) fn add(&mut self, row: &Row) {
+        let [id, address, shares] = self.header.positions.map(|at| row.value(at));
+        if row.line < self.header.row.line {
+            if resembles_member(row) {
+                self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
+            }
+        } else if hides_members(row) {
+            self.refuse(row.line, Mistake::OpenQuote);
+        } else if self.header.is_repeated_by(row) {
+        } else if resembles_address(address) {
+            self.add_member(row);
+        } else if is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
+            self.add_total(row);
+        } else if address.is_empty() && shares.is_empty() && !resembles_member(row) {
+            self.notes.push(row.line);
+        } else {
+            self.add_member(row);
+        }
+    }
+
+    pub(super) fn finish(mut self) -> Result<Vec<Member>, SheetErrors> {
+        // What stands straight below the last member may be a member whose row was cut short.
+        self.notes.retain(|&line| line == self.last_member_line + 1);
+        self.refuse_notes();
+        for (line, cell) in std::mem::take(&mut self.doubtful) {
+            if !self.marks.group_thousands_in(&cell) {
+                self.refuse(line, Mistake::Shares(cell, BadShares::Ambiguous));
+            }
+        }
+        let splits = std::mem::take(&mut self.splits).finish(&self.header);
+        // A split number explains whatever else seems wrong with its row.
+        self.bad_rows.retain(|bad| splits.binary_search_by_key(&bad.line, |it| it.line).is_err());
+        self.bad_rows.extend(splits);
+        if self.bad_rows.is_empty() {
+            self.bad_rows = self.wrong_totals();
+        }
+        if !self.bad_rows.is_empty() {
+            self.bad_rows.sort_by_key(|bad| bad.line);
+            return Err(SheetErrors::BadRows(self.bad_rows));
+        }
+        if self.good.is_empty() { Err(SheetErrors::NoMembers) } else { Ok(self.good) }
+    }
+
+    fn refuse(&mut self, line: usize, mistake: Mistake) {
+        self.bad_rows.push(BadRow { line, mistake });
+    }
+
+    fn refuse_notes(&mut self) {
+        let bad = self.notes.drain(..).map(|line| BadRow { line, mistake: Mistake::NoMember });
+        self.bad_rows.extend(bad);
+    }
+
+    fn add_total(&mut self, row: &Row) {
+        let (line, members_above) = (row.line, self.good.len());
+        if row.value(self.header.positions[2]).is_empty() && !resembles_member(row) {
+            return self.notes.extend((!is_labelled_total(row)).then_some(line));
+        }
+        match self.cell(row, 2).and_then(|cell| self.shares(line, cell)) {
+            Ok(shares) => self.totals.push(Total { line, members_above, shares }),
+            Err(mistake) => self.refuse(line, mistake),
+        }
+    }
+
+    /// A total is that of all the members, or of those since the last total.
+    fn wrong_totals(&self) -> Vec<BadRow> {
+        let sum = |members: &[Member]| members.iter().map(|it| u128::from(it.shares)).sum();
+        let (all, mut from): (u128, _) = (sum(&self.good), 0);
+        let wrong = self.totals.iter().filter(|total| {
+            let part = &self.good[std::mem::replace(&mut from, total.members_above)..from];
+            ![all, sum(part)].contains(&total.shares.into())
+        });
+        let mistake = |total: &Total| Mistake::WrongTotal { written: total.shares, sum: all };
+        wrong.map(|total| BadRow { line: total.line, mistake: mistake(total) }).collect()
+    }
+
+    fn add_member(&mut self, row: &Row) {
+        let line = row.line;
+        self.refuse_notes();
+        self.last_member_line = line;
+        if self.delimiter == Some(',') {
+            self.splits.add(&self.header, row);
+        }
+        let mut past_header = self.header.row.cells.len()..row.cells.len();
+        if let Some(delimiter) = self.delimiter
+            && past_header.any(|at| !row.value(at).is_empty())
+        {
+            return self.refuse(line, Mistake::TooManyCells(delimiter));
+        }
+        let id = self.cell(row, 0).and_then(|cell| self.new_id(line, cell));
+        let address = self.cell(row, 1).and_then(|cell| self.new_address(line, cell));
+        let shares = self.cell(row, 2).and_then(|cell| self.shares(line, cell));
+        match (id, address, shares) {
+            (Ok(id), Ok(address), Ok(shares)) => self.good.push(Member { id, address, shares }),
+            (id, address, shares) => {
+                let mistakes = [id.err(), address.err(), shares.err()].into_iter().flatten();
+                mistakes.for_each(|mistake| self.refuse(line, mistake));
+            }
+        }
+    }
+
+    /// The value of one of [`COLUMNS`].
+    fn cell<'r>(&self, row: &'r Row, column: usize) -> Result<&'r str, Mistake> {
+        let (at, name) = (self.header.positions[column], COLUMNS[column]);
+        match (row.flaw(at), row.value(at)) {
+            (Some(Flaw::Formatted), value) if name == "shares" => Ok(value),
+            (Some(flaw), _) => Err(Mistake::Flawed(name, flaw)),
+            (None, "") if name == "address" => Err(Mistake::NoAddress),
+            (None, "") => Err(Mistake::Empty(name)),
+            (None, value) => Ok(value),
+        }
+    }
+
+    fn shares(&mut self, line: usize, cell: &str) -> Result<u64, Mistake> {
+        let reading = shares::parse(cell).map_err(|why| Mistake::Shares(cell.into(), why))?;
+        self.marks.add(cell, reading);
+        if reading.is_doubtful {
+            self.doubtful.push((line, cell.into()));
+        }
+        Ok(reading.shares)
+    }
+
+    fn new_id(&mut self, line: usize, cell: &str) -> Result<String, Mistake> {
+        // Programs differ in how they store an accent, and the same id must stay the same member.
+        let id: String = if cell.is_ascii() { cell.into() } else { cell.nfc().collect() };
+        if id.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(Mistake::IdNotUtf8(id));
+        }
+        if id.contains(char::is_control) {
+            return Err(Mistake::IdNotPrintable(id));
+        }
+        if id.len() > MAX_ID_BYTES {
+            return Err(Mistake::IdTooLong(id));
+        }
+        if id.contains("E+") && shares::is_scientific(&id) {
+            return Err(Mistake::IdRounded(id));
+        }
+        let first_line = *self.id_lines.entry(id.clone()).or_insert(line);
+        if first_line == line { Ok(id) } else { Err(Mistake::RepeatedId { id, first_line }) }
+    }
+
+    fn new_address(&mut self, line: usize, cell: &str) -> Result<Address, Mistake> {
+        let address = cell.parse().map_err(|why| Mistake::Address(cell.into(), why))?;
+        if let Some(&retired) = self.retired.get(&address) {
+            return Err(Mistake::RetiredAddress(retired.clone()));
+        }
+        let first_line = *self.address_lines.entry(address).or_insert(line);
+        if first_line == line {
+            Ok(address)
+        } else {
+            Err(Mistake::RepeatedAddress { address, first_line })
+        }
+    }
+}
+
+/// Whether the row has an address and two more values, in any order and with any delimiter. A title
+/// may name the treasury's address, but then has less.
+fn resembles_member(row: &Row) -> bool {
+    let parts = row.filled().flat_map(|cell| cell.split(DELIMITERS.map(char::from)));
+    let parts: Vec<_> = parts.map(|part| part.trim_matches([' ', '"'])).collect();
+    parts.len() >= COLUMNS.len() && parts.into_iter().any(resembles_address)
+}
+
+/// Whether a quotation mark that was left open has swallowed the rows below.
+fn hides_members(row: &Row) -> bool {
+    let later_lines = row.cells.iter().filter_map(|cell| Some(cell.split_once('\n')?.1));
+    later_lines.flat_map(|text| text.split(|c: char| !c.is_alphanumeric())).any(resembles_address)
+}
+
+fn is_labelled_total(row: &Row) -> bool {
+    let label = row.filled().next().unwrap_or_default().to_lowercase();
+    label.split(|c: char| !c.is_alphabetic()).any(|word| TOTALS.contains(&word))
+}

@@ -1,0 +1,67 @@
+//! A row of cells, whichever kind of file it came from.
+
+use csv::StringRecord;
+
+/// A row that is not blank.
+#[derive(Debug, Default)]
+pub(super) struct Row {
+    /// The line on which it begins, or its number in a worksheet, from 1.
+    pub(super) line: usize,
+    pub(super) cells: StringRecord,
+    /// The cells whose text may not be what was meant, by column. That matters only if they are read.
+    pub(super) flaws: Vec<(usize, Flaw)>,
+}
+
+/// Why a cell's text cannot be trusted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Flaw {
+    #[error("has a misplaced quotation mark: put quotes around the whole cell, or none")]
+    BrokenQuote,
+    #[error("holds a fraction")]
+    Fraction,
+    #[error("holds a number of over 15 digits, which a spreadsheet rounds: enter it as text")]
+    Rounded,
+    #[error("holds a date or a truth value: enter what was meant as text")]
+    OtherType,
+    #[error("holds a formula's error")]
+    Error,
+    #[error("holds a number that its format shows as something else: enter it as text")]
+    Formatted,
+}
+
+impl Row {
+    /// The value in a column, which is empty past the row's end.
+    pub(super) fn value(&self, column: usize) -> &str {
+        self.cells.get(column).map_or("", value)
+    }
+
+    /// The values that are not empty.
+    pub(super) fn filled(&self) -> impl Iterator<Item = &str> {
+        self.cells.iter().map(value).filter(|value| !value.is_empty())
+    }
+
+    pub(super) fn flaw(&self, column: usize) -> Option<Flaw> {
+        self.flaws.iter().find(|(at, _)| *at == column).map(|(_, flaw)| *flaw)
+    }
+}
+
+/// Whether the text is meant as an address, even a mistyped one.
+pub(super) fn resembles_address(text: &str) -> bool {
+    text.len() > 40 && text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("mg1"))
+}
+
+/// Removes spaces, also the invisible ones that come with pasting from a web page.
+fn trim(cell: &str) -> &str {
+    cell.trim_matches(|c: char| {
+        c.is_whitespace() || matches!(c, '\u{200B}'..='\u{200F}' | '\u{2060}' | '\u{FEFF}')
+    })
+}
+
+/// A cell's value. The CSV reader leaves the quotes on a cell that has a space before them, and
+/// exports write `="007"` so that a spreadsheet keeps the zeros.
+fn value(cell: &str) -> &str {
+    let opening = if cell.starts_with(char::is_whitespace) { "\"" } else { "=\"" };
+    let unquoted = trim(cell).strip_prefix(opening).and_then(|rest| rest.strip_suffix('"'));
+    trim(unquoted.unwrap_or(cell))
+}
