@@ -3,6 +3,8 @@
 //! Types are written out in place and have no names, so none can refer to itself. The JSON
 //! parser's limit on nesting therefore bounds every recursion over a parsed type.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use wasmparser::{Parser, Payload};
@@ -106,6 +108,28 @@ impl Type {
     pub(crate) fn may_be_null(&self) -> bool {
         matches!(self, Self::Unit | Self::Option(_))
     }
+
+    fn check_names(&self) -> Result<(), BadInterface> {
+        match self {
+            Self::List(inner) | Self::Option(inner) => inner.check_names(),
+            Self::Tuple(parts) => parts.iter().try_for_each(Self::check_names),
+            Self::Struct(fields) | Self::Enum(fields) => check_fields(fields),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_fields(fields: &[Field]) -> Result<(), BadInterface> {
+    check_distinct(fields.iter().map(|field| &field.name))?;
+    fields.iter().try_for_each(|field| field.ty.check_names())
+}
+
+/// JSON goes by name, so of two things with one name it would reach only one.
+fn check_distinct<'a>(mut names: impl Iterator<Item = &'a String>) -> Result<(), BadInterface> {
+    let mut seen = BTreeSet::new();
+    let repeated = names.find(|&name| !seen.insert(name));
+    repeated
+        .map_or(Ok(()), |name| Err(BadInterface::Malformed(format!("{name:?} names two things"))))
 }
 
 impl Interface {
@@ -133,10 +157,16 @@ impl Interface {
             return Err(BadInterface::TooLarge(section.len()));
         }
         let malformed = |error: serde_json::Error| BadInterface::Malformed(error.to_string());
-        match serde_json::from_slice(section).map_err(malformed)? {
-            Versioned { version: VERSION } => serde_json::from_slice(section).map_err(malformed),
-            Versioned { version } => Err(BadInterface::Version(version)),
+        let interface: Self = match serde_json::from_slice(section).map_err(malformed)? {
+            Versioned { version: VERSION } => serde_json::from_slice(section).map_err(malformed)?,
+            Versioned { version } => return Err(BadInterface::Version(version)),
+        };
+        check_distinct(interface.methods.iter().map(|method| &method.name))?;
+        check_fields(&interface.events)?;
+        for method in &interface.methods {
+            check_fields(&method.inputs).and_then(|()| method.output.check_names())?;
         }
+        Ok(interface)
     }
 
     /// The method with this name.

@@ -7,6 +7,8 @@ mod decode;
 mod encode;
 mod error;
 mod interface;
+mod unique;
 
 pub use error::{BadInterface, BadValue, UnknownMethod};
 pub use interface::{Field, Interface, Kind, Method, SECTION, Type};
+pub use unique::check_unique_keys;

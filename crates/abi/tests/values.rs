@@ -1,7 +1,7 @@
 //! The conversions agree with the borsh crate, and refuse what they cannot convert exactly.
 
 use borsh::BorshSerialize;
-use marrowgate_abi::{BadInterface, Interface, Type};
+use marrowgate_abi::{BadInterface, Interface, Type, check_unique_keys};
 use marrowgate_types::{Address, Amount, encode};
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -83,6 +83,20 @@ fn a_refusal_names_the_place_and_the_cause() {
         arguments[field] = value;
         let refusal = encode_pay(&arguments).unwrap_err();
         assert!(refusal.starts_with(message), "{refusal}");
+    }
+}
+
+#[test]
+fn a_key_or_a_name_that_is_given_twice_is_refused_at_any_depth() {
+    check_unique_keys(br#"{"a": {"a": [null, true, -1, 1.5, "a"]}, "b": [{"a": 1}, {"a": 2}]}"#)
+        .unwrap();
+    for json in [r#"{"a": 1, "a": 1}"#, r#"{"b": [{"a": 1, "c": 2, "\u0061": 3}]}"#] {
+        let refusal = check_unique_keys(json.as_bytes()).unwrap_err().to_string();
+        assert!(refusal.starts_with("the key \"a\" is given twice"), "{refusal}");
+    }
+    for (name, earlier) in [("\"memo\"", "\"to\""), ("\"At\"", "\"Now\"")] {
+        let refusal = Interface::parse(INTERFACE.replace(name, earlier).as_bytes()).unwrap_err();
+        assert_eq!(refusal, BadInterface::Malformed(format!("{earlier} names two things")));
     }
 }
 

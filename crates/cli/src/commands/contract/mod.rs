@@ -57,7 +57,7 @@ struct Target {
     /// The method
     method: String,
     /// The arguments, as a JSON object
-    #[arg(value_name = "JSON", value_parser = |text: &str| text.parse::<Value>())]
+    #[arg(value_name = "JSON", value_parser = parse_arguments)]
     arguments: Option<Value>,
     /// The input as bytes, for a module that does not describe its interface
     #[arg(long, value_name = "HEX", conflicts_with = "arguments")]
@@ -113,6 +113,10 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Simulate(args) => simulate(args, global).await,
         Command::View(args) => view(args, global).await,
     }
+}
+
+fn parse_arguments(text: &str) -> serde_json::Result<Value> {
+    marrowgate_abi::check_unique_keys(text.as_bytes()).and_then(|()| text.parse())
 }
 
 async fn deploy(Deploy { file, reads, wait }: Deploy, global: &Global) -> anyhow::Result<()> {
