@@ -32,9 +32,9 @@ pub struct NextNonce {
     /// The height described.
     #[schema(value_type = u64)]
     pub height: Height,
-    /// A nonce that is unused at that height. Pending transactions are not counted, so two
-    /// programs that share a key can get the same one.
-    #[schema(value_type = u64)]
+    /// One more than the highest below 2^32 that a confirmed block has used, or that a transaction
+    /// pending at this node has. Two programs that share a key can still get the same one.
+    #[schema(value_type = schema::Number)]
     pub nonce: Nonce,
 }
 

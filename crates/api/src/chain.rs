@@ -53,8 +53,20 @@ impl FromStr for Level {
 /// What a node knows of itself and the chain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    /// Whether it has caught up. Until then it serves only its status and metrics.
+    /// The same as `confirmed_height`.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// Whether it is current: it has caught up, and has recent word from a majority.
     pub ready: bool,
+    /// The opposite of `ready`.
+    #[serde(default)]
+    pub stale: bool,
+    /// It lacks nothing that was confirmed longer ago than this.
+    #[serde(default)]
+    pub age_ms: u64,
+    /// Why it is not healthy: it is not current, or no block has been confirmed for a few slots.
+    pub reason: Option<String>,
     /// The id of its chain.
     #[schema(value_type = schema::Hex)]
     pub chain: ChainId,
@@ -69,9 +81,9 @@ pub struct Status {
     /// The height of the latest final block.
     #[schema(value_type = u64)]
     pub final_height: Height,
-    /// The latest confirmed block, once the node is ready.
+    /// The latest confirmed block, once the node serves reads.
     pub confirmed: Option<BlockSummary>,
-    /// The latest final block, once the node is ready.
+    /// The latest final block, once the node serves reads.
     pub r#final: Option<BlockSummary>,
     /// The oldest block whose transactions it can serve.
     #[schema(value_type = u64)]
@@ -85,6 +97,10 @@ pub struct Status {
 /// The genesis and the names that derive from it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GenesisInfo {
+    /// The height described, which is 0.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub height: Height,
     /// The hash of the genesis, which is the hash of block 0.
     #[schema(value_type = schema::Hex)]
     pub hash: BlockHash,

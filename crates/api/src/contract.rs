@@ -102,7 +102,7 @@ pub struct Computation {
     #[schema(value_type = u64)]
     pub units: Units,
     /// The units that were prepaid.
-    #[schema(value_type = u64)]
+    #[schema(value_type = schema::Number)]
     pub max_units: Units,
     /// Its tip per unit.
     #[schema(value_type = schema::Amount)]
@@ -112,6 +112,8 @@ pub struct Computation {
     /// How many calls wait behind it.
     pub waiting: u64,
     /// The time until it ends, if it uses all that was prepaid and nothing overtakes it.
+    #[serde(with = "marrowgate_types::json_number")]
+    #[schema(value_type = schema::Number)]
     pub estimate_ms: u64,
 }
 
@@ -180,7 +182,7 @@ pub struct CallRequest {
     #[schema(value_type = schema::Amount)]
     pub tip: Amount,
     /// The units after which it stops. By default, the node's limit.
-    #[schema(value_type = Option<u64>)]
+    #[schema(value_type = Option<schema::Number>)]
     pub max_units: Option<Units>,
 }
 
@@ -228,6 +230,8 @@ pub struct Simulation {
     /// The blocks that it would span with no other computation live.
     pub blocks: u64,
     /// The blocks that it would span at the present load, with its tip.
+    #[serde(with = "marrowgate_types::json_number")]
+    #[schema(value_type = schema::Number)]
     pub blocks_now: u64,
     /// How many accounts it would credit.
     pub credits: u64,

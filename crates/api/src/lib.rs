@@ -7,6 +7,7 @@ mod account;
 mod activity;
 mod chain;
 mod contract;
+mod freshness;
 pub mod limits;
 mod problem;
 pub mod schema;
@@ -23,6 +24,7 @@ pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, LineSummary,
     Lines, Simulation, View,
 };
+pub use freshness::{Beat, Demand, Health, header};
 pub use problem::{ErrorCode, Problem};
 pub use status::{Failure, Outcome, Outcomes, OutcomesRequest, TransactionInfo, TxStatus, Waiting};
 pub use submit::{

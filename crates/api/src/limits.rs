@@ -8,9 +8,15 @@ pub const SUBMIT_BYTES: usize = 4 * 1024 * 1024;
 pub const OUTCOME_IDS: usize = 10_000;
 /// Addresses in one `POST /v1/balances`.
 pub const BALANCE_ADDRESSES: usize = 50_000;
+/// A request for this many balances or more has its state held for the next.
+pub const HOLDING_ADDRESSES: usize = 10_000;
 /// Entries in one page of a list.
 pub const PAGE_ENTRIES: usize = 1_000;
 /// Blocks in `GET /v1/activity`.
 pub const ACTIVITY_BLOCKS: usize = 128;
-/// The longest that an event stream stays silent, in seconds.
+/// Addresses that one event stream asks for.
+pub const STREAM_ADDRESSES: usize = 64;
+/// The time between the beats of a stream that asks for them.
+pub const BEAT_MS: u64 = 250;
+/// The longest that any other stream stays silent, in seconds.
 pub const HEARTBEAT_SECONDS: u64 = 5;

@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The node is starting, catching up or stopping. Try again.
+    /// The node is starting, behind or cut off, so it cannot know. Try again.
     NotReady,
     /// The node is full. Try again.
     Busy,
@@ -53,6 +53,11 @@ impl ErrorCode {
     /// Whether the same request may succeed later without any change.
     pub fn is_temporary(self) -> bool {
         matches!(self, Self::NotReady | Self::Busy)
+    }
+
+    /// Whether a transaction that is refused so can take effect through no node, ever.
+    pub fn is_conclusive(self) -> bool {
+        matches!(self, Self::BadSignature | Self::BadModule | Self::NonceUsed | Self::Expired)
     }
 }
 

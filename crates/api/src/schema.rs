@@ -12,6 +12,16 @@ pub struct Address(pub String);
 #[schema(pattern = "^[0-9]+$")]
 pub struct Amount(pub String);
 
+/// A whole number. It is a string of digits from 2^53 up, and may always be given as one.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(untagged)]
+pub enum Number {
+    /// Below 2^53.
+    Small(u64),
+    /// Any.
+    Digits(String),
+}
+
 /// A hash, id, signature or other bytes, in lower-case hexadecimal.
 #[derive(ToSchema)]
 #[schema(pattern = "^([0-9a-f]{2})*$")]

@@ -132,7 +132,7 @@ pub struct TransactionInfo {
     #[schema(value_type = schema::Address)]
     pub sender: Address,
     /// The nonce that it uses.
-    #[schema(value_type = u64)]
+    #[schema(value_type = schema::Number)]
     pub nonce: Nonce,
     /// The units charged so far, for its size and its execution.
     #[schema(value_type = u64)]
@@ -187,6 +187,8 @@ pub struct Waiting {
     /// Its place in the line. The next call to run has place 1.
     pub place: u64,
     /// The expected time until it starts.
+    #[serde(with = "marrowgate_types::json_number")]
+    #[schema(value_type = schema::Number)]
     pub estimate_ms: u64,
     /// The reason, for people.
     pub message: String,

@@ -24,10 +24,10 @@ pub struct JsonTransaction {
     #[schema(value_type = schema::Address)]
     pub sender: Address,
     /// A number that the sender uses once, in any order.
-    #[schema(value_type = u64)]
+    #[schema(value_type = schema::Number)]
     pub nonce: Nonce,
     /// The latest time, in milliseconds since 1970, at which a block may first hold it.
-    #[schema(value_type = Option<u64>)]
+    #[schema(value_type = Option<schema::Number>)]
     pub expires: Option<Timestamp>,
     /// What it does.
     pub action: JsonAction,
@@ -72,7 +72,7 @@ pub enum JsonAction {
         #[schema(value_type = schema::Amount)]
         value: Amount,
         /// The units to prepay.
-        #[schema(value_type = u64)]
+        #[schema(value_type = schema::Number)]
         max_units: Units,
         /// An addition to the price of each unit.
         #[schema(value_type = schema::Amount)]
@@ -81,7 +81,7 @@ pub enum JsonAction {
     /// Ends the sender's computation or waiting call with this nonce, or uses the nonce up.
     Cancel {
         /// The nonce of the transaction to cancel.
-        #[schema(value_type = u64)]
+        #[schema(value_type = schema::Number)]
         nonce: Nonce,
     },
 }
@@ -157,6 +157,10 @@ pub struct SubmittedTransaction {
 /// The JSON reply to sending transactions.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Submitted {
+    /// The node's confirmed height.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub height: Height,
     /// A verdict for each, in the order sent.
     pub transactions: Vec<SubmittedTransaction>,
 }

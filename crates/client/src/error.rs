@@ -1,7 +1,10 @@
 //! What can go wrong for a client. A transaction that fails is an answer, not an error.
 
+use std::time::Duration;
+
 use marrowgate_api::{ErrorCode, Problem};
 use marrowgate_types::{Oversized, TxId};
+use reqwest::StatusCode;
 
 /// The result of a client's call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -16,6 +19,13 @@ pub enum Error {
     Unreachable { url: String, cause: String },
     #[error("the reply from {url} is not a Marrowgate node's ({cause}): check the address")]
     BadReply { url: String, cause: String },
+    /// What stands in front of the node answered for it. The node may have had the request.
+    #[error("the gateway at {url} answers {} in place of a node", phrase(*status))]
+    Gateway { url: String, status: u16, retry_after: Option<Duration> },
+    #[error("the node at {url} is of another chain than the first: name nodes of one chain")]
+    OtherChain { url: String },
+    #[error("there is no certificate to trust ({0}): give one in a PEM file")]
+    BadRoots(String),
     #[error(transparent)]
     Refused(#[from] Problem),
     /// The node did not take the transaction at `index`. It may have taken the others.
@@ -33,6 +43,10 @@ pub enum Error {
     Oversized(#[from] Oversized),
 }
 
+fn phrase(status: u16) -> String {
+    StatusCode::from_u16(status).map_or_else(|_| status.to_string(), |it| it.to_string())
+}
+
 impl Error {
     /// The kind of the node's refusal, if that is what this is.
     pub fn code(&self) -> Option<ErrorCode> {
@@ -47,13 +61,24 @@ impl Error {
     }
 
     pub(crate) fn is_temporary(&self) -> bool {
-        matches!(self, Self::Unreachable { .. }) || self.code().is_some_and(ErrorCode::is_temporary)
+        matches!(self, Self::Unreachable { .. } | Self::Gateway { status: 408 | 429 | 500.., .. })
+            || self.code().is_some_and(ErrorCode::is_temporary)
     }
 
-    /// This error as the reason why the outcome of `id` is unknown.
+    /// How long the node or its gateway asks to be left alone.
+    pub(crate) fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Gateway { retry_after, .. } => retry_after.filter(|pause| !pause.is_zero()),
+            _ => self.problem()?.retry_after_ms.map(Duration::from_millis),
+        }
+    }
+
+    /// This error as the reason why the outcome of `id` is unknown, unless it shows that no node can
+    /// ever give that transaction effect.
     pub(crate) fn leaves_unknown(self, id: TxId) -> Self {
         match self {
             Self::OutcomeUnknown { .. } => self,
+            Self::Rejected { problem: Problem { code, .. }, .. } if code.is_conclusive() => self,
             Self::Rejected { id, problem, .. } => {
                 Self::OutcomeUnknown { id, cause: format!("the node refused a resend: {problem}") }
             }

@@ -1,7 +1,8 @@
 //! Following the chain through a node's event stream.
 //!
-//! Every final height comes once and in order, however often the connection breaks: the stream
-//! resumes after the last one, and holds a block's outcomes back until they are complete.
+//! Every final height comes once and in order, however often the connection breaks or the client
+//! moves: the stream resumes after the last one, and holds a block's outcomes back until they are
+//! complete.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,16 +10,18 @@ use std::time::Duration;
 use eventsource_stream::Eventsource;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use marrowgate_api::Event;
-use marrowgate_api::limits::HEARTBEAT_SECONDS;
-use marrowgate_types::Height;
-use reqwest::{Method, Response};
-use tokio::time::{sleep, timeout};
+use marrowgate_api::{Beat, Event};
+use marrowgate_types::{Address, Height};
+use reqwest::Response;
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::nodes::{Fitness, Vigil};
 use crate::{Client, Error, Result};
 
-/// A connection that misses this many seconds of heartbeats counts as broken.
-const SILENCE: Duration = Duration::from_secs(3 * HEARTBEAT_SECONDS);
+/// A connection that misses this many seconds of beats counts as broken. One to a stale node is
+/// renewed as often, since a balancer may then choose a better.
+const SILENCE: Duration = Duration::from_secs(4);
+const OPENING: Duration = Duration::from_secs(15);
 
 /// A node's events, across reconnections.
 pub struct Events(BoxStream<'static, Result<Event>>);
@@ -33,15 +36,21 @@ impl Events {
 impl Client {
     /// The confirmed and final blocks above `after`.
     pub fn block_events(&self, after: Height) -> Events {
-        self.follow(after, "&only=blocks")
+        self.follow(after, "&only=blocks".into())
     }
 
     /// The same, with the outcomes of each final block ahead of it.
     pub fn events(&self, after: Height) -> Events {
-        self.follow(after, "")
+        self.follow(after, String::new())
     }
 
-    fn follow(&self, after: Height, filter: &'static str) -> Events {
+    /// The same, with only the outcomes of what `addresses` sent, were sent or were called for.
+    pub fn events_of(&self, addresses: &[Address], after: Height) -> Events {
+        let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
+        self.follow(after, format!("&address={}", addresses.join(",")))
+    }
+
+    fn follow(&self, after: Height, filter: String) -> Events {
         let (client, held, due) = (self.clone(), Vec::new(), VecDeque::new());
         let follower = Follower { client, filter, after, connection: None, held, due };
         let events = stream::unfold(follower, |mut follower| async move {
@@ -53,13 +62,21 @@ impl Client {
 
 struct Follower {
     client: Client,
-    filter: &'static str,
+    filter: String,
     /// The last final height that was received.
     after: Height,
-    connection: Option<BoxStream<'static, Result<Event>>>,
+    connection: Option<Connection>,
     /// Outcomes whose block's final event has not come yet.
     held: Vec<Event>,
     due: VecDeque<Event>,
+}
+
+struct Connection {
+    node: usize,
+    opened: Instant,
+    /// The text of each event.
+    messages: BoxStream<'static, String>,
+    _vigil: Vigil,
 }
 
 impl Follower {
@@ -69,58 +86,75 @@ impl Follower {
             if let Some(event) = self.due.pop_front() {
                 return Ok(event);
             }
-            if self.connection.is_none() {
-                match self.connect().await {
-                    Ok(()) => backoff = self.client.backoff(),
-                    Err(error) => {
-                        sleep(backoff.after(error)?).await;
-                        continue;
-                    }
-                }
-            }
-            if let Err(error) = self.receive().await {
-                self.connection = None;
-                self.held.clear();
-                sleep(backoff.after(error)?).await;
+            match self.receive().await {
+                Ok(()) => backoff = self.client.backoff(),
+                Err(error) => sleep(backoff.after(error)?).await,
             }
         }
     }
 
-    async fn connect(&mut self) -> Result<()> {
-        let path = format!("/v1/events?after={}{}", self.after, self.filter);
-        let opening = self.client.open(self.client.request(Method::GET, &path));
-        let response = timeout(SILENCE, opening).await.map_err(|_| stalled(&self.client))??;
-        self.connection = Some(decode(self.client.clone(), response));
-        Ok(())
+    async fn connect(&mut self) -> Result<Connection> {
+        let (client, after) = (&self.client, self.after);
+        let route = &format!("/v1/events?after={after}&beat=true{}", self.filter);
+        let open = |node: usize| async move {
+            let request = client.nodes.http.get(client.nodes.endpoints[node].join(route));
+            let response = timeout(OPENING, client.open(node, request)).await;
+            let response = response.map_err(|_| stalled(client, node))??;
+            let (opened, fitness) = (Instant::now(), Fitness::of(response.headers()));
+            let (messages, _vigil) = (messages(response), client.nodes.vigil());
+            Ok((Connection { node, opened, messages, _vigil }, fitness))
+        };
+        client.at_fit_node(open).await.result
     }
 
+    /// Takes in one message. The connection is kept only if nothing is wrong with it.
     async fn receive(&mut self) -> Result<()> {
-        let connection = self.connection.as_mut().expect("the caller has connected");
-        let event = connection.next().await.ok_or_else(|| stalled(&self.client))??;
-        match event {
-            Event::Outcomes(_) => self.held.push(event),
-            Event::Confirmed(_) => self.due.push_back(event),
-            Event::Final(block) => {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                self.held.clear();
+                self.connect().await?
+            }
+        };
+        let text = tokio::select! {
+            text = connection.messages.next() => text,
+            () = self.client.nodes.left(connection.node) => return Ok(()),
+        };
+        let Some(text) = text else {
+            let has_left = self.client.nodes.reconsider(connection.node, Fitness::Silent).await;
+            return if has_left { Ok(()) } else { Err(stalled(&self.client, connection.node)) };
+        };
+        if text.starts_with(r#"{"type":"beat""#) {
+            let Beat::Beat(health) = self.client.decode_json(text.as_bytes())?;
+            let is_renewed = health.stale && connection.opened.elapsed() >= SILENCE;
+            self.connection = (!is_renewed).then_some(connection);
+            return Ok(());
+        }
+        match self.client.decode_json(text.as_bytes())? {
+            event @ Event::Outcomes(_) => self.held.push(event),
+            event @ Event::Confirmed(_) => self.due.push_back(event),
+            event @ Event::Final(block) => {
                 self.after = block.height;
                 self.due.extend(self.held.drain(..).chain([event]));
             }
         }
+        self.connection = Some(connection);
         Ok(())
     }
 }
 
-fn decode(client: Client, response: Response) -> BoxStream<'static, Result<Event>> {
-    // Ending the stream is all it takes: whatever went wrong, the remedy is to reconnect.
+/// It simply ends whatever goes wrong, since the remedy is always to reconnect.
+fn messages(response: Response) -> BoxStream<'static, String> {
     let chunks = stream::unfold(response, |mut response| async move {
         let chunk = timeout(SILENCE, response.chunk()).await.ok()?.ok()??;
         Some((Ok::<_, Error>(chunk), response))
     });
-    let parse = move |message: Result<eventsource_stream::Event, _>| {
-        client.decode_json(message.map_err(|error| client.silent(error))?.data.as_bytes())
+    let data = |(): &mut (), message: Result<eventsource_stream::Event, _>| {
+        std::future::ready(message.ok().map(|message| message.data))
     };
-    chunks.eventsource().map(parse).boxed()
+    chunks.eventsource().scan((), data).boxed()
 }
 
-fn stalled(client: &Client) -> Error {
-    client.silent("its events stopped")
+fn stalled(client: &Client, node: usize) -> Error {
+    client.silent(node, "its events stopped")
 }

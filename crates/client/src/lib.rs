@@ -1,4 +1,4 @@
-//! The Rust client of a Marrowgate node: it reads, signs, sends, waits and verifies.
+//! The Rust client of Marrowgate: it reads, signs, sends, waits and verifies.
 //!
 //! ```no_run
 //! # use marrowgate_client::{Client, Error, Wait};
@@ -12,20 +12,25 @@
 //! # Ok(()) }
 //! ```
 
+mod client;
+mod endpoint;
 mod error;
 mod events;
+mod nodes;
 mod proof;
 mod reads;
+mod seen;
 mod signer;
 mod submit;
+mod tls;
 mod transport;
 mod wait;
 
+pub use client::Client;
 pub use error::{Error, Result};
 pub use events::Events;
 pub use marrowgate_api as api;
 pub use proof::{VerifiedBalance, verify_balance};
 pub use reads::NonceUse;
 pub use signer::{Signer, start_of_word, with_margin};
-pub use transport::Client;
 pub use wait::Wait;

@@ -1,18 +1,20 @@
 //! A typed call for each route that only reads.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use marrowgate_api::limits::{BALANCE_ADDRESSES, OUTCOME_IDS};
+use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Account, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes, CallRequest, Code,
-    Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo, Lines, NextNonce,
-    Outcome, Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction, Simulation, Status,
-    TransactionInfo, View,
+    Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo, Health, Lines,
+    NextNonce, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction,
+    Simulation, Status, TransactionInfo, View,
 };
 use marrowgate_types::{Address, Genesis, Height, Nonce, TxId};
 
 use crate::{Client, Result};
 
+/// So many fit the 1 MiB that a proxy allows by default.
+const BALANCE_ADDRESSES: usize = 30_000;
 /// A simulation runs a whole long call at low priority.
 const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -33,13 +35,21 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// How far the node has come. It is refused unless the node is current and the chain moves.
+    pub async fn health(&self) -> Result<Health> {
+        self.get("/v1/health").await
+    }
+
     /// The node's status, once it is ready.
     pub async fn wait_until_ready(&self) -> Result<Status> {
         let once = self.clone().with_patience(Duration::ZERO);
         self.retry(|| async {
             let status = once.status().await?;
-            let behind = || Problem::new(ErrorCode::NotReady, "the node has not caught up yet");
-            status.ready.then_some(status).ok_or_else(|| behind().into())
+            if status.ready {
+                return Ok(status);
+            }
+            let reason = status.reason.as_deref().unwrap_or("the node has not caught up yet");
+            Err(Problem::new(ErrorCode::NotReady, reason).into())
         })
         .await
     }
@@ -72,6 +82,19 @@ impl Client {
 
     /// Any number of balances, all of one state.
     pub async fn balances(&self, addresses: &[Address]) -> Result<Balances> {
+        let start = Instant::now();
+        loop {
+            let read = self.balances_of_one_state(addresses).await;
+            // A fork has replaced that state, or another node has answered, which does not hold it.
+            let is_lost =
+                read.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::HistoryUnavailable));
+            if !is_lost || start.elapsed() >= self.patience {
+                return read;
+            }
+        }
+    }
+
+    async fn balances_of_one_state(&self, addresses: &[Address]) -> Result<Balances> {
         let (first, rest) = addresses.split_at(addresses.len().min(BALANCE_ADDRESSES));
         let mut all = self.balances_at(None, first).await?;
         for chunk in rest.chunks(BALANCE_ADDRESSES) {
@@ -87,7 +110,7 @@ impl Client {
 
     async fn balances_at(&self, height: Option<Height>, addresses: &[Address]) -> Result<Balances> {
         let request = BalancesRequest { height, addresses: addresses.to_vec() };
-        let reply: Balances = self.retry(|| self.post_binary("/v1/balances", &request)).await?;
+        let reply: Balances = self.post_binary("/v1/balances", &request).await?;
         Ok(Balances { balances: self.one_each(reply.balances, addresses.len())?, ..reply })
     }
 
@@ -123,7 +146,7 @@ impl Client {
         let mut all = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(OUTCOME_IDS) {
             let request = OutcomesRequest { ids: chunk.to_vec() };
-            let reply: Outcomes = self.retry(|| self.post_binary("/v1/outcomes", &request)).await?;
+            let reply: Outcomes = self.post_binary("/v1/outcomes", &request).await?;
             all.extend(self.one_each(reply.outcomes, chunk.len())?);
         }
         Ok(all)

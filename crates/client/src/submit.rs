@@ -4,16 +4,18 @@
 
 use std::ops::Range;
 
-use marrowgate_api::limits::SUBMIT_BYTES;
+use borsh::BorshSerialize;
 use marrowgate_api::{ErrorCode, Verdict};
 use marrowgate_types::Transaction;
 use tokio::time::sleep;
 
+use crate::transport::{Request, Tried};
 use crate::{Client, Error, Result};
 
-/// A request is kept well below the node's limits, so that a full node wastes little on it.
+/// A request is kept well below the node's limits, so that a full node wastes little on it, and
+/// below the 1 MiB that a proxy allows by default.
 const CHUNK_TRANSACTIONS: usize = 2_000;
-const CHUNK_BYTES: usize = SUBMIT_BYTES / 4;
+const CHUNK_BYTES: usize = 1_000_000;
 
 /// Splits `transactions` into runs that each make one request.
 pub(crate) fn chunks(transactions: &[Transaction]) -> Vec<Range<usize>> {
@@ -30,9 +32,17 @@ pub(crate) fn chunks(transactions: &[Transaction]) -> Vec<Range<usize>> {
 }
 
 impl Client {
-    /// Makes one request with no retry, and returns the node's verdict on each transaction.
+    /// Makes one try, with no pause, and returns the node's verdict on each transaction.
     pub async fn try_submit(&self, transactions: &[Transaction]) -> Result<Vec<Verdict>> {
-        self.one_each(self.post_binary("/v1/transactions", transactions).await?, transactions.len())
+        self.verdicts(transactions).await.result
+    }
+
+    async fn verdicts(&self, sent: &[impl BorshSerialize]) -> Tried<Vec<Verdict>> {
+        let Tried { result, left_a_node } =
+            self.try_fetch(&Request::binary("/v1/transactions", sent)).await;
+        let result =
+            result.and_then(|reply| self.one_each(self.decode_binary(&reply)?, sent.len()));
+        Tried { result, left_a_node }
     }
 
     /// Returns once the node has all of `transactions` on disk. It waits while the node is full or
@@ -55,12 +65,16 @@ impl Client {
         let mut in_doubt = false;
         loop {
             let before = indexes.len();
-            let Err(error) = self.offer(transactions, &mut indexes).await else {
+            let offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
+            let Tried { result, left_a_node } = self.verdicts(&offered).await;
+            let Err(error) = result.and_then(|it| keep_refused(transactions, &mut indexes, it))
+            else {
                 return Ok(());
             };
-            in_doubt |= error.code().is_none_or(|code| {
-                matches!(code, ErrorCode::HistoryUnavailable | ErrorCode::Internal)
-            });
+            in_doubt |= left_a_node
+                || error.code().is_none_or(|code| {
+                    matches!(code, ErrorCode::HistoryUnavailable | ErrorCode::Internal)
+                });
             if indexes.len() < before {
                 backoff = self.backoff();
             }
@@ -73,19 +87,20 @@ impl Client {
             }
         }
     }
+}
 
-    /// Makes one request, and leaves in `indexes` those that the node did not take.
-    async fn offer(&self, transactions: &[Transaction], indexes: &mut Vec<usize>) -> Result<()> {
-        let offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
-        let verdicts = self.post_binary("/v1/transactions", &offered).await?;
-        let verdicts: Vec<Verdict> = self.one_each(verdicts, offered.len())?;
-        let mut refusals = Vec::new();
-        for (index, verdict) in std::mem::take(indexes).into_iter().zip(verdicts) {
-            if let Verdict::Refused(problem) = verdict {
-                indexes.push(index);
-                refusals.push(Error::Rejected { index, id: transactions[index].id(), problem });
-            }
+/// Leaves in `indexes` those that the node did not take, and gives the gravest refusal.
+fn keep_refused(
+    transactions: &[Transaction],
+    indexes: &mut Vec<usize>,
+    verdicts: Vec<Verdict>,
+) -> Result<()> {
+    let mut refusals = Vec::new();
+    for (index, verdict) in std::mem::take(indexes).into_iter().zip(verdicts) {
+        if let Verdict::Refused(problem) = verdict {
+            indexes.push(index);
+            refusals.push(Error::Rejected { index, id: transactions[index].id(), problem });
         }
-        refusals.into_iter().min_by_key(Error::is_temporary).map_or(Ok(()), Err)
     }
+    refusals.into_iter().min_by_key(Error::is_temporary).map_or(Ok(()), Err)
 }

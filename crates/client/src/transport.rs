@@ -1,194 +1,180 @@
-//! Requests to one node, and retrying them.
+//! One try of a request, at the node in use and at any that the client moves to meanwhile.
 //!
-//! Every request of the API is harmless to repeat, so any of them is retried while the node is
-//! down, not ready or full, until the client's patience runs out.
+//! Only a body that is a `Problem` is a node's refusal. Any other failure may come from a gateway,
+//! after the node has done what was asked.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use marrowgate_api::{BINARY, ErrorCode, Level, Problem};
-use marrowgate_types::{Genesis, encode};
-use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use marrowgate_api::{BINARY, ErrorCode, Problem};
+use marrowgate_types::encode;
+use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep};
 
-use crate::{Error, Result};
+use crate::nodes::Fitness;
+use crate::seen::number;
+use crate::{Client, Error, Result};
 
-const PATIENCE: Duration = Duration::from_secs(30);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// Shorter than the time after which a node closes an idle connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const JSON: &str = "application/json";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A connection pool to one node. Clones share it.
-#[derive(Debug, Clone)]
-pub struct Client {
-    http: reqwest::Client,
-    url: Arc<str>,
-    patience: Duration,
-    pub(crate) level: Level,
-    pub(crate) genesis: Arc<OnceCell<Genesis>>,
+/// What to ask of a node.
+pub(crate) struct Request<'a> {
+    route: &'a str,
+    /// The media type of the body and of the reply.
+    media_type: &'static str,
+    body: Option<Bytes>,
+    timeout: Duration,
 }
 
-/// The pauses between tries of one request.
-#[derive(Debug)]
-pub(crate) struct Backoff {
-    patience: Duration,
-    failing_since: Option<Instant>,
-    pause: Duration,
-}
-
-impl Backoff {
-    /// How long to pause after `error`, or the error itself if it is time to give up.
-    pub(crate) fn after(&mut self, error: Error) -> Result<Duration> {
-        let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        if !error.is_temporary() || failing_for >= self.patience {
-            return Err(error);
-        }
-        let asked = error.problem().and_then(|problem| problem.retry_after_ms);
-        let pause = asked.map_or(self.pause, Duration::from_millis);
-        self.pause = LONGEST_PAUSE.min(2 * self.pause);
-        Ok(pause.min(self.patience - failing_for))
+impl<'a> Request<'a> {
+    fn get(route: &'a str, media_type: &'static str) -> Self {
+        Self { route, media_type, body: None, timeout: REQUEST_TIMEOUT }
     }
+
+    pub(crate) fn binary(route: &'a str, body: &(impl BorshSerialize + ?Sized)) -> Self {
+        Self { body: Some(encode(body).into()), ..Self::get(route, BINARY) }
+    }
+}
+
+/// What came of a try.
+pub(crate) struct Tried<T> {
+    pub(crate) result: Result<T>,
+    /// Whether a node that was given up may have acted on the request.
+    pub(crate) left_a_node: bool,
 }
 
 impl Client {
-    /// A client of the node at `url`, such as `http://127.0.0.1:7400`. It does not connect yet.
-    pub fn new(url: &str) -> Result<Self> {
-        if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
-            return Err(Error::BadUrl(url.to_owned()));
-        }
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()
-            .map_err(|error| Error::Unreachable { url: url.into(), cause: error.to_string() })?;
-        let url = url.trim_end_matches('/').into();
-        Ok(Self { http, url, patience: PATIENCE, level: Level::Final, genesis: Arc::default() })
-    }
-
-    /// Sets how long a request is retried while the node is down, not ready or full. The default
-    /// is 30 s, and zero means one try.
-    #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
-    }
-
-    /// A client whose reads describe the latest block at `level`. The default is final.
-    #[must_use]
-    pub fn at(&self, level: Level) -> Self {
-        Self { level, ..self.clone() }
-    }
-
-    /// The node's address.
-    pub fn url(&self) -> &str {
-        &self.url
-    }
-
-    pub(crate) fn backoff(&self) -> Backoff {
-        Backoff { patience: self.patience, failing_since: None, pause: FIRST_PAUSE }
-    }
-
-    pub(crate) async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    /// Runs `attempt` at the node in use, and again at each that the client moves to meanwhile.
+    pub(crate) async fn at_fit_node<T, F>(&self, attempt: impl Fn(usize) -> F) -> Tried<T>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<(T, Fitness)>>,
     {
-        let mut backoff = self.backoff();
+        let (_vigil, mut moves) = (self.nodes.vigil(), 0);
         loop {
-            match attempt().await {
-                Ok(answer) => return Ok(answer),
-                Err(error) => sleep(backoff.after(error)?).await,
+            let node = self.node();
+            let is_last = moves + 1 >= self.nodes.endpoints.len();
+            let result = tokio::select! {
+                biased;
+                result = attempt(node) => result,
+                () = self.nodes.left(node) => Err(self.silent(node, "it stopped answering")),
+            };
+            let fitness = match &result {
+                Ok((_, fitness)) => *fitness,
+                Err(Error::Gateway { status: 429, .. }) => Fitness::Well,
+                Err(error) if error.code() == Some(ErrorCode::NotReady) => Fitness::Unwell,
+                Err(error) if error.code().is_some() => Fitness::Well,
+                Err(_) => Fitness::Silent,
+            };
+            if !self.nodes.reconsider(node, fitness).await || is_last {
+                let trouble = result.as_ref().err().filter(|error| error.is_temporary());
+                *self.nodes.seen.trouble.lock() = trouble.map(Error::to_string);
+                return Tried { result: result.map(|(answer, _)| answer), left_a_node: moves > 0 };
             }
+            moves += 1;
         }
     }
 
-    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let separator = if path.contains('?') { '&' } else { '?' };
-        self.http.request(method, format!("{}{path}{separator}at={}", self.url, self.level))
-    }
-
-    /// Makes one request. A reply that is not a success becomes an error.
-    pub(crate) async fn open(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| self.unreachable(&error))?;
-        let status = response.status();
+    /// Sends a request to `node`. A reply that is not a success becomes an error.
+    pub(crate) async fn open(
+        &self,
+        node: usize,
+        request: reqwest::RequestBuilder,
+    ) -> Result<Response> {
+        let response = request.send().await.map_err(|error| self.unreachable(node, error))?;
+        let (status, headers) = (response.status(), response.headers());
+        if !self.nodes.seen.is_our_chain(headers) {
+            return Err(Error::OtherChain { url: self.shown(node) });
+        }
+        self.nodes.seen.note_heights(headers);
         if status.is_success() {
             return Ok(response);
         }
-        let body = response.bytes().await.map_err(|error| self.unreachable(&error))?;
+        let retry_after = number(headers, RETRY_AFTER.as_str()).map(Duration::from_secs);
+        let body = response.bytes().await.map_err(|error| self.unreachable(node, error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) => problem.into(),
-            // A proxy in front of a node that is down answers for it.
-            Err(_) if matches!(status, StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT) => {
-                self.silent(status)
+            Err(_) if status == StatusCode::NOT_FOUND => self.bad_reply(status),
+            Err(_) => {
+                Error::Gateway { url: self.shown(node), status: status.as_u16(), retry_after }
             }
-            Err(_) => self.bad_reply(status),
         })
     }
 
-    pub(crate) async fn fetch(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes> {
-        let response = self.open(request.timeout(timeout)).await?;
-        response.bytes().await.map_err(|error| self.unreachable(&error))
+    async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
+        let Request { route, media_type, ref body, timeout } = *request;
+        let separator = if route.contains('?') { '&' } else { '?' };
+        let demand = self.nodes.seen.demand(self.allow_stale);
+        let url = format!("{route}{separator}at={}&{demand}", self.level);
+        let (http, url) = (&self.nodes.http, self.nodes.endpoints[node].join(&url));
+        let request = match body {
+            Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
+            None => http.get(url),
+        };
+        let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await?;
+        if self.allow_stale {
+            self.nodes.seen.note_staleness(response.headers());
+        }
+        let fitness = Fitness::of(response.headers());
+        Ok((response.bytes().await.map_err(|error| self.unreachable(node, error))?, fitness))
     }
 
-    pub(crate) async fn get_bytes(&self, path: &str, accept: &'static str) -> Result<Bytes> {
-        let request = || self.request(Method::GET, path).header(ACCEPT, accept);
-        self.retry(|| self.fetch(request(), REQUEST_TIMEOUT)).await
+    pub(crate) async fn try_fetch(&self, request: &Request<'_>) -> Tried<Bytes> {
+        self.at_fit_node(|node| self.fetch_from(node, request)).await
     }
 
-    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.decode_json(&self.get_bytes(path, "application/json").await?)
+    async fn fetch(&self, request: Request<'_>) -> Result<Bytes> {
+        self.retry(|| async { self.try_fetch(&request).await.result }).await
+    }
+
+    pub(crate) async fn get_bytes(&self, route: &str, accept: &'static str) -> Result<Bytes> {
+        self.fetch(Request::get(route, accept)).await
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(&self, route: &str) -> Result<T> {
+        self.decode_json(&self.get_bytes(route, JSON).await?)
     }
 
     /// As [`Self::get`], with `None` for what is unknown at this node.
-    pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+    pub(crate) async fn find<T: DeserializeOwned>(&self, route: &str) -> Result<Option<T>> {
         use ErrorCode::{HistoryUnavailable, NotFound};
-        match self.get(path).await {
+        match self.get(route).await {
             Err(error) if matches!(error.code(), Some(NotFound | HistoryUnavailable)) => Ok(None),
             other => other.map(Some),
         }
     }
 
-    pub(crate) async fn get_binary<T: BorshDeserialize>(&self, path: &str) -> Result<T> {
-        self.decode_binary(&self.get_bytes(path, BINARY).await?)
+    pub(crate) async fn get_binary<T: BorshDeserialize>(&self, route: &str) -> Result<T> {
+        self.decode_binary(&self.get_bytes(route, BINARY).await?)
     }
 
     pub(crate) async fn post<T: DeserializeOwned>(
         &self,
-        path: &str,
+        route: &str,
         body: &impl Serialize,
         timeout: Duration,
     ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("the API's types have only text keys");
-        let request = || self.request(Method::POST, path).header(CONTENT_TYPE, "application/json");
-        let reply = self.retry(|| self.fetch(request().body(body.clone()), timeout)).await?;
-        self.decode_json(&reply)
+        let request = Request { route, media_type: JSON, body: Some(body.into()), timeout };
+        self.decode_json(&self.fetch(request).await?)
     }
 
-    /// One try of a borsh request.
     pub(crate) async fn post_binary<T: BorshDeserialize>(
         &self,
-        path: &str,
+        route: &str,
         body: &(impl BorshSerialize + ?Sized),
     ) -> Result<T> {
-        let request = self.request(Method::POST, path).body(encode(body));
-        let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY);
-        self.decode_binary(&self.fetch(request, REQUEST_TIMEOUT).await?)
+        self.decode_binary(&self.fetch(Request::binary(route, body)).await?)
     }
 
     pub(crate) fn decode_json<T: DeserializeOwned>(&self, reply: &[u8]) -> Result<T> {
         serde_json::from_slice(reply).map_err(|error| self.bad_reply(error))
     }
 
-    fn decode_binary<T: BorshDeserialize>(&self, reply: &[u8]) -> Result<T> {
+    pub(crate) fn decode_binary<T: BorshDeserialize>(&self, reply: &[u8]) -> Result<T> {
         borsh::from_slice(reply).map_err(|error| self.bad_reply(error))
     }
 
@@ -200,18 +186,23 @@ impl Client {
         Ok(reply)
     }
 
+    fn shown(&self, node: usize) -> String {
+        self.nodes.endpoints[node].shown.clone()
+    }
+
     pub(crate) fn bad_reply(&self, cause: impl ToString) -> Error {
-        Error::BadReply { url: self.url.to_string(), cause: cause.to_string() }
+        Error::BadReply { url: self.url().into(), cause: cause.to_string() }
     }
 
-    pub(crate) fn silent(&self, cause: impl ToString) -> Error {
-        Error::Unreachable { url: self.url.to_string(), cause: cause.to_string() }
+    pub(crate) fn silent(&self, node: usize, cause: impl ToString) -> Error {
+        Error::Unreachable { url: self.shown(node), cause: cause.to_string() }
     }
 
-    fn unreachable(&self, mut error: &dyn std::error::Error) -> Error {
+    fn unreachable(&self, node: usize, error: reqwest::Error) -> Error {
+        let mut error: &dyn std::error::Error = &error.without_url();
         while let Some(source) = error.source() {
             error = source;
         }
-        self.silent(error)
+        self.silent(node, error)
     }
 }

@@ -8,22 +8,26 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use marrowgate_api::{ErrorCode, Event, Level, Outcome, TransactionInfo};
+use marrowgate_api::{Event, Level, Outcome, TransactionInfo};
 use marrowgate_types::{Transaction, TxId};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::submit::chunks;
 use crate::{Client, Error, Events, Result};
 
 /// How often a node with a gap in its history may not know an id, before waiting is given up.
-const UNKNOWN_LOOKS: u32 = 30;
+const UNKNOWN_LOOKS: u32 = 60;
+/// A gateway may hold events back, and a balancer may have given the stream to a node that is behind.
+const LONGEST_SLEEP: Duration = Duration::from_millis(1_200);
+/// A wait sits out a halt that lasts this many times the client's patience.
+const HALT_PATIENCE: u32 = 4;
 
 /// What to wait for, and for how long.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Wait {
     /// The level that the block in which the transaction ends must reach.
     pub level: Level,
-    /// When to give up. With none, waiting goes on for as long as the node answers.
+    /// When to give up. With none, waiting goes on for as long as a node is current.
     pub timeout: Option<Duration>,
 }
 
@@ -33,20 +37,22 @@ impl Wait {
     /// Until it is confirmed.
     pub const CONFIRMED: Self = Self { level: Level::Confirmed, timeout: None };
 
-    fn deadline(self) -> Deadline {
-        Deadline(self.timeout.and_then(|timeout| Instant::now().checked_add(timeout)))
+    fn deadline(self, client: &Client) -> Deadline<'_> {
+        Deadline(client, self.timeout.and_then(|timeout| Instant::now().checked_add(timeout)))
     }
 }
 
 #[derive(Clone, Copy)]
-struct Deadline(Option<Instant>);
+struct Deadline<'a>(&'a Client, Option<Instant>);
 
-impl Deadline {
+impl Deadline<'_> {
     /// Runs `work`, on which the outcome of `id` hangs.
     async fn run<T>(self, id: TxId, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let Some(deadline) = self.0 else { return work.await };
-        let late = |_| Error::OutcomeUnknown { id, cause: "the time to wait ran out".into() };
-        timeout_at(deadline, work).await.map_err(late)?
+        let Self(client, Some(deadline)) = self else { return work.await };
+        timeout_at(deadline, work).await.map_err(|_| {
+            let trouble = client.trouble().map(|cause| format!(" ({cause})")).unwrap_or_default();
+            Error::OutcomeUnknown { id, cause: format!("the time to wait ran out{trouble}") }
+        })?
     }
 }
 
@@ -54,29 +60,37 @@ impl Deadline {
 struct Alarm<'a> {
     client: &'a Client,
     events: Events,
+    /// The node that was in use when it last rang.
+    node: usize,
 }
 
 impl<'a> Alarm<'a> {
     async fn set(client: &'a Client) -> Result<Self> {
-        let events = client.block_events(client.wait_until_ready().await?.final_height);
-        Ok(Self { client, events })
+        let node = client.node();
+        let events = client.block_events(client.status().await?.final_height);
+        Ok(Self { client, events, node })
     }
 
-    /// Returns when a block has reached `level`, or has been confirmed while finality is stalled.
+    /// Returns when a block has reached `level` or the client has moved, and in any case soon.
     async fn ring(&mut self, level: Level) -> Result<()> {
-        let mut confirmed = 0;
-        while confirmed < if level == Level::Final { 2 } else { 1 } {
-            match self.events.next().await {
-                Ok(Event::Confirmed(_)) => confirmed += 1,
-                Ok(_) => break,
-                // The node has jumped ahead by state sync.
-                Err(error) if error.code() == Some(ErrorCode::HistoryUnavailable) => {
-                    *self = Self::set(self.client).await?;
-                    break;
+        let block = async {
+            loop {
+                match self.events.next().await {
+                    Ok(Event::Confirmed(_)) if level == Level::Final => {}
+                    other => return other,
                 }
-                Err(error) => return Err(error),
             }
+        };
+        let heard = tokio::select! {
+            heard = timeout(LONGEST_SLEEP, block) => heard.ok(),
+            () = self.client.until_moved_from(self.node) => None,
+        };
+        if let Some(Err(_)) = heard {
+            // The node may have jumped ahead by state sync, or a gateway may allow no streams.
+            sleep(LONGEST_SLEEP / 4).await;
+            *self = Self::set(self.client).await?;
         }
+        self.node = self.client.node();
         self.has_rung();
         Ok(())
     }
@@ -88,6 +102,12 @@ impl<'a> Alarm<'a> {
 }
 
 impl Client {
+    /// This client, with the patience that `wait` calls for while the chain stands still.
+    fn waiting(&self, wait: Wait) -> Self {
+        let usual = self.patience.saturating_mul(HALT_PATIENCE);
+        Self { halt_patience: wait.timeout.map_or(usual, |_| Duration::MAX), ..self.clone() }
+    }
+
     /// Submits `transaction` and waits until it has ended, whether it succeeds or fails.
     /// `progress` sees its status about once a block.
     pub async fn send(
@@ -96,10 +116,12 @@ impl Client {
         wait: Wait,
         progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
-        let (id, deadline) = (transaction.id(), wait.deadline());
+        let (id, deadline) = (transaction.id(), wait.deadline(self));
         let transactions = std::slice::from_ref(transaction);
         deadline.run(id, self.submit(transactions)).await?;
-        let ended = deadline.run(id, self.watch(id, transactions, wait.level, progress)).await;
+        let ended = deadline
+            .run(id, self.waiting(wait).watch(id, transactions, wait.level, progress))
+            .await;
         ended.map_err(|error| error.leaves_unknown(id))
     }
 
@@ -111,7 +133,10 @@ impl Client {
         wait: Wait,
         progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
-        let ended = wait.deadline().run(id, self.watch(id, &[], wait.level, progress)).await;
+        let ended = wait
+            .deadline(self)
+            .run(id, self.waiting(wait).watch(id, &[], wait.level, progress))
+            .await;
         ended.map_err(|error| error.leaves_unknown(id))
     }
 
@@ -152,11 +177,11 @@ impl Client {
         wait: Wait,
         mut progress: impl FnMut(usize),
     ) -> Result<Vec<Outcome>> {
-        let deadline = wait.deadline();
+        let (deadline, waiting) = (wait.deadline(self), self.waiting(wait));
         let chunks = chunks(transactions);
         let mut alarm = Alarm::set(self).await?;
         let mut outcomes = Vec::with_capacity(transactions.len());
-        let (mut submitted, mut settled) = (0, 0);
+        let (mut submitted, mut settled, mut node) = (0, 0, self.node());
         while let Some(oldest) = chunks.get(settled) {
             if let Some(chunk) = chunks.get(submitted) {
                 let submit = self.submit_chunk(transactions, chunk.clone().collect());
@@ -169,9 +194,15 @@ impl Client {
                 if submitted < chunks.len() && !alarm.has_rung() {
                     return Ok(());
                 }
-                // All must end, so looking past the first chunk that has not would be wasted.
+                // All must end, so looking past the first chunk that has not would be wasted, unless
+                // another node has the rest.
+                if std::mem::replace(&mut node, self.node()) != node {
+                    for chunk in &chunks[settled..submitted] {
+                        waiting.ended(transactions, chunk.clone(), wait.level).await?;
+                    }
+                }
                 for chunk in &chunks[settled..submitted] {
-                    let ended = self.ended(transactions, chunk.clone(), wait.level).await?;
+                    let ended = waiting.ended(transactions, chunk.clone(), wait.level).await?;
                     progress(outcomes.len() + ended.len());
                     if ended.len() < chunk.len() {
                         break;

@@ -11,6 +11,7 @@
 //! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
+//! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `log` | the block log |
 //! | `checkpoints`, `votes`, `recovery` | the rest of the disk, and starting from it |
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
@@ -21,6 +22,7 @@ mod checkpoints;
 mod config;
 mod error;
 mod event;
+mod freshness;
 mod held;
 mod inbox;
 mod io;
@@ -42,6 +44,7 @@ mod votes;
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};
+pub use freshness::{AsOf, Pulse, window_ms, word_gap_ms};
 pub use held::HeldBatch;
 pub use inbox::Pool;
 pub use job::{Done, Job, JobKind, Queue};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_types::{Block, BlockHash, Certificate, Hash, Height, Transaction, encode};
 
-use crate::{BadMessage, Endpoint, HeldBatch, MAX_MESSAGE_BYTES, Peer};
+use crate::{BadMessage, Endpoint, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse};
 
 /// Nodes talk only if this is equal.
 pub const PROTOCOL_VERSION: u16 = 1;
@@ -79,6 +79,8 @@ pub enum Message {
         /// What was found.
         response: Response,
     },
+    /// Between producers, and both ways along a feed: what dates a node's knowledge.
+    Pulse(Pulse),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -170,6 +172,7 @@ impl Message {
         match self {
             Self::Consensus(_)
             | Self::Status(_)
+            | Self::Pulse(_)
             | Self::Join(_)
             | Self::Placed { .. }
             | Self::Ask { .. } => Lane::Votes,
@@ -186,6 +189,7 @@ impl Message {
         match self {
             Self::Consensus(_) => "consensus",
             Self::Status(_) => "status",
+            Self::Pulse(_) => "pulse",
             Self::Batches(_) => "batches",
             Self::Transactions(_) => "transactions",
             Self::Certified { .. } => "certified",

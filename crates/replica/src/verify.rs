@@ -84,7 +84,7 @@ impl Verifier {
             Message::Ask { request: Request::Chunks(hashes), .. } => {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
             }
-            Message::Ask { .. } | Message::UpToDate => {}
+            Message::Ask { .. } | Message::UpToDate | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
                 let asked = !self.is_producer || from.producer().is_some();
                 require(asked, "producers ask nothing of followers")?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockRef, Certificate, Height, ProducerId, Round, Vote};
 
-use crate::{Endpoint, LoggedBlock, Peer};
+use crate::{AsOf, Endpoint, LoggedBlock, Peer};
 
 /// A block with the state that it leads to.
 #[derive(Debug, Clone)]
@@ -22,10 +22,12 @@ pub struct Tip {
 /// A node at one moment.
 #[derive(Debug, Clone)]
 pub struct View {
-    /// Whether it has caught up. Until then it must serve clients nothing but its status.
+    /// Whether it has caught up with all that it has heard of.
     pub ready: bool,
     /// What it is doing about that.
     pub activity: Activity,
+    /// When it last knew that it lacked nothing.
+    pub as_of: AsOf,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
     /// Whether it may vote.
@@ -42,6 +44,13 @@ pub struct View {
     pub double_votes: Vec<(Vote, Vote)>,
     /// Figures for metrics.
     pub counters: Counters,
+}
+
+impl View {
+    /// Whether clients may read its chain. Otherwise it serves nothing but its status.
+    pub fn is_readable(&self) -> bool {
+        self.ready || self.activity == Activity::CutOff
+    }
 }
 
 /// How far a node is from serving clients.
@@ -61,7 +70,9 @@ pub enum Activity {
         /// How many chunks have arrived.
         chunks: u64,
     },
-    /// It is ready.
+    /// It has heard nothing of the chain for a few slots, so what it has may be stale.
+    CutOff,
+    /// It is ready, and has recent word that it lacks nothing.
     Current,
 }
 
@@ -73,6 +84,7 @@ impl fmt::Display for Activity {
             Self::SyncingState { target, chunks } => {
                 write!(f, "fetching the state of block {target} ({chunks} chunks so far)")
             }
+            Self::CutOff => write!(f, "cut off, or the chain has stopped"),
             Self::Current => write!(f, "current"),
         }
     }
@@ -147,4 +159,6 @@ pub enum Update {
     Synced(Tip),
     /// The node has caught up, or has fallen behind.
     Ready(bool),
+    /// It has later word that it lacks nothing.
+    Fresh,
 }

@@ -127,12 +127,13 @@ impl History {
         let mut spoiled = std::pin::pin!(self.spoiled.notified());
         loop {
             let view = views.borrow_and_update().clone();
-            if !view.ready {
+            if !view.is_readable() {
                 self.latest.send_if_modified(|latest| latest.take().is_some());
             }
             let progress;
             (indexer, progress) = blocking(move || {
-                let progress = indexer.advance(&view.confirmed, &view.finalized, view.ready);
+                let progress =
+                    indexer.advance(&view.confirmed, &view.finalized, view.is_readable());
                 (indexer, progress)
             })
             .await;

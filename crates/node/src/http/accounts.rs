@@ -1,6 +1,6 @@
 //! Accounts: one, many at one height, or one with its proof.
 
-use marrowgate_api::limits::BALANCE_ADDRESSES;
+use marrowgate_api::limits::{BALANCE_ADDRESSES, HOLDING_ADDRESSES};
 use marrowgate_api::{
     Account, BalanceProof, Balances, BalancesRequest, Bytes, ErrorCode, NextNonce, schema,
 };
@@ -29,15 +29,14 @@ pub(super) async fn account(
 
 /// The nonce with which a key's only user goes on counting upward.
 #[utoipa::path(get, path = "/v1/accounts/{address}/nonce",
-    params(("address" = schema::Address, Path), At), responses((status = OK, body = NextNonce)))]
-pub(super) async fn next_nonce(
-    api: App,
-    Path(address): Path<Address>,
-    Query(At { at }): Query<At>,
-) -> Reply {
-    api.read(move |_, snapshot| {
-        let nonce = snapshot.tip(at).state.account(address)?.next_nonce;
-        Ok(json(&NextNonce { height: snapshot.height(at), nonce }))
+    params(("address" = schema::Address, Path)), responses((status = OK, body = NextNonce)))]
+pub(super) async fn next_nonce(api: App, Path(address): Path<Address>) -> Reply {
+    // The pool is asked first, so that a transaction cannot slip from it to the chain unseen.
+    let pending = api.node.pool().next_nonce(address);
+    api.read_from(api.current_snapshot().await?, move |_, snapshot| {
+        let state = &snapshot.confirmed.state;
+        let nonce = state.account(address)?.next_nonce.max(pending);
+        Ok(json(&NextNonce { height: state.height(), nonce }))
     })
     .await
 }
@@ -58,7 +57,7 @@ pub(super) async fn proof(api: App, Path(address): Path<Address>) -> Reply {
     .await
 }
 
-/// Many balances at one height. After a request of the largest size, later ones can name its height.
+/// Many balances at one height. After a request for 10,000 or more, later ones can name its height.
 #[utoipa::path(post, path = "/v1/balances", params(At),
     request_body(content((BalancesRequest = "application/json"), ("application/octet-stream"))),
     responses((status = OK, content((Balances = "application/json"), ("application/octet-stream")))))]
@@ -77,7 +76,7 @@ pub(super) async fn balances(
                 format!("the state at block {height} is not held: begin again without a height");
             Refused::new(ErrorCode::HistoryUnavailable, message)
         })?;
-        let pin = || (addresses.len() == BALANCE_ADDRESSES).then(|| api.pins.hold(at, &state));
+        let pin = || (addresses.len() >= HOLDING_ADDRESSES).then(|| api.pins.hold(at, &state));
         pin();
         // In key order, each chunk of the state is loaded once.
         let mut order: Vec<_> = (0..addresses.len()).collect();

@@ -135,7 +135,7 @@ fn has_reached(snapshot: &Snapshot, height: Height, level: Level) -> Reply<()> {
     Err(Refused::new(ErrorCode::NotFound, message))
 }
 
-fn unavailable(snapshot: &Snapshot, height: Height) -> Refused {
+pub(super) fn unavailable(snapshot: &Snapshot, height: Height) -> Refused {
     if !snapshot.is_final(height) {
         return Refused::busy("switching forks");
     }

@@ -1,29 +1,31 @@
 //! The stream of blocks and outcomes, as server-sent events.
 //!
-//! A stream is only a position in the chain. Each event is made when the client is ready for it,
+//! A stream is only a position in the chain. Each event is fetched when the client is ready for it,
 //! so a slow client falls behind without holding memory, and any stream resumes from a height.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
-use axum::response::sse::{self, KeepAlive, Sse};
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use marrowgate_api::limits::HEARTBEAT_SECONDS;
-use marrowgate_api::{BlockSummary, Event, Level};
-use marrowgate_types::Height;
+use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
+use marrowgate_api::{Beat, BlockSummary, Event, Level};
+use marrowgate_types::{Address, Height};
 use serde::Deserialize;
 use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use utoipa::{IntoParams, ToSchema};
 
+use super::feed::{Piece, message};
 use super::reply::{Refused, Reply};
 use super::request::Query;
 use super::{Api, App, blocks};
 use crate::history::{Latest, Snapshot};
-
-const OUTCOMES_PER_EVENT: usize = 250;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +43,30 @@ pub(super) struct Selection {
     /// `blocks` leaves the outcomes out.
     #[param(inline)]
     only: Option<Only>,
+    /// Addresses, with commas between. Only the outcomes of what one of them sent, was sent or was
+    /// called for are listed.
+    address: Option<String>,
+    /// Adds an event of the type `beat`, with the fields of `Health`, four times a second.
+    #[serde(default)]
+    beat: bool,
+}
+
+/// Which outcomes a stream lists.
+enum Filter {
+    None,
+    All,
+    Of(Arc<[Address]>),
+}
+
+impl Selection {
+    fn filter(&self) -> Reply<Filter> {
+        let (None, Some(list)) = (&self.only, &self.address) else {
+            return Ok(if self.only.is_some() { Filter::None } else { Filter::All });
+        };
+        Refused::unless_within(list.split(',').count(), STREAM_ADDRESSES, "addresses")?;
+        let addresses: Result<_, _> = list.split(',').map(str::parse::<Address>).collect();
+        addresses.map(Filter::Of).map_err(Refused::bad_request)
+    }
 }
 
 /// A stream of confirmed blocks, final blocks and their outcomes.
@@ -55,8 +81,8 @@ pub(super) async fn events(api: App, headers: HeaderMap, Query(query): Query<Sel
     let after = resumed.transpose()?.or(query.after).unwrap_or(snapshot.height(Level::Final));
     let mut position = Position {
         latest: api.history.watch(),
-        api: api.0,
-        with_outcomes: query.only.is_none(),
+        api: api.0.clone(),
+        filter: query.filter()?,
         sent_final: after,
         sent_records: Some(0),
         sent_confirmed: None,
@@ -66,23 +92,34 @@ pub(super) async fn events(api: App, headers: HeaderMap, Query(query): Query<Sel
     let rest = stream::unfold(position, |mut position| async move {
         Some((position.next().await.ok()?, position))
     });
-    let events = stream::iter(first).chain(rest).map(|event| Ok::<_, Infallible>(message(&event)));
-    let heartbeat = KeepAlive::new().interval(Duration::from_secs(HEARTBEAT_SECONDS));
-    Ok(Sse::new(events).keep_alive(heartbeat).into_response())
+    // `None` ends the stream, which the signs of life would otherwise keep open.
+    let events = stream::iter(first).chain(rest).map(Some).chain(stream::iter([None]));
+    let stopping = api.stop.clone().cancelled_owned();
+    let all = stream::select(signs_of_life(api.0, query.beat).map(Some), events);
+    let all = all.take_until(stopping).scan((), |(), text| std::future::ready(text));
+    // Without the last of these, nginx holds events back until its buffer is full.
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    let body = Body::from_stream(all.map(Ok::<_, Infallible>));
+    Ok((headers, [("x-accel-buffering", "no")], body).into_response())
 }
 
-fn message(event: &Event) -> sse::Event {
-    let message = match event {
-        Event::Final(block) => sse::Event::default().id(block.height.to_string()),
-        _ => sse::Event::default(),
-    };
-    message.json_data(event).expect("the API's types have only text keys")
+/// Beats, or else comments, which keep a proxy from closing the connection.
+fn signs_of_life(api: Arc<Api>, beat: bool) -> impl stream::Stream<Item = Bytes> {
+    let gap = Duration::from_millis(if beat { BEAT_MS } else { HEARTBEAT_SECONDS * 1_000 });
+    let mut timer = interval_at(Instant::now() + if beat { Duration::ZERO } else { gap }, gap);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    stream::poll_fn(move |context| {
+        timer.poll_tick(context).map(|_| match beat {
+            true => Some(message(&Beat::Beat(api.standing().health()), None)),
+            false => Some(Bytes::from_static(b":\n\n")),
+        })
+    })
 }
 
 struct Position {
     api: Arc<Api>,
     latest: watch::Receiver<Latest>,
-    with_outcomes: bool,
+    filter: Filter,
     sent_final: Height,
     /// How far the next final block's outcomes have been sent, or `None` if all have.
     sent_records: Option<usize>,
@@ -90,42 +127,45 @@ struct Position {
 }
 
 impl Position {
-    async fn next(&mut self) -> Reply<Event> {
+    async fn next(&mut self) -> Reply<Bytes> {
         loop {
             let snapshot =
                 self.latest.borrow_and_update().clone().ok_or_else(Refused::not_ready)?;
-            if let Some(event) = self.due(snapshot).await? {
-                return Ok(event);
+            if let Some(text) = self.due(snapshot).await? {
+                return Ok(text);
             }
             self.latest.changed().await.map_err(|_| Refused::not_ready())?;
         }
     }
 
-    async fn due(&mut self, snapshot: Arc<Snapshot>) -> Reply<Option<Event>> {
+    async fn due(&mut self, snapshot: Arc<Snapshot>) -> Reply<Option<Bytes>> {
         if self.sent_final >= snapshot.height(Level::Final) {
-            return Ok(self.next_confirmed(&snapshot).map(Event::Confirmed));
+            let block = self.next_confirmed(&snapshot);
+            return Ok(block.map(|block| message(&Event::Confirmed(block), None)));
         }
-        let height = self.sent_final.next();
-        if let Some(start) = self.sent_records.filter(|_| self.with_outcomes) {
-            let piece = self.api.read_from(snapshot, move |_, snapshot| {
-                let block = blocks::read(snapshot, height, Level::Final)?;
-                let end = blocks::records(&block).min(start + OUTCOMES_PER_EVENT);
-                let rest = (end < blocks::records(&block)).then_some(end);
-                Ok((blocks::some_outcomes(&block, true, start..end), rest))
-            });
-            let outcomes;
-            (outcomes, self.sent_records) = piece.await?;
-            return Ok(Some(Event::Outcomes(outcomes)));
+        let (api, height) = (&self.api, self.sent_final.next());
+        if let Some(start) = self.sent_records {
+            let piece = match &self.filter {
+                Filter::None => None,
+                Filter::All => Some(api.feed.piece(api, &snapshot, height, start).await?),
+                Filter::Of(these) => {
+                    api.feed.piece_for(api, &snapshot, height, start, these).await?
+                }
+            };
+            if let Some(Piece { text, next }) = piece {
+                self.sent_records = next;
+                return Ok(Some(text));
+            }
         }
         let block = match snapshot.recent(height) {
             Some(block) => block,
             None => {
                 let read = move |api: &Api, snapshot: &Snapshot| blocks::old(api, snapshot, height);
-                self.api.read_from(snapshot, read).await?
+                api.read_from(snapshot, read).await?
             }
         };
         (self.sent_final, self.sent_records) = (height, Some(0));
-        Ok(Some(Event::Final(block)))
+        Ok(Some(message(&Event::Final(block), Some(height))))
     }
 
     /// After a fork switch it starts again above the final block.

@@ -11,6 +11,8 @@ mod console;
 mod contracts;
 pub(crate) mod describe;
 mod events;
+mod feed;
+mod freshness;
 mod lanes;
 mod metrics;
 mod reply;
@@ -26,17 +28,20 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::HeaderValue;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use marrowgate_api::{ErrorCode, Event, GenesisInfo, Level, Problem};
 use marrowgate_disk::{DiskError, FsDisk};
-use marrowgate_types::Hash;
+use marrowgate_types::{Hash, Height};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::freshness::Standing;
 use self::lanes::Lanes;
 use self::reply::{Refused, Reply};
 use crate::ApiSettings;
@@ -60,19 +65,27 @@ struct Api {
     checker: Checker,
     genesis: GenesisInfo,
     genesis_root: OnceLock<Hash>,
+    chain_header: HeaderValue,
     settings: ApiSettings,
     history: History,
+    standing: watch::Sender<Standing>,
+    feed: feed::Feed,
     lanes: Lanes,
     pins: Pins,
     activity: activity::Recorder,
     gate: submit::Gate,
     metrics: metrics::Metrics,
+    stop: CancellationToken,
 }
 
 type App = State<Arc<Api>>;
 
 impl Api {
-    /// The latest snapshot, if the node is ready.
+    fn standing(&self) -> Standing {
+        *self.standing.borrow()
+    }
+
+    /// The latest snapshot, if the node has one to answer from.
     fn snapshot(&self) -> Reply<Arc<Snapshot>> {
         self.history.latest().ok_or_else(Refused::not_ready)
     }
@@ -132,7 +145,11 @@ pub(crate) async fn serve(
     let (hash, chain) = (genesis.hash(), genesis.chain());
     let metrics = metrics::Metrics::register(&node);
     let api = Arc::new(Api {
-        genesis: GenesisInfo { hash, chain, genesis },
+        standing: watch::Sender::new(Standing::at_start(&node.view(), &genesis.params)),
+        genesis: GenesisInfo { height: Height::ZERO, hash, chain, genesis },
+        chain_header: chain.to_string().try_into().expect("hexadecimal fits a header"),
+        feed: feed::Feed::new(),
+        stop: stop.clone(),
         genesis_root: OnceLock::new(),
         history: History::default(),
         lanes: Lanes::new(tokio::runtime::Handle::current().metrics().num_workers()),
@@ -148,6 +165,7 @@ pub(crate) async fn serve(
     tokio::select! {
         ended = api.history.follow(disk, chain, blocks, api.node.watch()) => ended,
         never = connections::accept(listener, router(&api), api.settings.max_connections) => never,
+        never = freshness::track(&api) => never,
         never = api.pins.expire() => never,
         never = activity::record(&api) => never,
         () = stop.cancelled() => Ok(()),
@@ -155,9 +173,7 @@ pub(crate) async fn serve(
 }
 
 fn router(api: &Arc<Api>) -> Router {
-    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
-        .routes(routes!(status::status))
-        .routes(routes!(status::genesis))
+    let reads = OpenApiRouter::new()
         .routes(routes!(status::double_votes))
         .routes(routes!(activity::activity))
         .routes(routes!(blocks::block))
@@ -168,7 +184,6 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(accounts::next_nonce))
         .routes(routes!(accounts::proof))
         .routes(routes!(accounts::balances))
-        .routes(routes!(submit::submit))
         .routes(routes!(transactions::by_id))
         .routes(routes!(signed::signed))
         .routes(routes!(transactions::by_nonce))
@@ -179,7 +194,14 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(contracts::code))
         .routes(routes!(runs::view))
         .routes(routes!(runs::simulate))
+        .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard));
+    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(status::status))
+        .routes(routes!(status::health))
+        .routes(routes!(status::genesis))
+        .routes(routes!(submit::submit))
         .routes(routes!(metrics::metrics))
+        .merge(freshness::document(reads))
         .split_for_parts();
     let no_route = || async {
         let remedy = "there is no such route, or it takes another method: see /openapi.json";

@@ -18,12 +18,11 @@ use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::openapi::{self, Content, OpenApi, Ref};
 
-use super::App;
 use super::lanes::Budget;
 use super::request::names_binary;
+use super::{App, freshness};
 use crate::history::HistoryError;
 
-const NOT_READY_RETRY_MS: u64 = 250;
 const BUSY_RETRY_MS: u64 = 100;
 
 pub(super) type Reply<T = Response> = Result<T, Refused>;
@@ -76,8 +75,7 @@ impl Refused {
 }
 
 fn not_ready() -> Problem {
-    Problem::new(ErrorCode::NotReady, "the node is catching up: try again, or use another node")
-        .retry_after_ms(NOT_READY_RETRY_MS)
+    freshness::not_ready("the node is catching up")
 }
 
 impl From<Problem> for Refused {
@@ -176,8 +174,10 @@ async fn charge(response: Response, budget: &Budget) -> Reply {
 /// Wraps every route.
 pub(super) async fn finish(api: App, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
+    let before = api.standing().health();
     let mut response = charge(next.run(request).await, &api.lanes.replies).await.into_response();
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    freshness::label(&api, before, response.headers_mut());
     api.metrics.count_request(route.as_ref().map_or("other", |r| r.as_str()), response.status());
     response
 }

@@ -70,6 +70,7 @@ pub(super) async fn simulate(
     Query(At { at }): Query<At>,
     payload: Payload,
 ) -> Reply {
+    api.standing().require_current()?;
     let limit = api.settings.max_simulation_units;
     run(&api, contract, at, payload, limit, |run, max_units| {
         let simulated = run.state.simulate(run.caller, &Call { max_units, ..run.call.clone() })?;

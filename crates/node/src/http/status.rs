@@ -1,8 +1,9 @@
 //! The node and its chain as a whole.
 
-use marrowgate_api::{BlockSummary, DoubleVote, DoubleVotes, GenesisInfo, Level, Status};
+use marrowgate_api::{BlockSummary, DoubleVote, DoubleVotes, GenesisInfo, Health, Level, Status};
 
 use super::App;
+use super::freshness::not_ready;
 use super::reply::{Reply, json};
 
 /// Whether the node is ready, and how far its chain goes.
@@ -14,12 +15,20 @@ pub(super) async fn status(api: App) -> Reply {
         Some(BlockSummary::new(tip.block, tip.state.time()))
     };
     let (confirmed, r#final) = (tip(Level::Confirmed), tip(Level::Final));
+    let (standing, height) =
+        (api.standing(), confirmed.map_or(view.confirmed.block.height, |block| block.height));
+    let Health { age_ms, stale, .. } = standing.health();
+    let stale = stale || snapshot.is_none();
     Ok(json(&Status {
-        ready: snapshot.is_some(),
+        height,
+        ready: !stale,
+        stale,
+        age_ms,
+        reason: standing.ailment(),
         chain: api.genesis.chain,
         version: env!("CARGO_PKG_VERSION").into(),
         producer: view.producer,
-        confirmed_height: confirmed.map_or(view.confirmed.block.height, |block| block.height),
+        confirmed_height: height,
         final_height: r#final.map_or(view.finalized.block.height, |block| block.height),
         confirmed,
         r#final,
@@ -29,10 +38,18 @@ pub(super) async fn status(api: App) -> Reply {
     }))
 }
 
+/// A success only if the node is current and the chain moves, for balancers and for clients.
+#[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
+pub(super) async fn health(api: App) -> Reply {
+    let standing = api.standing();
+    standing.ailment().map_or_else(|| Ok(json(&standing.health())), |it| Err(not_ready(&it).into()))
+}
+
 /// The genesis, with the chain's id and parameters.
 #[utoipa::path(get, path = "/v1/genesis", responses((status = OK, body = GenesisInfo)))]
 pub(super) async fn genesis(api: App) -> Reply {
-    api.read(|api, _| Ok(json(&api.genesis))).await
+    let shared = api.0.clone();
+    api.lanes.reads.run(move || Ok(json(&shared.genesis))).await
 }
 
 /// The proofs that the node keeps of producers that voted twice.

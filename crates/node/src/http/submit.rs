@@ -2,21 +2,25 @@
 //!
 //! Each gets its own verdict, and `accepted` means that it is on this node's disk. Sending one
 //! again gives `accepted` or `known`, so a client that lost a reply simply repeats its request.
+//!
+//! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
+//! takes no call either: a vote, for one, could wait here past its deadline.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
-    ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
+    Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
 use marrowgate_replica::Refusal;
-use marrowgate_types::{Action, Address, Body, Nonce, Signature, Transaction, TxId};
+use marrowgate_types::{Action, Address, Body, Nonce, Signature, Timestamp, Transaction, TxId};
 use parking_lot::Mutex;
 use utoipa::ToSchema;
 
+use super::freshness::not_ready;
 use super::reply::{Encoding, Refused, Reply, binary, json};
-use super::request::Payload;
+use super::request::{Payload, Query};
 use super::transactions::look_up_each;
 use super::{Api, App};
 use crate::history::{Found, Snapshot};
@@ -59,6 +63,7 @@ struct Stub {
     id: TxId,
     sender: Address,
     nonce: Nonce,
+    expires: Option<Timestamp>,
     is_call: bool,
 }
 
@@ -69,12 +74,35 @@ struct Checked {
     valid: Vec<Transaction>,
 }
 
+impl Checked {
+    fn refuse_calls(&mut self, problem: &Problem) {
+        let mut provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+        self.valid.retain(|transaction| {
+            let one = provisional.next().expect("each has a verdict");
+            if matches!(transaction.body().action, Action::Call(_)) {
+                one.verdict = Verdict::Refused(problem.clone());
+            }
+            one.verdict == Verdict::Accepted
+        });
+    }
+}
+
 /// Sends one transaction or many. A lone JSON object that is refused gives an error status.
-#[utoipa::path(post, path = "/v1/transactions",
+#[utoipa::path(post, path = "/v1/transactions", params(Demand),
     request_body(content((Submission = "application/json"), ("application/octet-stream"))),
     responses((status = OK, content((Submitted = "application/json"), ("application/octet-stream")))))]
-pub(super) async fn submit(api: App, encoding: Encoding, payload: Payload) -> Reply {
-    api.snapshot()?;
+pub(super) async fn submit(
+    api: App,
+    encoding: Encoding,
+    Query(demand): Query<Demand>,
+    payload: Payload,
+) -> Reply {
+    let standing = api.standing();
+    if !api.node.view().ready || api.history.latest().is_none() {
+        standing.require_current()?;
+    }
+    let doubt = standing.doubt().map(|cause| not_ready(&cause));
+    let unmet = standing.require(demand, crate::now()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     // The payload stays charged for the transactions that were decoded from it.
     let (decoded, _payload) = if payload.bytes.len() <= INLINE_BYTES {
@@ -84,8 +112,12 @@ pub(super) async fn submit(api: App, encoding: Encoding, payload: Payload) -> Re
         let shared = api.0.clone();
         api.lanes.signatures.run(move || Ok((decode(&shared, &payload, is_lone)?, payload))).await?
     };
-    let Checked { mut verdicts, valid } = check_signatures(&api, decoded).await?;
-    let answers = hand_over(&api, valid).await?;
+    let mut checked = check_signatures(&api, decoded).await?;
+    if let Some(doubt) = &doubt {
+        checked.refuse_calls(doubt);
+    }
+    let Checked { mut verdicts, valid } = checked;
+    let answers = hand_over(&api, valid, doubt.or(unmet)).await?;
     let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
     provisional.zip(answers).for_each(|(one, answer)| one.verdict = answer);
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
@@ -93,7 +125,9 @@ pub(super) async fn submit(api: App, encoding: Encoding, payload: Payload) -> Re
         ([SubmittedTransaction { verdict: Verdict::Refused(problem), .. }], _) if is_lone => {
             Err(problem.clone().into())
         }
-        (_, Encoding::Json) => Ok(json(&Submitted { transactions: verdicts })),
+        (_, Encoding::Json) => {
+            Ok(json(&Submitted { height: api.standing().health().height, transactions: verdicts }))
+        }
         _ => Ok(binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>())),
     }
 }
@@ -152,14 +186,25 @@ async fn check_signatures(api: &Api, decoded: Checked) -> Reply<Checked> {
     api.lanes.signatures.run(find_the_bad).await
 }
 
-/// Gives transactions to the replica, and returns once those that it takes are on disk.
-async fn hand_over(api: &Arc<Api>, transactions: Vec<Transaction>) -> Reply<Vec<Verdict>> {
+/// Gives transactions to the replica, and returns once those that it takes are on disk. With a
+/// `doubt`, the state that they are judged on may be older than their sender's last receipt.
+async fn hand_over(
+    api: &Arc<Api>,
+    transactions: Vec<Transaction>,
+    doubt: Option<Problem>,
+) -> Reply<Vec<Verdict>> {
     if transactions.is_empty() {
         return Ok(Vec::new());
     }
     let stub = |transaction: &Transaction| {
-        let Body { sender, nonce, ref action, .. } = *transaction.body();
-        Stub { id: transaction.id(), sender, nonce, is_call: matches!(action, Action::Call(_)) }
+        let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
+        Stub {
+            id: transaction.id(),
+            sender,
+            nonce,
+            expires,
+            is_call: matches!(action, Action::Call(_)),
+        }
     };
     let stubs: Vec<_> = transactions.iter().map(stub).collect();
     let answers = api.node.submit(transactions).await;
@@ -179,7 +224,7 @@ async fn hand_over(api: &Arc<Api>, transactions: Vec<Transaction>) -> Reply<Vec<
         return Ok(verdicts.into_iter().map(|(verdict, _)| verdict).collect());
     }
     api.read_from(api.current_snapshot().await?, move |_, snapshot| {
-        look_up_each(verdicts, |(verdict, stub)| review(snapshot, verdict, stub))
+        look_up_each(verdicts, |(verdict, stub)| review(snapshot, verdict, stub, doubt.as_ref()))
     })
     .await
 }
@@ -189,19 +234,28 @@ fn is_refused_for_good(verdict: &Verdict) -> bool {
 }
 
 /// The replica also refuses the retry of a transaction that has taken effect.
-fn review(snapshot: &Snapshot, verdict: Verdict, stub: Stub) -> Reply<Verdict> {
-    let Stub { id, sender, nonce, .. } = stub;
+fn review(
+    snapshot: &Snapshot,
+    verdict: Verdict,
+    stub: Stub,
+    doubt: Option<&Problem>,
+) -> Reply<Verdict> {
+    let Stub { id, sender, nonce, expires, .. } = stub;
     if !is_refused_for_good(&verdict) {
         return Ok(verdict);
     }
     if !snapshot.confirmed.state.nonce_used(sender, nonce)? {
-        return Ok(match verdict {
+        let Verdict::Refused(problem) = verdict else { return Ok(verdict) };
+        return Ok(Verdict::Refused(match (problem.code, doubt) {
             // The replica is a block ahead, and that block may hold this very transaction.
-            Verdict::Refused(problem) if problem.code == ErrorCode::NonceUsed => {
-                Verdict::Refused(Refused::busy("indexing a block").into_problem())
+            (ErrorCode::NonceUsed, _) => Refused::busy("indexing a block").into_problem(),
+            (ErrorCode::CannotPay, Some(doubt)) => doubt.clone(),
+            // Only a final block that is past its time shows that no block ever held it in time.
+            (ErrorCode::Expired, _) if Some(snapshot.finalized.state.time()) <= expires => {
+                not_ready("its time is up, but a block that is not final here yet may hold it")
             }
-            verdict => verdict,
-        });
+            _ => problem,
+        }));
     }
     let refused = |code, message: String| Verdict::Refused(Problem::new(code, message));
     Ok(match snapshot.winner(sender, nonce)? {

@@ -61,8 +61,11 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
     });
     // The payload stays charged for the ids that were decoded from it.
     let (asked, _payload) = asked.await?;
-    api.read_from(api.current_snapshot().await?, move |_, snapshot| {
+    api.read_from(api.current_snapshot().await?, move |api, snapshot| {
         let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled))?;
+        if outcomes.contains(&None) {
+            api.standing().require_current()?;
+        }
         Ok(encoding.reply(&Outcomes { height: snapshot.height(Level::Confirmed), outcomes }))
     })
     .await

@@ -56,7 +56,8 @@ impl Narrator {
                 }
                 Update::Final(block) => tracing::debug!(height = block.height.0, "final"),
                 // The replica logs these itself.
-                Update::Abandoned { .. } | Update::Synced(_) | Update::Ready(_) => {}
+                Update::Abandoned { .. } | Update::Synced(_) | Update::Ready(_) | Update::Fresh => {
+                }
             }
         }
         self.warn_of_waits(view);

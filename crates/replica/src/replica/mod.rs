@@ -13,6 +13,7 @@ mod follow;
 mod links;
 mod mempool;
 mod produce;
+mod pulse;
 mod readiness;
 mod serve;
 mod starvation;
@@ -76,6 +77,7 @@ pub struct Replica {
     fetcher: fetch::Fetcher,
     sync: Option<sync::Sync>,
     readiness: readiness::Readiness,
+    pulses: pulse::Pulses,
     heartbeat: links::Heartbeat,
 }
 
@@ -134,6 +136,7 @@ impl Replica {
             fetcher: fetch::Fetcher::default(),
             sync: None,
             readiness: readiness::Readiness::default(),
+            pulses: pulse::Pulses::default(),
             heartbeat: links::Heartbeat::default(),
         };
         replica.settle(None, Vec::new());
@@ -188,6 +191,7 @@ impl Replica {
         View {
             ready: self.readiness.ready,
             activity: self.activity(),
+            as_of: self.pulses.as_of,
             producer: self.me.producer(),
             voting: consensus.is_some_and(|consensus| consensus.standing() == Standing::Voting),
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
@@ -239,6 +243,7 @@ impl Replica {
         self.run_ahead();
         self.feed_downstream();
         self.judge_readiness();
+        self.pulse();
         self.with_mempool(Mempool::admit);
         self.checkpoint();
         self.follow();
@@ -261,6 +266,7 @@ impl Replica {
                 }
             }
             Message::Status(status) => link.status = status,
+            Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate if from_upstream => self.follower.up_to_date = true,
             Message::UpToDate => {}
             Message::Batches(batches) if from_upstream || self.producer.is_some() => {

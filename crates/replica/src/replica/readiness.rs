@@ -2,8 +2,8 @@
 //!
 //! A node first needs fresh word of how far the chain has come: a producer from the answers to its
 //! challenge, and a follower from its upstream. It is ready once it has reached the confirmed and
-//! final blocks that it knew of then, and is close to the latest. A node that is cut off stays
-//! ready, since each of its answers names its height, until it learns that it is far behind.
+//! final blocks that it knew of then, and is close to the latest. It stays ready until it learns
+//! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
 
 use marrowgate_consensus::Standing;
 use marrowgate_types::{BlockRef, Height};
@@ -66,6 +66,7 @@ impl Replica {
             tracing::info!(ready, height = %confirmed.block.height, "readiness has changed");
             self.readiness = Readiness { ready, goal: None };
             self.pass_due = true;
+            self.pulses.hurry();
             self.publish(Update::Ready(ready));
             if ready {
                 self.sift_outbox();
@@ -73,10 +74,22 @@ impl Replica {
         }
     }
 
+    /// Whether what is on the disk is worth serving as stale, though the node may never have been
+    /// ready. It is not if the disk is empty, or a peer shows it to be old.
+    fn has_something_to_show(&self) -> bool {
+        let height = self.tree.chain.confirmed().block.height;
+        let far = height.0 + blocks_in(&self.params, 10_000, 8);
+        let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
+        self.readiness.ready || height > Height::ZERO && !is_old
+    }
+
     pub(super) fn activity(&self) -> Activity {
         match &self.sync {
             Some(sync) => sync.activity(),
-            None if self.readiness.ready => Activity::Current,
+            None if self.readiness.ready && self.is_fresh() => Activity::Current,
+            None if self.hears_nothing() && self.has_something_to_show() => Activity::CutOff,
+            None if self.readiness.ready && !self.has_word() => Activity::Connecting,
+            None if self.readiness.ready => Activity::CatchingUp { target: self.target_height() },
             None if self.readiness.goal.is_none() => Activity::Connecting,
             None => Activity::CatchingUp { target: self.target_height() },
         }

@@ -81,7 +81,7 @@ impl Audit {
                 node.tip = Some(tip.block.hash);
                 self.counts[Seen::StateSync] += 1;
             }
-            Update::Ready(_) => {}
+            Update::Ready(_) | Update::Fresh => {}
         }
         Ok(())
     }

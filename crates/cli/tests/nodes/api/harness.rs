@@ -117,6 +117,8 @@ impl Network {
 }
 
 pub(crate) fn http_client() -> reqwest::Client {
+    #[allow(deprecated, reason = "it is the provider that the client has")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
     reqwest::Client::builder().no_proxy().build().unwrap()
 }
 

@@ -1,0 +1,59 @@
+//! How a reply says what it rests on, and how a request demands more.
+
+use marrowgate_types::Height;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The names of the headers that every reply has.
+pub mod header {
+    /// The id of the node's chain.
+    pub const CHAIN: &str = "marrowgate-chain";
+    /// The node's confirmed height.
+    pub const HEIGHT: &str = "marrowgate-height";
+    /// The node's final height.
+    pub const FINAL_HEIGHT: &str = "marrowgate-final-height";
+    /// The node lacks nothing that was confirmed longer ago than this.
+    pub const AGE_MS: &str = "marrowgate-age-ms";
+    /// `true` if that is more than a few slots, and otherwise absent.
+    pub const STALE: &str = "marrowgate-stale";
+}
+
+/// What a reply must rest on. A node waits a moment to meet this, and then refuses as `not_ready`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Demand {
+    /// The least confirmed height.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Height,
+    /// The least final height.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    pub min_final_height: Height,
+    /// The node must not be stale. While word of the chain reaches it, it must also have all that
+    /// was confirmed this long before the request came.
+    pub max_age_ms: Option<u64>,
+}
+
+/// How far a node has come, and how sure it is that the chain has come no further.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    /// Its confirmed height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// Its final height.
+    #[schema(value_type = u64)]
+    pub final_height: Height,
+    /// It lacks nothing that was confirmed longer ago than this.
+    pub age_ms: u64,
+    /// Whether it is anything but current.
+    pub stale: bool,
+}
+
+/// The sign of life in a stream of events that asks for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Beat {
+    /// The node as it is now.
+    Beat(Health),
+}

@@ -1,0 +1,156 @@
+//! The client itself: its nodes, its options, and its patience.
+//!
+//! Every request of the API is harmless to repeat, so any of them is retried while the nodes are
+//! down, not ready or full, until the client's patience runs out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use marrowgate_api::{ErrorCode, Level};
+use marrowgate_types::Genesis;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
+
+use crate::endpoint::Endpoint;
+use crate::nodes::Nodes;
+use crate::{Error, Result, tls};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Shorter than the time after which a node closes an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Connections to one or more nodes of a chain. Clones share them, and all that they have seen.
+#[derive(Debug, Clone)]
+pub struct Client {
+    pub(crate) nodes: Arc<Nodes>,
+    pub(crate) patience: Duration,
+    /// The patience with a node that says that it is not ready.
+    pub(crate) halt_patience: Duration,
+    pub(crate) level: Level,
+    pub(crate) allow_stale: bool,
+    pub(crate) genesis: Arc<OnceCell<Genesis>>,
+}
+
+/// The pauses between tries of one request.
+#[derive(Debug)]
+pub(crate) struct Backoff {
+    patience: Duration,
+    halt_patience: Duration,
+    failing_since: Option<Instant>,
+    pause: Duration,
+}
+
+impl Backoff {
+    /// How long to pause after `error`, or the error itself if it is time to give up.
+    pub(crate) fn after(&mut self, error: Error) -> Result<Duration> {
+        let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+        let is_halt = error.code() == Some(ErrorCode::NotReady);
+        let patience = if is_halt { self.halt_patience } else { self.patience };
+        if !error.is_temporary() || failing_for >= patience {
+            return Err(error);
+        }
+        let pause = error.retry_after().unwrap_or(self.pause);
+        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        Ok(pause.min(patience - failing_for))
+    }
+}
+
+impl Client {
+    /// A client of the nodes at `urls`, with commas between, such as `http://127.0.0.1:7400`. It uses
+    /// the first until that fails. HTTPS trusts the system's roots. It does not connect yet.
+    pub fn new(urls: &str) -> Result<Self> {
+        Self::trusting(urls, None)
+    }
+
+    /// The same, but HTTPS trusts only the certificates in `roots_pem`, if that is given.
+    pub fn trusting(urls: &str, roots_pem: Option<&[u8]>) -> Result<Self> {
+        let endpoints = Endpoint::list(urls)?;
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls::config(
+                roots_pem,
+                endpoints.iter().any(Endpoint::is_secure),
+            )?)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()
+            .map_err(|error| Error::BadRoots(error.to_string()))?;
+        Ok(Self {
+            nodes: Arc::new(Nodes::new(http, endpoints)),
+            patience: PATIENCE,
+            halt_patience: PATIENCE,
+            level: Level::Final,
+            allow_stale: false,
+            genesis: Arc::default(),
+        })
+    }
+
+    /// Sets how long a request is retried while the nodes are down, not ready or full. The default
+    /// is 30 s, and zero means one try at each node that seems fit.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, halt_patience: patience, ..self }
+    }
+
+    /// A client whose reads describe the latest block at `level`. The default is final.
+    #[must_use]
+    pub fn at(&self, level: Level) -> Self {
+        Self { level, ..self.clone() }
+    }
+
+    /// A client that also reads from a node that is cut off, or whose chain has stopped. It is for
+    /// showing, with [`Self::stale_age`] beside what is shown, and never for deciding.
+    #[must_use]
+    pub fn allow_stale(&self) -> Self {
+        Self { allow_stale: true, ..self.clone() }
+    }
+
+    /// How old the last stale answer was, if any has been taken.
+    pub fn stale_age(&self) -> Option<Duration> {
+        *self.nodes.seen.stale_age.lock()
+    }
+
+    /// Why the last request failed, if it did.
+    pub fn trouble(&self) -> Option<String> {
+        self.nodes.seen.trouble.lock().clone()
+    }
+
+    /// The scheme, host and port of the node in use. The rest of its address may be secret.
+    pub fn url(&self) -> &str {
+        &self.nodes.endpoints[self.node()].shown
+    }
+
+    /// The position of the node in use among those given.
+    pub fn node(&self) -> usize {
+        self.nodes.chosen()
+    }
+
+    /// Watches the node at that position, and returns once the client has left it for another.
+    /// What only that node had acknowledged should then be sent again.
+    pub async fn until_moved_from(&self, node: usize) {
+        let _vigil = self.nodes.vigil();
+        self.nodes.left(node).await;
+    }
+
+    pub(crate) fn backoff(&self) -> Backoff {
+        let Self { patience, halt_patience, .. } = *self;
+        Backoff { patience, halt_patience, failing_since: None, pause: FIRST_PAUSE }
+    }
+
+    pub(crate) async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut backoff = self.backoff();
+        loop {
+            match attempt().await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => sleep(backoff.after(error)?).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A node's address, which may hold a secret.
+//!
+//! A gateway may want a password, or a key in the path or the query. All are sent with every
+//! request, and none is ever shown.
+
+use std::fmt;
+
+use reqwest::Url;
+
+use crate::{Error, Result};
+
+/// Where one node's API is.
+pub(crate) struct Endpoint {
+    url: Url,
+    /// The scheme, host and port.
+    pub(crate) shown: String,
+}
+
+impl Endpoint {
+    /// Reads addresses with commas between.
+    pub(crate) fn list(urls: &str) -> Result<Vec<Self>> {
+        urls.split(',').map(|url| Self::parse(url.trim())).collect()
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        match Url::parse(text) {
+            Ok(url) if matches!(url.scheme(), "http" | "https") => {
+                Ok(Self { shown: url.origin().ascii_serialization(), url })
+            }
+            _ => {
+                let rest = text.split_once("://").map_or(text, |(_, rest)| rest);
+                let may_be_secret = rest.contains(['@', '/', '?', '#']);
+                Err(Error::BadUrl(if may_be_secret { "…".into() } else { text.into() }))
+            }
+        }
+    }
+
+    pub(crate) fn is_secure(&self) -> bool {
+        self.url.scheme() == "https"
+    }
+
+    /// The address of `route`, which may have a query of its own.
+    pub(crate) fn join(&self, route: &str) -> Url {
+        let (path, query) = route.split_once('?').unwrap_or((route, ""));
+        let mut url = self.url.clone();
+        url.set_path(&format!("{}{path}", self.url.path().trim_end_matches('/')));
+        let parts = [self.url.query().unwrap_or(""), query];
+        let parts: Vec<_> = parts.into_iter().filter(|part| !part.is_empty()).collect();
+        url.set_query((!parts.is_empty()).then(|| parts.join("&")).as_deref());
+        url
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.shown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secrets_go_with_every_route_and_are_never_shown() {
+        let nodes =
+            Endpoint::list("https://till:hush@a.example/hush/?key=hush, http://b:1").unwrap();
+        let joined = nodes[0].join("/v1/lines?at=final");
+        assert_eq!(joined.as_str(), "https://till:hush@a.example/hush/v1/lines?key=hush&at=final");
+        assert_eq!(nodes[1].join("/metrics").as_str(), "http://b:1/metrics");
+        assert_eq!(format!("{nodes:?}"), "[https://a.example, http://b:1]");
+        for bad in ["ftp://till:hush@a", "till:hush@a:1", "a:1/?key=hush", "http://a:1,"] {
+            let error = Endpoint::list(bad).unwrap_err().to_string();
+            assert!(error.contains("not a node's address") && !error.contains("hush"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Which of a client's nodes is in use, and moving to another when it fails.
+//!
+//! While any request or stream is open, one task asks the node in use for its health. When that or
+//! a request goes badly, the others are asked all at once, and the client moves to the first that
+//! is better. A move only costs repeating what was under way, so a false alarm is harmless.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use marrowgate_api::header;
+use parking_lot::Mutex;
+use reqwest::header::HeaderMap;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::endpoint::Endpoint;
+use crate::seen::{Seen, number};
+
+/// Together these notice a silent node within a second.
+const PROBE_GAP: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A sound node's knowledge is rarely a second old, so one with this age is probably cut off.
+const SUSPECT_AGE_MS: u64 = 1_250;
+
+/// How fit a node is for use, worst first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fitness {
+    Silent,
+    /// It answers, and says that it is not healthy.
+    Unwell,
+    /// It has had no word of the chain for longer than usual.
+    Suspect,
+    Well,
+}
+
+impl Fitness {
+    /// What the headers of a successful reply show.
+    pub(crate) fn of(headers: &HeaderMap) -> Self {
+        match number(headers, header::AGE_MS) {
+            _ if headers.contains_key(header::STALE) => Self::Unwell,
+            Some(SUSPECT_AGE_MS..) => Self::Suspect,
+            _ => Self::Well,
+        }
+    }
+}
+
+/// Keeps the node in use under watch while it lives.
+pub(crate) type Vigil = Option<Arc<AbortOnDropHandle<()>>>;
+
+/// What all clones of a client share.
+#[derive(Debug)]
+pub(crate) struct Nodes {
+    pub(crate) http: reqwest::Client,
+    pub(crate) endpoints: Vec<Endpoint>,
+    pub(crate) seen: Seen,
+    chosen: watch::Sender<usize>,
+    vigil: Mutex<Weak<AbortOnDropHandle<()>>>,
+    /// When the last search for a better node failed. It is held during a search.
+    searched: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Nodes {
+    pub(crate) fn new(http: reqwest::Client, endpoints: Vec<Endpoint>) -> Self {
+        let (chosen, vigil, searched) = Default::default();
+        Self { http, endpoints, seen: Seen::new(), chosen, vigil, searched }
+    }
+
+    /// The position of the node in use.
+    pub(crate) fn chosen(&self) -> usize {
+        *self.chosen.borrow()
+    }
+
+    /// Returns once the node in use is another than `node`.
+    pub(crate) async fn left(&self, node: usize) {
+        let _ = self.chosen.subscribe().wait_for(|&chosen| chosen != node).await;
+    }
+
+    pub(crate) fn vigil(self: &Arc<Self>) -> Vigil {
+        if self.endpoints.len() == 1 {
+            return None;
+        }
+        let mut vigil = self.vigil.lock();
+        vigil.upgrade().or_else(|| {
+            let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(self.clone().keep_watch())));
+            *vigil = Arc::downgrade(&task);
+            Some(task)
+        })
+    }
+
+    async fn keep_watch(self: Arc<Self>) {
+        loop {
+            sleep(PROBE_GAP).await;
+            let node = self.chosen();
+            self.reconsider(node, self.probe(node).await).await;
+        }
+    }
+
+    async fn probe(&self, node: usize) -> Fitness {
+        let request = self.http.get(self.endpoints[node].join("/v1/health"));
+        let Ok(reply) = request.timeout(PROBE_TIMEOUT).send().await else { return Fitness::Silent };
+        let fitness = match reply.status().as_u16() {
+            _ if !self.seen.is_our_chain(reply.headers()) => Fitness::Silent,
+            200 => Fitness::of(reply.headers()),
+            // A gateway that limits the rate of requests says nothing of its node.
+            429 if node == self.chosen() && !reply.headers().contains_key(header::CHAIN) => {
+                Fitness::Well
+            }
+            _ if reply.headers().contains_key(header::CHAIN) => Fitness::Unwell,
+            _ => Fitness::Silent,
+        };
+        // The connection can be used again only once its reply has been read.
+        let _ = reply.bytes().await;
+        fitness
+    }
+
+    /// Moves from `node` if another is better than `fitness`. Returns whether the client has left it.
+    pub(crate) async fn reconsider(&self, node: usize, fitness: Fitness) -> bool {
+        if fitness == Fitness::Well || self.endpoints.len() == 1 {
+            return false;
+        }
+        let mut searched = self.searched.lock().await;
+        if self.chosen() == node && searched.is_none_or(|at| at.elapsed() >= PROBE_GAP) {
+            let others = (0..self.endpoints.len()).filter(|&other| other != node);
+            let mut probes: FuturesUnordered<_> =
+                others.map(async |other| (self.probe(other).await, other)).collect();
+            let mut best = (fitness, node);
+            while best.0 < Fitness::Well
+                && let Some(found) = probes.next().await
+            {
+                best = if found.0 > best.0 { found } else { best };
+            }
+            *searched = (best.1 == node).then(Instant::now);
+            self.chosen.send_if_modified(|chosen| std::mem::replace(chosen, best.1) != best.1);
+        }
+        self.chosen() != node
+    }
+}

@@ -1,0 +1,63 @@
+//! What a client has learnt from the headers of replies, and so demands of the next.
+//!
+//! It takes no answer from below the highest blocks that it has seen, nor one that may lack a block
+//! from before the client was made. So neither a balancer nor a move to another node takes it back
+//! in time, and a program that is run after another sees what that one did.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use marrowgate_api::header;
+use parking_lot::Mutex;
+use reqwest::header::{HeaderMap, HeaderValue};
+
+#[derive(Debug)]
+pub(crate) struct Seen {
+    made: Instant,
+    chain: OnceLock<HeaderValue>,
+    height: AtomicU64,
+    final_height: AtomicU64,
+    /// The age of the last answer that was stale.
+    pub(crate) stale_age: Mutex<Option<Duration>>,
+    /// Why the last request failed, if it did.
+    pub(crate) trouble: Mutex<Option<String>>,
+}
+
+pub(crate) fn number(headers: &HeaderMap, name: &str) -> Option<u64> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
+impl Seen {
+    pub(crate) fn new() -> Self {
+        let (chain, height, final_height, stale_age, trouble) = Default::default();
+        Self { made: Instant::now(), chain, height, final_height, stale_age, trouble }
+    }
+
+    /// Whether a reply names no chain, or the first that this client met.
+    pub(crate) fn is_our_chain(&self, headers: &HeaderMap) -> bool {
+        headers.get(header::CHAIN).is_none_or(|it| it == self.chain.get_or_init(|| it.clone()))
+    }
+
+    pub(crate) fn note_heights(&self, headers: &HeaderMap) {
+        self.height.fetch_max(number(headers, header::HEIGHT).unwrap_or(0), Relaxed);
+        self.final_height.fetch_max(number(headers, header::FINAL_HEIGHT).unwrap_or(0), Relaxed);
+    }
+
+    pub(crate) fn note_staleness(&self, headers: &HeaderMap) {
+        if headers.contains_key(header::STALE) {
+            *self.stale_age.lock() = number(headers, header::AGE_MS).map(Duration::from_millis);
+        }
+    }
+
+    /// The parameters of a request.
+    pub(crate) fn demand(&self, allow_stale: bool) -> String {
+        let (height, final_height) = (self.height.load(Relaxed), self.final_height.load(Relaxed));
+        let heights = format!("min_height={height}&min_final_height={final_height}");
+        match allow_stale {
+            true => heights,
+            false => format!("{heights}&max_age_ms={}", self.made.elapsed().as_millis()),
+        }
+    }
+}

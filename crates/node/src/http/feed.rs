@@ -1,0 +1,159 @@
+//! The outcomes of final blocks, made ready once for all the streams that want them.
+//!
+//! Thousands of streams want the same block at the same moment. Those that take it whole share its
+//! text, and go one at a time, so that other requests never queue behind them all. Those that name
+//! addresses share an index of it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use marrowgate_api::{BlockOutcomes, Event, Level};
+use marrowgate_replica::Summary;
+use marrowgate_types::{Action, Address, Height};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::Serialize;
+use tokio::sync::Mutex;
+
+use super::reply::Reply;
+use super::{Api, blocks, describe};
+use crate::history::{HistoryError, Snapshot};
+
+const RECORDS_PER_EVENT: usize = 250;
+/// The memory for the text of events.
+const TEXT_BYTES: u64 = 16 << 20;
+/// The blocks whose index is kept.
+const INDEXED_BLOCKS: usize = 4;
+
+/// One `outcomes` event.
+#[derive(Clone)]
+pub(super) struct Piece {
+    pub(super) text: Bytes,
+    /// The record at which the next begins, if there is one.
+    pub(super) next: Option<usize>,
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<(Height, usize), Piece> for ByLength {
+    fn weight(&self, _: &(Height, usize), piece: &Piece) -> u64 {
+        piece.text.len() as u64
+    }
+}
+
+/// A block, and the positions of its records by the addresses that they concern, in order.
+struct Indexed {
+    block: Arc<Summary>,
+    records: Vec<(Address, usize)>,
+}
+
+pub(super) struct Feed {
+    pieces: Cache<(Height, usize), Piece, ByLength>,
+    indexes: Cache<Height, Arc<Indexed>>,
+    turn: Mutex<()>,
+}
+
+/// A server-sent event.
+pub(super) fn message(event: &impl Serialize, id: Option<Height>) -> Bytes {
+    let mut text = id.map_or_else(Vec::new, |id| format!("id: {id}\n").into_bytes());
+    text.extend(b"data: ");
+    serde_json::to_writer(&mut text, event).expect("the API's types have only text keys");
+    text.extend(b"\n\n");
+    text.into_boxed_slice().into()
+}
+
+impl Feed {
+    pub(super) fn new() -> Self {
+        let pieces = Cache::with_weighter(512, TEXT_BYTES, ByLength);
+        Self { pieces, indexes: Cache::new(INDEXED_BLOCKS), turn: Mutex::new(()) }
+    }
+
+    /// The event that lists the records of a final block from `start`.
+    pub(super) async fn piece(
+        &self,
+        api: &Arc<Api>,
+        snapshot: &Arc<Snapshot>,
+        height: Height,
+        start: usize,
+    ) -> Reply<Piece> {
+        let encode = api.read_from(snapshot.clone(), move |_, snapshot| {
+            let block = blocks::read(snapshot, height, Level::Final)?;
+            let end = blocks::records(&block).min(start + RECORDS_PER_EVENT);
+            let outcomes = blocks::some_outcomes(&block, true, start..end);
+            let next = (end < blocks::records(&block)).then_some(end);
+            Ok(Piece { text: message(&Event::Outcomes(outcomes), None), next })
+        });
+        let piece = self.pieces.get_or_insert_async(&(height, start), encode).await?;
+        let _turn = self.turn.lock().await;
+        tokio::task::yield_now().await;
+        Ok(piece)
+    }
+
+    /// The same for only the records that concern `addresses`, unless there are none.
+    pub(super) async fn piece_for(
+        &self,
+        api: &Arc<Api>,
+        snapshot: &Arc<Snapshot>,
+        height: Height,
+        start: usize,
+        addresses: &[Address],
+    ) -> Reply<Option<Piece>> {
+        let index = api.read_from(snapshot.clone(), move |api, snapshot| {
+            Indexed::read(api, snapshot, height).map(Arc::new)
+        });
+        Ok(self.indexes.get_or_insert_async(&height, index).await?.piece(start, addresses))
+    }
+}
+
+impl Indexed {
+    fn read(api: &Api, snapshot: &Snapshot, height: Height) -> Reply<Self> {
+        let block = blocks::read(snapshot, height, Level::Final)?;
+        // A receipt keeps no recipient.
+        let logged = api.node.blocks().block(height).map_err(HistoryError::from)?;
+        let logged = logged.ok_or_else(|| blocks::unavailable(snapshot, height))?;
+        let transfers = logged.transactions().filter_map(|it| match it.body().action {
+            Action::Transfer { to, .. } => Some((it.id(), to)),
+            _ => None,
+        });
+        let recipients: HashMap<_, _> = transfers.collect();
+        let receipts = block.outcome.receipts.iter().map(|receipt| {
+            let called = receipt.call().map(|call| call.contract);
+            (receipt.sender, called.or_else(|| recipients.get(&receipt.id).copied()))
+        });
+        let repeats = block.outcome.repeats.iter().map(|repeat| (repeat.sender, None));
+        let mut records = Vec::new();
+        for (position, (sender, other)) in receipts.chain(repeats).enumerate() {
+            records.extend(other.into_iter().chain([sender]).map(|address| (address, position)));
+        }
+        records.sort_unstable();
+        Ok(Self { block, records })
+    }
+
+    fn piece(&self, start: usize, addresses: &[Address]) -> Option<Piece> {
+        let of = |&address: &Address| {
+            let first = self.records.partition_point(|&record| record < (address, start));
+            let own = self.records[first..].iter().take_while(move |it| it.0 == address);
+            // A transfer to oneself is listed twice, and one more shows whether another piece follows.
+            own.map(|&(_, position)| position).take(2 * RECORDS_PER_EVENT + 1)
+        };
+        let mut positions: Vec<_> = addresses.iter().flat_map(of).collect();
+        positions.sort_unstable();
+        positions.dedup();
+        let next = positions.get(RECORDS_PER_EVENT).copied();
+        positions.truncate(RECORDS_PER_EVENT);
+        positions.first()?;
+        let mut listed = blocks::some_outcomes(&self.block, true, 0..0);
+        let BlockOutcomes { continuations, outcomes, repeats, .. } = &mut listed;
+        continuations.clear();
+        let all = &self.block.outcome;
+        for position in positions {
+            match all.receipts.get(position..=position) {
+                Some(receipt) => outcomes.extend(describe::changes(receipt, true)),
+                None => repeats.push(all.repeats[position - all.receipts.len()].id),
+            }
+        }
+        Some(Piece { text: message(&Event::Outcomes(listed), None), next })
+    }
+}

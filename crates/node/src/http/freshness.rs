@@ -1,0 +1,262 @@
+//! What the node may claim to know, and holding every reply to that.
+//!
+//! A node that is *current* answers everything. One that has heard nothing for a few slots is *cut
+//! off*: it shows what it has, marked as stale, but denies nothing and predicts nothing. In between,
+//! having just started, woken or fallen behind, it expects to know more soon, and refuses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
+use marrowgate_replica::{Activity, AsOf, View, window_ms, word_gap_ms};
+use marrowgate_types::{Height, Timestamp};
+use tokio::time::{Instant, timeout};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+
+use super::reply::{Refused, Reply};
+use super::request::Query;
+use super::{Api, App};
+use crate::history::Snapshot;
+use crate::now;
+
+/// How long a request waits for the node to meet its demand.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_MS: u64 = 250;
+
+/// What the node knew when its view or its index last changed.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Standing {
+    window_ms: u64,
+    activity: Activity,
+    /// Whether the index has a snapshot to answer from.
+    serves: bool,
+    height: Height,
+    final_height: Height,
+    /// Of the snapshot, which may be older than the view.
+    as_of: AsOf,
+    /// Whether a request has waited in vain for later word than that.
+    is_quiet: bool,
+    /// The time in the last confirmed block, and when this node confirmed it.
+    block_time: Timestamp,
+    confirmed_at: Timestamp,
+}
+
+impl Standing {
+    pub(super) fn at_start(view: &View, params: &marrowgate_types::Params) -> Self {
+        Self {
+            window_ms: window_ms(params),
+            activity: view.activity,
+            serves: false,
+            height: view.confirmed.block.height,
+            final_height: view.finalized.block.height,
+            as_of: AsOf::Never,
+            is_quiet: false,
+            block_time: view.confirmed.state.time(),
+            confirmed_at: now(),
+        }
+    }
+
+    fn is_current(&self, now: Timestamp) -> bool {
+        let is_fresh = self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= self.window_ms);
+        self.serves && self.activity == Activity::Current && is_fresh
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.serves && self.activity == Activity::CutOff
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let now = now();
+        let age_ms = self.as_of.age_ms(now).unwrap_or_else(|| now.ms_since(self.block_time));
+        let (height, final_height) = (self.height, self.final_height);
+        Health { height, final_height, age_ms, stale: !self.is_current(now) }
+    }
+
+    /// Why the node is not current, if it is not.
+    pub(super) fn doubt(&self) -> Option<String> {
+        let Health { height, age_ms, stale, .. } = self.health();
+        let seconds = age_ms / 1_000;
+        stale.then(|| match self.activity {
+            Activity::CutOff => format!(
+                "the chain has stopped, or this node is cut off from it and behind: it is at block \
+                 {height}, and has had no word from a majority of the producers for {seconds} s"
+            ),
+            Activity::Connecting => {
+                "the node has yet to hear how far the chain has come, and may be behind".into()
+            }
+            Activity::Current if self.serves => format!("the node is {seconds} s behind"),
+            Activity::Current => "the node is indexing its blocks".into(),
+            behind => format!("the node is behind, and is {behind}"),
+        })
+    }
+
+    /// Why a sender should go elsewhere, if they should.
+    pub(super) fn ailment(&self) -> Option<String> {
+        let still_ms = now().ms_since(self.confirmed_at);
+        let (height, seconds) = (self.height, still_ms / 1_000);
+        let stopped = || format!("the chain has stopped: no block since {height}, {seconds} s ago");
+        self.doubt().or_else(|| (still_ms > self.window_ms).then(stopped))
+    }
+
+    /// Refuses unless the node is current.
+    pub(super) fn require_current(&self) -> Reply<()> {
+        self.doubt().map_or(Ok(()), |cause| Err(not_ready(&cause).into()))
+    }
+
+    /// Refuses unless the node meets the `demand` of a request that `came` at that time.
+    pub(super) fn require(&self, demand: Demand, came: Timestamp) -> Reply<()> {
+        if demand.max_age_ms.is_some() || !self.is_cut_off() {
+            self.require_current()?;
+        }
+        let cause = if self.height < demand.min_height {
+            format!("the node is behind: at block {}, not {}", self.height, demand.min_height)
+        } else if self.final_height < demand.min_final_height {
+            let (ours, asked) = (self.final_height, demand.min_final_height);
+            format!("the node is behind: its last final block is {ours}, not {asked}")
+        } else if !self.is_quiet
+            && demand.max_age_ms.is_some_and(|most| self.as_of.age_ms(came) > Some(most))
+        {
+            "the node may be behind: it awaits word of the latest blocks".into()
+        } else {
+            return Ok(());
+        };
+        Err(not_ready(&cause).into())
+    }
+}
+
+pub(super) fn not_ready(cause: &str) -> Problem {
+    Problem::new(ErrorCode::NotReady, format!("{cause}. Try again, or use another node"))
+        .retry_after_ms(RETRY_MS)
+}
+
+/// Keeps the node's standing level with its view and its index, for ever.
+pub(super) async fn track<Never>(api: &Api) -> Never {
+    let (mut views, mut latest) = (api.node.watch(), api.history.watch());
+    // The oldest view that the index has yet to reach. Its freshness counts only from then.
+    let mut awaited: Option<Arc<View>> = None;
+    loop {
+        let (view, snapshot) =
+            (views.borrow_and_update().clone(), latest.borrow_and_update().clone());
+        let mut standing = *api.standing.borrow();
+        for view in awaited.take().into_iter().chain([view.clone()]) {
+            if snapshot.as_ref().is_some_and(|snapshot| has_indexed(snapshot, &view)) {
+                standing.is_quiet &= standing.as_of == view.as_of;
+                standing.as_of = view.as_of;
+            } else if snapshot.is_some() {
+                awaited.get_or_insert(view);
+            }
+        }
+        let (confirmed, finalized) = match &snapshot {
+            Some(snapshot) => (&snapshot.confirmed, &snapshot.finalized),
+            None => (&view.confirmed, &view.finalized),
+        };
+        if confirmed.block.height != standing.height {
+            standing.confirmed_at = now();
+        }
+        api.standing.send_replace(Standing {
+            activity: view.activity,
+            serves: snapshot.is_some(),
+            height: confirmed.block.height,
+            final_height: finalized.block.height,
+            block_time: confirmed.state.time(),
+            ..standing
+        });
+        drop((view, snapshot));
+        tokio::select! {
+            Ok(()) = views.changed() => {}
+            Ok(()) = latest.changed() => {}
+        }
+    }
+}
+
+fn has_indexed(snapshot: &Snapshot, view: &View) -> bool {
+    snapshot.confirmed.block.round >= view.confirmed.block.round
+        && snapshot.finalized.block.round >= view.finalized.block.round
+}
+
+/// Wraps the routes that read the chain.
+pub(super) async fn guard(
+    api: App,
+    Query(demand): Query<Demand>,
+    request: Request,
+    next: Next,
+) -> Reply {
+    let standing = await_demand(&api, demand).await?;
+    let health = standing.health();
+    let response = next.run(request).await;
+    if !standing.is_cut_off() {
+        return Ok(response);
+    }
+    if response.status() == StatusCode::NOT_FOUND {
+        standing.require_current()?;
+    }
+    mark_stale(response, health.age_ms).await
+}
+
+/// Waits for as long as the node comes closer to meeting `demand`. If word of the chain has just
+/// ceased, what the node has is the latest that it can know, until that is stale.
+async fn await_demand(api: &Api, demand: Demand) -> Reply<Standing> {
+    let (came, mut watch) = (now(), api.standing.subscribe());
+    let gap = Duration::from_millis(word_gap_ms(&api.genesis.genesis.params));
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let standing = *watch.borrow_and_update();
+        let met = standing.require(demand, came).map(|()| standing);
+        if met.is_ok() || !standing.serves || standing.is_cut_off() || Instant::now() >= deadline {
+            return met;
+        }
+        let news =
+            watch.wait_for(|it| it.as_of != standing.as_of || it.require(demand, came).is_ok());
+        if timeout(gap, news).await.is_err() {
+            api.standing.send_modify(|it| it.is_quiet |= it.as_of == standing.as_of);
+        }
+    }
+}
+
+/// Adds `stale` and `age_ms` to a JSON object, for those who read no headers.
+async fn mark_stale(response: Response, age_ms: u64) -> Reply {
+    if response.headers().get(CONTENT_TYPE).is_none_or(|it| it != "application/json") {
+        return Ok(response);
+    }
+    let (mut parts, body) = response.into_parts();
+    let object = axum::body::to_bytes(body, usize::MAX).await.map_err(Refused::internal)?;
+    let mark = format!(r#"{{"stale":true,"age_ms":{age_ms},"#);
+    parts.headers.remove(CONTENT_LENGTH);
+    Ok(Response::from_parts(parts, Body::from([mark.as_bytes(), &object[1..]].concat())))
+}
+
+/// Says in a reply's headers what it rests on. `before` is from when the request came, and the
+/// heights are from afterwards, so that neither flatters the reply.
+pub(super) fn label(api: &Api, before: Health, headers: &mut HeaderMap) {
+    let after = api.standing().health();
+    let heights =
+        api.history.latest().map(|it| (it.height(Level::Confirmed), it.height(Level::Final)));
+    let (height, final_height) = heights.unwrap_or((after.height, after.final_height));
+    // A request that waited for the node to be current was answered from what came then.
+    let Health { age_ms, stale, .. } = if before.stale { after } else { before };
+    headers.insert(header::CHAIN, api.chain_header.clone());
+    headers.insert(header::HEIGHT, height.0.into());
+    headers.insert(header::FINAL_HEIGHT, final_height.0.into());
+    headers.insert(header::AGE_MS, age_ms.into());
+    if stale {
+        headers.insert(header::STALE, HeaderValue::from_static("true"));
+    }
+}
+
+/// Says once for all the routes that read the chain what [`guard`] adds to them.
+pub(super) fn document(mut reads: OpenApiRouter<Arc<Api>>) -> OpenApiRouter<Arc<Api>> {
+    for item in reads.get_openapi_mut().paths.paths.values_mut() {
+        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+            let demands = Demand::into_params(|| None).into_iter().map(Into::into);
+            operation.parameters.get_or_insert_default().extend(demands);
+        }
+    }
+    reads
+}

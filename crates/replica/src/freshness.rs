@@ -1,0 +1,217 @@
+//! How old a node's knowledge of the chain may be.
+//!
+//! A peer's *word* says that at some moment the chain had come no further than certain blocks. Every
+//! confirmed block is known to a majority. So a node that has reached the blocks in the words of a
+//! majority lacks nothing that was confirmed before the oldest of them. A follower has only its
+//! upstream's word, which carries the age of the upstream's own knowledge.
+//!
+//! A word is dated by an echo of this node's own clock, and never by when it arrives: after a pause
+//! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the wall
+//! clock, which runs while the process or its machine is stopped.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Params, Round, Timestamp};
+
+use crate::Peer;
+use crate::limits::heartbeat_ms;
+
+/// The most words of one peer that are kept until their blocks are reached.
+const MAX_UNREACHED: usize = 8;
+
+/// Knowledge that is older than this is stale.
+pub fn window_ms(params: &Params) -> u64 {
+    params.block_time_ms.saturating_mul(3).max(3_000)
+}
+
+/// A node that is in touch with the chain gets newer word at least this often.
+pub fn word_gap_ms(params: &Params) -> u64 {
+    2 * heartbeat_ms(params)
+}
+
+/// When a node last knew for certain that it lacked nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
+pub enum AsOf {
+    /// Not since it started.
+    #[default]
+    Never,
+    /// Then, by its own wall clock.
+    Time(Timestamp),
+    /// It is the only producer, so nothing happens without it.
+    Always,
+}
+
+impl AsOf {
+    /// How long ago that is.
+    pub fn age_ms(self, now: Timestamp) -> Option<u64> {
+        match self {
+            Self::Never => None,
+            Self::Time(time) => Some(now.ms_since(time)),
+            Self::Always => Some(0),
+        }
+    }
+}
+
+/// The rounds of a confirmed and a final block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reach {
+    pub(crate) confirmed: Round,
+    pub(crate) finalized: Round,
+}
+
+impl Reach {
+    fn covers(self, other: Self) -> bool {
+        self.confirmed >= other.confirmed && self.finalized >= other.finalized
+    }
+}
+
+/// As far as the sender knows, the chain had come no further than `reach`, `age_ms` ago.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Word {
+    pub(crate) reach: Reach,
+    pub(crate) age_ms: u64,
+}
+
+/// What two linked nodes exchange to date their knowledge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pulse {
+    /// The sender's clock.
+    stamp: Timestamp,
+    /// The receiver's last stamp, plus no more than the time that has passed since it arrived.
+    echo: Option<Timestamp>,
+    word: Option<Word>,
+}
+
+/// What one peer has said.
+#[derive(Debug, Default)]
+struct Witness {
+    /// Its last stamp, and this node's uptime when that came.
+    stamp: Option<(Timestamp, u64)>,
+    /// The date of its last word.
+    heard: Option<Timestamp>,
+    /// The date of its last word whose blocks this node has.
+    reached: Option<Timestamp>,
+    unreached: VecDeque<(Timestamp, Reach)>,
+}
+
+/// The dates up to which enough peers have given their word.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Dates {
+    pub(crate) heard: Option<Timestamp>,
+    pub(crate) reached: Option<Timestamp>,
+}
+
+/// The words of a node's peers.
+#[derive(Debug, Default)]
+pub(crate) struct Witnesses(BTreeMap<Peer, Witness>);
+
+impl Witnesses {
+    /// The pulse to send to `peer` now.
+    pub(crate) fn pulse(
+        &self,
+        peer: Peer,
+        now: Timestamp,
+        uptime_ms: u64,
+        word: Option<Word>,
+    ) -> Pulse {
+        let stamp = self.0.get(&peer).and_then(|witness| witness.stamp);
+        let echo = stamp.map(|(stamp, came_ms)| stamp.after_ms(uptime_ms - came_ms));
+        Pulse { stamp: now, echo, word }
+    }
+
+    /// Takes in a pulse, and its word if that `counts`. Returns whether the sender needs an answer
+    /// before it can date anything.
+    pub(crate) fn hear(
+        &mut self,
+        peer: Peer,
+        pulse: Pulse,
+        counts: bool,
+        now: Timestamp,
+        uptime_ms: u64,
+    ) -> bool {
+        let witness = self.0.entry(peer).or_default();
+        let is_new = witness.stamp.replace((pulse.stamp, uptime_ms)).is_none();
+        if let (Some(echo), Some(word), true) = (pulse.echo, pulse.word, counts) {
+            let date = Timestamp(echo.min(now).0.saturating_sub(word.age_ms));
+            witness.heard = Some(date);
+            let is_full = witness.unreached.len() == MAX_UNREACHED;
+            witness.unreached.pop_back_if(|(_, reach)| is_full || *reach == word.reach);
+            witness.unreached.push_back((date, word.reach));
+        }
+        is_new || pulse.echo.is_none()
+    }
+
+    /// Forgets the peers that are not `linked`.
+    pub(crate) fn retain(&mut self, linked: impl Fn(&Peer) -> bool) {
+        self.0.retain(|peer, _| linked(peer));
+    }
+
+    /// The dates that `needed` peers vouch for, when this node has come as far as `ours`.
+    pub(crate) fn dates(&mut self, ours: Reach, needed: usize) -> Dates {
+        for witness in self.0.values_mut() {
+            if let Some(last) = witness.unreached.iter().rposition(|(_, it)| ours.covers(*it)) {
+                witness.reached = witness.unreached.drain(..=last).next_back().map(|(at, _)| at);
+            }
+        }
+        let vouched = |date: fn(&Witness) -> Option<Timestamp>| {
+            let mut dates: Vec<_> = self.0.values().filter_map(date).collect();
+            let place = dates.len().checked_sub(needed)?;
+            Some(*dates.select_nth_unstable(place).1)
+        };
+        Dates { heard: vouched(|it| it.heard), reached: vouched(|it| it.reached) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_types::ProducerId;
+
+    use super::*;
+
+    const ME: Peer = Peer::Producer(ProducerId(0));
+
+    fn reach(round: u64) -> Reach {
+        Reach { confirmed: Round(round), finalized: Round(round) }
+    }
+
+    /// Has a peer, whose clock is an hour fast, get a pulse sent at `asked`, and answer 100 ms later
+    /// that it is at `round`. The answer is read at `read`.
+    fn exchange(ours: &mut Witnesses, peer: u16, asked: u64, round: u64, read: u64) {
+        let (peer, mut theirs) = (Peer::Producer(ProducerId(peer)), Witnesses::default());
+        let (ask, clock) = (ours.pulse(peer, Timestamp(asked), 0, None), asked + 3_600_000);
+        assert!(theirs.hear(ME, ask, true, Timestamp(clock), 7));
+        let word = Some(Word { reach: reach(round), age_ms: 0 });
+        let answer = theirs.pulse(ME, Timestamp(clock + 100), 107, word);
+        ours.hear(peer, answer, true, Timestamp(read), 0);
+    }
+
+    #[test]
+    fn a_word_that_lay_in_a_socket_is_as_old_as_when_it_was_given() {
+        let mut ours = Witnesses::default();
+        exchange(&mut ours, 1, 1_000, 5, 61_000);
+        assert_eq!(ours.dates(reach(5), 1).reached, Some(Timestamp(1_100)));
+    }
+
+    #[test]
+    fn a_word_counts_only_once_its_blocks_are_reached() {
+        let mut ours = Witnesses::default();
+        (1..=20).for_each(|round| exchange(&mut ours, 1, round * 1_000, round, 30_000));
+        let heard = Some(Timestamp(20_100));
+        assert_eq!(ours.dates(reach(0), 1), Dates { heard, reached: None });
+        assert_eq!(ours.dates(reach(3), 1).reached, Some(Timestamp(3_100)));
+        let unsaved = Reach { confirmed: Round(20), finalized: Round(4) };
+        assert_eq!(ours.dates(unsaved, 1).reached, Some(Timestamp(4_100)));
+        assert_eq!(ours.dates(reach(20), 1).reached, heard);
+    }
+
+    #[test]
+    fn the_oldest_of_the_needed_words_decides_and_one_wild_claim_holds_nothing_up() {
+        let mut ours = Witnesses::default();
+        for (peer, asked, round) in [(1, 1_000, 5), (2, 2_000, 5), (3, 3_000, 5), (4, 4_000, 999)] {
+            exchange(&mut ours, peer, asked, round, 5_000);
+        }
+        assert_eq!(ours.dates(reach(5), 2).reached, Some(Timestamp(2_100)));
+        assert_eq!(ours.dates(reach(5), 4).reached, None);
+    }
+}
