@@ -84,6 +84,48 @@ pub enum JsonAction {
         #[schema(value_type = schema::Number)]
         nonce: Nonce,
     },
+    /// Raises what the sender's waiting or running call has prepaid. It lowers nothing.
+    TopUp {
+        /// The call's nonce.
+        #[schema(value_type = schema::Number)]
+        nonce: Nonce,
+        /// The units that it is to have in all.
+        #[schema(value_type = schema::Number)]
+        max_units: Units,
+        /// The tip that it is to pay for each of its units, those already used included.
+        #[schema(value_type = schema::Amount)]
+        tip: Amount,
+    },
+    /// Ends a computation by its contract's authority. A board's members each send one.
+    Stop {
+        /// The contract that it locks.
+        #[schema(value_type = schema::Address)]
+        contract: Address,
+        /// The id of its call.
+        #[schema(value_type = schema::Hex)]
+        computation: TxId,
+    },
+    /// Keeps a place, and a share of each block, for a group of contracts. Only the steward may.
+    Reserve {
+        /// The contracts.
+        #[schema(value_type = Vec<schema::Address>)]
+        contracts: Vec<Address>,
+    },
+    /// Ends a reservation. Only the steward may.
+    Unreserve {
+        /// Any of its contracts.
+        #[schema(value_type = schema::Address)]
+        contract: Address,
+    },
+    /// Hands on a contract's authority. Only an account that holds it may.
+    SetAuthority {
+        /// The contract.
+        #[schema(value_type = schema::Address)]
+        contract: Address,
+        /// An account, a contract whose board then decides, or nobody.
+        #[schema(value_type = Option<schema::Address>)]
+        authority: Option<Address>,
+    },
 }
 
 impl From<&Transaction> for JsonTransaction {
@@ -96,6 +138,13 @@ impl From<&Transaction> for JsonTransaction {
                 JsonAction::Call { contract, method, input: Bytes(input), value, max_units, tip }
             }
             Action::Cancel { nonce } => JsonAction::Cancel { nonce },
+            Action::TopUp { nonce, max_units, tip } => JsonAction::TopUp { nonce, max_units, tip },
+            Action::Stop { contract, computation } => JsonAction::Stop { contract, computation },
+            Action::Reserve { contracts } => JsonAction::Reserve { contracts },
+            Action::Unreserve { contract } => JsonAction::Unreserve { contract },
+            Action::SetAuthority { contract, authority } => {
+                JsonAction::SetAuthority { contract, authority }
+            }
         };
         Self { chain, sender, nonce, expires, action, signature: transaction.claim().signature }
     }
@@ -112,6 +161,13 @@ impl JsonTransaction {
                 Action::Call(Call { contract, method, input: input.0, value, max_units, tip })
             }
             JsonAction::Cancel { nonce } => Action::Cancel { nonce },
+            JsonAction::TopUp { nonce, max_units, tip } => Action::TopUp { nonce, max_units, tip },
+            JsonAction::Stop { contract, computation } => Action::Stop { contract, computation },
+            JsonAction::Reserve { contracts } => Action::Reserve { contracts },
+            JsonAction::Unreserve { contract } => Action::Unreserve { contract },
+            JsonAction::SetAuthority { contract, authority } => {
+                Action::SetAuthority { contract, authority }
+            }
         };
         (Body { chain, sender, nonce, expires, action }, signature)
     }
@@ -188,6 +244,11 @@ mod tests {
             Action::Deploy { code: vec![1, 2], reads: vec![address] },
             Action::Call(call),
             Action::Cancel { nonce: Nonce(u64::MAX) },
+            Action::TopUp { nonce: Nonce(1), max_units: Units(2), tip: amount },
+            Action::Stop { contract: address, computation: TxId([4; 32]) },
+            Action::Reserve { contracts: vec![address] },
+            Action::Unreserve { contract: address },
+            Action::SetAuthority { contract: address, authority: None },
         ] {
             let (chain, expires) = (ChainId([7; 16]), Some(Timestamp(5)));
             let body = Body { chain, sender: address, nonce: Nonce(3), expires, action };

@@ -1,16 +1,18 @@
-//! Keeps of a module's custom sections only the interface and readable names of its functions.
+//! Keeps of a module's custom sections only those that nodes read, and readable names of its functions.
 //!
 //! Every call pays for the module's size, and a failure's stack shows the names as they are here.
 
-use marrowgate_abi::SECTION;
 use wasm_encoder::{Module, NameMap, NameSection, RawSection};
 use wasmparser::{KnownCustom, Name, NameSectionReader, Parser, Payload, Result};
+
+/// The interface, and what a module declares to the ledger.
+const OUR_SECTIONS: &str = "marrowgate.";
 
 pub(crate) fn tidy(wasm: &[u8]) -> Result<Vec<u8>> {
     let mut module = Module::new();
     for payload in Parser::new(0).parse_all(wasm) {
         match payload? {
-            Payload::CustomSection(custom) if custom.name() != SECTION => {
+            Payload::CustomSection(custom) if !custom.name().starts_with(OUR_SECTIONS) => {
                 if let KnownCustom::Name(names) = custom.as_known() {
                     module.section(&readable(names)?);
                 }
@@ -42,6 +44,8 @@ fn readable(names: NameSectionReader<'_>) -> Result<NameSection> {
 
 #[cfg(test)]
 mod tests {
+    use marrowgate_abi::SECTION;
+
     use super::*;
 
     #[test]

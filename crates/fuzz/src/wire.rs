@@ -10,7 +10,7 @@ use marrowgate_replica::{
     Config, Header, HeldBatch, Message, Peer, Place, Replica, Request, Response, Status, Verifier,
 };
 use marrowgate_types::{
-    Batch, BatchKind, Block, Certificate, Genesis, Hash, Height, Phase, ProducerId, Round,
+    Batch, BatchKind, Block, Certificate, Genesis, Hash, Height, Phase, ProducerId, Round, Rules,
     SecretKey, Signature, encode,
 };
 
@@ -29,7 +29,16 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let batch = HeldBatch::new(Batch::new(producer, BatchKind::Ordinary, sample_transactions()));
     let (round, height, parent, time) = (Round(1), Height(1), genesis.hash(), genesis.time);
     let (continuations, batches) = (Vec::new(), vec![batch.hash()]);
-    let block = Arc::new(Block { round, height, parent, time, producer, continuations, batches });
+    let block = Arc::new(Block {
+        rules: Rules::CURRENT,
+        round,
+        height,
+        parent,
+        time,
+        producer,
+        continuations,
+        batches,
+    });
     let (subject, signatures) = (block.reference(Hash::ZERO), vec![(producer, Signature::ZERO)]);
     let certificate = Arc::new(Certificate { phase: Phase::Finalize, block: subject, signatures });
     let (proof, vote) = (Some(certificate.clone()), certificate.votes().next().unwrap());

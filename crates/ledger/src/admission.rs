@@ -81,7 +81,8 @@ impl Admission {
     /// The most that the transaction takes from its sender's balance, of which `reserved` is
     /// spoken for, or why to refuse it.
     ///
-    /// A cancel of an open call takes nothing, because it pays out of the refund. A deployment's
+    /// A cancel of an open call takes nothing, because it pays out of the refund. Any other runs
+    /// before the transaction that it names, and so may use what is reserved. A deployment's
     /// module is validated, which takes milliseconds.
     pub fn admit(
         &mut self,
@@ -93,13 +94,15 @@ impl Admission {
         if let Err(refusal) = check_chain(ledger.chain(), transaction) {
             return Ok(Err(refusal));
         }
-        let Some(bill) = Bill::of(ledger.params(), &mut self.world, transaction)? else {
+        let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
         };
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
         }
         let Some(needed) = bill.total else { return Ok(Err(Refusal::AmountOverflow)) };
+        let is_cancel = matches!(body.action, Action::Cancel { .. });
+        let reserved = if is_cancel { Amount::ZERO } else { reserved };
         let accounts = &mut self.world.accounts;
         if accounts.row(body.sender)?.base.saturating_sub(reserved) < needed {
             let available = accounts.balance(body.sender)?.saturating_sub(reserved);

@@ -5,13 +5,17 @@
 //! Each part has a budget of its own, so none can crowd out another. Calls get theirs as shares of
 //! the block's effort.
 
-use marrowgate_types::{Action, Amount, Continuation, Fuel, Timestamp, Transaction};
+use marrowgate_types::{
+    Action, Address, Amount, Continuation, Fuel, Rules, Timestamp, Transaction,
+};
 
-use crate::contracts::HeldCode;
+use crate::contracts::{BadModule, HeldCode, Modules};
 use crate::costs::TRANSFER;
 use crate::effort::{Effort, Efforts, OWED_RELEASES, PLACES_SHARE, RELEASE_SHARE};
+use crate::prepaid::Prepaid;
+use crate::terms::Standing;
 use crate::world::World;
-use crate::{Ledger, Outcome, Result, State};
+use crate::{Fault, Ledger, Outcome, Result, State, rules1, rules2};
 
 /// A first run can write to every page of its memory, and pays nothing for their hashing. This is
 /// 64 MiB, or 32 pages for each of 500 computations that start together.
@@ -41,10 +45,28 @@ impl std::fmt::Debug for Begun {
     }
 }
 
+/// The code that a deployment stores, and the contract's standing.
+pub(crate) type Accepted<'a> = std::result::Result<(&'a [u8], Option<Standing>), BadModule>;
+
+/// What differs between versions of the rules.
+pub(crate) struct Rulebook {
+    /// Brings the parent's state to these rules.
+    pub(crate) enter: fn(&mut Block) -> Result<()>,
+    /// All that follows once the block's time and transactions are known.
+    pub(crate) finish: fn(&mut Block, Vec<&Transaction>) -> Result<()>,
+    /// Judges a module, given the contract's address and its deployer.
+    pub(crate) accept: for<'a> fn(&Modules, &'a [u8], Address, Address) -> Accepted<'a>,
+    /// Runs or parks a call that a block holds for the first time.
+    pub(crate) hold: fn(&mut Block, Prepaid, &[u8]) -> Result<()>,
+}
+
 /// A block while it is applied.
 #[derive(Clone)]
 pub(crate) struct Block {
     pub(crate) ledger: Ledger,
+    pub(crate) rulebook: &'static Rulebook,
+    /// The time of the block before it, unless that is the genesis.
+    pub(crate) parent_time: Option<Timestamp>,
     pub(crate) world: World,
     pub(crate) outcome: Outcome,
     /// What the fee account gets when the block ends.
@@ -66,9 +88,20 @@ impl Ledger {
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
     /// Its time is not known yet, so those calls see the earliest that it may have.
     pub fn begin_block(&self, parent: &State) -> Result<Begun> {
-        let params = self.params();
+        self.begin_under(Rules::CURRENT, parent)
+    }
+
+    /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.
+    pub fn begin_under(&self, rules: Rules, parent: &State) -> Result<Begun> {
+        if rules < parent.rules() {
+            return Err(Fault::Corrupt("version of the rules"));
+        }
+        let rulebook = if rules == Rules::FIRST { &rules1::RULEBOOK } else { &rules2::RULEBOOK };
+        let params = parent.params();
         let mut block = Block {
             ledger: self.clone(),
+            rulebook,
+            parent_time: (parent.height().0 > 0).then(|| parent.time()),
             world: parent.world(),
             outcome: Outcome::default(),
             fees: Amount::ZERO,
@@ -79,6 +112,7 @@ impl Ledger {
             owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         };
+        (rulebook.enter)(&mut block)?;
         block.world.height = parent.height().next();
         block.world.time = params.next_slot_start(parent.time());
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
@@ -105,12 +139,18 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.block.clone();
         block.world.time = time;
-        let transactions = Vec::from_iter(transactions);
-        block.effort.spend(Effort::of_handling(transactions.iter().map(|it| it.handling()).sum()));
-        block.effort.offer_one_in(1);
-        block.apply_all(&transactions)?;
-        block.release(block.owed_releases)?;
+        (block.rulebook.finish)(&mut block, Vec::from_iter(transactions))?;
         block.seal()
+    }
+
+    /// Runs a valid block again, under the rules that it names.
+    pub fn run_block<'a>(
+        &self,
+        parent: &State,
+        block: &marrowgate_types::Block,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(State, Outcome)> {
+        self.finish_block(&self.begin_under(block.rules, parent)?, block.time, transactions)
     }
 }
 
@@ -124,6 +164,13 @@ fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = [u8; 32]> 
 }
 
 impl Block {
+    pub(crate) fn run_transactions(&mut self, transactions: &[&Transaction]) -> Result<()> {
+        self.effort.spend(Effort::of_handling(transactions.iter().map(|it| it.handling()).sum()));
+        self.effort.offer_one_in(1);
+        self.apply_all(transactions)?;
+        self.release(self.owed_releases)
+    }
+
     fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
         self.world.accounts.rows.prefetch(accounts_of(transactions).collect())?;
         self.outcome.receipts.reserve(transactions.len());

@@ -16,7 +16,7 @@ use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
-use crate::{Cause, Entry, Failure, Fault, Kind, Receipt, Result, Status};
+use crate::{Cause, Entry, Failure, Kind, Receipt, Result, Status};
 
 /// What came of a call's first run.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,8 +63,8 @@ impl Block {
         granted: bool,
     ) -> Result<FirstRun> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
-        let started = Execution::start(&mut self.world, &call.request(input), |row| {
-            self.code.module(self.ledger.modules(), row, &mut self.effort)
+        let started = Execution::start(&mut self.world, &call.request(input), |code| {
+            self.code.module(self.ledger.modules(), code, &mut self.effort)
         })?;
         let mut execution = match started {
             Ok(execution) => execution,
@@ -86,7 +86,7 @@ impl Block {
         self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
         self.free_places = if self.pages_to_freeze == 0 { 0 } else { self.free_places - 1 };
         let group = self.world.schedule.join();
-        self.freeze(call.clone(), group, progress, execution)?;
+        self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
         self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
         self.world.open_calls.set(call.key(), Some(Location::Running { contract: call.contract }));
         self.report(call, Entry::Included, Status::Running, progress);
@@ -97,15 +97,17 @@ impl Block {
     /// that the step took.
     pub(crate) fn step(&mut self, live: Live, offer: Fuel) -> Result<(Option<Hash>, Fuel)> {
         let row = self.world.contract(live.call.contract)?;
-        let module = self.code.module(self.ledger.modules(), row, &mut self.effort)?;
-        let mut execution = Execution::thaw(&module, &live.frozen)?;
+        let mut execution = Execution::thaw(&live.frozen, |hash| {
+            self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
+        })?;
         let ending = execution.run(offer, live.call.max_units)?;
         let (steps, fuel) = (live.progress.steps + 1, execution.fuel_used());
         self.ledger.in_step(live.call.id, steps);
         let progress = Progress { steps, fuel, ..live.progress };
         let taken = fuel - live.progress.fuel;
         let Some(ending) = ending else {
-            return Ok((Some(self.freeze(live.call, live.group, progress, execution)?), taken));
+            let hash = self.freeze(live.call, live.group, live.stoppers, progress, execution)?;
+            return Ok((Some(hash), taken));
         };
         self.unlock(&live)?;
         let mut host = execution.host;
@@ -117,11 +119,11 @@ impl Block {
     }
 
     /// Ends the sender's open call with this nonce, if there is one, and gives its id.
-    pub(crate) fn cancel_call(
+    pub(crate) fn interrupt(
         &mut self,
         sender: Address,
         nonce: Nonce,
-        by: TxId,
+        cause: Cause,
     ) -> Result<Option<TxId>> {
         let key = numbered(sender, nonce.0);
         let (call, progress, layer) = match self.world.open_calls.get(key)?.copied() {
@@ -133,13 +135,15 @@ impl Block {
                 (parked.call, Progress::default(), None)
             }
             Some(Location::Running { contract }) => {
-                let live = self.world.schedule.rows.get(contract.0)?.cloned();
-                let live = live.ok_or(Fault::Corrupt("open call"))?;
+                let live = self.world.schedule.live(contract)?.clone();
+                if let Some(standing) = &mut self.world.contract_mut(contract)?.standing {
+                    standing.cancels += 1;
+                }
                 self.unlock(&live)?;
                 (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
             }
         };
-        self.fail(&call, Entry::Updated, progress, layer, Cause::Cancelled { by }.into())?;
+        self.fail(&call, Entry::Updated, progress, layer, cause.into())?;
         Ok(Some(call.id))
     }
 
@@ -156,6 +160,7 @@ impl Block {
         &mut self,
         call: Prepaid,
         group: Group,
+        stoppers: Vec<Address>,
         progress: Progress,
         mut execution: Execution,
     ) -> Result<Hash> {
@@ -164,7 +169,7 @@ impl Block {
         let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
         let (contract, frozen) = (call.contract, execution.freeze()?);
         let hash = frozen.root();
-        let live = Live { call, progress, last_step, transfers, group, frozen };
+        let live = Live { call, progress, last_step, transfers, group, frozen, stoppers };
         self.world.schedule.rows.set(contract.0, Some(live));
         Ok(hash)
     }
@@ -187,8 +192,7 @@ impl Block {
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
-        let row = self.world.contracts.slot(call.contract.0)?.as_mut();
-        row.ok_or(Fault::Corrupt("contract address"))?.storage = stores.into_own()?;
+        self.world.contract_mut(call.contract)?.storage = stores.into_own()?;
         let accounts = &mut self.world.accounts;
         accounts.credit(call.contract, call.value)?;
         accounts.debit(call.contract, effects.paid)?;
@@ -228,9 +232,9 @@ impl Block {
         status: Status,
         progress: Progress,
     ) -> Result<&mut Receipt> {
-        let (params, used) = (self.ledger.params(), progress.fuel.to_units());
-        self.fees += call.cost(params, used);
-        self.world.accounts.credit(call.sender, call.cost(params, call.max_units - used))?;
+        let (genesis, used) = (self.ledger.genesis(), progress.fuel.to_units());
+        self.fees += call.cost(genesis, used);
+        self.world.accounts.credit(call.sender, call.cost(genesis, call.max_units - used))?;
         Ok(self.report(call, entry, status, progress))
     }
 
@@ -241,6 +245,6 @@ impl Block {
         status: Status,
         progress: Progress,
     ) -> &mut Receipt {
-        self.outcome.receipts.push_mut(call.receipt(self.ledger.params(), entry, status, progress))
+        self.outcome.receipts.push_mut(call.receipt(self.ledger.genesis(), entry, status, progress))
     }
 }

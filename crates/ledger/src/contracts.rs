@@ -5,15 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_state::{Blob, Tree, Value};
-use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params, encode};
-use marrowgate_vm::{Limits, LoadError, Module};
+use marrowgate_state::{Blob, Store, Tree, Value};
+use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params};
+use marrowgate_vm::{Import, Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
 use crate::effort::Efforts;
 use crate::host::IMPORTS;
-use crate::table::{Row, decode};
+use crate::table::{Row, decode_grown, encode_grown};
+use crate::terms::{BoardPlace, Standing};
 use crate::{Fault, Result};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -27,34 +27,73 @@ const HELD_BYTES_PER_BYTE: usize = 128;
 
 /// Why a module cannot be deployed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error(transparent)]
-pub struct BadModule(#[from] LoadError);
+pub enum BadModule {
+    /// It is not a module that the interpreter takes.
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    /// What it declares to the ledger cannot be read.
+    #[error("its custom section `{0}` is malformed, or is declared twice")]
+    Section(&'static str),
+}
 
-/// What a deployment fixes for ever.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Deployment {
-    pub(crate) deployer: Address,
-    pub(crate) code_hash: Hash,
-    pub(crate) code_bytes: u64,
-    pub(crate) reads: Vec<Address>,
+/// A module as the state holds it.
+#[derive(Clone)]
+pub(crate) struct Code {
+    pub(crate) hash: Hash,
+    pub(crate) bytes: u64,
+    pub(crate) blob: Blob,
+}
+
+impl Code {
+    pub(crate) fn new(store: &Store, code: &[u8]) -> Result<Self> {
+        Ok(Self { hash: Hash::of(code), bytes: code.len() as u64, blob: store.blob(code)? })
+    }
 }
 
 #[derive(Clone)]
 pub(crate) struct ContractRow {
-    pub(crate) deployment: Deployment,
-    pub(crate) code: Blob,
+    pub(crate) deployer: Address,
+    pub(crate) reads: Vec<Address>,
+    pub(crate) code: Code,
     /// What has landed. A computation writes to a copy.
     pub(crate) storage: Tree,
+    /// Every row has one from rules 2 on.
+    pub(crate) standing: Option<Standing>,
+    /// The code that `code` replaced, for a call that had pinned it.
+    pub(crate) former: Option<Code>,
+}
+
+impl ContractRow {
+    /// The code that a call has pinned.
+    pub(crate) fn pinned(&self, hash: Hash) -> Result<&Code> {
+        let mut known = [&self.code].into_iter().chain(&self.former);
+        known.find(|code| code.hash == hash).ok_or(Fault::Corrupt("code hash"))
+    }
+
+    pub(crate) fn cancels(&self) -> u64 {
+        self.standing.as_ref().map_or(0, |standing| standing.cancels)
+    }
 }
 
 impl Row for ContractRow {
     fn to_value(&self) -> Value {
-        Value::new(encode(&self.deployment)).with_blob(&self.code).with_tree(&self.storage)
+        let Self { deployer, reads, code, storage, standing, former } = self;
+        let replaced = former.as_ref().map(|former| (former.hash, former.bytes));
+        let added = standing.as_ref().map(|standing| (standing, replaced));
+        let value = Value::new(encode_grown(&(deployer, code.hash, code.bytes, reads), added));
+        let value = value.with_blob(&code.blob).with_tree(storage);
+        former.iter().fold(value, |value, former| value.with_blob(&former.blob))
     }
 
     fn from_value(value: &Value) -> Result<Self> {
-        let deployment = decode(&value.bytes)?;
-        Ok(Self { deployment, code: value.blob(0)?, storage: value.tree(1)? })
+        let ((deployer, hash, bytes, reads), added) = decode_grown(&value.bytes)?;
+        let (standing, replaced): (_, Option<Option<_>>) = added.unzip();
+        let former = match replaced.flatten() {
+            Some((hash, bytes)) => Some(Code { hash, bytes, blob: value.blob(2)? }),
+            None => None,
+        };
+        let (code, storage) = (Code { hash, bytes, blob: value.blob(0)? }, value.tree(1)?);
+        Ok(Self { deployer, reads, code, storage, standing, former })
     }
 }
 
@@ -80,13 +119,25 @@ impl Modules {
         Self { limits: Limits { max_memory_bytes }, cache }
     }
 
-    pub(crate) fn load(&self, code: &[u8]) -> std::result::Result<Module, BadModule> {
-        Ok(Module::load(code, &self.limits, &IMPORTS)?)
+    pub(crate) fn load(
+        &self,
+        code: &[u8],
+        imports: &[Import],
+    ) -> std::result::Result<Module, BadModule> {
+        Ok(Module::load(code, &self.limits, imports)?)
     }
 
-    pub(crate) fn of(&self, contract: &ContractRow) -> Result<Module> {
-        self.cache.get_or_insert_with(&contract.deployment.code_hash, || {
-            self.load(&contract.code.read()?).map_err(|_| Fault::Corrupt("module"))
+    pub(crate) fn board_of(
+        &self,
+        module: &Module,
+    ) -> std::result::Result<Option<BoardPlace>, BadModule> {
+        BoardPlace::declared(module).map_err(BadModule::Section)
+    }
+
+    /// Code that was deployed. Imports are only ever added, so one list serves all rules.
+    pub(crate) fn of(&self, code: &Code) -> Result<Module> {
+        self.cache.get_or_insert_with(&code.hash, || {
+            self.load(&code.blob.read()?, &IMPORTS).map_err(|_| Fault::Corrupt("module"))
         })
     }
 }
@@ -103,18 +154,18 @@ impl HeldCode {
     pub(crate) fn module(
         &mut self,
         modules: &Modules,
-        contract: &ContractRow,
+        code: &Code,
         effort: &mut Efforts,
     ) -> Result<Module> {
-        let Deployment { code_hash, code_bytes, .. } = contract.deployment;
+        let (code_hash, code_bytes) = (code.hash, code.bytes);
         if let Some(held) = self.modules.get(&code_hash) {
-            return held.clone().map_or_else(|| modules.of(contract), Ok);
+            return held.clone().map_or_else(|| modules.of(code), Ok);
         }
         effort.spend_on_loading(code_bytes);
         if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
             *self = Self::default();
         }
-        let module = modules.of(contract)?;
+        let module = modules.of(code)?;
         let is_small = module.heap_bytes() <= HELD_BYTES_PER_BYTE * code_bytes as usize;
         self.code_bytes += code_bytes;
         self.modules.insert(code_hash, is_small.then(|| module.clone()));

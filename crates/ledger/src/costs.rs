@@ -42,11 +42,11 @@ impl Price {
     }
 }
 
-/// `input`, `context`, `iter_close`, and a view's `output`.
+/// `input`, `context`, `origin`, `iter_close`, and a view's `output`.
 pub const COPY: Price = Price::new(20, 1);
 /// `output`, `fail` and `event`. Every node keeps these bytes in a receipt.
 pub const RECORD: Price = Price::new(100, 400);
-/// `storage_get`, `iter_open`, `snapshot_open`, and `iter_next` on the contract's own storage,
+/// `storage_get`, `iter_open`, `snapshot_open`, `is_contract`, `halt_at`, and `iter_next` on the contract's own storage,
 /// where any write makes the iterator look its place up again.
 pub const READ: Price = Price::new(1_000, 4);
 /// `iter_next` on a snapshot.

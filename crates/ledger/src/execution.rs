@@ -4,15 +4,18 @@
 //! result, writes and fuel are the same wherever it is cut.
 
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, Fuel, Hash, Timestamp, Units, encode};
+use marrowgate_types::{Fuel, Hash, Units, encode};
 use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Page, Pages};
 
-use crate::contracts::ContractRow;
+use crate::contracts::Code;
 use crate::costs::RECORD;
 use crate::effort::Effort;
-use crate::host::{Context, Effects, Host};
+use crate::facts::Facts;
+use crate::host::{Context, Effects, Host, Origin, Outlook};
+use crate::request::Request;
 use crate::stores::Stores;
 use crate::table::decode;
+use crate::terms::Standing;
 use crate::world::World;
 use crate::{Cause, Failure, Fault, Result};
 
@@ -27,16 +30,8 @@ const START: &[u8] = b"start";
 const MACHINE: &[u8] = b"machine";
 const EFFECTS: &[u8] = b"effects";
 const STORES: &[u8] = b"stores";
-
-/// What a caller asks of a contract.
-pub(crate) struct Request<'a> {
-    pub(crate) caller: Address,
-    pub(crate) contract: Address,
-    pub(crate) method: &'a str,
-    pub(crate) input: &'a [u8],
-    pub(crate) value: Amount,
-    pub(crate) held_at: Timestamp,
-}
+/// Only a call that started under rules 2 has one.
+const OUTLOOK: &[u8] = b"outlook";
 
 /// How a call ended.
 pub(crate) type Ending = std::result::Result<(), Failure>;
@@ -78,13 +73,14 @@ impl Execution {
     pub(crate) fn start(
         world: &mut World,
         request: &Request<'_>,
-        module_of: impl FnOnce(&ContractRow) -> Result<Module>,
+        module_of: impl FnOnce(&Code) -> Result<Module>,
     ) -> Result<std::result::Result<Self, Cause>> {
-        let &Request { caller, contract, value, held_at, .. } = request;
+        let &Request { caller, nonce, contract, value, held, held_at, .. } = request;
         let Some(row) = world.contracts.get(contract.0)?.cloned() else {
             return Ok(Err(Cause::NoSuchContract { address: contract }));
         };
-        let module = module_of(&row)?;
+        let code = row.pinned(request.code_hash.unwrap_or(row.code.hash))?;
+        let (code_hash, module) = (code.hash, module_of(code)?);
         let method = module.export(request.method);
         let Some(method) = method.filter(|method| method.params() + method.results() == 0) else {
             return Ok(Err(Cause::NoSuchMethod));
@@ -94,11 +90,17 @@ impl Execution {
         };
         let pages = SavedPages(row.storage.store().tree());
         let mut trees = vec![row.storage];
-        for &named in &row.deployment.reads {
+        for &named in &row.reads {
             trees.push(world.contract(named)?.storage.clone());
         }
-        let (deployer, height, time) = (row.deployment.deployer, world.height, world.time);
+        let (deployer, height, time) = (row.deployer, world.height, world.time);
+        let outlook = row.standing.map(|Standing { cancels, .. }| {
+            let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
+            let origin = Origin { nonce, held, cancels, cancels_when_held };
+            Outlook { origin, facts: world.facts.clone() }
+        });
         let host = Host {
+            outlook,
             context: Context { caller, contract, deployer, value, balance, height, time, held_at },
             input: request.input.to_vec(),
             effects: Effects::default(),
@@ -106,21 +108,25 @@ impl Execution {
             is_view: false,
             lookups: 0,
         };
-        Ok(Ok(Self {
-            machine: Machine::start(&module, method, &[]),
-            pages,
-            code_hash: row.deployment.code_hash,
-            host,
-        }))
+        Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
     }
 
-    pub(crate) fn thaw(module: &Module, frozen: &Tree) -> Result<Self> {
+    pub(crate) fn thaw(
+        frozen: &Tree,
+        module_of: impl FnOnce(Hash) -> Result<Module>,
+    ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
+        let module = &module_of(code_hash)?;
+        let outlook = match frozen.get(OUTLOOK)? {
+            Some(it) => Some(Outlook { origin: decode(&it.bytes)?, facts: Facts(it.tree(0)?) }),
+            None => None,
+        };
         let saved = entry(frozen, MACHINE)?;
         let machine = Machine::thaw(module, &saved.blob(0)?.read()?)
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
         let host = Host {
+            outlook,
             context,
             input,
             effects: frozen_effects(frozen)?,
@@ -141,9 +147,11 @@ impl Execution {
         pages.update(dirty.collect::<Result<Vec<_>>>()?)?;
         let machine = Value::default().with_blob(&store.blob(&machine.freeze())?).with_tree(&pages);
         let mut frozen = store.tree();
+        let outlook = host.outlook.map(|it| Value::new(encode(&it.origin)).with_tree(&it.facts.0));
         frozen.update([
             (EFFECTS, Some(encode(&host.effects).into())),
             (MACHINE, Some(machine)),
+            (OUTLOOK, outlook),
             (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
             (STORES, Some(host.stores.freeze()?)),
         ])?;

@@ -58,6 +58,35 @@ pub enum Cause {
     NotUtf8,
     #[error("the contract's `mul_div` divided by zero, or its result does not fit 128 bits")]
     Arithmetic,
+    #[error("its contract's authority stopped it with transaction {by}")]
+    Stopped { by: TxId },
+    #[error("the call that it names is not open: it has ended, or no block has held it yet")]
+    NotOpen,
+    #[error("only the contract's authority may do this, and the sender is not part of it")]
+    NotAuthority,
+    #[error("only the chain's steward, {steward}, may do this")]
+    NotSteward { steward: Address },
+    #[error("{0}")]
+    CannotReserve(BadReservation),
+    #[error(
+        "the contract allows this method {cap} units, and the call needs more: send less at once, \
+         or ask its author to mark the method `long`"
+    )]
+    OverCap { cap: Units },
+}
+
+/// Why a reservation cannot be made or ended.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadReservation {
+    #[error("a reservation needs at least one contract")]
+    Empty,
+    #[error("{contract} is in another reservation: end that one first")]
+    Taken { contract: Address },
+    #[error("this chain has room for {most} reservations, and all are made: end one first")]
+    NoRoom { most: u64 },
+    #[error("{contract} is in no reservation")]
+    Absent { contract: Address },
 }
 
 impl Cause {
@@ -80,7 +109,18 @@ impl Cause {
             Self::BadHandle => "bad_handle",
             Self::NotUtf8 => "not_utf8",
             Self::Arithmetic => "arithmetic",
+            Self::Stopped { .. } => "stopped",
+            Self::NotOpen => "not_open",
+            Self::NotAuthority => "not_authority",
+            Self::NotSteward { .. } => "not_steward",
+            Self::CannotReserve(_) => "cannot_reserve",
+            Self::OverCap { .. } => "over_cap",
         }
+    }
+
+    /// Whether another transaction ended the call, and not the call's own course.
+    pub fn is_interruption(&self) -> bool {
+        matches!(self, Self::Cancelled { .. } | Self::Stopped { .. })
     }
 }
 

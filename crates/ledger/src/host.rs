@@ -5,11 +5,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ethnum::U256;
-use marrowgate_state::StateError;
-use marrowgate_types::{Address, Amount, Hash, Height, Timestamp, encode};
-use marrowgate_vm::{Guest, GuestError, Import, Interrupt};
+use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, encode};
+use marrowgate_vm::{Guest, Import, Interrupt};
 
+use crate::answer::Answer;
 use crate::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
+use crate::facts::Facts;
 use crate::layers::Credits;
 use crate::stores::{OWN_STORE, Space, Stores};
 use crate::{Cause, Event, Limit};
@@ -20,28 +21,6 @@ const MAX_MESSAGE_BYTES: u32 = 1024;
 const EVENT_OVERHEAD_BYTES: usize = 16;
 /// The result -1.
 const ABSENT: u32 = u32::MAX;
-
-/// Why a host call did not return.
-pub(crate) struct Stop(Interrupt<Cause>);
-pub(crate) type Answer<T> = Result<T, Stop>;
-
-impl From<Cause> for Stop {
-    fn from(cause: Cause) -> Self {
-        Self(Interrupt::Stop(cause))
-    }
-}
-
-impl From<GuestError> for Stop {
-    fn from(error: GuestError) -> Self {
-        Self(error.into())
-    }
-}
-
-impl From<StateError> for Stop {
-    fn from(error: StateError) -> Self {
-        Self(Interrupt::Fault(error.into()))
-    }
-}
 
 /// What is pinned when a call starts. Its encoding is what `context` writes.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -55,6 +34,21 @@ pub(crate) struct Context {
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     pub(crate) held_at: Timestamp,
+}
+
+/// Where a call comes from. Its encoding is what `origin` writes.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    pub(crate) nonce: Nonce,
+    pub(crate) held: Height,
+    pub(crate) cancels: u64,
+    pub(crate) cancels_when_held: u64,
+}
+
+/// What else is pinned when a call starts, from rules 2 on.
+pub(crate) struct Outlook {
+    pub(crate) origin: Origin,
+    pub(crate) facts: Facts,
 }
 
 /// What a call has done so far, beside its writes to storage.
@@ -72,6 +66,7 @@ pub(crate) struct Effects {
 
 /// The host's side of one call.
 pub(crate) struct Host {
+    pub(crate) outlook: Option<Outlook>,
     pub(crate) context: Context,
     pub(crate) input: Vec<u8>,
     pub(crate) effects: Effects,
@@ -117,6 +112,9 @@ imports! {
     transfer(2) -> false,
     mul_div(4) -> false,
     hash(3) -> false,
+    origin(1) -> false,
+    is_contract(1) -> true,
+    halt_at(2) -> true,
 }
 
 impl marrowgate_vm::Host for Host {
@@ -202,6 +200,31 @@ impl Host {
         let bytes = encode(&self.context);
         guest.charge(costs::COPY.of(bytes.len()))?;
         guest.write(out, &bytes)?;
+        Ok(0)
+    }
+
+    fn outlook(&self) -> &Outlook {
+        self.outlook.as_ref().expect("no module of rules 1 imports a function that needs it")
+    }
+
+    fn origin(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        let bytes = encode(&self.outlook().origin);
+        guest.charge(costs::COPY.of(bytes.len()))?;
+        guest.write(out, &bytes)?;
+        Ok(0)
+    }
+
+    fn is_contract(&mut self, [address]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::READ.base)?;
+        self.lookups += 1;
+        Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
+    }
+
+    fn halt_at(&mut self, [time, out]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::READ.base)?;
+        let time = Timestamp(u64::from_le_bytes(guest.read_array(time)?));
+        let Some(halt) = self.outlook().facts.halt_at(time)? else { return Ok(ABSENT) };
+        guest.write(out, &encode(&halt))?;
         Ok(0)
     }
 

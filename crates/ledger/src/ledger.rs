@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{ChainId, Genesis, Hash, Params, TxId};
+use marrowgate_types::{Address, ChainId, Genesis, Hash, TxId};
 
 use crate::contracts::Modules;
 use crate::world::World;
-use crate::{BadModule, Fault, Result, State};
+use crate::{BadModule, Fault, Result, State, rules2};
 
 /// Makes states from blocks. It holds no state of its own, so it serves every fork.
 #[derive(Clone)]
@@ -63,15 +63,11 @@ impl Ledger {
 
     /// Says why a deployment of this module would fail.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
-        self.modules().load(code).map(drop)
+        rules2::accept(self.modules(), code, Address([0; 32]), Address([0; 32])).map(drop)
     }
 
     pub(crate) fn chain(&self) -> ChainId {
         self.0.chain
-    }
-
-    pub(crate) fn params(&self) -> &Params {
-        &self.0.genesis.params
     }
 
     pub(crate) fn modules(&self) -> &Modules {

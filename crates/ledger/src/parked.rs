@@ -5,22 +5,34 @@
 
 use std::collections::VecDeque;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, encode};
+use marrowgate_types::Address;
 
 use crate::prepaid::Prepaid;
-use crate::table::decode;
+use crate::table::{decode, decode_grown, encode_grown};
 use crate::{Fault, Result};
 
 /// The most calls that are read before their turn. Never more are than have been taken already,
 /// so a block that visits many lines reads no more than twice what it runs.
 const READ_AHEAD: usize = 2048;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(crate) struct Parked {
     pub(crate) call: Prepaid,
     pub(crate) input: Vec<u8>,
+}
+
+impl Parked {
+    fn to_value(&self) -> Value {
+        Value::new(encode_grown(&(&self.call, &self.input), self.call.pins))
+    }
+
+    fn from_value(value: &Value) -> Result<Self> {
+        let ((call, input), pins) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
+        let mut parked = Self { call, input };
+        parked.call.pins = pins;
+        Ok(parked)
+    }
 }
 
 /// The calls are those of `tree` that are not `taken`, and then those of `back`.
@@ -39,7 +51,7 @@ pub(crate) struct Calls {
 fn read(tree: &Tree, from: u64) -> impl Iterator<Item = Result<(u64, Parked)>> + use<> {
     tree.range(&[], &from.to_be_bytes()).map(|entry| {
         let (ticket, value) = entry?;
-        Ok((u64::from_be_bytes(decode(&ticket)?), decode(&value.bytes)?))
+        Ok((u64::from_be_bytes(decode(&ticket)?), Parked::from_value(&value)?))
     })
 }
 
@@ -69,7 +81,16 @@ impl Calls {
         if let Ok(at) = self.back.binary_search_by_key(&ticket, |(ticket, _)| *ticket) {
             return Ok(self.back[at].1.clone());
         }
-        decode(&self.tree.get(&ticket.to_be_bytes())?.ok_or(Fault::Corrupt("ticket"))?.bytes)
+        Parked::from_value(&self.tree.get(&ticket.to_be_bytes())?.ok_or(Fault::Corrupt("ticket"))?)
+    }
+
+    /// Changes a call that is known to be there, and leaves it in its place.
+    pub(crate) fn replace(&mut self, ticket: u64, call: Prepaid) -> Result<()> {
+        let parked = Parked { call, ..self.get(ticket)? };
+        self.commit()?;
+        self.front.clear();
+        self.tree.insert(&ticket.to_be_bytes(), parked.to_value())?;
+        Ok(())
     }
 
     pub(crate) fn head(&mut self) -> Result<Option<&(u64, Parked)>> {
@@ -113,21 +134,22 @@ impl Calls {
         }
         let taken = self.taken.drain(..).map(|ticket| (ticket.to_be_bytes(), None));
         let joined = self.back.drain(..);
-        let joined =
-            joined.map(|(ticket, it)| (ticket.to_be_bytes(), Some(Value::new(encode(&it)))));
+        let joined = joined.map(|(ticket, it)| (ticket.to_be_bytes(), Some(it.to_value())));
         Ok(self.tree.update(taken.chain(joined))?)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use borsh::BorshDeserialize;
     use marrowgate_state::Store;
+    use marrowgate_types::encode;
     use proptest::prelude::*;
 
     use super::*;
 
     fn parked(ticket: u64) -> Parked {
-        Parked { input: encode(&ticket), ..Parked::deserialize(&mut &[0; 512][..]).unwrap() }
+        Parked { input: encode(&ticket), call: Prepaid::deserialize(&mut &[0; 512][..]).unwrap() }
     }
 
     proptest! {

@@ -5,21 +5,22 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Address, Amount, Call, Fuel, Height, Nonce, Params, Timestamp, Transaction, TxId, Units,
+    Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Rules, Timestamp, Transaction, TxId,
+    Units,
 };
 
-use crate::execution::Request;
+use crate::request::Request;
 use crate::table::numbered;
 use crate::{CallReceipt, Entry, Kind, Receipt, Status};
 
 /// The cost of `units` without a tip. The genesis keeps the price within 64 bits, so it fits.
-pub(crate) fn plain_fee(params: &Params, units: Units) -> Amount {
-    Amount(params.unit_price.0.strict_mul(units.0.into()))
+pub(crate) fn plain_fee(unit_price: Amount, units: Units) -> Amount {
+    Amount(unit_price.0.strict_mul(units.0.into()))
 }
 
 /// The attached value and the price of all of `max_units`, unless that overflows.
-pub(crate) fn reserve(params: &Params, call: &Call) -> Option<Amount> {
-    params.unit_price.checked_add(call.tip)?.checked_times(call.max_units)?.checked_add(call.value)
+pub(crate) fn reserve(unit_price: Amount, call: &Call) -> Option<Amount> {
+    unit_price.checked_add(call.tip)?.checked_times(call.max_units)?.checked_add(call.value)
 }
 
 /// How far a call has run.
@@ -28,6 +29,17 @@ pub(crate) struct Progress {
     pub(crate) started: Option<Height>,
     pub(crate) steps: u64,
     pub(crate) fuel: Fuel,
+}
+
+/// What a call pins when a block first holds it, so that no later change reaches it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pins {
+    pub(crate) unit_price: Amount,
+    /// The rules whose prices of fuel it pays. Those of rules 1 and 2 are the same.
+    pub(crate) prices: Rules,
+    pub(crate) code_hash: Hash,
+    /// Its contract's cancelled computations.
+    pub(crate) cancels: u64,
 }
 
 /// A call, without its input, whose [`reserve`] has been taken.
@@ -43,8 +55,12 @@ pub(crate) struct Prepaid {
     pub(crate) tip: Amount,
     /// What it paid for when a block first held it.
     entry_units: Units,
-    held: Height,
+    pub(crate) held: Height,
     held_at: Timestamp,
+    /// A call that was held under rules 1 has none, and pays the prices of the genesis. The row that
+    /// holds the call stores them.
+    #[borsh(skip)]
+    pub(crate) pins: Option<Pins>,
 }
 
 impl Prepaid {
@@ -66,6 +82,7 @@ impl Prepaid {
             entry_units,
             held,
             held_at,
+            pins: None,
         }
     }
 
@@ -75,26 +92,59 @@ impl Prepaid {
     }
 
     pub(crate) fn request<'a>(&'a self, input: &'a [u8]) -> Request<'a> {
-        let &Self { sender: caller, contract, value, held_at, .. } = self;
-        Request { caller, contract, method: &self.method, input, value, held_at }
+        let &Self { sender: caller, nonce, contract, value, held, held_at, pins, .. } = self;
+        let code_hash = pins.map(|pins| pins.code_hash);
+        let cancels_when_held = Some(pins.map_or(0, |pins| pins.cancels));
+        let method = &self.method;
+        Request {
+            caller,
+            nonce,
+            contract,
+            method,
+            input,
+            value,
+            held,
+            held_at,
+            code_hash,
+            cancels_when_held,
+        }
+    }
+
+    fn unit_price(&self, genesis: &Genesis) -> Amount {
+        self.pins.map_or(genesis.params.unit_price, |pins| pins.unit_price)
     }
 
     /// The cost of `units` of execution, which are at most `max_units`.
-    pub(crate) fn cost(&self, params: &Params, units: Units) -> Amount {
-        (params.unit_price + self.tip).checked_times(units).expect("the reserve did not overflow")
+    pub(crate) fn cost(&self, genesis: &Genesis, units: Units) -> Amount {
+        let price = self.unit_price(genesis) + self.tip;
+        price.checked_times(units).expect("the reserve did not overflow")
+    }
+
+    /// The call with at least these units and this tip, and what that adds to its reserve, unless
+    /// its amounts would overflow.
+    pub(crate) fn raised(
+        &self,
+        genesis: &Genesis,
+        max_units: Units,
+        tip: Amount,
+    ) -> Option<(Self, Amount)> {
+        let (max_units, tip) = (max_units.max(self.max_units), tip.max(self.tip));
+        let price = self.unit_price(genesis).checked_add(tip)?;
+        let added = price.checked_times(max_units)? - self.cost(genesis, self.max_units);
+        Some((Self { max_units, tip, ..self.clone() }, added))
     }
 
     pub(crate) fn receipt(
         &self,
-        params: &Params,
+        genesis: &Genesis,
         entry: Entry,
         status: Status,
         progress: Progress,
     ) -> Receipt {
         let used = progress.fuel.to_units();
-        let entry_fee = plain_fee(params, self.entry_units);
-        let fee = entry_fee + self.cost(params, used);
-        let prepaid = entry_fee + self.cost(params, self.max_units);
+        let entry_fee = plain_fee(self.unit_price(genesis), self.entry_units);
+        let fee = entry_fee + self.cost(genesis, used);
+        let prepaid = entry_fee + self.cost(genesis, self.max_units);
         let open = matches!(status, Status::Waiting(_) | Status::Running);
         let kind = Kind::Call(Box::new(CallReceipt {
             contract: self.contract,

@@ -78,7 +78,7 @@ impl State {
     fn queue(&self) -> Result<impl Iterator<Item = (Live, u64)>> {
         let queue = self.world().schedule.queue()?;
         let priorities: Vec<_> = queue.iter().map(Live::priority).collect();
-        Ok(queue.into_iter().zip(blocks_left(self.ledger().params(), &priorities)))
+        Ok(queue.into_iter().zip(blocks_left(self.params(), &priorities)))
     }
 
     /// The live computations, in the order in which they get spare units.
@@ -120,7 +120,7 @@ impl State {
 
     /// The sender's call with this nonce, if it is waiting or running.
     pub fn open_call(&self, sender: Address, nonce: Nonce) -> Result<Option<OpenCall>> {
-        let (params, mut world) = (self.ledger().params(), self.world());
+        let (params, mut world) = (self.params(), self.world());
         let (contract, ticket) = match world.open_calls.get(numbered(sender, nonce.0))? {
             None => return Ok(None),
             Some(&Location::Waiting { contract, ticket }) => (contract, ticket),
@@ -184,7 +184,7 @@ impl State {
 
     /// An estimate of the blocks that a new call of this cost would span, its first included.
     pub fn estimate_blocks(&self, units: Units, tip: Amount) -> Result<u64> {
-        let params = self.ledger().params();
+        let params = self.params();
         if units <= params.step_units {
             return Ok(1);
         }
@@ -201,18 +201,18 @@ impl State {
     }
 
     fn blocks_until_place(&self) -> Result<u64> {
-        if self.world().schedule.count() < self.ledger().params().max_live {
+        if self.world().schedule.count() < self.params().max_live {
             return Ok(0);
         }
         Ok(self.queue()?.map(|(_, blocks)| blocks).min().unwrap_or(0))
     }
 
     fn running_receipt(&self, live: &Live) -> Receipt {
-        live.call.receipt(self.ledger().params(), Entry::Included, Status::Running, live.progress)
+        live.call.receipt(self.ledger().genesis(), Entry::Included, Status::Running, live.progress)
     }
 
     fn waiting_receipt(&self, call: &Prepaid, wait: Wait) -> Receipt {
         let status = Status::Waiting(wait);
-        call.receipt(self.ledger().params(), Entry::Parked, status, Progress::default())
+        call.receipt(self.ledger().genesis(), Entry::Parked, status, Progress::default())
     }
 }

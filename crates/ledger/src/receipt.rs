@@ -169,6 +169,26 @@ pub enum Kind {
         /// The computation or waiting call that it ended.
         ended: Option<TxId>,
     },
+    /// A top-up.
+    TopUp {
+        /// The nonce of the call that it raises.
+        nonce: Nonce,
+    },
+    /// A request to stop a computation. One that succeeded with enough approvals has ended it.
+    Stop {
+        /// The computation.
+        computation: TxId,
+        /// The members of the authority who have asked so far.
+        approvals: u8,
+        /// How many must.
+        threshold: u8,
+    },
+    /// A reservation.
+    Reserve,
+    /// The end of a reservation.
+    Unreserve,
+    /// A change of a contract's authority.
+    SetAuthority,
 }
 
 /// What is particular to a call.

@@ -8,16 +8,16 @@ use std::collections::BTreeMap;
 use marrowgate_state::Store;
 use marrowgate_types::{
     Action, Address, Allocation, Amount, Body, Call, Continuation, Fuel, Genesis, Hash, Nonce,
-    Params, Producer, Signature, Timestamp, Transaction, TxId, Units, encode,
+    Params, Producer, Rules, Signature, Timestamp, Transaction, TxId, Units, encode,
 };
 
-use crate::{Entry, Failure, Ledger, Outcome, Receipt, Result, State};
+use crate::{Begun, Entry, Failure, Ledger, Outcome, Receipt, Result, State};
 
 /// What [`call`] prepays and a view may use.
 pub const MAX_UNITS: Units = Units(100_000_000);
 /// The account that holds all the money at the start.
 pub const FAUCET: Address = Address([0xfa; 32]);
-/// The account that receives the fees.
+/// The account that receives the fees, which is also the steward.
 pub const FEE_ACCOUNT: Address = Address([0xfe; 32]);
 /// All the money there is.
 pub const SUPPLY: Amount = Amount(u128::MAX);
@@ -34,7 +34,10 @@ pub fn call(contract: Address, method: &str, input: Vec<u8>) -> Call {
 #[derive(Debug, Clone)]
 pub struct Sandbox {
     state: State,
+    rules: Rules,
     clock: Timestamp,
+    /// The time that has passed since the last block as if blocks had been made.
+    skipped_ms: u64,
     queued: Vec<Transaction>,
     /// The next nonce of each sender with a queued transaction.
     nonces: BTreeMap<Address, Nonce>,
@@ -64,6 +67,16 @@ impl Sandbox {
         Self::with_store(params, Store::in_memory())
     }
 
+    /// A chain as the first release made it, until [`Sandbox::upgrade`].
+    pub fn under_first_rules(params: Params) -> Self {
+        Self { rules: Rules::FIRST, ..Self::with_params(params) }
+    }
+
+    /// Makes the next blocks under the current rules.
+    pub fn upgrade(&mut self) {
+        self.rules = Rules::CURRENT;
+    }
+
     /// A chain whose state is in `store`.
     pub fn with_store(params: Params, store: Store) -> Self {
         let genesis = Genesis {
@@ -77,7 +90,9 @@ impl Sandbox {
         genesis.check().unwrap_or_else(|error| panic!("{error}"));
         Self {
             state: sound(Ledger::new(&genesis, store).genesis_state()),
+            rules: Rules::CURRENT,
             clock: START,
+            skipped_ms: 0,
             queued: Vec::new(),
             nonces: BTreeMap::new(),
             receipts: BTreeMap::new(),
@@ -133,8 +148,14 @@ impl Sandbox {
         sound(self.state.view(FAUCET, contract, method, input, MAX_UNITS))
     }
 
-    /// Makes the next block this much later.
+    /// Makes the next block this much later, as if empty blocks had been made meanwhile.
     pub fn advance_time(&mut self, ms: u64) {
+        self.skipped_ms += ms;
+        self.halt(ms);
+    }
+
+    /// Makes the next block this much later, with no block meanwhile.
+    pub fn halt(&mut self, ms: u64) {
         self.clock = self.clock.after_ms(ms);
     }
 
@@ -164,9 +185,7 @@ impl Sandbox {
     /// Makes a block of all queued transactions, one slot after the last.
     pub fn block(&mut self) -> &Outcome {
         let (ledger, time) = (self.state.ledger().clone(), self.tick());
-        let begun = sound(ledger.begin_block(&self.state));
-        let queued = std::mem::take(&mut self.queued);
-        self.continuations = begun.continuations().to_vec();
+        let (begun, queued) = (self.begin(), std::mem::take(&mut self.queued));
         self.adopt(sound(ledger.finish_block(&begun, time, &queued)))
     }
 
@@ -193,6 +212,15 @@ impl Sandbox {
         Address::of_contract(deployer, self.must_succeed(deployer, action).nonce)
     }
 
+    /// Has the steward reserve a place for these contracts, and makes blocks.
+    pub fn reserve(&mut self, contracts: &[Address]) {
+        self.fund(
+            FEE_ACCOUNT,
+            self.state.params().unit_price.checked_times(Units(1_000)).expect("it fits"),
+        );
+        self.must_succeed(FEE_ACCOUNT, Action::Reserve { contracts: contracts.to_vec() });
+    }
+
     /// Sends a call, and makes blocks until it has ended.
     pub fn call(&mut self, sender: Address, call: Call) -> Receipt {
         let id = self.send(sender, Action::Call(call));
@@ -215,9 +243,7 @@ impl Sandbox {
         let transaction = self.transaction(sender, Action::Call(call));
         let mut cuts = cuts.into_iter();
         let mut next_cut = || cuts.next().unwrap_or(Fuel(u64::MAX));
-        let begun = sound(self.state.ledger().begin_block(&self.state));
-        self.continuations = begun.continuations().to_vec();
-        let mut block = begun.block;
+        let mut block = self.begin().block;
         assert!(block.free_places > 0, "every place is taken");
         (block.world.time, block.first_step) = (self.tick(), next_cut());
         sound(block.apply(&transaction));
@@ -238,8 +264,17 @@ impl Sandbox {
         receipt
     }
 
+    fn begin(&mut self) -> Begun {
+        let mut begun = sound(self.state.ledger().begin_under(self.rules, &self.state));
+        let (parent_time, skipped_ms) =
+            (&mut begun.block.parent_time, std::mem::take(&mut self.skipped_ms));
+        *parent_time = parent_time.map(|time| time.after_ms(skipped_ms));
+        self.continuations = begun.continuations().to_vec();
+        begun
+    }
+
     fn tick(&mut self) -> Timestamp {
-        self.advance_time(self.state.ledger().params().block_time_ms);
+        self.halt(self.state.params().block_time_ms);
         self.clock
     }
 

@@ -9,12 +9,12 @@ use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, Continuation, Height, Params, Units, encode};
+use marrowgate_types::{Address, Amount, Continuation, Height, Params, Units};
 
-use crate::Result;
 use crate::block::Block;
 use crate::prepaid::{Prepaid, Progress};
-use crate::table::{Row, Table, decode};
+use crate::table::{Row, Table, decode_grown, encode_grown};
+use crate::{Fault, Result};
 
 /// A computation. Its row, under the contract's address, is also that contract's lock.
 #[derive(Clone)]
@@ -25,17 +25,24 @@ pub(crate) struct Live {
     pub(crate) transfers: u64,
     pub(crate) group: Group,
     pub(crate) frozen: Tree,
+    /// The members of its contract's authority who have asked to stop it.
+    pub(crate) stoppers: Vec<Address>,
 }
 
 impl Row for Live {
     fn to_value(&self) -> Value {
         let fields = (&self.call, self.progress, self.last_step, self.transfers, self.group);
-        Value::new(encode(&fields)).with_tree(&self.frozen)
+        let has_more = self.call.pins.is_some() || !self.stoppers.is_empty();
+        Value::new(encode_grown(&fields, has_more.then_some((self.call.pins, &self.stoppers))))
+            .with_tree(&self.frozen)
     }
 
     fn from_value(value: &Value) -> Result<Self> {
-        let (call, progress, last_step, transfers, group) = decode(&value.bytes)?;
-        Ok(Self { call, progress, last_step, transfers, group, frozen: value.tree(0)? })
+        let ((call, progress, last_step, transfers, group), added) = decode_grown(&value.bytes)?;
+        let ((pins, stoppers), frozen) = (added.unwrap_or_default(), value.tree(0)?);
+        let mut live = Self { call, progress, last_step, transfers, group, frozen, stoppers };
+        live.call.pins = pins;
+        Ok(live)
     }
 }
 
@@ -66,6 +73,11 @@ impl Schedule {
         self.group_sizes.iter().copied().map(u64::from).sum()
     }
 
+    /// The computation of a contract that is known to be locked.
+    pub(crate) fn live(&mut self, contract: Address) -> Result<&mut Live> {
+        self.rows.slot(contract.0)?.as_mut().ok_or(Fault::Corrupt("lock"))
+    }
+
     /// Joins the smallest group, which has room while fewer than `max_live` are live.
     pub(crate) fn join(&mut self) -> Group {
         let groups = (0..).zip(&mut self.group_sizes);
@@ -90,7 +102,7 @@ impl Schedule {
 impl Block {
     /// Runs the steps that are due. Each counts as at least a least step, which bounds their number.
     pub(crate) fn run_continuations(&mut self) -> Result<Vec<Continuation>> {
-        let &Params { block_units, step_units, step_gap_blocks, .. } = self.ledger.params();
+        let &Params { block_units, step_units, step_gap_blocks, .. } = &self.world.charter.params;
         let due = Group((self.world.height.0 % step_gap_blocks) as u16);
         let members = u64::from(self.world.schedule.group_sizes[usize::from(due.0)]);
         let mut spare = block_units - Units(members * step_units.0);

@@ -7,9 +7,11 @@ use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Signature, Timestamp, Transaction, Units,
 };
 
-use crate::execution::{Ending, Execution, Request};
+use crate::execution::{Ending, Execution};
 use crate::host::Effects;
 use crate::prepaid::plain_fee;
+use crate::request::Request;
+use crate::world::World;
 use crate::{Event, Failure, Result, State};
 
 /// What a call would do if it began in this state.
@@ -51,21 +53,57 @@ impl State {
         max_units: Units,
     ) -> Result<std::result::Result<Vec<u8>, Failure>> {
         // No block holds a view. By that a contract can refuse to run a long one as a call.
-        let (value, held_at) = (Amount::ZERO, Timestamp::ZERO);
-        let request = Request { caller, contract, method, input, value, held_at };
-        let run = self.dry_run(&request, max_units, true)?;
+        let request =
+            Request { held_at: Timestamp::ZERO, ..self.request(caller, contract, method, input) };
+        let run = self.dry_run(self.current_world()?, &request, max_units, true)?;
         Ok(run.ending.map(|()| run.effects.output))
     }
 
     /// Runs a call as if it began now, whether or not its sender can pay.
     pub fn simulate(&self, sender: Address, call: &Call) -> Result<Simulation> {
+        self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call)
+    }
+
+    /// Runs a call that this state's block held, in one piece and under that block's rules.
+    pub fn rerun(&self, sender: Address, nonce: Nonce, call: &Call) -> Result<Simulation> {
+        self.simulate_on(self.world(), sender, nonce, call)
+    }
+
+    fn request<'a>(
+        &self,
+        caller: Address,
+        contract: Address,
+        method: &'a str,
+        input: &'a [u8],
+    ) -> Request<'a> {
+        Request {
+            caller,
+            nonce: Nonce::ZERO,
+            contract,
+            method,
+            input,
+            value: Amount::ZERO,
+            held: self.height(),
+            held_at: self.time(),
+            code_hash: None,
+            cancels_when_held: None,
+        }
+    }
+
+    fn simulate_on(
+        &self,
+        world: World,
+        sender: Address,
+        nonce: Nonce,
+        call: &Call,
+    ) -> Result<Simulation> {
         let &Call { contract, ref method, ref input, value, max_units, tip } = call;
-        let request =
-            Request { caller: sender, contract, method, input, value, held_at: self.time() };
-        let DryRun { ending, effects, units, blocks } = self.dry_run(&request, max_units, false)?;
-        let params = self.ledger().params();
+        let request = Request { nonce, value, ..self.request(sender, contract, method, input) };
+        let DryRun { ending, effects, units, blocks } =
+            self.dry_run(world, &request, max_units, false)?;
+        let params = self.params();
         let price = params.unit_price.0.saturating_add(tip.0);
-        let size_fee = plain_fee(params, self.size_units(sender, call));
+        let size_fee = plain_fee(params.unit_price, self.size_units(sender, call));
         Ok(Simulation {
             events: if ending.is_ok() { effects.events } else { Vec::new() },
             result: ending.map(|()| effects.output),
@@ -86,9 +124,15 @@ impl State {
     }
 
     /// Runs the steps that a lone computation would be offered.
-    fn dry_run(&self, request: &Request<'_>, max_units: Units, is_view: bool) -> Result<DryRun> {
+    fn dry_run(
+        &self,
+        mut world: World,
+        request: &Request<'_>,
+        max_units: Units,
+        is_view: bool,
+    ) -> Result<DryRun> {
         let modules = self.ledger().modules();
-        let started = Execution::start(&mut self.world(), request, |row| modules.of(row))?;
+        let started = Execution::start(&mut world, request, |code| modules.of(code))?;
         let mut execution = match started {
             Ok(execution) => execution,
             Err(cause) => {
@@ -97,7 +141,7 @@ impl State {
             }
         };
         execution.host.is_view = is_view;
-        let params = self.ledger().params();
+        let params = self.params();
         let (mut offer, mut blocks) = (params.step_units, 1);
         loop {
             if let Some(ending) = execution.run(offer.to_fuel(), max_units)? {

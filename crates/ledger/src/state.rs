@@ -1,15 +1,15 @@
 //! The state after a block, and what it says about accounts and contracts.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, TxId};
+use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Params, Rules, Timestamp, TxId};
 use marrowgate_vm::Module;
 
 use crate::accounts::NonceUse;
 use crate::stores::Space;
 use crate::world::World;
-use crate::{Ledger, Limit, Result};
+use crate::{Board, Halt, Ledger, Limit, Result, upgrade};
 
 /// The state after one block. It never changes, and a clone shares it.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ struct Sealed {
     tree: Tree,
     root: Hash,
     world: World,
+    /// A world of earlier rules, as the next block will find it.
+    upgraded: OnceLock<World>,
 }
 
 /// What the state says about an address.
@@ -48,6 +50,14 @@ pub struct Contract {
     pub reads: Vec<Address>,
     /// Its code, loaded.
     pub module: Module,
+    /// Who may stop its computations: an account, or a contract whose board then decides.
+    pub authority: Option<Address>,
+    /// The board that it declares.
+    pub board: Option<Board>,
+    /// Its computations that were cancelled or stopped.
+    pub cancels: u64,
+    /// Whether a reservation holds it.
+    pub reserved: bool,
 }
 
 impl State {
@@ -57,13 +67,57 @@ impl State {
 
     /// Every state is read back from its tree, so a node that restarts has nothing less.
     pub(crate) fn open(ledger: &Ledger, tree: Tree) -> Result<Self> {
-        let (root, world) = (tree.root(), World::open(&tree)?);
-        Ok(Self(Arc::new(Sealed { ledger: ledger.clone(), tree, root, world })))
+        let (root, world) = (tree.root(), World::open(ledger.genesis(), &tree)?);
+        Ok(Self(Arc::new(Sealed {
+            ledger: ledger.clone(),
+            tree,
+            root,
+            world,
+            upgraded: OnceLock::new(),
+        })))
     }
 
     /// A copy to read or to build on.
     pub(crate) fn world(&self) -> World {
         self.0.world.clone()
+    }
+
+    /// A copy under the current rules, which any call that starts from now on runs under.
+    pub(crate) fn current_world(&self) -> Result<World> {
+        if self.rules() == Rules::CURRENT {
+            return Ok(self.world());
+        }
+        if let Some(upgraded) = self.0.upgraded.get() {
+            return Ok(upgraded.clone());
+        }
+        let mut world = self.world();
+        upgrade::to_current(&mut world, self.ledger().modules())?;
+        Ok(self.0.upgraded.get_or_init(|| world).clone())
+    }
+
+    /// The rules of its block. A chain's first block brings its genesis to the current ones.
+    pub fn rules(&self) -> Rules {
+        self.0.world.charter.rules
+    }
+
+    /// The parameters of the next block.
+    pub fn params(&self) -> &Params {
+        &self.0.world.charter.params
+    }
+
+    /// Who may make reservations.
+    pub fn steward(&self) -> Address {
+        self.0.world.charter.steward
+    }
+
+    /// The groups of contracts for each of which a place is kept.
+    pub fn reservations(&self) -> &[Vec<Address>] {
+        &self.0.world.charter.reservations
+    }
+
+    /// The halts that it remembers, in order.
+    pub fn halts(&self) -> Result<Vec<Halt>> {
+        self.0.world.facts.halts_after(Timestamp::ZERO).map(|halt| Ok(halt?)).collect()
     }
 
     /// The ledger that made it.
@@ -125,21 +179,25 @@ impl State {
 
     /// The contract at an address.
     pub fn contract(&self, address: Address) -> Result<Option<Contract>> {
-        let mut contracts = self.0.world.contracts.clone();
-        let Some(row) = contracts.get(address.0)? else { return Ok(None) };
+        let mut world = self.current_world()?;
+        let Some(row) = world.contracts.get(address.0)?.cloned() else { return Ok(None) };
         Ok(Some(Contract {
-            deployer: row.deployment.deployer,
-            code_hash: row.deployment.code_hash,
-            reads: row.deployment.reads.clone(),
-            module: self.ledger().modules().of(row)?,
+            deployer: row.deployer,
+            code_hash: row.code.hash,
+            module: self.ledger().modules().of(&row.code)?,
+            cancels: row.cancels(),
+            authority: row.standing.and_then(|standing| standing.authority),
+            reads: row.reads,
+            board: world.board(address)?,
+            reserved: world.charter.reservation(address).is_some(),
         }))
     }
 
-    /// The module as it was deployed.
+    /// The module that a new call of the contract runs.
     pub fn code(&self, contract: Address) -> Result<Option<Vec<u8>>> {
-        let mut contracts = self.0.world.contracts.clone();
+        let mut contracts = self.current_world()?.contracts;
         let Some(row) = contracts.get(contract.0)? else { return Ok(None) };
-        Ok(Some(row.code.read()?.to_vec()))
+        Ok(Some(row.code.blob.read()?.to_vec()))
     }
 
     /// The root of all that has landed in a contract's storage.

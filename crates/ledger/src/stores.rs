@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Iter, Tree, Value};
 use marrowgate_types::encode;
 
+use crate::answer::Answer;
 use crate::costs::FREE_BRANCHES;
-use crate::host::Answer;
 use crate::table::decode;
 use crate::{Cause, Limit, Result};
 

@@ -9,10 +9,10 @@ impl State {
     /// All balances and all that open calls have reserved, or `None` if that is beyond 128 bits.
     /// It reads every account.
     pub fn money(&self) -> Result<Option<Amount>> {
-        let (mut world, params) = (self.world(), self.ledger().params());
+        let (mut world, genesis) = (self.world(), self.ledger().genesis());
         let mut sum = Some(Amount::ZERO);
         let mut add = |amount| sum = sum.and_then(|sum| sum.checked_add(amount));
-        let reserve = |call: &Prepaid| call.cost(params, call.max_units) + call.value;
+        let reserve = |call: &Prepaid| call.cost(genesis, call.max_units) + call.value;
         for row in world.accounts.rows.rows(&[]) {
             add(row?.1.base);
         }

@@ -3,12 +3,12 @@
 //! A block touches the same rows again and again, and a tree is cheapest to change in one sorted
 //! pass. So changes gather here until `commit`. The cache is bounded by the block's weight.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use indexmap::map::Entry;
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::Address;
+use marrowgate_types::{Address, encode};
 
 use crate::{Fault, Result};
 
@@ -36,6 +36,26 @@ pub(crate) use plain_row;
 
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     borsh::from_slice(bytes).map_err(|_| Fault::Corrupt(std::any::type_name::<T>()))
+}
+
+/// A row as the first rules wrote it, followed by what later rules have added, if anything.
+pub(crate) fn encode_grown(
+    first: &impl BorshSerialize,
+    added: Option<impl BorshSerialize>,
+) -> Vec<u8> {
+    match added {
+        Some(added) => encode(&(first, added)),
+        None => encode(first),
+    }
+}
+
+/// Reads what [`encode_grown`] wrote.
+pub(crate) fn decode_grown<F: BorshDeserialize, A: BorshDeserialize>(
+    mut bytes: &[u8],
+) -> Result<(F, Option<A>)> {
+    let first =
+        F::deserialize(&mut bytes).map_err(|_| Fault::Corrupt(std::any::type_name::<F>()))?;
+    Ok((first, (!bytes.is_empty()).then(|| decode(bytes)).transpose()?))
 }
 
 /// The key of one of the numbered things that belong to an address.

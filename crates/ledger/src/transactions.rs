@@ -3,14 +3,15 @@
 //! One whose nonce is used does nothing at all. Any other uses up its nonce and pays for its size,
 //! as far as its sender can, whatever else becomes of it.
 
-use marrowgate_types::{Action, Address, Amount, Hash, Nonce, Params, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Genesis, Nonce, Transaction, Units};
 
 use crate::accounts::{NonceUse, share_word};
+use crate::authority::Verdict;
 use crate::block::Block;
-use crate::contracts::{ContractRow, Deployment};
+use crate::contracts::{Code, ContractRow};
 use crate::prepaid::{Prepaid, plain_fee, reserve};
 use crate::table::numbered;
-use crate::world::World;
+use crate::world::{Location, World};
 use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
 
 /// What a transaction costs before its action runs.
@@ -25,11 +26,12 @@ pub(crate) struct Bill {
 impl Bill {
     /// The bill, unless the transaction's nonce is used.
     pub(crate) fn of(
-        params: &Params,
+        genesis: &Genesis,
         world: &mut World,
         transaction: &Transaction,
     ) -> Result<Option<Self>> {
-        let body = transaction.body();
+        let (body, charter) = (transaction.body(), &world.charter);
+        let unit_price = charter.params.unit_price;
         let mut units = match world.accounts.nonce(body.sender, body.nonce)? {
             NonceUse::Used => return Ok(None),
             NonceUse::Unused => transaction.size_units(),
@@ -37,8 +39,18 @@ impl Bill {
         };
         let moved = match &body.action {
             Action::Transfer { amount, .. } => Some(*amount),
-            Action::Deploy { .. } => Some(Amount::ZERO),
-            Action::Call(call) => reserve(params, call),
+            Action::Deploy { .. }
+            | Action::Stop { .. }
+            | Action::Reserve { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => Some(Amount::ZERO),
+            &Action::TopUp { nonce, max_units, tip } => {
+                match world.open_call(body.sender, nonce)? {
+                    Some(call) => call.raised(genesis, max_units, tip).map(|(_, added)| added),
+                    None => Some(Amount::ZERO),
+                }
+            }
+            Action::Call(call) => reserve(unit_price, call),
             Action::Cancel { nonce } => {
                 let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;
                 if opens_word && !share_word(*nonce, body.nonce) {
@@ -47,13 +59,13 @@ impl Bill {
                 // A sender whose money is all reserved must be able to get it back, so a cancel
                 // that ends a call pays afterwards, out of the refund.
                 if world.open_calls.get(numbered(body.sender, nonce.0))?.is_some() {
-                    let fee = plain_fee(params, units);
+                    let fee = plain_fee(unit_price, units);
                     return Ok(Some(Self { units, fee, total: Some(Amount::ZERO) }));
                 }
                 Some(Amount::ZERO)
             }
         };
-        let fee = plain_fee(params, units);
+        let fee = plain_fee(unit_price, units);
         Ok(Some(Self { units, fee, total: moved.and_then(|moved| moved.checked_add(fee)) }))
     }
 }
@@ -62,44 +74,57 @@ impl Block {
     pub(crate) fn apply(&mut self, transaction: &Transaction) -> Result<()> {
         let body = transaction.body();
         let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
-        let Some(bill) = Bill::of(self.ledger.params(), &mut self.world, transaction)? else {
+        let Some(bill) = Bill::of(self.ledger.genesis(), &mut self.world, transaction)? else {
             self.outcome.repeats.push(Repeat { id, sender, nonce });
             return Ok(());
         };
         self.world.accounts.use_nonce(sender, nonce)?;
         let mut fee = bill.fee;
-        let (status, kind) = if let Some(cause) = self.take_payment(transaction, &bill)? {
-            fee = self.world.accounts.debit_up_to(sender, fee)?;
-            (Status::failed(cause), self.kind_of_unpaid(transaction, fee))
-        } else {
-            match &body.action {
-                Action::Transfer { to, amount } => {
-                    self.world.accounts.credit(*to, *amount)?;
-                    (Status::Succeeded, Kind::Transfer)
+        let mut kind = None;
+        let verdict = match (self.take_payment(transaction, &bill)?, &body.action) {
+            (Some(cause), _) => {
+                fee = self.world.accounts.debit_up_to(sender, fee)?;
+                Err(cause)
+            }
+            (None, Action::Transfer { to, amount }) => {
+                Ok(self.world.accounts.credit(*to, *amount)?)
+            }
+            (None, Action::Deploy { code, reads }) => {
+                self.deploy(Address::of_contract(sender, nonce), sender, code, reads)?
+            }
+            (None, Action::Call(call)) => {
+                self.fees += fee;
+                let now = (self.world.height, self.world.time);
+                let prepaid = Prepaid::new(transaction, call, bill.units, now);
+                return (self.rulebook.hold)(self, prepaid, &call.input);
+            }
+            (None, &Action::Cancel { nonce: named }) => {
+                let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
+                kind = Some(Kind::Cancel { nonce: named, ended });
+                if ended.is_some() {
+                    fee = self.world.accounts.debit_up_to(sender, fee)?;
+                    Ok(())
+                } else {
+                    self.use_up(sender, named, nonce)?
                 }
-                Action::Deploy { code, reads } => {
-                    let contract = Address::of_contract(sender, nonce);
-                    (self.deploy(contract, sender, code, reads)?, Kind::Deploy { contract })
-                }
-                Action::Call(call) => {
-                    self.fees += fee;
-                    let now = (self.world.height, self.world.time);
-                    return self
-                        .call(Prepaid::new(transaction, call, bill.units, now), &call.input);
-                }
-                &Action::Cancel { nonce: named } => {
-                    let ended = self.cancel_call(sender, named, id)?;
-                    let status = if ended.is_some() {
-                        fee = self.world.accounts.debit_up_to(sender, fee)?;
-                        Status::Succeeded
-                    } else {
-                        self.use_up(sender, named, nonce)?
-                    };
-                    (status, Kind::Cancel { nonce: named, ended })
-                }
+            }
+            (None, &Action::TopUp { nonce, max_units, tip }) => {
+                self.top_up(sender, nonce, max_units, tip)?
+            }
+            (None, &Action::Stop { contract, computation }) => {
+                self.stop(sender, contract, computation, id)?.map(|(approvals, threshold)| {
+                    kind = Some(Kind::Stop { computation, approvals, threshold });
+                })
+            }
+            (None, Action::Reserve { contracts }) => self.reserve(sender, contracts)?,
+            (None, &Action::Unreserve { contract }) => self.unreserve(sender, contract),
+            (None, &Action::SetAuthority { contract, authority }) => {
+                self.set_authority(sender, contract, authority)?
             }
         };
         self.fees += fee;
+        let kind = kind.unwrap_or_else(|| self.kind_at_first(transaction, fee));
+        let status = verdict.map_or_else(Status::failed, |()| Status::Succeeded);
         let (entry, units) = (Entry::Included, bill.units);
         self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
         Ok(())
@@ -116,7 +141,8 @@ impl Block {
         Ok(short.map(|available| Cause::CannotPay { needed, available }))
     }
 
-    fn kind_of_unpaid(&self, transaction: &Transaction, fee: Amount) -> Kind {
+    /// What its receipt says before its action has done anything.
+    fn kind_at_first(&self, transaction: &Transaction, fee: Amount) -> Kind {
         let body = transaction.body();
         match &body.action {
             Action::Transfer { .. } => Kind::Transfer,
@@ -136,6 +162,13 @@ impl Block {
                 events: Vec::new(),
             })),
             &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
+            &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },
+            &Action::Stop { computation, .. } => {
+                Kind::Stop { computation, approvals: 0, threshold: 1 }
+            }
+            Action::Reserve { .. } => Kind::Reserve,
+            Action::Unreserve { .. } => Kind::Unreserve,
+            Action::SetAuthority { .. } => Kind::SetAuthority,
         }
     }
 
@@ -145,29 +178,56 @@ impl Block {
         deployer: Address,
         code: &[u8],
         reads: &[Address],
-    ) -> Result<Status> {
+    ) -> Result<Verdict> {
         for &address in reads {
             if self.world.contracts.get(address.0)?.is_none() {
-                return Ok(Status::failed(Cause::NoSuchContract { address }));
+                return Ok(Err(Cause::NoSuchContract { address }));
             }
         }
-        if self.ledger.check_module(code).is_err() {
-            return Ok(Status::failed(Cause::BadModule));
+        let Ok((code, standing)) =
+            (self.rulebook.accept)(self.ledger.modules(), code, contract, deployer)
+        else {
+            return Ok(Err(Cause::BadModule));
+        };
+        if standing.is_some() {
+            self.world.facts.add_contracts([contract])?;
         }
-        let (code_hash, code_bytes) = (Hash::of(code), code.len() as u64);
-        let deployment = Deployment { deployer, code_hash, code_bytes, reads: reads.to_vec() };
-        let store = self.ledger.store();
-        let row = ContractRow { deployment, code: store.blob(code)?, storage: store.tree() };
+        let (store, reads) = (self.ledger.store(), reads.to_vec());
+        let (code, storage) = (Code::new(store, code)?, store.tree());
+        let row = ContractRow { deployer, reads, code, storage, standing, former: None };
         self.world.contracts.set(contract.0, Some(row));
-        Ok(Status::Succeeded)
+        Ok(Ok(()))
     }
 
     /// A cancel whose nonce is `own` names a nonce that has no open call.
-    fn use_up(&mut self, sender: Address, named: Nonce, own: Nonce) -> Result<Status> {
+    fn use_up(&mut self, sender: Address, named: Nonce, own: Nonce) -> Result<Verdict> {
         if named != own && self.world.accounts.nonce(sender, named)? == NonceUse::Used {
-            return Ok(Status::failed(Cause::NothingToCancel));
+            return Ok(Err(Cause::NothingToCancel));
         }
-        self.world.accounts.use_nonce(sender, named)?;
-        Ok(Status::Succeeded)
+        self.world.accounts.use_nonce(sender, named).map(Ok)
+    }
+
+    /// The bill has taken what this adds to the call's reserve.
+    fn top_up(
+        &mut self,
+        sender: Address,
+        nonce: Nonce,
+        units: Units,
+        tip: Amount,
+    ) -> Result<Verdict> {
+        let Some(call) = self.world.open_call(sender, nonce)? else {
+            return Ok(Err(Cause::NotOpen));
+        };
+        let (call, _) = call.raised(self.ledger.genesis(), units, tip).expect("it was billed");
+        match self.world.open_calls.get(call.key())?.copied() {
+            Some(Location::Waiting { contract, ticket }) => {
+                self.world.lines.calls(contract)?.replace(ticket, call)?;
+            }
+            _ => {
+                let live = self.world.schedule.live(call.contract)?;
+                live.call = call;
+            }
+        }
+        Ok(Ok(()))
     }
 }

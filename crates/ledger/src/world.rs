@@ -2,19 +2,26 @@
 //!
 //! The root tree has one entry. Its bytes are the header, and its links are the tables.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, Genesis, Height, Timestamp, encode};
+use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp};
 
 use crate::accounts::Accounts;
+use crate::charter::Charter;
 use crate::contracts::ContractRow;
+use crate::facts::Facts;
 use crate::layers::{Layers, LayersHeader};
 use crate::lines::{Lines, LinesHeader, Turn};
+use crate::prepaid::Prepaid;
 use crate::schedule::Schedule;
-use crate::table::{Table, decode, plain_row};
+use crate::stores::Space;
+use crate::table::{Table, decode_grown, encode_grown, numbered, plain_row};
+use crate::terms::Board;
 use crate::{Fault, Result};
 
-/// The key of the root's entry. A new layout gets a new key.
+/// The key of the root's entry. Proofs begin here, so the layout under it only grows.
 pub(crate) const ROOT_KEY: &[u8] = b"ledger.1";
 
 /// The links of the root's entry, in order.
@@ -29,6 +36,8 @@ pub(crate) enum Link {
     Lines,
     Queues,
     OpenCalls,
+    /// From rules 2 on.
+    Facts,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,6 +60,8 @@ plain_row!(Location);
 /// A clone is cheap after `commit`, and changes nothing in the original.
 #[derive(Clone)]
 pub(crate) struct World {
+    pub(crate) charter: Arc<Charter>,
+    pub(crate) facts: Facts,
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     pub(crate) accounts: Accounts,
@@ -70,21 +81,35 @@ impl World {
             layers: LayersHeader::default(),
             lines: LinesHeader::default(),
         };
-        let mut world = Self::assemble(header, |_| Ok(store.tree()))?;
+        let mut world = Self::assemble(header, Charter::of(genesis), |_| Ok(store.tree()))?;
         for allocation in &genesis.allocations {
             world.accounts.credit(allocation.address, allocation.balance)?;
         }
         Ok(world)
     }
 
-    pub(crate) fn open(root: &Tree) -> Result<Self> {
+    pub(crate) fn open(genesis: &Genesis, root: &Tree) -> Result<Self> {
         let entry = root.get(ROOT_KEY)?.ok_or(Fault::Corrupt("root"))?;
-        Self::assemble(decode(&entry.bytes)?, |link| Ok(entry.tree(link as usize)?))
+        let (header, charter): (_, Option<Charter>) = decode_grown(&entry.bytes)?;
+        if charter.as_ref().is_some_and(|charter| charter.rules != Rules::CURRENT) {
+            return Err(Fault::Corrupt("version of the rules"));
+        }
+        let charter = charter.unwrap_or_else(|| Charter::of(genesis));
+        Self::assemble(header, charter, |link| match link {
+            Link::Facts if entry.link_count() == link as usize => Ok(root.store().tree()),
+            _ => Ok(entry.tree(link as usize)?),
+        })
     }
 
-    fn assemble(header: Header, tree: impl Fn(Link) -> Result<Tree>) -> Result<Self> {
+    fn assemble(
+        header: Header,
+        charter: Charter,
+        tree: impl Fn(Link) -> Result<Tree>,
+    ) -> Result<Self> {
         let Header { height, time, group_sizes, layers, lines } = header;
         Ok(Self {
+            charter: Arc::new(charter),
+            facts: Facts(tree(Link::Facts)?),
             height,
             time,
             accounts: Accounts {
@@ -115,13 +140,18 @@ impl World {
             .with_tree(self.lines.commit()?)
             .with_tree(&self.lines.queues)
             .with_tree(self.open_calls.commit()?);
-        entry.bytes = encode(&Header {
+        let charter = Some(&*self.charter).filter(|charter| charter.rules != Rules::FIRST);
+        if charter.is_some() {
+            entry = entry.with_tree(&self.facts.0);
+        }
+        let header = Header {
             height: self.height,
             time: self.time,
             group_sizes: self.schedule.group_sizes.clone(),
             layers: self.accounts.layers.header.clone(),
             lines: self.lines.header.clone(),
-        });
+        };
+        entry.bytes = encode_grown(&header, charter);
         let mut root = self.lines.queues.store().tree();
         root.insert(ROOT_KEY, entry)?;
         Ok(root)
@@ -140,6 +170,38 @@ impl World {
     /// A contract that is known to exist.
     pub(crate) fn contract(&mut self, address: Address) -> Result<&ContractRow> {
         self.contracts.get(address.0)?.ok_or(Fault::Corrupt("contract address"))
+    }
+
+    /// The same, to change it.
+    pub(crate) fn contract_mut(&mut self, address: Address) -> Result<&mut ContractRow> {
+        self.contracts.slot(address.0)?.as_mut().ok_or(Fault::Corrupt("contract address"))
+    }
+
+    /// The board that a contract declares, as it has landed. One that cannot be read has no members.
+    pub(crate) fn board(&mut self, contract: Address) -> Result<Option<Board>> {
+        let Some(row) = self.contracts.get(contract.0)? else { return Ok(None) };
+        let Some(place) = row.standing.as_ref().and_then(|it| it.board.as_ref()) else {
+            return Ok(None);
+        };
+        let keeper = [&contract].into_iter().chain(&row.reads).nth(place.store.into()).copied();
+        let Some(keeper) = keeper else { return Ok(Some(Board::default())) };
+        let (key, skip) = (Space::Data.key(&place.key), usize::from(place.skip));
+        let value = self.contract(keeper)?.storage.get(&key)?;
+        let board = value.and_then(|it| Board::deserialize(&mut it.bytes.get(skip..)?).ok());
+        Ok(Some(board.unwrap_or_default()))
+    }
+
+    /// The sender's call with this nonce, if it is waiting or running.
+    pub(crate) fn open_call(&mut self, sender: Address, nonce: Nonce) -> Result<Option<Prepaid>> {
+        Ok(match self.open_calls.get(numbered(sender, nonce.0))?.copied() {
+            None => None,
+            Some(Location::Running { contract }) => {
+                Some(self.schedule.live(contract)?.call.clone())
+            }
+            Some(Location::Waiting { contract, ticket }) => {
+                Some(self.lines.line(contract)?.calls.get(ticket)?.call)
+            }
+        })
     }
 
     /// What a new call to the contract would wait for, if anything.

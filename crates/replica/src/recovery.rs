@@ -192,7 +192,7 @@ fn run(
     expected: BlockRef,
 ) -> Result<State, Halt> {
     let transactions = batches.iter().flat_map(|batch| batch.transactions());
-    let (state, _) = ledger.finish_block(&ledger.begin_block(parent)?, block.time, transactions)?;
+    let (state, _) = ledger.run_block(parent, block, transactions)?;
     agree(block.reference(state.root()), expected)?;
     Ok(state)
 }

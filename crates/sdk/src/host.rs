@@ -26,6 +26,9 @@ mod raw {
         fn input(out: *mut u8, cap: usize) -> usize;
         fn output(bytes: *const u8, len: usize);
         fn context(out: *mut u8);
+        fn origin(out: *mut [u64; 4]);
+        fn is_contract(address: *const u8) -> u32;
+        fn halt_at(time_ms: *const u64, out: *mut [u64; 2]) -> i32;
         fn event(name: *const u8, name_len: usize, data: *const u8, data_len: usize);
         fn storage_get(store: u32, key: *const u8, key_len: usize, out: *mut u8, cap: usize) -> i32;
         fn storage_set(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
@@ -59,6 +62,21 @@ pub(crate) fn context() -> [u8; CONTEXT_BYTES] {
     let mut out = [0; CONTEXT_BYTES];
     unsafe { raw::context(out.as_mut_ptr()) };
     out
+}
+
+pub(crate) fn origin() -> [u64; 4] {
+    let mut out = [0; 4];
+    unsafe { raw::origin(&mut out) };
+    out
+}
+
+pub(crate) fn is_contract(address: &[u8; 32]) -> bool {
+    unsafe { raw::is_contract(address.as_ptr()) != 0 }
+}
+
+pub(crate) fn halt_at(time_ms: u64) -> Option<[u64; 2]> {
+    let mut out = [0; 2];
+    (unsafe { raw::halt_at(&time_ms, &mut out) } == 0).then_some(out)
 }
 
 pub(crate) fn event(name: &str, data: &[u8]) {

@@ -40,6 +40,7 @@
 extern crate alloc;
 
 mod call;
+mod chain;
 #[doc(hidden)]
 pub mod entry;
 mod host;
@@ -53,6 +54,7 @@ pub mod storage;
 
 pub use borsh;
 pub use call::{Context, Event, OrFail, context, emit, fail, fail_with, transfer};
+pub use chain::{Halt, Origin, board_section, halt_at, is_contract, moved_deadline, origin};
 pub use marrowgate_sdk_macros::{contract, data};
 #[cfg(not(target_arch = "wasm32"))]
 pub use marrowgate_types::{Address, Amount};

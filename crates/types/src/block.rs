@@ -3,11 +3,41 @@
 //! A block holds no state root. The root is in the votes, so the leader and the other producers
 //! execute a block at the same time instead of one after the other.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::digest;
 use crate::{BatchHash, BlockHash, Hash, Height, ProducerId, Round, Timestamp, TxId, Units};
+
+/// What a block that names its rules begins with, where one of the first rules has its round.
+const NAMES_RULES: u64 = u64::MAX;
+
+/// A version of the ledger's rules. Along a chain it never falls.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
+#[serde(transparent)]
+pub struct Rules(u16);
+
+impl Rules {
+    /// The rules of the first release, which only replay its blocks.
+    pub const FIRST: Self = Self(1);
+    /// The rules of every block that this program proposes.
+    pub const CURRENT: Self = Self(2);
+
+    /// The version's number.
+    pub fn number(self) -> u16 {
+        self.0
+    }
+}
+
+impl std::fmt::Display for Rules {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// One step of a computation. The parent's state alone decides every field.
 #[derive(
@@ -27,8 +57,10 @@ pub struct Continuation {
 }
 
 /// A block.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Block {
+    /// The rules that it runs under, which are no earlier than its parent's.
+    pub rules: Rules,
     /// The round in which it was proposed.
     pub round: Round,
     /// One more than the parent's.
@@ -54,6 +86,35 @@ impl Block {
     /// What a producer votes on once executing the block has given `state_root`.
     pub fn reference(&self, state_root: Hash) -> BlockRef {
         BlockRef { round: self.round, height: self.height, hash: self.hash(), state_root }
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules, round, height, parent, time, producer, continuations, batches } = self;
+        if *rules != Rules::FIRST {
+            BorshSerialize::serialize(&(NAMES_RULES, rules), writer)?;
+        }
+        let fields = (round, height, parent, time, producer, continuations, batches);
+        BorshSerialize::serialize(&fields, writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules, round) = match u64::deserialize_reader(reader)? {
+            NAMES_RULES => match BorshDeserialize::deserialize_reader(reader)? {
+                named @ (Rules::CURRENT, _) => named,
+                (other, _) => {
+                    let message = format!("the block names rules {other}: upgrade this program");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                }
+            },
+            round => (Rules::FIRST, Round(round)),
+        };
+        let (height, parent, time, producer, continuations, batches) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { rules, round, height, parent, time, producer, continuations, batches })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The genesis: everything that is fixed for the life of a chain.
+//! The genesis: a chain's name, and the first values of its parameters.
 //!
 //! It holds no network addresses, so a producer can move without starting a new chain.
 
@@ -202,6 +202,19 @@ impl Genesis {
     /// The id that every signature on this chain covers.
     pub fn chain(&self) -> ChainId {
         ChainId(*self.hash().0.first_chunk().expect("a hash is longer than a chain id"))
+    }
+
+    /// The fee account of a devnet. Nobody has its key, so its balance is the sum of all fees.
+    pub fn keyless_fee_account() -> Address {
+        Address(Hash::of(b"devnet fees").0)
+    }
+
+    /// Who may make reservations: the fee account, or on a devnet the first funded key.
+    pub fn steward(&self) -> Address {
+        match self.allocations.first() {
+            Some(first) if self.fee_account == Self::keyless_fee_account() => first.address,
+            _ => self.fee_account,
+        }
     }
 
     /// Block 0, which is final without any votes. `state_root` is the root of the genesis state.

@@ -19,7 +19,7 @@ mod vote;
 pub use address::{Address, ParseAddressError};
 pub use amount::{Amount, MAX_DECIMALS, ParseAmountError};
 pub use batch::{Batch, BatchKind};
-pub use block::{Block, BlockRef, Continuation};
+pub use block::{Block, BlockRef, Continuation, Rules};
 pub use committee::Committee;
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
@@ -30,6 +30,6 @@ pub use numbers::{
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_METHOD_BYTES,
-    MAX_READS, MAX_TRANSACTION_BYTES, Oversized, Transaction,
+    MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized, Transaction,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

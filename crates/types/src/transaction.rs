@@ -20,6 +20,8 @@ pub const MAX_INPUT_BYTES: usize = 64 * 1024;
 pub const MAX_METHOD_BYTES: usize = 64;
 /// The most contracts that a deployment may name for reading.
 pub const MAX_READS: usize = 8;
+/// The most contracts that one reservation holds.
+pub const MAX_RESERVED_CONTRACTS: usize = 8;
 /// No encoded transaction is larger.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_CODE_BYTES + 1024;
 /// A transaction's size counts one unit for this many bytes, in its fee and at least that in its weight.
@@ -27,8 +29,10 @@ pub const BYTES_PER_UNIT: usize = 4;
 
 /// Parking a call, or starting it, takes as long as this many units of transfers.
 const CALL_UNITS: Units = Units(64);
-/// The same for taking a call out of the middle of its line.
+/// The same for finding a call in the middle of its line, or for rewriting a few rows.
 const CANCEL_UNITS: Units = Units(200);
+/// The same for rewriting a waiting call that has the largest input.
+const TOP_UP_UNITS: Units = Units(2_000);
 /// Validating the most awkward module takes this many times as long as transfers of its size.
 const CODE_FACTOR: u64 = 4;
 
@@ -75,6 +79,39 @@ pub enum Action {
         /// The nonce of the transaction to cancel.
         nonce: Nonce,
     },
+    /// Raises what the sender's waiting or running call has prepaid. It lowers nothing.
+    TopUp {
+        /// The call's nonce.
+        nonce: Nonce,
+        /// The units that it is to have in all.
+        max_units: Units,
+        /// The tip that it is to pay for each of its units, those already used included.
+        tip: Amount,
+    },
+    /// Ends a computation by its contract's authority. A board's members each send one.
+    Stop {
+        /// The contract that it locks.
+        contract: Address,
+        /// The id of its call.
+        computation: TxId,
+    },
+    /// Keeps a place, and a share of each block, for a group of contracts. Only the steward may.
+    Reserve {
+        /// The contracts.
+        contracts: Vec<Address>,
+    },
+    /// Ends a reservation. Only the steward may.
+    Unreserve {
+        /// Any of its contracts.
+        contract: Address,
+    },
+    /// Hands on a contract's authority. Only an account that holds it may.
+    SetAuthority {
+        /// The contract.
+        contract: Address,
+        /// An account, a contract whose board then decides, or nobody.
+        authority: Option<Address>,
+    },
 }
 
 /// A transaction without its signature.
@@ -108,7 +145,15 @@ impl Action {
             if size <= limit { Ok(()) } else { Err(Oversized { part, measure, size, limit }) }
         };
         match self {
-            Action::Transfer { .. } | Action::Cancel { .. } => Ok(()),
+            Action::Transfer { .. }
+            | Action::Cancel { .. }
+            | Action::TopUp { .. }
+            | Action::Stop { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => Ok(()),
+            Action::Reserve { contracts } => {
+                within("reservation", "contracts", contracts.len(), MAX_RESERVED_CONTRACTS)
+            }
             Action::Deploy { code, reads } => {
                 within("module", "bytes", code.len(), MAX_CODE_BYTES)?;
                 within("list of contracts to read", "entries", reads.len(), MAX_READS)
@@ -173,8 +218,13 @@ impl Transaction {
         match &self.body.action {
             Action::Transfer { .. } => self.size_units(),
             Action::Call(_) => self.size_units() + CALL_UNITS,
-            Action::Cancel { .. } => self.size_units() + CANCEL_UNITS,
             Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
+            Action::Cancel { .. }
+            | Action::Stop { .. }
+            | Action::Reserve { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => self.size_units() + CANCEL_UNITS,
+            Action::TopUp { .. } => self.size_units() + TOP_UP_UNITS,
         }
     }
 

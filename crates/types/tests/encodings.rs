@@ -48,6 +48,7 @@ fn encodings_match_their_golden_values() {
         after: None,
     };
     let block = Block {
+        rules: Rules::FIRST,
         round: Round(9),
         height: Height(8),
         parent: BlockHash([1; 32]),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_consensus::{Config, Record, Signer, leader};
 use marrowgate_types::{
     Address, BatchHash, Block, BlockHash, BlockRef, Committee, Genesis, Hash, Height, Params,
-    Producer, ProducerId, Round, SecretKey, Timestamp,
+    Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
 };
 
 pub(crate) fn key(id: ProducerId) -> SecretKey {
@@ -51,6 +51,7 @@ impl Setup {
         content: u64,
     ) -> Block {
         Block {
+            rules: Rules::CURRENT,
             round,
             height: parent.height.next(),
             parent: parent.hash,

@@ -8,7 +8,7 @@ use crate::puppet::*;
 
 #[test]
 fn roots_and_outcomes_are_those_of_every_earlier_release() {
-    let mut chain = Sandbox::with_params(Params { max_live: 1, ..Params::default() });
+    let mut chain = Sandbox::under_first_rules(Params { max_live: 1, ..Params::default() });
     let mut lines = vec![format!("genesis {}", chain.state().root())];
     let [register, other] = puppets(&mut chain, 2, 0)[..] else { unreachable!() };
     let fund = chain.deploy(alice(), &CODE, &[register]);

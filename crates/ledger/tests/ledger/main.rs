@@ -1,14 +1,19 @@
 //! The ledger as its callers see it.
 
+mod authority;
 mod costs;
+mod crowd;
 mod cuts;
 mod disks;
 mod effort;
 mod golden;
 mod host;
 mod landing;
+mod outlook;
 mod payments;
 mod promises;
 mod puppet;
 mod scheduling;
+mod second_thoughts;
+mod versions;
 mod waiting;

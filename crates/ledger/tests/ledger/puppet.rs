@@ -283,3 +283,9 @@ pub(crate) fn capped(call: Call, max_units: u64) -> Call {
 pub(crate) fn tipped(call: Call, tip: u128) -> Call {
     Call { tip: Amount(tip), ..call }
 }
+
+/// The puppet with one more custom section, of fewer than 100 bytes.
+pub(crate) fn with_section(name: &str, contents: &[u8]) -> Vec<u8> {
+    let head = [0, (1 + name.len() + contents.len()) as u8, name.len() as u8];
+    [&CODE[..], &head, name.as_bytes(), contents].concat()
+}

@@ -9,8 +9,8 @@ use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
 use marrowgate_ledger::{Kind, Outcome, State, Status};
 use marrowgate_replica::Tip;
 use marrowgate_types::{
-    Action, Address, Amount, Block, Body, Call, Nonce, ProducerId, Round, Signature, Transaction,
-    TxId, Units,
+    Action, Address, Amount, Block, Body, Call, Nonce, ProducerId, Round, Rules, Signature,
+    Transaction, TxId, Units,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -116,6 +116,7 @@ impl World {
         let begun = ledger.begin_block(&parent.state).unwrap();
         let (state, outcome) = ledger.finish_block(&begun, time, transactions).unwrap();
         let block = Arc::new(Block {
+            rules: Rules::CURRENT,
             round: Round(self.rounds),
             height: state.height(),
             parent: parent.block.hash,

@@ -153,7 +153,7 @@ fn pending(snapshot: &Snapshot, transaction: &Transaction) -> TransactionInfo {
     let contract = match &body.action {
         Action::Deploy { .. } => Some(Address::of_contract(body.sender, body.nonce)),
         Action::Call(call) => Some(call.contract),
-        Action::Transfer { .. } | Action::Cancel { .. } => None,
+        _ => None,
     };
     let outcome = unpaid(transaction.id(), TxStatus::Pending, false);
     TransactionInfo { contract, ..bare(snapshot, outcome, body.sender, body.nonce) }

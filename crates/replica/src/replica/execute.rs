@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_ledger::{Begun, Ledger, State};
-use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Continuation, Height, Units};
+use marrowgate_types::{
+    Block, BlockHash, BlockRef, Certificate, Continuation, Height, Rules, Units,
+};
 
 use super::Replica;
 use crate::log::intact;
@@ -69,7 +71,14 @@ fn execute(
     if block.time < ledger.genesis().params.next_slot_start(parent.time()) {
         return Ok(Stage::Invalid("its time is not in a later slot than its parent's"));
     }
-    let begun = begin(ledger, parent, begun)?;
+    if block.rules < parent.rules() {
+        return Ok(Stage::Invalid("it names earlier rules than its parent"));
+    }
+    // What ran ahead of the slot ran under the current rules.
+    let begun = match block.rules {
+        Rules::CURRENT => begin(ledger, parent, begun)?,
+        earlier => &ledger.begin_under(earlier, parent)?,
+    };
     if begun.continuations() != block.continuations {
         return Ok(Stage::Invalid("its continuations are not those that are due"));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use marrowgate_consensus::{self as consensus, Consensus, Signer};
 use marrowgate_disk::Disk;
 use marrowgate_types::{
-    Block, BlockRef, Committee, Hash, ProducerId, Round, Timestamp, Units, encode,
+    Block, BlockRef, Committee, Hash, ProducerId, Round, Rules, Timestamp, Units, encode,
 };
 use parking_lot::Mutex;
 
@@ -136,7 +136,16 @@ impl Replica {
         let budget = Units(self.params.ordinary_units.0 >> failed.min(MAX_HALVINGS));
         let batches = self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
         let (height, parent) = (parent.height.next(), parent.hash);
-        let block = Block { round, height, parent, time, producer: id, continuations, batches };
+        let block = Block {
+            rules: Rules::CURRENT,
+            round,
+            height,
+            parent,
+            time,
+            producer: id,
+            continuations,
+            batches,
+        };
         let producer = self.producer.as_mut()?;
         producer.turn = None;
         producer.consensus.built(Arc::new(block));

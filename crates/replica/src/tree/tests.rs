@@ -2,7 +2,7 @@
 
 use marrowgate_consensus::Chain as _;
 use marrowgate_ledger::sandbox::Sandbox;
-use marrowgate_types::{Hash, ProducerId, Timestamp};
+use marrowgate_types::{Hash, ProducerId, Rules, Timestamp};
 use proptest::prelude::*;
 
 use super::*;
@@ -21,6 +21,7 @@ impl Forest {
         let block = |round, height, parent| {
             let (time, producer) = (Timestamp::ZERO, ProducerId(0));
             Arc::new(Block {
+                rules: Rules::CURRENT,
                 round,
                 height,
                 parent,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use marrowgate_consensus::{Message as Consensus, Proposal};
 use marrowgate_replica::{Halt, Message, Update};
 use marrowgate_types::{
-    Block, BlockRef, Certificate, Continuation, Hash, Height, Phase, ProducerId, Round, TxId,
-    Units, Vote,
+    Block, BlockRef, Certificate, Continuation, Hash, Height, Phase, ProducerId, Round, Rules,
+    TxId, Units, Vote,
 };
 
 use crate::ALICE;
@@ -25,8 +25,16 @@ fn empty_child(net: &Net, follower: usize, round: Round) -> (Arc<Block>, BlockRe
     let (tip, ledger) = (net.view(follower).confirmed, net.replica(follower).ledger());
     let time = net.genesis.params.next_slot_start(tip.state.time()).after_ms(1);
     let (height, parent, producer) = (tip.block.height.next(), tip.block.hash, ProducerId(0));
-    let block =
-        Block { round, height, parent, time, producer, continuations: vec![], batches: vec![] };
+    let block = Block {
+        rules: Rules::CURRENT,
+        round,
+        height,
+        parent,
+        time,
+        producer,
+        continuations: vec![],
+        batches: vec![],
+    };
     let (state, _) =
         ledger.finish_block(&ledger.begin_block(&tip.state).unwrap(), time, []).unwrap();
     let reference = block.reference(state.root());

@@ -93,6 +93,11 @@ impl Replay {
         let weight: Units = batches.iter().map(|batch| batch.weight(params)).sum();
         found.require(later, Check::Block, "its time is not in a later slot than its parent's");
         found.require(linked, Check::Block, "it is not the child of the block before it")
+            & found.require(
+                block.rules >= self.state.rules(),
+                Check::Block,
+                "it names earlier rules",
+            )
             & found.require(named, Check::Block, "its batches are not those that it names")
             & found.require(
                 weight <= params.ordinary_units,
@@ -115,7 +120,7 @@ impl Replay {
             self.check_certificate(certificate, reference, found);
         }
         let ledger = self.state.ledger();
-        let begun = ledger.begin_block(&self.state)?;
+        let begun = ledger.begin_under(block.rules, &self.state)?;
         let (state, outcome) =
             ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
         let replayed = BlockOutcomes {

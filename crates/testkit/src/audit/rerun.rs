@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_ledger::{Cause, Entry, Outcome, Receipt, Result, State, Status};
-use marrowgate_types::{Action, Address, Call, Transaction, TxId};
+use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
+use marrowgate_types::{Action, Address, Body, Transaction, TxId};
 
 use super::Check;
 use super::report::Findings;
@@ -15,7 +15,7 @@ use super::report::Findings;
 /// The live computations that can be run again, each with the state that it saw.
 #[derive(Debug, Default)]
 pub(super) struct Reruns {
-    live: BTreeMap<TxId, (State, Call)>,
+    live: BTreeMap<TxId, (State, Body)>,
     pub(super) ended: u64,
     pub(super) compared: u64,
 }
@@ -36,13 +36,16 @@ impl Reruns {
         found: &mut Findings,
     ) -> Result<()> {
         for receipt in &outcome.receipts {
+            if let (Kind::TopUp { .. }, Status::Succeeded) = (&receipt.kind, &receipt.status) {
+                self.top_up(receipt, transactions);
+            }
             let Some(details) = receipt.call() else { continue };
             if receipt.status == Status::Running && details.held == after.height() {
                 let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
-                if let Some(Action::Call(call)) = sent.map(|sent| &sent.body().action)
-                    && is_undisturbed(call.contract, before, landed, after)?
+                if let Some(sent) = sent
+                    && is_undisturbed(details.contract, before, landed, after)?
                 {
-                    self.live.insert(receipt.id, (after.clone(), call.clone()));
+                    self.live.insert(receipt.id, (after.clone(), sent.body().clone()));
                 }
             } else if receipt.entry == Entry::Updated && receipt.ended() {
                 self.conclude(receipt, found)?;
@@ -51,15 +54,30 @@ impl Reruns {
         Ok(())
     }
 
+    fn top_up(&mut self, receipt: &Receipt, transactions: &[&Transaction]) {
+        let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
+        let Some(&Action::TopUp { nonce, max_units, .. }) = sent.map(|it| &it.body().action) else {
+            return;
+        };
+        for (_, body) in self.live.values_mut() {
+            if let Action::Call(call) = &mut body.action
+                && (body.sender, body.nonce) == (receipt.sender, nonce)
+            {
+                call.max_units = call.max_units.max(max_units);
+            }
+        }
+    }
+
     fn conclude(&mut self, receipt: &Receipt, found: &mut Findings) -> Result<()> {
         let start = self.live.remove(&receipt.id);
-        if receipt.failure().is_some_and(|it| matches!(it.cause, Cause::Cancelled { .. })) {
+        if receipt.failure().is_some_and(|it| it.cause.is_interruption()) {
             return Ok(());
         }
         self.ended += 1;
-        let (Some((state, call)), Some(cut)) = (start, receipt.call()) else { return Ok(()) };
+        let (Some((state, body)), Some(cut)) = (start, receipt.call()) else { return Ok(()) };
+        let Action::Call(call) = body.action else { return Ok(()) };
         self.compared += 1;
-        let whole = state.simulate(receipt.sender, &call)?;
+        let whole = state.rerun(receipt.sender, receipt.nonce, &call)?;
         let result = receipt.failure().map_or(Ok(&cut.output), Err);
         let same =
             (whole.result.as_ref(), &whole.events, whole.units) == (result, &cut.events, cut.used);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use marrowgate_disk::replace_file;
 use marrowgate_node::{DEFAULT_API_PORT, DEVNET_NAME, Endpoint, Home, Settings, write_genesis};
-use marrowgate_types::{Address, Allocation, Amount, Genesis, Producer};
+use marrowgate_types::{Allocation, Amount, Genesis, Producer};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -117,8 +117,7 @@ pub(super) fn write(dir: &Path, plan: &Plan, places: &[Place]) -> Result<()> {
         name: DEVNET_NAME.into(),
         time: marrowgate_node::now(),
         params: plan.params.clone(),
-        // Nobody has this account's key, so its balance is the sum of all fees.
-        fee_account: Address(marrowgate_types::Hash::of(b"devnet fees").0),
+        fee_account: Genesis::keyless_fee_account(),
         producers: (0..plan.producers).map(stand_in).collect(),
         allocations: vec![funded],
     };

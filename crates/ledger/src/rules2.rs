@@ -1,0 +1,72 @@
+//! The current rules, as far as they differ from earlier ones.
+
+use std::collections::BTreeMap;
+
+use marrowgate_types::{Action, Address, Hash, Rules, Transaction};
+
+use crate::block::{Accepted, Block, Rulebook};
+use crate::contracts::Modules;
+use crate::facts::Halt;
+use crate::host::IMPORTS;
+use crate::prepaid::{Pins, Prepaid};
+use crate::terms::Standing;
+use crate::{Result, upgrade};
+
+pub(crate) static RULEBOOK: Rulebook = Rulebook { enter, finish, accept, hold };
+
+fn enter(block: &mut Block) -> Result<()> {
+    upgrade::to_current(&mut block.world, block.ledger.modules())
+}
+
+fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> {
+    if let Some(from) = block.parent_time {
+        let gap = Halt { from, until: block.world.time };
+        block.world.facts.note_gap(gap, &block.world.charter.params)?;
+    }
+    put_cancels_first(&mut transactions);
+    block.run_transactions(&transactions)
+}
+
+/// Moves each cancel to just before the first transaction that has the nonce which it names, if
+/// that is earlier. It then still follows whatever funded that transaction.
+fn put_cancels_first(transactions: &mut Vec<&Transaction>) {
+    let target = |transaction: &Transaction| match transaction.body().action {
+        Action::Cancel { nonce } => Some((transaction.body().sender, nonce)),
+        _ => None,
+    };
+    let mut first: BTreeMap<_, _> =
+        transactions.iter().filter_map(|it| target(it)).map(|key| (key, usize::MAX)).collect();
+    if first.is_empty() {
+        return;
+    }
+    for (position, transaction) in transactions.iter().enumerate().rev() {
+        let body = transaction.body();
+        first.entry((body.sender, body.nonce)).and_modify(|first| *first = position);
+    }
+    let mut ranked = Vec::from_iter(transactions.drain(..).enumerate());
+    ranked.sort_by_cached_key(|&(position, transaction)| match target(transaction) {
+        Some(key) if first[&key] < position => (first[&key], false),
+        _ => (position, true),
+    });
+    transactions.extend(ranked.into_iter().map(|(_, transaction)| transaction));
+}
+
+/// A released treasury module is deployed as the one that follows it.
+pub(crate) fn accept<'a>(
+    modules: &Modules,
+    code: &'a [u8],
+    contract: Address,
+    deployer: Address,
+) -> Accepted<'a> {
+    let code = upgrade::successor(Hash::of(code)).unwrap_or(code);
+    let board = modules.board_of(&modules.load(code, &IMPORTS)?)?;
+    Ok((code, Some(Standing::new(contract, board, Some(deployer)))))
+}
+
+fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
+    let unit_price = block.world.charter.params.unit_price;
+    let row = block.world.contracts.get(call.contract.0)?;
+    let (code_hash, cancels) = row.map_or((Hash([0; 32]), 0), |it| (it.code.hash, it.cancels()));
+    call.pins = Some(Pins { unit_price, prices: Rules::CURRENT, code_hash, cancels });
+    block.call(call, input)
+}

@@ -1,0 +1,92 @@
+//! A chain of the first rules moves to the current ones inside a block, and loses nothing.
+
+use marrowgate_disk::MemDisk;
+use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
+use marrowgate_ledger::{Cause, Status};
+use marrowgate_types::{Action, Amount, Params, Rules};
+
+use crate::crowd::{crowded, queue_traffic, story};
+use crate::disks::open_store;
+use crate::puppet::*;
+
+/// The first release itself wrote the file.
+#[test]
+fn the_first_rules_schedule_a_crowd_as_their_release_did() {
+    assert_eq!(story(Sandbox::under_first_rules(crowded())), include_str!("crowd-1.txt"));
+}
+
+#[test]
+fn every_open_call_ends_whichever_block_the_move_falls_in() {
+    let mut old = Sandbox::under_first_rules(crowded());
+    let contracts = puppets(&mut old, 9, 1 << 40);
+    for _ in 0..15 {
+        queue_traffic(&mut old, &contracts);
+        old.block();
+        let mut chain = old.clone();
+        let open: Vec<_> = chain.state().open_calls().map(|it| it.unwrap().id).collect();
+        chain.upgrade();
+        chain.block();
+        assert_eq!((old.state().rules(), chain.state().rules()), (Rules::FIRST, Rules::CURRENT));
+        assert_eq!(chain.state().params(), &crowded());
+        for id in open {
+            assert_eq!(chain.wait(id).status, Status::Succeeded);
+        }
+        assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+        assert_eq!(chain.state().lines(None, 1).unwrap(), []);
+    }
+}
+
+#[test]
+fn a_call_that_is_frozen_across_the_move_ends_as_it_would_have() {
+    let mut old = Sandbox::under_first_rules(Params::default());
+    let contract = puppets(&mut old, 1, 1 << 40)[0];
+    let payout = script().context().set(b"key", b"value").pay_many(9_000, 3).on(contract);
+    let id = send(&mut old, alice(), tipped(payout, 2));
+    (0..3).for_each(|_| _ = old.block());
+    let mut moved = old.clone();
+    moved.upgrade();
+    assert_eq!(moved.wait(id), old.wait(id));
+    for address in [alice(), contract, member(0), member(8_999)] {
+        assert_eq!(moved.balance(address), old.balance(address));
+    }
+    let root = moved.state().root();
+    let proof = moved.state().prove_balance(member(5)).unwrap();
+    assert_eq!(proof.verify(root, member(5)).unwrap(), Amount(3));
+}
+
+#[test]
+fn a_restart_after_the_move_changes_no_root() {
+    let disk = MemDisk::new();
+    let mut chain = Sandbox::with_store(crowded(), open_store(&disk));
+    let contracts = puppets(&mut chain, 9, 1 << 40);
+    chain.reserve(&contracts[..2]);
+    let mut twin = chain.clone();
+    for _ in 0..8 {
+        chain.state().ledger().store().checkpoint(&[chain.state().tree()]).unwrap();
+        let mut restarted = chain.clone();
+        restarted.reopen(open_store(&disk.crash(0)));
+        for chain in [&mut chain, &mut twin, &mut restarted] {
+            queue_traffic(chain, &contracts);
+            chain.block();
+        }
+        assert_eq!(restarted.state().root(), twin.state().root());
+    }
+}
+
+#[test]
+fn the_rules_never_fall_and_the_first_know_no_later_import_or_action() {
+    let mut chain = Sandbox::under_first_rules(Params::default());
+    let contract = puppets(&mut chain, 1, 0)[0];
+    let code = wat::parse_str(r#"(module (import "marrowgate" "origin" (func (param i32))))"#);
+    let deploy = Action::Deploy { code: code.unwrap(), reads: Vec::new() };
+    let id = chain.send(alice(), deploy.clone());
+    let later = chain.send(alice(), Action::SetAuthority { contract, authority: None });
+    assert_eq!(*cause(&chain.wait(id)), Cause::BadModule);
+    assert_eq!(chain.receipt(later), None);
+
+    chain.upgrade();
+    let id = chain.send(alice(), deploy);
+    assert_eq!(chain.wait(id).status, Status::Succeeded);
+    assert!(chain.state().ledger().begin_under(Rules::FIRST, chain.state()).is_err());
+    assert_eq!(chain.state().contract(contract).unwrap().unwrap().authority, None);
+}

@@ -1,0 +1,89 @@
+//! What a contract can ask of the chain, and what it can declare to it.
+
+use crate::{Address, host};
+
+/// Where a call comes from. Like the context, it is pinned at the start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Origin {
+    /// The call's nonce. A sender may use nonces in any order.
+    pub nonce: u64,
+    /// The first block that held the call.
+    pub held_height: u64,
+    /// How many of this contract's computations have been cancelled or stopped. A cancel undoes
+    /// every write, so this is the only trace of one.
+    pub cancels: u64,
+    /// That count when a block first held the call. It is lower if one was cancelled while the
+    /// call waited.
+    pub cancels_when_held: u64,
+}
+
+/// The origin of this call.
+pub fn origin() -> Origin {
+    let [nonce, held_height, cancels, cancels_when_held] = host::origin();
+    Origin { nonce, held_height, cancels, cancels_when_held }
+}
+
+/// Whether a contract was at this address when the call began. A contract can sign nothing.
+pub fn is_contract(address: &Address) -> bool {
+    host::is_contract(&address.0)
+}
+
+/// A stretch of time in which the chain made no block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Halt {
+    /// The time of the last block before it.
+    pub from_ms: u64,
+    /// The time of the first block after it.
+    pub until_ms: u64,
+}
+
+/// The halt in which this moment fell. The chain remembers 1,024 halts.
+pub fn halt_at(time_ms: u64) -> Option<Halt> {
+    host::halt_at(time_ms).map(|[from_ms, until_ms]| Halt { from_ms, until_ms })
+}
+
+/// A deadline, moved by the length of each halt in which it falls.
+pub fn moved_deadline(mut deadline_ms: u64) -> u64 {
+    while let Some(Halt { from_ms, until_ms }) = halt_at(deadline_ms) {
+        deadline_ms = deadline_ms.saturating_add(until_ms - from_ms);
+    }
+    deadline_ms
+}
+
+/// The section that [`board!`](crate::board!) writes. `N` is 8 more than the key's length.
+#[doc(hidden)]
+pub const fn board_section<const N: usize>(
+    store: u8,
+    key: &[u8],
+    skip: u16,
+    goes_first: bool,
+) -> [u8; N] {
+    let ([skip_low, skip_high], [a, b, c, d]) =
+        (skip.to_le_bytes(), (key.len() as u32).to_le_bytes());
+    let mut section = [0; N];
+    let (head, tail) = section.split_at_mut(8);
+    head.copy_from_slice(&[store, skip_low, skip_high, goes_first as u8, a, b, c, d]);
+    tail.copy_from_slice(key);
+    section
+}
+
+/// Declares where the contract keeps its board, which is then its authority.
+///
+/// The board is a `Vec<Address>` and a `u8` threshold, which begin `skip` bytes into the value at
+/// `key`. `store` is 0 for the contract's own storage, and counts the contracts that it reads from 1.
+/// With `goes_first`, the members' calls pass the others that wait for the contract.
+///
+/// ```
+/// marrowgate_sdk::board!(store = 0, key = b"o", skip = 0, goes_first = true);
+/// ```
+#[macro_export]
+macro_rules! board {
+    (store = $store:expr, key = $key:expr, skip = $skip:expr, goes_first = $first:expr $(,)?) => {
+        const _: () = {
+            #[cfg_attr(target_arch = "wasm32", unsafe(link_section = "marrowgate.board"))]
+            #[allow(dead_code)]
+            static SECTION: [u8; 8 + $key.len()] =
+                $crate::board_section($store, $key, $skip, $first);
+        };
+    };
+}
