@@ -22,6 +22,9 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// How many connections the batch lane of a follower's link has once it is busy.
+    pub const WIDE_CONNECTIONS: usize = 12;
+
     /// For a follower with no place on either side: heartbeats, and asking for one. What is larger
     /// waits, since the feed can overtake the word that a place is granted.
     pub const STRANGER: Self =

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::greeting::{Greeting, HandshakeError};
 use super::link::Origin;
 use super::reach::{connect_any, look_up};
+use super::strands::MORE_STRANDS;
 use super::tls::Connection;
 use super::{LANES, Transport};
 
@@ -41,10 +42,10 @@ pub(super) enum Caller {
     Mesh,
 }
 
-/// The connections that one dial of a peer has made so far.
+/// The connections that one dial of a peer, or the widening of its link, has made so far.
 struct PartialLink {
     greeting: Greeting,
-    lanes: [Option<Connection>; LANES],
+    lanes: Vec<Option<Connection>>,
     since: Instant,
 }
 
@@ -166,21 +167,30 @@ impl Transport {
         connection: Connection,
         theirs: Greeting,
     ) {
-        let greeting = theirs.opening(theirs.dial, 0);
+        let widens = usize::from(theirs.lane) >= LANES;
+        let (first, count) = if widens { (LANES as u8, MORE_STRANDS) } else { (0, LANES) };
+        let greeting = theirs.opening(theirs.dial, first);
         let known = partial.iter().position(|link| link.greeting == greeting);
         let mut link = known.and_then(|index| partial.remove(index)).unwrap_or_else(|| {
-            PartialLink { greeting, lanes: Default::default(), since: Instant::now() }
+            let lanes = (0..count).map(|_| None).collect();
+            PartialLink { greeting, lanes, since: Instant::now() }
         });
-        let Some(lane) = link.lanes.get_mut(usize::from(theirs.lane)) else { return };
+        let Some(lane) = link.lanes.get_mut(usize::from(theirs.lane - first)) else { return };
         *lane = Some(connection);
         if link.lanes.iter().all(Option::is_some) {
             let Greeting { key, incarnation, dial, .. } = theirs;
             let lanes = link.lanes.into_iter().flatten().collect();
-            let adopted = self.adopt(key, Origin { incarnation, dialler: key, dial }, lanes, None);
+            let origin = Origin { incarnation, dialler: key, dial };
+            if widens {
+                return self.accept_strands(key, origin, lanes);
+            }
+            let adopted = self.adopt(key, origin, lanes, None);
             adopted.unwrap_or_else(|error| tracing::debug!("dropped a link: {error}"));
         } else {
             partial.push_back(link);
-            if partial.len() > MAX_PARTIAL_LINKS {
+            while partial.iter().map(|link| link.lanes.len()).sum::<usize>()
+                > MAX_PARTIAL_LINKS * LANES
+            {
                 partial.pop_front();
             }
         }

@@ -3,17 +3,21 @@
 //! A frame is its length as four big-endian bytes, then that many bytes. The length's top bit
 //! marks addresses, which the transport keeps to itself. A reader takes a frame off
 //! the socket only when it has room for it and the peer's pace allows it, so a peer that sends too
-//! fast is slowed by TCP. A writer's queue never makes the sender wait: a peer that reads too slowly loses the link.
+//! fast is slowed by TCP. A writer's queue never makes the sender wait.
+//!
+//! A follower that reads too slowly loses its link, since the tree relies on getting everything. A
+//! producer loses only the bulk frames that do not fit or have gone stale, and asks for what it lacks.
+//! So its votes go on.
 
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use marrowgate_replica::{Allowance, Pace};
 use marrowgate_types::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use prometheus_client::metrics::counter::Counter;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -21,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::strands::{Reading, WIDE_LANE, WIDENING_TIME, Widening, Writing, braid};
 use super::tls::Connection;
 use super::{LANES, MAX_FRAME_BYTES, Transport};
 
@@ -32,6 +37,10 @@ const FRAME_OVERHEAD_BYTES: usize = 128;
 pub(super) const MAX_UNHANDLED_FRAMES: usize = 16;
 /// A frame that has begun must end, or it would hold its room for ever.
 const FRAME_TIME: Duration = Duration::from_secs(20);
+/// A batch that has waited this long for a producer's link is in a block, or its author has given it up.
+pub(super) const STALE_TIME: Duration = Duration::from_secs(3);
+/// The header after which a lane is read from all its strands.
+const WIDENED: u32 = 1 << 30;
 /// How long a closing link goes on, so that last words, such as where else to turn, arrive.
 const LINGER: Duration = Duration::from_millis(250);
 
@@ -66,7 +75,13 @@ pub(super) enum Content {
     Addresses = 1 << 31,
 }
 
-type Queued = (Content, Bytes, OwnedSemaphorePermit);
+struct Queued {
+    content: Content,
+    frame: Bytes,
+    /// When it is no longer worth sending.
+    stale: Option<Instant>,
+    _room: OwnedSemaphorePermit,
+}
 
 struct SendQueue {
     frames: mpsc::UnboundedSender<Queued>,
@@ -79,6 +94,10 @@ pub(super) struct Link {
     /// A follower that dialled this node. Anyone can be one.
     pub(super) guest: bool,
     pub(super) pace: watch::Sender<Option<Pace>>,
+    /// Whether both ends are producers.
+    pub(super) in_mesh: bool,
+    /// For a follower's link, until it has been widened.
+    pub(super) widening: Option<Widening>,
     queues: Vec<SendQueue>,
     closed: CancellationToken,
 }
@@ -100,13 +119,18 @@ impl Link {
         connections: Vec<Connection>,
     ) -> io::Result<Self> {
         let pace = watch::Sender::new((!transport.is_producer(peer)).then_some(Pace::STRANGER));
-        let mut link =
-            Self { origin, guest, pace, queues: Vec::new(), closed: CancellationToken::new() };
+        let in_mesh = transport.is_producer(peer) && transport.is_producer(transport.greeting.key);
+        let (widening, queues, closed) = Default::default();
+        let mut link = Self { origin, guest, pace, in_mesh, widening, queues, closed };
+        let address = connections[WIDE_LANE].get_ref().0.peer_addr()?;
         let mut tasks = JoinSet::new();
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, guest);
             move_to(pool, &mut connection)?;
-            let (reading, writing) = tokio::io::split(connection);
+            let (reading, writing, widening) = braid(connection);
+            if lane == WIDE_LANE && !in_mesh {
+                link.widening = Some(widening);
+            }
             let (frames, queued) = mpsc::unbounded_channel();
             let free_bytes = Arc::new(Semaphore::new(SEND_QUEUE_BYTES[lane]));
             link.queues.push(SendQueue { frames, free_bytes });
@@ -114,10 +138,16 @@ impl Link {
             let (pace, start, read) = (link.pace.subscribe(), Instant::now(), Allowance::default());
             let reader = Reader { transport: transport.clone(), peer, closed, pace, start, read };
             tasks.spawn_on(reader.run(reading), pool);
-            tasks.spawn_on(write_frames(writing, queued), pool);
+            tasks.spawn_on(write_frames(writing, queued, transport.shed.clone()), pool);
         }
         let (pool, transport) = (&transport.pools.dials, transport.clone());
         let closed = link.closed.clone();
+        if let Some(widening) = link.widening.as_ref().filter(|_| origin.dialler != peer) {
+            let (transport, carried_bytes) = (transport.clone(), widening.carried_bytes.clone());
+            pool.spawn(closed.clone().run_until_cancelled_owned(async move {
+                transport.widen_when_busy((peer, origin, address), &carried_bytes).await;
+            }));
+        }
         pool.spawn(async move {
             if let Some(Some(Ok(Err(error)))) = closed.run_until_cancelled(tasks.join_next()).await
             {
@@ -135,7 +165,8 @@ impl Link {
         let cost = (frame.len() + FRAME_OVERHEAD_BYTES) as u32;
         let Ok(room) = queue.free_bytes.clone().try_acquire_many_owned(cost) else { return false };
         // A writer that has gone is reported when the link has wound down.
-        let _ = queue.frames.send((content, frame, room));
+        let stale = (self.in_mesh && lane == WIDE_LANE).then(|| Instant::now() + STALE_TIME);
+        let _ = queue.frames.send(Queued { content, frame, stale, _room: room });
         true
     }
 
@@ -149,7 +180,7 @@ impl Link {
 
 /// Hands the socket's readiness events to `pool`. Otherwise each would pass through the thread that
 /// made the connection, which strangers can keep busy.
-fn move_to(pool: &Handle, connection: &mut Connection) -> io::Result<()> {
+pub(super) fn move_to(pool: &Handle, connection: &mut Connection) -> io::Result<()> {
     let socket = connection.get_mut().0;
     let _inside = pool.enter();
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
@@ -157,15 +188,22 @@ fn move_to(pool: &Handle, connection: &mut Connection) -> io::Result<()> {
 }
 
 async fn write_frames(
-    mut socket: WriteHalf<Connection>,
+    mut lane: Writing,
     mut queued: mpsc::UnboundedReceiver<Queued>,
+    shed: Counter,
 ) -> io::Result<()> {
-    while let Some((content, frame, _room)) = queued.recv().await {
-        let length = (frame.len() as u32 | content as u32).to_be_bytes();
-        socket.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
-        socket.flush().await?;
+    while let Some(next) = queued.recv().await {
+        if let Some(more) = lane.more.as_mut().and_then(|more| more.try_recv().ok()) {
+            lane.frame(WIDENED, &[]).await?;
+            lane.widen(more);
+        }
+        if next.stale.is_some_and(|stale| stale <= Instant::now()) {
+            shed.inc();
+        } else {
+            lane.frame(next.frame.len() as u32 | next.content as u32, &next.frame).await?;
+        }
     }
-    socket.shutdown().await
+    lane.shutdown().await
 }
 
 struct Reader {
@@ -179,17 +217,21 @@ struct Reader {
 }
 
 impl Reader {
-    async fn run(mut self, mut socket: ReadHalf<Connection>) -> io::Result<()> {
+    async fn run(mut self, mut lane: Reading) -> io::Result<()> {
         let lane_room = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
         loop {
-            let header = socket.read_u32().await?;
+            let header = lane.header().await?;
+            if let Some(more) = lane.more.take_if(|_| header == WIDENED) {
+                lane.widen(timeout(WIDENING_TIME, more).await?.map_err(io::Error::other)?);
+                continue;
+            }
             let length = (header & !(Content::Addresses as u32)) as usize;
             let paced = self.await_turn(length).await?;
             let bytes = length.max(MAX_FRAME_BYTES / MAX_UNHANDLED_FRAMES) as u32;
             let in_lane = lane_room.clone().acquire_many_owned(bytes).await;
             let room = Room { _in_lane: in_lane.expect("it is never closed"), paced };
             let mut frame = vec![0; length];
-            timeout(FRAME_TIME, socket.read_exact(&mut frame)).await??;
+            timeout(FRAME_TIME, lane.body(&mut frame)).await??;
             self.transport.received_bytes.inc_by(length as u64);
             // A closed link reads on, since closing a socket with unread bytes resets it.
             if !self.closed.is_cancelled() {

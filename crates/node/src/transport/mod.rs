@@ -5,7 +5,8 @@
 //! that dialled this node.
 //!
 //! There is at most one link to a key. The owner hears `connected` before any frame of a link, and
-//! `disconnected` whenever frames may have been lost. Producers keep themselves linked to each
+//! `disconnected` whenever frames may have been lost, other than bulk frames between producers.
+//! Producers keep themselves linked to each
 //! other. Whom a follower dials, and when a peer has been silent for too long, the owner decides.
 
 mod addresses;
@@ -15,6 +16,7 @@ mod handshake;
 mod link;
 mod mesh;
 mod reach;
+mod strands;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -102,6 +104,8 @@ pub(crate) struct Transport {
     sent_bytes: Counter,
     received_bytes: Counter,
     overflows: Counter,
+    shed: Counter,
+    widenings: Counter,
     accepted: Counter,
 }
 
@@ -134,6 +138,8 @@ impl Transport {
             sent_bytes: Counter::default(),
             received_bytes: Counter::default(),
             overflows: Counter::default(),
+            shed: Counter::default(),
+            widenings: Counter::default(),
             accepted: Counter::default(),
         })
     }
@@ -144,6 +150,12 @@ impl Transport {
             ("peer_received_bytes", "Bytes of messages from peers", &self.received_bytes),
             ("peer_connections", "Connections accepted on the peer port", &self.accepted),
             ("peer_overflows", "Links dropped because the peer read too slowly", &self.overflows),
+            ("peer_shed_frames", "Bulk messages that a slow producer was not sent", &self.shed),
+            (
+                "peer_widenings",
+                "Busy followers' links that were given more connections",
+                &self.widenings,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -168,6 +180,10 @@ impl Transport {
         self.close(peer, |link| {
             self.sent_bytes.inc_by(frame.len() as u64);
             let overflowed = !link.send(lane, content, frame.clone());
+            if overflowed && link.in_mesh && lane > 0 {
+                self.shed.inc();
+                return false;
+            }
             if overflowed {
                 self.overflows.inc();
                 tracing::debug!(%peer, lane, "dropped a peer that reads too slowly");

@@ -10,7 +10,8 @@ use tokio::sync::mpsc;
 
 use super::greeting::HandshakeError;
 use super::handshake::MAX_HANDSHAKES;
-use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES};
+use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
+use super::strands::MORE_STRANDS;
 use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -200,8 +201,60 @@ async fn a_vote_passes_bulk_data_that_the_receiver_has_no_room_for() {
 }
 
 #[tokio::test]
-async fn a_peer_that_does_not_read_loses_its_link() {
-    let (mut a, b) = linked().await;
+async fn a_producer_that_does_not_read_loses_bulk_frames_and_keeps_its_votes() {
+    let (a, mut b) = linked().await;
+    let frame = Bytes::from(vec![0; 1 << 20]);
+    (0..SEND_QUEUE_BYTES[1] >> 19).for_each(|_| a.send(&b, 1, frame.clone()));
+    let overflowed = a.transport.shed.get();
+    assert!(overflowed > 0);
+    tokio::time::sleep(STALE_TIME).await;
+    a.send(&b, 0, "vote");
+    while b.frame().await.0 != b"vote" {}
+    a.send(&b, 1, "fresh");
+    while b.frame().await.0 != b"fresh" {}
+    assert!(a.transport.shed.get() > overflowed + 30, "what has gone stale is not sent");
+}
+
+#[tokio::test]
+async fn a_busy_follower_s_lane_widens_and_keeps_its_frames_whole_and_in_order_both_ways() {
+    let (mut follower, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
+    follower.link_to(&mut b).await;
+    b.transport.set_pace(follower.address, None);
+    let sizes = [0, 1, 5_600, 5_601, 0, 100_000, MAX_FRAME_BYTES, 7];
+    let content = |size: usize| (0..size).map(|i| (i % 251) as u8).collect::<Vec<_>>();
+    let (start, mut wide_rounds) = (Instant::now(), 0);
+    while wide_rounds < 3 {
+        wide_rounds += follower.transport.widenings.get() * b.transport.widenings.get();
+        for size in sizes {
+            follower.send(&b, 1, content(size));
+            b.send(&follower, 1, content(size));
+        }
+        for size in sizes {
+            assert!(
+                b.frame().await.0 == content(size) && follower.frame().await.0 == content(size)
+            );
+        }
+        assert!(start.elapsed() < PATIENCE);
+    }
+    assert_eq!(b.transport.accepted.get() as usize, LANES + MORE_STRANDS);
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_widen_its_link() {
+    let (mut stranger, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
+    stranger.link_to(&mut b).await;
+    let mut strands = Vec::new();
+    for lane in LANES..LANES + MORE_STRANDS {
+        let greeting = stranger.transport.greeting.opening(0, lane as u8);
+        strands.push(stranger.connect_as(greeting, &b).await.unwrap());
+    }
+    assert!(strands[0].read_u8().await.is_err());
+}
+
+#[tokio::test]
+async fn a_follower_that_does_not_read_loses_its_link() {
+    let (mut a, mut b) = (End::new(0).await, End::new(PRODUCERS).await);
+    b.link_to(&mut a).await;
     let frame = Bytes::from(vec![0; 1 << 20]);
     (0..=SEND_QUEUE_BYTES[2] >> 20).for_each(|_| a.send(&b, 2, frame.clone()));
     assert!(matches!(a.next().await, Heard::Disconnected));

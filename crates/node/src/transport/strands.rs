@@ -1,0 +1,207 @@
+//! Widening a lane to several connections, its *strands*.
+//!
+//! Under 0.5% loss one connection carries about 2 Mbit/s between distant sites, whatever the line can
+//! do. Producers escape that by having many peers. A follower has one upstream, so once its batch lane
+//! is busy the end that dialled opens more connections, and frames are dealt over them in segments.
+//!
+//! Both ends deal in the same order, so segments need no numbers, and nothing is held for reordering.
+//! Each direction changes over at a mark in its stream.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Buf;
+use futures_util::future::try_join_all;
+use marrowgate_replica::{Lane, Pace};
+use marrowgate_types::Address;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::greeting::HandshakeError;
+use super::link::{Origin, move_to};
+use super::tls::Connection;
+use super::{LANES, Transport};
+
+/// The lane that widens.
+pub(super) const WIDE_LANE: usize = Lane::Batches as usize;
+/// The connections that it gains. They greet as the lanes after the last.
+pub(super) const MORE_STRANDS: usize = Pace::WIDE_CONNECTIONS - 1;
+/// The most that goes on one strand before the next has its turn. With its header it fills four packets.
+const SEGMENT_BYTES: usize = 5_600;
+/// A lane that carries this much between two looks is widened.
+const BUSY_BYTES: usize = 32 << 10;
+const LOOK_GAP: Duration = Duration::from_millis(250);
+pub(super) const WIDENING_TIME: Duration = Duration::from_secs(10);
+
+/// One direction of a lane.
+pub(super) struct Braid<T> {
+    strands: Vec<T>,
+    turn: usize,
+    /// Where the further strands will come from.
+    pub(super) more: Option<oneshot::Receiver<Vec<T>>>,
+    /// What the lane has carried, both ways, since the last look.
+    carried_bytes: Arc<AtomicUsize>,
+}
+
+/// The way to give a lane its further strands.
+pub(super) struct Widening {
+    reader: oneshot::Sender<Vec<ReadHalf<Connection>>>,
+    writer: oneshot::Sender<Vec<WriteHalf<Connection>>>,
+    pub(super) carried_bytes: Arc<AtomicUsize>,
+}
+
+pub(super) type Reading = Braid<ReadHalf<Connection>>;
+pub(super) type Writing = Braid<WriteHalf<Connection>>;
+
+/// A lane of one strand.
+pub(super) fn braid(connection: Connection) -> (Reading, Writing, Widening) {
+    let (reading, writing) = tokio::io::split(connection);
+    let ((reader, to_read), (writer, to_write)) = (oneshot::channel(), oneshot::channel());
+    let carried_bytes = Arc::<AtomicUsize>::default();
+    (
+        Braid::new(reading, to_read, &carried_bytes),
+        Braid::new(writing, to_write, &carried_bytes),
+        Widening { reader, writer, carried_bytes },
+    )
+}
+
+impl<T> Braid<T> {
+    fn new(first: T, more: oneshot::Receiver<Vec<T>>, carried_bytes: &Arc<AtomicUsize>) -> Self {
+        let carried_bytes = carried_bytes.clone();
+        Self { strands: vec![first], turn: 0, more: Some(more), carried_bytes }
+    }
+
+    pub(super) fn widen(&mut self, more: Vec<T>) {
+        self.strands.extend(more);
+    }
+
+    /// The strand and the length of the next segment, with so many bytes of a frame `left`.
+    fn deal(&mut self, left: usize) -> (&mut T, usize) {
+        let length = if self.strands.len() == 1 { left } else { left.min(SEGMENT_BYTES) };
+        self.carried_bytes.fetch_add(length, Ordering::Relaxed);
+        let turn = self.turn;
+        self.turn = (turn + 1) % self.strands.len();
+        (&mut self.strands[turn], length)
+    }
+}
+
+impl Reading {
+    /// Reads a frame's header, which goes with its first segment.
+    pub(super) async fn header(&mut self) -> io::Result<u32> {
+        self.strands[self.turn].read_u32().await
+    }
+
+    pub(super) async fn body(&mut self, mut body: &mut [u8]) -> io::Result<()> {
+        while !body.is_empty() {
+            let (strand, length) = self.deal(body.len());
+            strand.read_exact(&mut body[..length]).await?;
+            body = &mut body[length..];
+        }
+        Ok(())
+    }
+}
+
+impl Writing {
+    pub(super) async fn frame(&mut self, header: u32, mut body: &[u8]) -> io::Result<()> {
+        let header = header.to_be_bytes();
+        let mut header = &header[..];
+        while !header.is_empty() || !body.is_empty() {
+            let (strand, length) = match body.len() {
+                0 => (&mut self.strands[self.turn], 0),
+                left => self.deal(left),
+            };
+            strand.write_all_buf(&mut Buf::chain(header, &body[..length])).await?;
+            strand.flush().await?;
+            (header, body) = (&[], &body[length..]);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn shutdown(&mut self) -> io::Result<()> {
+        try_join_all(self.strands.iter_mut().map(AsyncWriteExt::shutdown)).await.map(drop)
+    }
+}
+
+impl Transport {
+    /// At the end that dialled: waits until the lane is busy, and widens it.
+    pub(super) async fn widen_when_busy(
+        &self,
+        (peer, origin, address): (Address, Origin, SocketAddr),
+        carried_bytes: &AtomicUsize,
+    ) {
+        loop {
+            sleep(LOOK_GAP).await;
+            if carried_bytes.swap(0, Ordering::Relaxed) < BUSY_BYTES {
+                continue;
+            }
+            let opened = timeout(WIDENING_TIME, self.open_strands(peer, origin, address)).await;
+            match opened.unwrap_or(Err(HandshakeError::Silent)) {
+                Ok(strands) => return self.add_strands(peer, origin, strands),
+                Err(error) => tracing::debug!(%peer, "cannot widen a link: {error}"),
+            }
+            sleep(WIDENING_TIME).await;
+        }
+    }
+
+    async fn open_strands(
+        &self,
+        peer: Address,
+        origin: Origin,
+        address: SocketAddr,
+    ) -> Result<Vec<Connection>, HandshakeError> {
+        let open = async |lane: usize| {
+            let greeting = self.greeting.opening(origin.dial, lane as u8);
+            let socket = TcpStream::connect(address).await?;
+            let (mut connection, theirs) = self.tls.connect(socket, greeting).await?;
+            if (theirs.key, theirs.incarnation) != (peer, origin.incarnation) {
+                return Err(HandshakeError::Scattered);
+            }
+            connection.write_u8(1).await?;
+            connection.flush().await?;
+            Ok(connection)
+        };
+        let mut strands = try_join_all((LANES..LANES + MORE_STRANDS).map(open)).await?;
+        strands[0].read_u8().await?;
+        Ok(strands)
+    }
+
+    /// At the other end: takes the strands, unless a stranger has opened them, and says so on the first.
+    pub(super) fn accept_strands(
+        self: &Arc<Self>,
+        peer: Address,
+        origin: Origin,
+        mut strands: Vec<Connection>,
+    ) {
+        let is_welcome = self.links.lock().get(&peer).is_some_and(|link| {
+            let is_stranger = *link.pace.borrow() == Some(Pace::STRANGER);
+            link.origin == origin && link.widening.is_some() && !is_stranger
+        });
+        if is_welcome {
+            let transport = self.clone();
+            tokio::spawn(async move {
+                if strands[0].write_u8(1).await.is_ok() && strands[0].flush().await.is_ok() {
+                    transport.add_strands(peer, origin, strands);
+                }
+            });
+        }
+    }
+
+    fn add_strands(&self, peer: Address, origin: Origin, mut strands: Vec<Connection>) {
+        let mut links = self.links.lock();
+        let Some(link) = links.get_mut(&peer).filter(|link| link.origin == origin) else { return };
+        let pool = self.pools.of(WIDE_LANE, link.guest);
+        // Without them the reader fails at the peer's mark, which ends the link.
+        if let Some(Widening { reader, writer, .. }) = link.widening.take()
+            && strands.iter_mut().all(|strand| move_to(pool, strand).is_ok())
+        {
+            let (reading, writing) = strands.into_iter().map(tokio::io::split).unzip();
+            let _ = (reader.send(reading), writer.send(writing));
+            self.widenings.inc();
+        }
+    }
+}
