@@ -108,6 +108,9 @@ async fn run(
     Refused::unless_within(payload.bytes.len(), REQUEST_BYTES, "bytes")?;
     let state = api.snapshot()?.tip(level).state.clone();
     let short = api.lanes.short_runs.run(move || {
+        marrowgate_abi::check_unique_keys(&payload.bytes).map_err(|error| {
+            Refused::bad_request(format!("the JSON body is not valid: {error}"))
+        })?;
         let run = Arc::new(Run::prepare(state, contract, payload.json()?, limit)?);
         Ok((attempt(&run, run.call.max_units.min(SHORT_UNITS))?, run))
     });

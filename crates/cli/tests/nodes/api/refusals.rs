@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::harness::{FINAL, endless, pay, plan, until, user};
-use crate::support::Network;
+use crate::support::{self, Network};
 
 fn as_json(transaction: &Transaction) -> Value {
     serde_json::to_value(JsonTransaction::from(transaction)).unwrap()
@@ -90,6 +90,20 @@ async fn malformed_and_oversized_requests_are_refused_with_their_cause() {
             "{path}: {reply:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn an_argument_that_is_given_twice_is_refused_by_the_node_and_the_command() {
+    let net = Network::start(&plan(1, 0));
+    let (contract, args) = (net.deploy_load().await, r#"{"count":1,"seed":2,"count":3}"#);
+    for route in ["view", "simulate"] {
+        let body = format!(r#"{{"method":"write_keys","args":{args}}}"#);
+        let (status, reply) =
+            net.http(&format!("/v1/contracts/{contract}/{route}"), Some(body)).await;
+        assert!(status == 400 && reply["message"].to_string().contains("given twice"), "{reply}");
+    }
+    let call = format!("contract call {contract} write_keys {args}");
+    assert!(support::refusal(net.dir.path(), &call).contains("the key \"count\" is given twice"));
 }
 
 #[tokio::test]
