@@ -4,6 +4,7 @@
 
 mod commands;
 mod global;
+mod overflow;
 mod progress;
 #[cfg(test)]
 mod reference;
@@ -37,7 +38,8 @@ fn main() -> ExitCode {
     let Cli { command, mut global } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     global.api_is_typed = matches.value_source("api") == Some(ValueSource::CommandLine);
-    match command.run(&global) {
+    match overflow::require_checks().map_err(anyhow::Error::msg).and_then(|()| command.run(&global))
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // Unlike `eprintln!`, this does not panic when standard error is on a full disk.
