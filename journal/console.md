@@ -34,6 +34,27 @@ remembered key cannot be non-extractable, so by default none is stored.
   arguments. Values are now walked beside their type, so every amount is in coins.
 - A running dividend was labelled `propose`, the method that starts it. It now carries its order's name.
 
+## Saying only what is true
+
+A trial in Chromium found twelve steps on which the page said or did something wrong. They had four roots.
+
+| Root | Showed as | Cure |
+| --- | --- | --- |
+| What was signed lived in the part that signed it | a failed vote or cancel vanished with its form; a reload lost a waiting vote | `sent.ts` notes each transaction in storage before it is sent, and pages derive their words from the notes |
+| Each tab copied the key once | a forgotten key signed elsewhere | the key is asked for at the moment of signing, and forgetting is broadcast |
+| An answer was kept until a better one came | "verified" beside an old balance; a rate in a halt | one `moving` flag from the node's own word; a failed proof replaces a good one |
+| A button was replaced in place | a double click cancelled a dividend | the question opens below, and such buttons ignore their first 0.6 s |
+
+- `storage` events alone would not do for keys. A key opened from its file in two tabs is in no storage, so a
+  `BroadcastChannel` carries the forgetting, and a frozen tab misses events, so signing looks again.
+- A slot for each remembered key was weighed. Forgetting one would then open the next at a reload, on a
+  shared computer someone else's. One slot that no other key may overwrite is easier to understand.
+- The API has no list of a sender's open calls, so another device cannot name a waiting vote. It says
+  that one may be waiting whenever the ballots have a line, and "You have not voted" only otherwise.
+- Moving the confirm button was not enough by itself: with "Keep it" under the pointer, a double click
+  opens the question and shuts it again.
+- The stall banner used the device's date, so a clock 25 s fast raised it. It now times the height itself.
+
 ## Vectors that are checked, not compared
 
 Making the vectors in the Rust test and comparing files would tie them to every price, because fees

@@ -1,7 +1,7 @@
 // Addresses: 32 bytes, written in bech32m with the prefix `mg`.
 
 import { bech32m } from "@scure/base";
-import type { Address } from "./api.ts";
+import type { Address, Whole } from "./api.ts";
 import { type Bytes, digest, integer } from "./borsh.ts";
 import { BadValue } from "./errors.ts";
 
@@ -12,7 +12,12 @@ export function addressOf(bytes: Bytes): Address {
 }
 
 export function addressBytes(address: Address): Bytes {
-  if (!/^mg1[02-9ac-hj-np-z]{58}$/i.test(address)) throw new BadValue(MALFORMED);
+  if (!/^mg1[a-z\d]{58}$/i.test(address)) throw new BadValue(MALFORMED);
+  const unused = /[1bio]/i.exec(address.slice(3));
+  if (unused) throw new BadValue(`the address is mistyped: none has "${unused[0]}" after its mg1`);
+  if (/[a-z]/.test(address) && /[A-Z]/.test(address)) {
+    throw new BadValue("the address mixes capitals and small letters: write it all in small ones");
+  }
   const decoded = bech32m.decodeUnsafe(address);
   if (!decoded) throw new BadValue("the address is mistyped: its checksum does not match");
   const bytes = bech32m.fromWordsUnsafe(decoded.words);
@@ -21,6 +26,6 @@ export function addressBytes(address: Address): Bytes {
 }
 
 /** The address of the contract that `deployer` deploys with `nonce`. */
-export function contractAddress(deployer: Address, nonce: number): Address {
+export function contractAddress(deployer: Address, nonce: Whole): Address {
   return addressOf(digest("ctrt", addressBytes(deployer), integer("u64", nonce)));
 }

@@ -6,6 +6,8 @@ export type Address = string;
 export type Amount = string;
 /** Bytes in hexadecimal. */
 export type Hex = string;
+/** A number that a sender chooses, or that follows from one. From 2^53 up it is a decimal string. */
+export type Whole = number | string;
 export type Json = null | boolean | number | string | Json[] | { [key: string]: Json };
 export type Level = "confirmed" | "final";
 
@@ -59,7 +61,13 @@ export interface BlockSummary {
 }
 
 export interface Status {
+  /** It has caught up, and has recent word from a majority of the producers. */
   ready: boolean;
+  stale: boolean;
+  /** It lacks nothing that was confirmed longer ago than this. */
+  age_ms: Whole;
+  /** Why it is not healthy, if it is not. */
+  reason: string | null;
   chain: Hex;
   version: string;
   producer: number | null;
@@ -131,7 +139,7 @@ export interface Call {
   method: string;
   input: Hex;
   value: Amount;
-  max_units: number;
+  max_units: Whole;
   tip: Amount;
 }
 
@@ -139,13 +147,18 @@ export type Action =
   | { type: "transfer"; to: Address; amount: Amount }
   | { type: "deploy"; code: Hex; reads: Address[] }
   | Call
-  | { type: "cancel"; nonce: number };
+  | { type: "cancel"; nonce: Whole }
+  | { type: "top_up"; nonce: Whole; max_units: Whole; tip: Amount }
+  | { type: "stop"; contract: Address; computation: Hex }
+  | { type: "reserve"; contracts: Address[] }
+  | { type: "unreserve"; contract: Address }
+  | { type: "set_authority"; contract: Address; authority: Address | null };
 
 export interface Body {
   chain: Hex;
   sender: Address;
-  nonce: number;
-  expires: number | null;
+  nonce: Whole;
+  expires: Whole | null;
   action: Action;
 }
 
@@ -182,11 +195,11 @@ export interface Computation {
   stepped_height: number;
   step: number;
   units: number;
-  max_units: number;
+  max_units: Whole;
   tip: Amount;
   memory_bytes: number;
   waiting: number;
-  estimate_ms: number;
+  estimate_ms: Whole;
 }
 
 export interface Computations {
@@ -206,7 +219,7 @@ export interface Waiting {
   contract: Address;
   behind: Hex | null;
   place: number;
-  estimate_ms: number;
+  estimate_ms: Whole;
   message: string;
 }
 
@@ -216,7 +229,7 @@ export interface TransactionInfo {
   status: "pending" | "waiting" | "running" | "succeeded" | "failed";
   final: boolean;
   sender: Address;
-  nonce: number;
+  nonce: Whole;
   units: number;
   fee: Amount;
   refund: Amount;

@@ -1,35 +1,26 @@
-// A client of one node: reads, sending and waiting.
-//
-// Once a node may have a transaction, every error says that its outcome is unknown.
+// A client of one chain, through any of its nodes: reads, sending and waiting.
 
 import { addressBytes } from "./address.ts";
 import type * as api from "./api.ts";
-import { fromHex } from "./borsh.ts";
 import { Contract } from "./contract.ts";
-import { OutcomeUnknown, Refused } from "./errors.ts";
+import { Delivery, transactionPath, type WaitOptions } from "./delivery.ts";
+import { unlessNotFound } from "./errors.ts";
 import { chainId } from "./genesis.ts";
 import type { Key } from "./key.ts";
+import { Nodes } from "./nodes.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
-import { Signer, transactionId } from "./transaction.ts";
-import { pause, Transport } from "./transport.ts";
+import { Signer } from "./transaction.ts";
+import { Transport } from "./transport.ts";
 
 const PATIENCE_MS = 30_000;
-const LOOK_MS = 200;
 
 export interface ClientOptions {
   /** The block that reads describe. By default, the latest final one. */
   level?: api.Level;
-  /** For how long a request is tried again while the node is down, not ready or full. */
+  /** For how long a request is tried again while no node can answer it. */
   patienceMs?: number;
-}
-
-export interface WaitOptions {
-  /** How firmly the chain must hold the outcome. By default, final. */
-  level?: api.Level;
-  /** Ends the wait, as with `AbortSignal.timeout(60_000)`. The transaction goes on. */
-  signal?: AbortSignal;
-  /** Sees each status before the last. */
-  onProgress?: (info: api.TransactionInfo) => void;
+  /** Lets a node that is cut off answer reads with what it has. For showing, never for deciding. */
+  allowStale?: boolean;
 }
 
 /** Refuses a mistyped address before it becomes part of a path. */
@@ -38,42 +29,42 @@ function segment(address: api.Address): string {
   return address;
 }
 
-function transactionPath(id: api.Hex): string {
-  fromHex(id, 32);
-  return `/v1/transactions/${id}`;
-}
-
-async function unlessNotFound<T>(reply: Promise<T>): Promise<T | null> {
-  try {
-    return await reply;
-  } catch (error) {
-    if (error instanceof Refused && error.code === "not_found") return null;
-    throw error;
-  }
-}
-
 export class Client {
   readonly #http: Transport;
+  readonly #delivery: Delivery;
   readonly #level: api.Level;
   #genesis: api.Genesis | undefined;
 
-  constructor(url: string, { level = "final", patienceMs = PATIENCE_MS }: ClientOptions = {}) {
-    this.#http = new Transport(new URL(url).href.replace(/\/+$/, ""), patienceMs);
-    this.#level = level;
+  /**
+   * `nodes` is a list of URLs, or one text with commas between them. Given another client instead,
+   * this one shares its nodes and all that it has seen, and has its options unless told otherwise.
+   */
+  constructor(nodes: string | readonly string[] | Client, options: ClientOptions = {}) {
+    const like = nodes instanceof Client ? nodes : null;
+    const http =
+      nodes instanceof Client
+        ? nodes.#http
+        : new Transport(new Nodes(nodes), { patienceMs: PATIENCE_MS, allowStale: false });
+    const { patienceMs = http.policy.patienceMs, allowStale = http.policy.allowStale } = options;
+    this.#http = http.with({ patienceMs, allowStale });
+    this.#delivery = new Delivery(this.#http, like ? like.#delivery : undefined);
+    this.#level = options.level ?? (like ? like.#level : "final");
   }
 
-  /** A client of the same node whose reads describe the latest block of `level`. */
+  /** A client of the same nodes whose reads describe the latest block of `level`. */
   at(level: api.Level): Client {
-    return new Client(this.#http.url, { level, patienceMs: this.#http.patienceMs });
+    return new Client(this, { level });
   }
 
-  status(): Promise<api.Status> {
-    return this.#http.request("/v1/status");
+  /** What one node says of itself, ready or not. */
+  status(signal?: AbortSignal): Promise<api.Status> {
+    return this.#http.request("/v1/status", { timeless: true, signal });
   }
 
-  /** The genesis as this node tells it. */
+  /** The genesis as a node tells it. */
   async genesis(): Promise<api.Genesis> {
-    this.#genesis ??= (await this.#http.request<{ genesis: api.Genesis }>("/v1/genesis")).genesis;
+    type Reply = { genesis: api.Genesis };
+    this.#genesis ??= (await this.#http.request<Reply>("/v1/genesis", { timeless: true })).genesis;
     return this.#genesis;
   }
 
@@ -105,12 +96,10 @@ export class Client {
 
   /** A page of the contracts that have waiting calls. `after` is the `next` of the page before. */
   async lines(after?: api.Address): Promise<api.Lines> {
-    return this.#http.request(
-      `/v1/lines?at=${this.#level}${after ? `&after=${segment(after)}` : ""}`,
-    );
+    return this.#read("/v1/lines", after ? { after: segment(after) } : {});
   }
 
-  /** A transaction's latest status, or null if this node does not know it. */
+  /** A transaction's latest status, or null if the node that answers does not know it. */
   async transaction(id: api.Hex, signal?: AbortSignal): Promise<api.TransactionInfo | null> {
     return unlessNotFound(this.#http.request(transactionPath(id), { signal }));
   }
@@ -127,24 +116,14 @@ export class Client {
     return info && new Contract(info, this.#http, this.#level);
   }
 
-  /** A signer for this node's chain. */
+  /** A signer for this chain. */
   async signer(key: Key): Promise<Signer> {
     return new Signer(chainId(await this.genesis()), key);
   }
 
-  /** Gives the transaction's id once the node has it on disk. */
-  async submit(transaction: api.Transaction, signal?: AbortSignal): Promise<api.Hex> {
-    const id = transactionId(transaction);
-    let inDoubt = false;
-    const onDoubt = () => {
-      inDoubt = true;
-    };
-    try {
-      await this.#http.request("/v1/transactions", { body: transaction, signal, onDoubt });
-      return id;
-    } catch (error) {
-      throw inDoubt ? new OutcomeUnknown(id, error) : error;
-    }
+  /** Gives the transaction's id once a node has it on disk. */
+  submit(transaction: api.Transaction, signal?: AbortSignal): Promise<api.Hex> {
+    return this.#delivery.submit(transaction, signal);
   }
 
   /** Submits a transaction and waits until it has succeeded or failed. */
@@ -152,34 +131,16 @@ export class Client {
     transaction: api.Transaction,
     options: WaitOptions = {},
   ): Promise<api.TransactionInfo> {
-    return this.#watch(await this.submit(transaction, options.signal), options, transaction);
+    const id = await this.submit(transaction, options.signal);
+    return this.#delivery.watch(id, options, transaction);
   }
 
   /** Waits until a transaction that was sent to any node has succeeded or failed. */
-  async wait(id: api.Hex, options: WaitOptions = {}): Promise<api.TransactionInfo> {
-    transactionPath(id);
-    return this.#watch(id, options);
+  wait(id: api.Hex, options: WaitOptions = {}): Promise<api.TransactionInfo> {
+    return this.#delivery.watch(id, options);
   }
 
-  /** Follows `id`, and submits `resend` whenever the node does not know it. */
-  async #watch(id: api.Hex, options: WaitOptions, resend?: api.Transaction) {
-    const { level = "final", signal, onProgress } = options;
-    try {
-      for (;;) {
-        const info = await this.transaction(id, signal);
-        const ended = info?.status === "succeeded" || info?.status === "failed";
-        if (ended && (info.final || level === "confirmed")) return info;
-        if (info) onProgress?.(info);
-        else if (resend) await this.submit(resend, signal);
-        // A call that waits or runs has blocks ahead of it, and many others may wait with it.
-        await pause(info?.waiting || info?.progress ? 5 * LOOK_MS : LOOK_MS, signal);
-      }
-    } catch (error) {
-      throw error instanceof OutcomeUnknown ? error : new OutcomeUnknown(id, error);
-    }
-  }
-
-  #read<T>(path: string): Promise<T> {
-    return this.#http.request(`${path}?at=${this.#level}`);
+  #read<T>(path: string, query: Record<string, string> = {}): Promise<T> {
+    return this.#http.request(path, { query: { at: this.#level, ...query } });
   }
 }

@@ -11,6 +11,7 @@ import type {
   Level,
   Method,
   Simulation,
+  Whole,
 } from "./api.ts";
 import { BadValue, WouldFail } from "./errors.ts";
 import type { Transport } from "./transport.ts";
@@ -65,7 +66,7 @@ export class Contract {
   call(
     name: string,
     args: object,
-    maxUnits: number,
+    maxUnits: Whole,
     { value = "0", tip = "0" }: CallOptions = {},
   ): Call {
     const method = this.methods.find((known) => known.name === name);
@@ -99,7 +100,11 @@ export class Contract {
     return { action: { ...call, max_units }, simulation };
   }
 
-  #run<T>(how: "view" | "simulate", level: Level, body: object): Promise<T> {
-    return this.#http.request(`/v1/contracts/${this.info.address}/${how}?at=${level}`, { body });
+  #run<T>(how: "view" | "simulate", at: Level, body: object): Promise<T> {
+    return this.#http.request(`/v1/contracts/${this.info.address}/${how}`, {
+      query: { at },
+      body,
+      slow: true,
+    });
   }
 }

@@ -12,9 +12,18 @@ export class BadProof extends Error {
   override name = "BadProof";
 }
 
-/** The node gave no answer, or one that is not its API's. */
+/** No node gave an answer. The message gives each one's reason. */
 export class Unreachable extends Error {
   override name = "Unreachable";
+}
+
+/** A node serves another chain than the one that this client first saw. */
+export class OtherChain extends Error {
+  override name = "OtherChain";
+
+  constructor(origin: string, found: Hex, expected: Hex) {
+    super(`${origin} serves the chain ${found}, and this client began on ${expected}`);
+  }
 }
 
 /** The node refused a request or a transaction. */
@@ -51,6 +60,15 @@ export class OutcomeUnknown extends Error {
     super(`the outcome of transaction ${id} is unknown (${messageOf(cause)}): ${remedy}`, {
       cause,
     });
+  }
+}
+
+export async function unlessNotFound<T>(reply: Promise<T>): Promise<T | null> {
+  try {
+    return await reply;
+  } catch (error) {
+    if (error instanceof Refused && error.code === "not_found") return null;
+    throw error;
   }
 }
 

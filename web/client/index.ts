@@ -2,9 +2,19 @@ export { encodeInput, encodeValue, heldBy } from "./abi.ts";
 export { addressBytes, addressOf, contractAddress } from "./address.ts";
 export { formatCoins, parseCoins } from "./amount.ts";
 export type * from "./api.ts";
-export { Client, type ClientOptions, type WaitOptions } from "./client.ts";
+export { Client, type ClientOptions } from "./client.ts";
 export { type CallOptions, Contract, type PreparedCall } from "./contract.ts";
-export * from "./errors.ts";
+export type { WaitOptions } from "./delivery.ts";
+export {
+  BadProof,
+  BadValue,
+  messageOf,
+  OtherChain,
+  OutcomeUnknown,
+  Refused,
+  Unreachable,
+  WouldFail,
+} from "./errors.ts";
 export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
 export { Key } from "./key.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";

@@ -16,8 +16,15 @@ export function statement(namespace: string, digest: Bytes): Bytes {
 export function holds(signer: Address, message: Bytes, signature: Hex): boolean {
   const key = addressBytes(signer);
   const valid = ed25519.verify(fromHex(signature, 64), message, key, { zip215: true });
-  // ZIP-215 would let anyone sign for a key of small order.
-  return valid && !ed25519.Point.fromBytes(key, true).isSmallOrder();
+  return valid && !signsNothing(signer);
+}
+
+/** ZIP-215 would let anyone sign for a key of small order, such as zero, so nodes let nobody. */
+export function signsNothing(address: Address): boolean {
+  const key = addressBytes(address);
+  return (
+    ed25519.utils.isValidPublicKey(key, true) && ed25519.Point.fromBytes(key, true).isSmallOrder()
+  );
 }
 
 /** A key that signs. Logging it or turning it into JSON shows only its address. */

@@ -2,7 +2,7 @@
 
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
-import type { Action, Address, Amount, Body, Call, Hex, Transaction } from "./api.ts";
+import type { Action, Address, Amount, Body, Call, Hex, Transaction, Whole } from "./api.ts";
 import * as borsh from "./borsh.ts";
 import { holds, type Key, statement } from "./key.ts";
 
@@ -15,7 +15,7 @@ const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + 64;
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 
 function encodeAction(action: Action): borsh.Bytes {
-  const { fromHex, integer, list, sized, string, variant } = borsh;
+  const { fromHex, integer, list, option, sized, string, variant } = borsh;
   switch (action.type) {
     case "transfer":
       return variant(0, addressBytes(action.to), integer("u128", action.amount));
@@ -33,6 +33,21 @@ function encodeAction(action: Action): borsh.Bytes {
       );
     case "cancel":
       return variant(3, integer("u64", action.nonce));
+    case "top_up":
+      return variant(
+        4,
+        integer("u64", action.nonce),
+        integer("u64", action.max_units),
+        integer("u128", action.tip),
+      );
+    case "stop":
+      return variant(5, addressBytes(action.contract), fromHex(action.computation, 32));
+    case "reserve":
+      return variant(6, list(action.contracts, addressBytes));
+    case "unreserve":
+      return variant(7, addressBytes(action.contract));
+    case "set_authority":
+      return variant(8, addressBytes(action.contract), option(action.authority, addressBytes));
   }
 }
 
@@ -71,6 +86,12 @@ export function isSigned(transaction: Transaction): boolean {
   return holds(transaction.sender, message(transaction), transaction.signature);
 }
 
+/** A u64 as the API writes it. It refuses a number that JavaScript has already rounded. */
+function whole(value: Whole | bigint): Whole {
+  const exact = new borsh.Reader(borsh.integer("u64", value)).unsigned(8);
+  return exact > Number.MAX_SAFE_INTEGER ? `${exact}` : Number(exact);
+}
+
 function randomWord(): number {
   const { start, end } = FIRST_NONCES;
   const nonce = start + Number(new borsh.Reader(randomBytes(8)).unsigned(8) % BigInt(end - start));
@@ -84,12 +105,12 @@ function randomWord(): number {
 export class Signer {
   readonly #chain: Hex;
   readonly #key: Key;
-  #nonce: number;
+  #nonce: bigint;
 
-  constructor(chain: Hex, key: Key, firstNonce = randomWord()) {
+  constructor(chain: Hex, key: Key, firstNonce: Whole | bigint = randomWord()) {
     this.#chain = chain;
     this.#key = key;
-    this.#nonce = firstNonce;
+    this.#nonce = BigInt(whole(firstNonce));
   }
 
   get address(): Address {
@@ -97,12 +118,12 @@ export class Signer {
   }
 
   /** `expires` is the latest time, in milliseconds since 1970, at which a block may first hold it. */
-  sign(action: Action, expires: number | null = null): Transaction {
+  sign(action: Action, expires: Whole | bigint | null = null): Transaction {
     const body = {
       chain: this.#chain,
       sender: this.address,
-      nonce: this.#nonce++,
-      expires,
+      nonce: whole(this.#nonce++),
+      expires: expires === null ? null : whole(expires),
       action,
     };
     return signBody(body, this.#key);

@@ -1,12 +1,22 @@
-// JSON over HTTP. Every request of the API may be repeated, so those that fail for a passing
-// reason are tried again until the patience runs out.
+// One request to whichever node can answer it.
+//
+// Every request of the API may be repeated. So each node is asked again and again until the
+// patience runs out, and as soon as one fails or falls silent the next is asked as well. A node
+// that is merely slow loses nothing by that: the first answer counts.
 
-import type { Problem } from "./api.ts";
-import { messageOf, Refused, Unreachable } from "./errors.ts";
+import { type Endpoint, ProxyReply, type Question } from "./endpoint.ts";
+import { BadValue, messageOf, OtherChain, Refused, Unreachable } from "./errors.ts";
+import type { Nodes } from "./nodes.ts";
 
-const RETRY_MS = 250;
-/** Longer than the longest simulation, so that only a dead connection meets it. */
-const REQUEST_MS = 60_000;
+const RETRY_MS = { first: 250, most: 2_000 };
+/** While a request is out, its node's health is checked this often. */
+const CHECK_MS = 250;
+/** A healthy node that has not answered by now has the next one asked as well. */
+const OVERDUE_MS = 2_000;
+/** For how long a node may send nothing. The longer time outlasts the longest simulation. */
+const SILENCE_MS = { quick: 10_000, slow: 60_000 };
+/** The thinnest uplink that is allowed for. */
+const BYTES_PER_MS = 10;
 
 export function pause(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve, reject) => {
@@ -24,54 +34,153 @@ export function pause(ms: number, signal?: AbortSignal): Promise<void> {
 }
 
 export interface Request {
+  query?: Question["query"];
   /** Makes it a POST. */
   body?: object;
   signal?: AbortSignal;
-  /** Told when an attempt has ended without showing whether the node acted on it. */
-  onDoubt?: () => void;
+  /** It runs a contract, which may take long. */
+  slow?: boolean;
+  /** Its route takes no demands, because its answer cannot be out of date. */
+  timeless?: boolean;
+  /** Counts the attempts that a node may have acted on without saying so. */
+  doubts?: { count: number };
+}
+
+export interface Policy {
+  patienceMs: number;
+  allowStale: boolean;
+}
+
+function encode(body: object): string {
+  return JSON.stringify(body, (name, value) => {
+    if (typeof value === "number" && !(Math.abs(value) <= Number.MAX_SAFE_INTEGER)) {
+      throw new BadValue(`${name}: ${value} is not exact, so give it as a string or a bigint`);
+    }
+    return typeof value === "bigint" ? `${value}` : value;
+  });
+}
+
+/** Whether to ask the same node again, only the others, or nobody. */
+function remedy(error: unknown): "again" | "elsewhere" | "none" {
+  if (error instanceof Refused) {
+    if (error.code === "busy" || error.code === "not_ready") return "again";
+    return error.code === "history_unavailable" || error.code === "internal" ? "elsewhere" : "none";
+  }
+  if (error instanceof ProxyReply) {
+    const { status } = error;
+    return status >= 400 && status < 500 && ![408, 429].includes(status) ? "elsewhere" : "again";
+  }
+  if (error instanceof OtherChain) return "elsewhere";
+  return error instanceof Unreachable ? "again" : "none";
+}
+
+/** A node may say `not_ready` or `internal` after it has taken a transaction. */
+function wasTurnedAway(error: unknown): boolean {
+  if (error instanceof ProxyReply) return error.status === 429;
+  return error instanceof Refused && error.code !== "not_ready" && error.code !== "internal";
+}
+
+function giveUp(failures: Map<Endpoint, unknown>): unknown {
+  const errors = [...failures.values()];
+  if (errors.length === 1) return errors[0];
+  const told = errors.find((error) => error instanceof Refused && remedy(error) === "elsewhere");
+  const reasons = [...failures].map(([{ origin }, error]) =>
+    error instanceof Refused ? `${origin} says that ${error.message}` : messageOf(error),
+  );
+  return (
+    told ?? new Unreachable(`none of ${errors.length} nodes can answer: ${reasons.join("; ")}`)
+  );
+}
+
+/** A request on its way. */
+interface Flight extends Omit<Request, "body"> {
+  path: string;
+  body: string | undefined;
+  /** Also ends when any node has answered. */
+  signal: AbortSignal;
+  deadline: number;
 }
 
 export class Transport {
   constructor(
-    readonly url: string,
-    readonly patienceMs: number,
+    readonly nodes: Nodes,
+    readonly policy: Policy,
   ) {}
 
+  /** The same nodes, asked in another way. */
+  with(change: Partial<Policy>): Transport {
+    return new Transport(this.nodes, { ...this.policy, ...change });
+  }
+
   async request<T>(path: string, request: Request = {}): Promise<T> {
-    const deadline = performance.now() + this.patienceMs;
-    for (;;) {
-      try {
-        return await this.#attempt(path, request);
-      } catch (error) {
-        const refusal = error instanceof Refused ? error : null;
-        if (!refusal || refusal.code === "not_ready" || refusal.code === "internal")
-          request.onDoubt?.();
-        const passing = !refusal || refusal.code === "busy" || refusal.code === "not_ready";
-        const wait = refusal?.retryAfterMs ?? RETRY_MS;
-        if (!passing || performance.now() + wait > deadline) throw error;
-        await pause(wait, request.signal);
-      }
+    const [body, over] = [request.body && encode(request.body), new AbortController()];
+    const signal = AbortSignal.any([over.signal, ...(request.signal ? [request.signal] : [])]);
+    const deadline = performance.now() + this.policy.patienceMs;
+    try {
+      return await this.#race<T>({ ...request, path, body, signal, deadline });
+    } finally {
+      over.abort();
     }
   }
 
-  async #attempt<T>(path: string, { body, signal }: Request): Promise<T> {
-    const post = body && {
-      method: "POST",
-      headers: { "content-type": "application/json" },
-      body: JSON.stringify(body, (_, value) => (typeof value === "bigint" ? `${value}` : value)),
-    };
-    let problem: Partial<Problem>;
-    try {
-      const limit = AbortSignal.timeout(REQUEST_MS);
-      const either = signal ? AbortSignal.any([signal, limit]) : limit;
-      const response = await fetch(this.url + path, { ...post, signal: either });
-      if (response.ok) return await response.json();
-      problem = await response.json();
-      if (!problem.code) throw new Error(`status ${response.status}`);
-    } catch (cause) {
-      signal?.throwIfAborted();
-      throw new Unreachable(`no node answers at ${this.url} (${messageOf(cause)})`, { cause });
+  #race<T>(flight: Flight): Promise<T> {
+    const { order } = this.nodes;
+    const failures = new Map<Endpoint, unknown>();
+    let asked = 0;
+    return new Promise((resolve, reject) => {
+      const ask = (index: number) => {
+        const node = order[index];
+        if (!node || index < asked) return;
+        asked += 1;
+        const giveWay = () => ask(index + 1);
+        const answered = () => index > 0 && this.nodes.prefer(node);
+        if (asked < order.length) this.#supervise(node, flight).then(giveWay, () => {});
+        this.#persist<T>(node, flight, giveWay).then(
+          (reply) => {
+            answered();
+            resolve(reply);
+          },
+          (error) => {
+            if (remedy(error) === "none") {
+              if (error instanceof Refused) answered();
+              return reject(error);
+            }
+            if (failures.set(node, error).size === order.length) reject(giveUp(failures));
+          },
+        );
+      };
+      ask(0);
+    });
+  }
+
+  /** Returns when `node` seems unable to answer. */
+  async #supervise(node: Endpoint, { signal, slow }: Flight): Promise<void> {
+    const overdue = slow ? Number.POSITIVE_INFINITY : performance.now() + OVERDUE_MS;
+    do await pause(CHECK_MS, signal);
+    while (performance.now() < overdue && (await this.nodes.check(node)) !== null);
+    signal.throwIfAborted();
+  }
+
+  async #persist<T>(node: Endpoint, flight: Flight, onFailure: () => void): Promise<T> {
+    const { path, body, signal, deadline, doubts = { count: 0 } } = flight;
+    const silenceMs =
+      SILENCE_MS[flight.slow ? "slow" : "quick"] + (body?.length ?? 0) / BYTES_PER_MS;
+    for (let backOff = RETRY_MS.first; ; backOff = Math.min(1.5 * backOff, RETRY_MS.most)) {
+      const demands = flight.timeless ? {} : this.nodes.demands(this.policy.allowStale);
+      const query = { ...demands, ...flight.query };
+      const onStanding: Question["onStanding"] = (standing) => this.nodes.hear(node, standing);
+      doubts.count += 1;
+      try {
+        return await node.ask<T>({ path, query, body, signal, silenceMs, onStanding });
+      } catch (error) {
+        if (wasTurnedAway(error)) doubts.count -= 1;
+        if (remedy(error) !== "none") onFailure();
+        const told = error instanceof Refused || error instanceof ProxyReply;
+        // Clients that were turned away together should not come back together.
+        const wait = ((told && error.retryAfterMs) || backOff) * (1 + Math.random() / 4);
+        if (remedy(error) !== "again" || performance.now() + wait > deadline) throw error;
+        await pause(wait, signal);
+      }
     }
-    throw new Refused(problem as Problem);
   }
 }

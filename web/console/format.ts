@@ -1,6 +1,6 @@
 // Numbers, times and text as people read them.
 
-import { formatCoins } from "../client/index.ts";
+import { formatCoins, type Whole } from "../client/index.ts";
 
 /** One fixed form, so that a point is the decimal point wherever an amount is shown or copied. */
 const NUMBER = new Intl.NumberFormat("en-US");
@@ -20,11 +20,17 @@ export function coins(amount: string | bigint, decimals: number): string {
 }
 
 /** From 0 to 100, rounded down so that only the whole is 100. */
-export function percent(part: bigint | number, whole: bigint | number): number {
+export function percent(part: bigint | Whole, whole: bigint | Whole): number {
   return whole ? Number((BigInt(part) * 1000n) / BigInt(whole)) / 10 : 0;
 }
 
-export function duration(ms: number): string {
+/** A part that is not nothing is never shown as 0%. */
+export function share(part: bigint, whole: bigint): string {
+  return `${percent(part, whole) || (part > 0n ? "under 0.1" : 0)}%`;
+}
+
+export function duration(milliseconds: number | string): string {
+  const ms = Number(milliseconds);
   const seconds = Math.round(ms / 1000);
   if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 10_000) return `${Math.round(ms / 100) / 10} s`;

@@ -2,10 +2,11 @@
 
 import { Fragment, render } from "preact";
 import { useErrorBoundary } from "preact/hooks";
-import { finalQuorum, messageOf } from "../client/index.ts";
+import { messageOf } from "../client/index.ts";
 import { useKey } from "./device.ts";
-import { count, counted, shorten } from "./format.ts";
-import { type Chain, ChainContext, LIVE, node, useLoad } from "./node.ts";
+import { shorten } from "./format.ts";
+import { Banner, useHealth } from "./health.tsx";
+import { ChainContext } from "./node.ts";
 import { AccountPage } from "./pages/account.tsx";
 import { BallotPage } from "./pages/ballot.tsx";
 import { BlockPage } from "./pages/block.tsx";
@@ -17,11 +18,6 @@ import { InTreasury, TreasuryPage } from "./pages/treasury.tsx";
 import { Notice, Text } from "./parts/basics.tsx";
 import { Search } from "./parts/search.tsx";
 import { parseRoute, routes, useHash } from "./routes.ts";
-
-/** A block or two ahead of finality is the normal course of a round. */
-const LAG_BLOCKS = 3;
-const STALL_SLOTS = 5;
-const STALL_MS = 15_000;
 
 function Page({ hash }: { hash: string }) {
   const [error] = useErrorBoundary();
@@ -68,36 +64,10 @@ function Page({ hash }: { hash: string }) {
   );
 }
 
-function Health({ genesis, status }: Chain) {
-  const lag = status.confirmed_height - status.final_height;
-  const silentMs = Date.now() - (status.confirmed?.time ?? 0);
-  return (
-    <>
-      {silentMs > Math.max(STALL_MS, STALL_SLOTS * genesis.params.block_time_ms) && (
-        <Notice tone="warn">
-          <strong>No new blocks.</strong> By this device's clock, the node has confirmed none for{" "}
-          {count(Math.round(silentMs / 1000))} s. It may be cut off, or most producers may be down.
-        </Notice>
-      )}
-      {lag >= LAG_BLOCKS && (
-        <Notice tone="warn">
-          <strong>Finality lags by {counted(lag, "block")}.</strong> Nothing after block{" "}
-          {count(status.final_height)} is saved until {finalQuorum(genesis)} of the{" "}
-          {genesis.producers.length} producers vote for it.
-        </Notice>
-      )}
-    </>
-  );
-}
-
-async function loadChain(): Promise<Chain | null> {
-  const status = await node.status();
-  return status.ready ? { status, genesis: await node.genesis() } : null;
-}
-
 function Console() {
   const [hash, key] = [useHash(), useKey()];
-  const { value: chain, error } = useLoad(loadChain, [], LIVE);
+  const health = useHealth();
+  const { chain } = health;
   return (
     <>
       <header class="top">
@@ -111,19 +81,9 @@ function Console() {
         </a>
       </header>
       <main>
-        {error && (
-          <Notice tone="bad">
-            <strong>The node does not answer.</strong> What is shown may be old. Trying again…
-          </Notice>
-        )}
-        {chain === null && (
-          <Notice tone="warn">
-            <strong>This node is catching up.</strong> It shows nothing until it has.
-          </Notice>
-        )}
+        <Banner {...health} />
         {chain && (
           <ChainContext.Provider value={chain}>
-            {!error && <Health {...chain} />}
             <Fragment key={hash}>
               <Page hash={hash} />
             </Fragment>

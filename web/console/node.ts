@@ -12,16 +12,18 @@ import {
 
 const url = new URL(".", location.href).href;
 
-/** Reads give up soon, because the page says so and asks again. */
-export const node = new Client(url, { patienceMs: 1_000 });
+/** Reads give up soon and may be stale, because the page says so and asks again. */
+export const node = new Client(url, { patienceMs: 1_000, allowStale: true });
 /** For what is in motion. Money and results are read from `node`, where they are final. */
 export const confirmed = node.at("confirmed");
 /** Sending sits out a restart of the node. */
-export const sender = new Client(url);
+export const sender = new Client(node, { patienceMs: 30_000 });
 
 export interface Chain {
   genesis: Genesis;
   status: Status;
+  /** The node is current and blocks are coming. Otherwise no rate or time left means anything. */
+  moving: boolean;
 }
 
 export const ChainContext = createContext<Chain | null>(null);

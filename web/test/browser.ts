@@ -4,13 +4,26 @@ import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
-import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  chromium,
+  type Page,
+} from "playwright-core";
+import type { Key } from "../client/index.ts";
 import { PATIENCE_MS } from "./devnet.ts";
 
 /** A name for the devnet under which, unlike under `localhost`, a page has no `crypto.subtle`. */
 const HOST = "console.test";
 
 export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
+
+export const keyFile = (key: Key) => ({
+  name: "key.json",
+  mimeType: "application/json",
+  buffer: Buffer.from(key.toFile()),
+});
 
 export function launch(): Promise<Browser> {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
@@ -31,18 +44,25 @@ export interface Visit {
   open: (...route: (string | number)[]) => Promise<unknown>;
   /** Waits until the page shows `text`. */
   see: (text: string | RegExp) => Promise<void>;
+  /** Checks that the page does not show `text` now. */
+  miss: (text: string | RegExp) => Promise<void>;
+  press: (button: string | RegExp) => Promise<void>;
+  useKey: (key: Key) => Promise<void>;
+  /** Keeps back what the page sends. It gives, once something is held, the function that lets it go. */
+  holdSending: () => Promise<{ held: Promise<() => void> }>;
   /** Leaves a picture in the folder `SCREENSHOTS`, if that is set. */
   shoot: (name: string) => Promise<void>;
 }
 
+/** Visits in one `BrowserContext` are tabs that share their storage. */
 export async function visit(
   t: TestContext,
-  browser: Browser,
+  browser: Browser | BrowserContext,
   api: string,
   options?: BrowserContextOptions,
 ): Promise<Visit> {
   const origin = `http://${HOST}:${new URL(api).port}`;
-  const page = await browser.newPage(options);
+  const page = await ("pages" in browser ? browser.newPage() : browser.newPage(options));
   const [faults, sent]: [string[], string[]] = [[], []];
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => faults.push(error.message));
@@ -64,6 +84,19 @@ export async function visit(
     sent,
     open: (...route) => page.goto(`${origin}/#/${route.map(encodeURIComponent).join("/")}`),
     see: (text) => page.locator("main").getByText(text).first().waitFor(),
+    miss: async (text) =>
+      assert.deepEqual(await page.locator("main").getByText(text).allTextContents(), []),
+    press: (name) => page.getByRole("button", { name }).click(),
+    useKey: (key) => page.getByLabel("Open key file").setInputFiles(keyFile(key)),
+    holdSending: async () => {
+      let release = () => {};
+      const released = new Promise<void>((resolve) => {
+        release = resolve;
+      });
+      const url = /\/v1\/transactions\?/;
+      await page.route(url, (route) => released.then(() => route.continue()));
+      return { held: page.waitForRequest(url).then(() => release) };
+    },
     shoot: async (name) => {
       const folder = process.env.SCREENSHOTS;
       if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true });

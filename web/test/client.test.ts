@@ -46,6 +46,46 @@ test("a refusal names its cause", async () => {
   assert.equal(await client.contract(signer.address), null);
 });
 
+test("numbers from 2^53 up survive both ways, and rounded ones are refused", async () => {
+  const [key, load] = [await net.user("1"), await net.deployLoad()];
+  const high = new mg.Signer(mg.chainId(genesis), key, 2 ** 53 - 1);
+  const never = `${2n ** 64n - 1n}`;
+  for (const nonce of [2 ** 53 - 1, "9007199254740992", "9007199254740993"]) {
+    const transfer = high.sign({ type: "transfer", to: signer.address, amount: "1" }, never);
+    const info = await client.send(transfer);
+    assert.deepEqual([transfer.nonce, info.nonce, info.status], [nonce, nonce, "succeeded"]);
+    assert.deepEqual((await client.signedTransaction(info.id)).transaction, transfer);
+  }
+  const long = high.sign(load.call("churn", { seed: 1, heap_bytes: 4096, spin: 100 }, 900_000));
+  const id = await client.submit(long);
+  const { nonce } = await until(() => client.transaction(id));
+  await client.send(high.sign({ type: "cancel", nonce }));
+  assert.equal((await client.wait(id)).status, "failed");
+  assert.equal(
+    (await client.send(high.sign({ type: "cancel", nonce }))).failure?.code,
+    "nothing_to_cancel",
+  );
+  assert.throws(() => new mg.Signer(mg.chainId(genesis), key, 2 ** 53), mg.BadValue);
+  await assert.rejects(load.simulate(key.address, "churn", { seed: 2 ** 60 }), mg.BadValue);
+});
+
+test("no transfer goes where the money could never leave", async () => {
+  const fund = await net.createTreasury(crowd(2));
+  const { register, ballotBox } = (await mg.Treasury.open(client, fund)) ?? assert.fail();
+  for (const [to, message] of [
+    [mg.addressOf(new Uint8Array(32)), /no key can spend/],
+    [register.info.address, /a treasury's register/],
+    [ballotBox.info.address, /a treasury's ballots/],
+  ] as const) {
+    const transfer = signer.sign({ type: "transfer", to, amount: "5" });
+    const signal = AbortSignal.abort();
+    await assert.rejects(client.send(transfer, { signal }));
+    await assert.rejects(client.send(transfer), { name: "BadValue", message });
+    assert.equal(await client.transaction(mg.transactionId(transfer)), null);
+  }
+  assert.equal((await net.send({ type: "transfer", to: fund, amount: "5" })).status, "succeeded");
+});
+
 test("a call's most fee is exactly what its sender must hold", async () => {
   const [load, payer] = [await net.deployLoad(), await client.signer(mg.Key.generate())];
   const call = load.call("count", {}, 1000, { tip: "3" });

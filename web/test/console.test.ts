@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 
 import { after, test } from "node:test";
 import { Key, maxFee, Treasury } from "../client/index.ts";
-import { launch, PHONE, visit } from "./browser.ts";
+import { keyFile, launch, PHONE, visit } from "./browser.ts";
 import { crowd, Devnet, endless, until } from "./devnet.ts";
 
 const MARKUP = '<img src=x onerror="alert(1)">';
@@ -28,12 +28,6 @@ const failed = await net.send({ ...endless(load), method: MARKUP });
 const running = await net.client.submit(net.signer.sign(endless(load)));
 await until(async () => (await net.client.transaction(running))?.progress);
 const waiting = await net.client.submit(net.signer.sign(load.call("count", {}, 1000)));
-
-const keyFile = (key: Key) => ({
-  name: "key.json",
-  mimeType: "application/json",
-  buffer: Buffer.from(key.toFile()),
-});
 
 for (const [look, options] of [
   ["desk", {}],
@@ -59,6 +53,7 @@ for (const [look, options] of [
       [["account", fund], "Dividends and ballots", "dry_run"],
       [["dividend", fund, ODD_ID], "1–25 of 98", "Shares"],
       [["ballot", fund, ODD_ID], MARKUP, "\\u{202e}evil"],
+      [["dividend", fund, "fees"], "the name of a grant"],
       [["key"], "Open key file"],
       [["treasury", MARKUP], "an address is 61 letters"],
       [["transaction", "00".repeat(32)], "does not know it"],
@@ -90,7 +85,7 @@ test("a member votes from a phone with a key that is never sent or stored", asyn
     await page.getByLabel(choice, { exact: true }).check();
     await page.getByRole("button", { name: /^Sign and/ }).click();
     await see(`You voted ${choice}`);
-    await see("Your vote is final");
+    await see(`Your vote for ${choice} is final`);
   }
   await shoot("voted");
   const treasury = await Treasury.open(net.client, fund);
@@ -130,7 +125,7 @@ test("a new key has no vote, and is remembered only on request", async (t) => {
   await open("key");
   const [saved] = await Promise.all([
     page.waitForEvent("download"),
-    page.getByText("Make and save").click(),
+    page.getByRole("button", { name: "Make and save" }).click(),
   ]);
   const key = Key.fromFile(await readFile(await saved.path(), "utf8"));
   await page.getByLabel("Open key file").setInputFiles(keyFile(key));
@@ -161,6 +156,30 @@ test("a dividend turns its pages and works out a member's part", async (t) => {
   await page.locator(".sum", { hasText: /1,000\.00.*700.*5,453.*128\.369704.*adds up/ }).waitFor();
 });
 
+test("a lookup that matches nobody says so with a hint, and denies nobody's dividend", async (t) => {
+  const { page, open, see, miss, shoot } = await visit(t, browser, net.api, PHONE);
+  for (const route of [
+    ["dividend", fund, ODD_ID],
+    ["treasury", fund],
+  ]) {
+    await open(...route);
+    await see(route[0] === "dividend" ? "A member's part" : "A member's statement");
+    for (const [text, hint] of [
+      ["M7", "No match for “M7”. Did you mean m7?"],
+      [member.address.slice(0, 30), "it has 30 of its 61 characters"],
+      [member.address.slice(0, 50), "it has 50 of its 61 characters"],
+      [Key.generate().address, "No match for the address"],
+      ["<b>x</b>", "No match for “<b>x</b>”. An id must be typed exactly"],
+    ] as const) {
+      await page.getByLabel("Id or address").fill(text);
+      await page.keyboard.press("Enter");
+      await see(hint);
+      await miss(/Not a member|No dividend has paid/);
+    }
+  }
+  await shoot("no-match");
+});
+
 test("the search box finds blocks, transactions and accounts, and names a typo", async (t) => {
   const { page, open, see } = await visit(t, browser, net.api);
   await open();
@@ -185,7 +204,7 @@ test("the search box finds blocks, transactions and accounts, and names a typo",
 test("a balance that the node forges is not shown", async (t) => {
   const { page, open, see } = await visit(t, browser, net.api);
   const honest = await net.client.balanceProof(member.address);
-  await page.route("**/proof", (route) =>
+  await page.route("**/proof?*", (route) =>
     route.fulfill({ json: { ...honest, balance: "777000000" } }),
   );
   await open("account", member.address);

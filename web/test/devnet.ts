@@ -1,5 +1,6 @@
 // A devnet of a test's own, run by the binary that `cargo build` made.
 
+import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
@@ -16,6 +17,7 @@ import {
   Client,
   type Contract,
   Key,
+  parseCoins,
   type Signer,
 } from "../client/index.ts";
 
@@ -23,11 +25,17 @@ import {
 export const PATIENCE_MS = 120_000;
 export const ROOT = join(import.meta.dirname, "../../..");
 
-const PROGRAM = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug/marrowgate");
+export const PROGRAM = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug/marrowgate");
+
+interface Node {
+  api: string;
+  home: string;
+  pid: number;
+}
 
 interface Description {
   key: string;
-  nodes: [{ api: string; home: string; pid: number }, ...{ pid: number }[]];
+  nodes: [Node, ...Node[]];
 }
 
 export async function until<T>(look: () => Promise<T>): Promise<NonNullable<T>> {
@@ -52,7 +60,8 @@ export class Devnet {
     private readonly process: ChildProcess,
   ) {}
 
-  static async start(producers: number): Promise<Devnet> {
+  /** `options` are those of `marrowgate devnet`. */
+  static async start(producers: number, ...options: string[]): Promise<Devnet> {
     const dir = await mkdtemp(join(tmpdir(), "marrowgate-web-"));
     const args = [
       "devnet",
@@ -60,8 +69,8 @@ export class Devnet {
       join(dir, "net"),
       "--producers",
       `${producers}`,
-      "--block-time",
-      "200ms",
+      ...(options.includes("--block-time") ? [] : ["--block-time", "200ms"]),
+      ...options,
     ];
     const child = spawn(PROGRAM, args, { stdio: "ignore" });
     process.once("exit", () => child.kill());
@@ -78,6 +87,10 @@ export class Devnet {
     return this.described.nodes[0].api;
   }
 
+  node(index: number): Node {
+    return this.described.nodes[index] ?? assert.fail(`there is no node ${index}`);
+  }
+
   async stop(): Promise<void> {
     this.process.kill();
     await once(this.process, "exit");
@@ -85,11 +98,11 @@ export class Devnet {
   }
 
   /** Runs `work` while the nodes with these indexes are frozen. */
-  async pausing(indexes: number[], work: () => Promise<void>): Promise<void> {
+  async pausing<T>(indexes: number[], work: () => Promise<T>): Promise<T> {
     const paused = this.described.nodes.filter((_, index) => indexes.includes(index));
     for (const { pid } of paused) process.kill(pid, "SIGSTOP");
     try {
-      await work();
+      return await work();
     } finally {
       for (const { pid } of paused) process.kill(pid, "SIGCONT");
     }
@@ -103,6 +116,13 @@ export class Devnet {
 
   send(action: Action) {
     return this.client.send(this.signer.sign(action), { signal: AbortSignal.timeout(PATIENCE_MS) });
+  }
+
+  /** A new key that holds this many coins. */
+  async user(coins: string): Promise<Key> {
+    const key = Key.generate();
+    await this.send({ type: "transfer", to: key.address, amount: parseCoins(coins, 6) });
+    return key;
   }
 
   async deployLoad(): Promise<Contract> {

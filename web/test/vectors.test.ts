@@ -63,6 +63,13 @@ test("text and values become the listed bytes", () => {
   }
 });
 
+test("a bad address is told its own fault", () => {
+  const { address } = key;
+  assert.throws(() => mg.addressBytes(`M${address.slice(1)}`), /mixes capitals/);
+  assert.throws(() => mg.addressBytes(`${address.slice(0, -1)}o`), /none has "o"/);
+  assert.throws(() => mg.addressBytes(address.slice(0, -1)), /61 letters/);
+});
+
 test("transactions have the listed bytes, ids and signatures", () => {
   for (const { name, transaction, id, bytes, valid, contract } of vectors.transactions) {
     const encoded = bytesToHex(mg.encodeBody(transaction)) + transaction.signature;
@@ -119,7 +126,7 @@ test("a key shows its seed only in its file, and a changed file is noticed", () 
 
 test("signers that share a key make distinct transactions of one action", () => {
   const sign = () => new mg.Signer(mg.chainId(genesis), key).sign({ type: "cancel", nonce: 0 });
-  const nonces = new Set(Array.from({ length: 50 }, () => sign().nonce));
+  const nonces = new Set(Array.from({ length: 50 }, () => Number(sign().nonce)));
   assert.equal(nonces.size, 50);
   assert.ok([...nonces].every((nonce) => nonce % 256 === 0 && nonce >= 2 ** 32 && nonce < 2 ** 52));
 });

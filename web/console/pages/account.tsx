@@ -22,11 +22,13 @@ import { MemberStatement } from "./treasury.tsx";
 
 function Balance({ address }: { address: string }) {
   const { genesis } = useChain();
-  const verified = useLoad(() => node.verifiedBalance(address, genesis), [address], SLOW);
+  const latest = useLoad(() => node.verifiedBalance(address, genesis), [address], SLOW);
+  // An earlier proof says nothing of the balance now.
+  const verified = latest.error ? { error: latest.error } : latest;
   return (
     <Card
       title="Balance"
-      aside={verified.value && <Badge tone="good">verified in this browser</Badge>}
+      aside={"value" in verified && <Badge tone="good">verified in this browser</Badge>}
     >
       <Loaded from={verified}>
         {({ balance, height, votes }) => (

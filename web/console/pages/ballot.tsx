@@ -2,7 +2,7 @@
 
 import type { Ballot, Treasury } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { counted, moment, percent } from "../format.ts";
+import { counted, moment, percent, share } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Bar, BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
@@ -13,10 +13,7 @@ import { TreasuryLink } from "./treasury.tsx";
 function Result({ ballot, tally }: { ballot: Ballot; tally: NonNullable<Ballot["tally"]> }) {
   const cast = tally.shares.reduce((sum, shares) => sum + BigInt(shares), 0n);
   return (
-    <Card
-      title="Result"
-      aside={`${percent(cast, BigInt(ballot.total_shares))}% of all shares voted`}
-    >
+    <Card title="Result" aside={`${share(cast, BigInt(ballot.total_shares))} of all shares voted`}>
       {ballot.question.choices.map((choice, index) => {
         const shares = tally.shares[index] ?? "0";
         const part = percent(BigInt(shares), cast);
@@ -26,7 +23,7 @@ function Result({ ballot, tally }: { ballot: Ballot; tally: NonNullable<Ballot["
               <strong>
                 <Text>{choice}</Text>
               </strong>
-              <strong>{part}%</strong>
+              <strong>{share(BigInt(shares), cast)}</strong>
             </div>
             <Bar percent={part} label="Part of the shares that voted" />
             <div class="soft">
@@ -56,7 +53,13 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
       <div class="pair">
         <Card title="Your vote">
           {key ? (
-            <Vote key={key.address} treasury={treasury} ballot={ballot} voter={key} open={open} />
+            <Vote
+              key={key.address}
+              treasury={treasury}
+              ballot={ballot}
+              voter={key.address}
+              open={open}
+            />
           ) : (
             <KeyForm />
           )}

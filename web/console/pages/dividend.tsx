@@ -22,10 +22,11 @@ import {
   Notice,
   Text,
 } from "../parts/basics.tsx";
+import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { MemberSearch } from "../parts/search.tsx";
 import { Arithmetic } from "../parts/statement.tsx";
 import { Pager, Table } from "../parts/table.tsx";
-import { TreasuryLink, useMember } from "./treasury.tsx";
+import { TreasuryLink } from "./treasury.tsx";
 
 const ROWS_PER_PAGE = 25;
 
@@ -35,26 +36,27 @@ interface Props {
 }
 
 function Part({ treasury, dividend, who }: Props & { who: Who }) {
-  const line = useLoad(async () => {
-    const lines = await treasury.statement(who);
-    return lines.find((line) => line.dividend.order.id === dividend.order.id)?.row ?? null;
-  }, [JSON.stringify(who)]);
+  const show = ({ lines }: Statement) => {
+    const line = lines.find((line) => line.dividend.order.id === dividend.order.id);
+    const row = line?.row ?? null;
+    return (
+      <>
+        {row && (
+          <p>
+            Member{" "}
+            <strong>
+              <Text>{row.member.id}</Text>
+            </strong>{" "}
+            was paid at <AccountLink address={row.member.address} />.
+          </p>
+        )}
+        <Arithmetic dividend={dividend} row={row} />
+      </>
+    );
+  };
   return (
-    <Loaded from={line}>
-      {(row) => (
-        <>
-          {row && (
-            <p>
-              Member{" "}
-              <strong>
-                <Text>{row.member.id}</Text>
-              </strong>{" "}
-              was paid at <AccountLink address={row.member.address} />.
-            </p>
-          )}
-          <Arithmetic dividend={dividend} row={row} />
-        </>
-      )}
+    <Loaded from={useStatement(treasury, who)}>
+      {(found) => (found ? show(found) : <NoMatch treasury={treasury} who={who} />)}
     </Loaded>
   );
 }
@@ -143,7 +145,9 @@ export function DividendPage({ treasury, id }: { treasury: Treasury; id: string 
   const isDividend = payment.value?.order.kind === "Dividend";
   const none = (
     <Notice tone="warn">
-      No dividend of this name is final. One that is being paid shows here once it has landed.
+      {payment.value
+        ? "This is the name of a grant or a withdrawal, and not of a dividend."
+        : "No dividend of this name is final. One that is being paid shows here once it has landed."}
     </Notice>
   );
   return (

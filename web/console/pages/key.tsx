@@ -2,8 +2,9 @@
 
 import { useState } from "preact/hooks";
 import { Key } from "../../client/index.ts";
-import { isRemembered, remember, setKey, useKey } from "../device.ts";
+import { forget, openKey, setRemembered, useKeys } from "../device.ts";
 import { AccountLink, Card, Heading, Notice } from "../parts/basics.tsx";
+import { Deliberate } from "../parts/deliberate.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
 
 /** A new key is only saved. Opening the file is what shows that its owner really has it. */
@@ -13,19 +14,21 @@ function saveNewKey() {
   Object.assign(document.createElement("a"), { href, download: `${key.address}.json` }).click();
 }
 
-function Held({ held }: { held: Key }) {
-  const [{ kept, refused }, setState] = useState({ kept: isRemembered(held), refused: false });
-  const toggle = () => {
-    const refused = !remember(kept ? null : held);
-    setState({ kept: isRemembered(held), refused });
-  };
+function Held({ held, remembered }: { held: Key; remembered: Key | null }) {
+  const [refused, setRefused] = useState(false);
+  const kept = remembered?.address === held.address;
   return (
     <Card title="The key in this browser">
       <p>
         <AccountLink address={held.address} whole />
       </p>
       <label class="choice">
-        <input type="checkbox" checked={kept} onChange={toggle} />
+        <input
+          type="checkbox"
+          checked={kept}
+          disabled={remembered !== null && !kept}
+          onChange={() => setRefused(!setRemembered(held, !kept))}
+        />
         <span>
           Remember it on this device.{" "}
           <span class="soft">
@@ -34,20 +37,33 @@ function Held({ held }: { held: Key }) {
         </span>
       </label>
       {refused && <Notice tone="warn">This browser does not let the page store anything.</Notice>}
-      <button type="button" onClick={() => setKey(null)}>
-        Forget this key
-      </button>
+      <Deliberate press={() => forget(held)}>Forget this key</Deliberate>
+    </Card>
+  );
+}
+
+function Remembered({ other }: { other: Key }) {
+  return (
+    <Card title="The key that this device remembers">
+      <p>
+        <AccountLink address={other.address} whole />
+      </p>
+      <p>It opens in every new tab. The device remembers only one key at a time.</p>
+      <div class="actions">
+        <Deliberate press={() => openKey(other)}>Use it here</Deliberate>
+        <Deliberate press={() => forget(other)}>Forget it</Deliberate>
+      </div>
     </Card>
   );
 }
 
 export function KeyPage() {
-  const key = useKey();
+  const { open, remembered } = useKeys();
   return (
     <>
       <Heading title="Your key" />
-      {key ? (
-        <Held held={key} />
+      {open ? (
+        <Held key={open.address} held={open} remembered={remembered} />
       ) : (
         <div class="pair">
           <Card title="Use your key">
@@ -58,12 +74,11 @@ export function KeyPage() {
               Make one here, then open the file and give your treasurer its address. Keep the file
               safe and to yourself: nobody can restore it.
             </p>
-            <button type="button" onClick={saveNewKey}>
-              Make and save a key file
-            </button>
+            <Deliberate press={saveNewKey}>Make and save a key file</Deliberate>
           </Card>
         </div>
       )}
+      {remembered && remembered.address !== open?.address && <Remembered other={remembered} />}
     </>
   );
 }

@@ -36,8 +36,8 @@ const RECENT_BLOCKS = 10;
 const LISTED_BLOCKS = 6;
 
 function Figures({ blocks }: { blocks: BlockActivity[] }) {
-  const { status } = useChain();
-  const [before, ...recent] = blocks.slice(-RECENT_BLOCKS - 1);
+  const { status, moving } = useChain();
+  const [before, ...recent] = moving ? blocks.slice(-RECENT_BLOCKS - 1) : [];
   const spanMs = (recent.at(-1)?.time ?? 0) - (before?.time ?? 0);
   const included = recent.reduce((sum, block) => sum + block.transactions, 0);
   const waits = recent.flatMap((block) => block.final_after_ms ?? []).sort((a, b) => a - b);
@@ -60,7 +60,9 @@ function Figures({ blocks }: { blocks: BlockActivity[] }) {
       <Figure
         label="Block to final"
         note={
-          waits.length ? `median of ${counted(waits.length, "block")}` : "no recent block is final"
+          waits.length
+            ? `median of ${counted(waits.length, "block")}`
+            : moving && "no recent block is final"
         }
       >
         {median === undefined ? "–" : duration(median)}
@@ -146,10 +148,10 @@ function Lines() {
 }
 
 function Producers({ blocks }: { blocks: BlockActivity[] }) {
-  const { genesis, status } = useChain();
+  const { genesis, status, moving } = useChain();
   const { length } = genesis.producers;
   // Leaders take turns, so in two full turns everyone who is up makes a block.
-  const turns = blocks.slice(-2 * length);
+  const turns = moving ? blocks.slice(-2 * length) : [];
   const judged = turns.length === 2 * length;
   return (
     <Card title="Producers" aside={`${finalQuorum(genesis)} of ${length} make a block final`}>
@@ -166,7 +168,7 @@ function Producers({ blocks }: { blocks: BlockActivity[] }) {
           const title = last ? `Made block ${count(last.height)}` : "Has made no recent block";
           return (
             <li key={key}>
-              <a class={state} href={routes.account(key)} title={title}>
+              <a class={state} href={routes.account(key)} title={moving ? title : undefined}>
                 <Text>{name}</Text>
                 {state === "silent" && <small>silent</small>}
                 {id === status.producer && <small>this node</small>}
@@ -214,11 +216,11 @@ async function loadMoment() {
 }
 
 export function OverviewPage() {
-  const { genesis, status: first } = useChain();
+  const { genesis, status: first, moving } = useChain();
   const { status, blocks } = useLoad(loadMoment, [], LIVE).value ?? { status: first, blocks: [] };
   const treasuries = visitedTreasuries(status.chain);
   return (
-    <ChainContext.Provider value={{ genesis, status }}>
+    <ChainContext.Provider value={{ genesis, status, moving }}>
       <Heading title={genesis.name}>
         <Badge tone="plain">a block every {duration(genesis.params.block_time_ms)}</Badge>
         <Badge tone="plain">{counted(status.peers, "peer")}</Badge>

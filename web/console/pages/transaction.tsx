@@ -1,7 +1,7 @@
 // One transaction: what it asks for, and what became of it.
 
-import type { Method, SignedTransaction, TransactionInfo } from "../../client/index.ts";
-import { count, duration, moment } from "../format.ts";
+import type { Action, TransactionInfo } from "../../client/index.ts";
+import { count } from "../format.ts";
 import { confirmed, LIVE, node, useLoad } from "../node.ts";
 import {
   AccountLink,
@@ -18,8 +18,9 @@ import {
   type Tone,
   TransactionLink,
 } from "../parts/basics.tsx";
-import { Cancel } from "../parts/cancel.tsx";
-import { Progress } from "../parts/progress.tsx";
+import { Cancel, useCancelling } from "../parts/cancel.tsx";
+import { Place, Progress } from "../parts/progress.tsx";
+import { Request } from "../parts/request.tsx";
 import { Paged } from "../parts/table.tsx";
 import { Value } from "../parts/value.tsx";
 
@@ -31,14 +32,22 @@ const TONES: Record<TransactionInfo["status"], Tone> = {
   failed: "bad",
 };
 
-function Standing({ info: { status, waiting, progress, failure } }: { info: TransactionInfo }) {
+/** A call that fails in one of these ways never had its attached money taken. */
+const UNPAID = ["expired", "cannot_pay", "amount_overflow", "nonce_used"];
+
+interface Props {
+  info: TransactionInfo;
+  cancelled: boolean;
+}
+
+function Standing({ info: { status, waiting, progress, failure, fee }, cancelled }: Props) {
   if (status === "pending")
     return <Notice tone="plain">This node has it on disk, and no block holds it yet.</Notice>;
   if (waiting) {
     return (
       <Notice tone="warn">
         <strong>
-          Number {count(waiting.place)} in line, for about {duration(waiting.estimate_ms)}.
+          <Place waiting={waiting} />
         </strong>{" "}
         {waiting.behind ? (
           <>
@@ -62,67 +71,40 @@ function Standing({ info: { status, waiting, progress, failure } }: { info: Tran
   }
   return (
     failure && (
-      <Notice tone="bad">
-        <strong>It had no effect but its fee:</strong> <Text>{failure.message}</Text>
+      <Notice tone={cancelled ? "plain" : "bad"}>
+        <strong>It had no effect{fee !== "0" && " but its fee"}:</strong>{" "}
+        <Text>{failure.message}</Text>
       </Notice>
     )
   );
 }
 
-function Request({
-  transaction: { action, expires },
-  args,
-  method,
-}: SignedTransaction & { method?: Method }) {
+/** The API's `refund` is only the unused fee. A call that fails returns its attached money too. */
+function Returned({
+  info: { refund, failure },
+  action,
+}: {
+  info: TransactionInfo;
+  action?: Action;
+}) {
+  const undone = failure && !UNPAID.includes(failure.code);
+  const attached = BigInt(undone && action?.type === "call" ? action.value : 0);
+  if (attached === 0n) {
+    return refund === "0" ? null : (
+      <Fact name="Unused fee returned">
+        <Coins amount={refund} />
+      </Fact>
+    );
+  }
   return (
-    <>
-      {action.type === "transfer" && (
-        <>
-          <Fact name="Transfers">
-            <Coins amount={action.amount} />
-          </Fact>
-          <Fact name="To">
-            <AccountLink address={action.to} whole />
-          </Fact>
-        </>
-      )}
-      {action.type === "deploy" && (
-        <Fact name="Deploys">a module of {count(action.code.length / 2)} bytes</Fact>
-      )}
-      {action.type === "cancel" && <Fact name="Cancels">nonce {action.nonce}</Fact>}
-      {action.type === "call" && (
-        <>
-          <Fact name="Calls">
-            <strong>
-              <Text>{action.method}</Text>
-            </strong>
-          </Fact>
-          {action.input && (
-            <Fact name="Arguments">
-              <Value type={method && { struct: method.inputs }} value={args} bytes={action.input} />
-            </Fact>
-          )}
-          {action.value !== "0" && (
-            <Fact name="Attached">
-              <Coins amount={action.value} />
-            </Fact>
-          )}
-          <Fact name="Prepaid">
-            {count(action.max_units)} units
-            {action.tip !== "0" && (
-              <>
-                , with a tip of <Coins amount={action.tip} /> each
-              </>
-            )}
-          </Fact>
-        </>
-      )}
-      {expires !== null && <Fact name="Expires">{moment(expires)}</Fact>}
-    </>
+    <Fact name="Returned">
+      <Coins amount={attached + BigInt(refund)} />: the <Coins amount={attached} bare /> attached,
+      and <Coins amount={refund} bare /> of unused fee
+    </Fact>
   );
 }
 
-function Details({ info }: { info: TransactionInfo }) {
+function Details({ info, cancelled }: Props) {
   const signed = useLoad(() => node.signedTransaction(info.id), [info.id]);
   const contract = useLoad(
     async () => (info.contract ? confirmed.contract(info.contract) : null),
@@ -137,7 +119,7 @@ function Details({ info }: { info: TransactionInfo }) {
   const { failure, started_height: started, ended_height: ended } = info;
   return (
     <>
-      <Standing info={info} />
+      <Standing info={info} cancelled={cancelled} />
       <Card title="Request">
         <dl>
           <Fact name="From">
@@ -172,11 +154,7 @@ function Details({ info }: { info: TransactionInfo }) {
           <Fact name={ended === null ? "Fee so far" : "Fee"}>
             <Coins amount={info.fee} /> for {count(info.units)} units
           </Fact>
-          {info.refund !== "0" && (
-            <Fact name="Refund">
-              <Coins amount={info.refund} />
-            </Fact>
-          )}
+          <Returned info={info} action={action} />
           {failure?.winner && (
             <Fact name="Nonce used by">
               <TransactionLink id={failure.winner} whole />
@@ -215,7 +193,6 @@ function Details({ info }: { info: TransactionInfo }) {
           </Paged>
         </Card>
       )}
-      <Cancel info={info} />
     </>
   );
 }
@@ -226,6 +203,8 @@ export function TransactionPage({ id }: { id: string }) {
     [id],
     (info) => (info?.final ? null : LIVE()),
   );
+  const cancelling = useCancelling(id, info.value);
+  const { cancelled } = cancelling;
   const unknown = (
     <Notice tone="warn">
       <strong>This node does not know it.</strong> That does not mean that it failed: another node
@@ -235,10 +214,17 @@ export function TransactionPage({ id }: { id: string }) {
   return (
     <>
       <Heading title="Transaction" id={id}>
-        {info.value && <Badge tone={TONES[info.value.status]}>{info.value.status}</Badge>}
+        {cancelled ? (
+          <Badge tone="plain">cancelled</Badge>
+        ) : (
+          info.value && <Badge tone={TONES[info.value.status]}>{info.value.status}</Badge>
+        )}
         {typeof info.value?.ended_height === "number" && <Finality final={info.value.final} />}
       </Heading>
-      <Loaded from={info}>{(info) => (info ? <Details info={info} /> : unknown)}</Loaded>
+      <Loaded from={info}>
+        {(info) => (info ? <Details info={info} cancelled={cancelled} /> : !cancelled && unknown)}
+      </Loaded>
+      <Cancel {...cancelling} info={info.value ?? null} />
     </>
   );
 }

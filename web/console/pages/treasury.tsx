@@ -1,9 +1,8 @@
 // A treasury: its money, dividends and ballots, and any member's statement.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
 import { Treasury, type Who } from "../../client/index.ts";
-import { noteVisit, useKey } from "../device.ts";
+import { noteVisit } from "../device.ts";
 import { count, shorten } from "../format.ts";
 import { node, SLOW, useChain, useComputations, useLoad } from "../node.ts";
 import {
@@ -16,6 +15,7 @@ import {
   Notice,
   Text,
 } from "../parts/basics.tsx";
+import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { Progress } from "../parts/progress.tsx";
 import { MemberSearch } from "../parts/search.tsx";
 import { Stage } from "../parts/stage.tsx";
@@ -48,55 +48,44 @@ export function TreasuryLink({ treasury: { address } }: { treasury: Treasury }) 
   return <a href={routes.treasury(address)}>Treasury {shorten(address)}</a>;
 }
 
-/** The member who was looked up, or else the owner of the key. */
-export function useMember(): [Who | null, (who: Who) => void] {
-  const [key, [who, choose]] = [useKey(), useState<Who | null>(null)];
-  return [who ?? (key && { Address: key.address }), choose];
-}
-
 export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Who }) {
-  const statement = useLoad(
-    () => Promise.all([treasury.member(who), treasury.statement(who)]),
-    [JSON.stringify(who)],
-    SLOW,
+  const show = ({ member, lines }: Statement) => (
+    <>
+      {member ? (
+        <p>
+          Member{" "}
+          <strong>
+            <Text>{member.id}</Text>
+          </strong>{" "}
+          at <AccountLink address={member.address} /> holds <strong>{count(member.shares)}</strong>{" "}
+          shares, which is also their weight in a new ballot.
+        </p>
+      ) : (
+        <p>They are no longer a member.</p>
+      )}
+      <Paged
+        items={lines.filter(({ row }) => row).reverse()}
+        size={3}
+        empty="No dividend has paid them."
+      >
+        {(page) =>
+          page.map(({ dividend, row }) => (
+            <div key={dividend.order.id}>
+              <h3>
+                <a href={routes.dividend(treasury.address, dividend.order.id)}>
+                  <Text>{dividend.order.id}</Text>
+                </a>
+              </h3>
+              <Arithmetic dividend={dividend} row={row} />
+            </div>
+          ))
+        }
+      </Paged>
+    </>
   );
   return (
-    <Loaded from={statement}>
-      {([member, lines]) => (
-        <>
-          {member ? (
-            <p>
-              Member{" "}
-              <strong>
-                <Text>{member.id}</Text>
-              </strong>{" "}
-              at <AccountLink address={member.address} /> holds{" "}
-              <strong>{count(member.shares)}</strong> shares, which is also their weight in a new
-              ballot.
-            </p>
-          ) : (
-            <p>The register has no such member now.</p>
-          )}
-          <Paged
-            items={lines.filter(({ row }) => row).reverse()}
-            size={3}
-            empty="No dividend has paid them."
-          >
-            {(page) =>
-              page.map(({ dividend, row }) => (
-                <div key={dividend.order.id}>
-                  <h3>
-                    <a href={routes.dividend(treasury.address, dividend.order.id)}>
-                      <Text>{dividend.order.id}</Text>
-                    </a>
-                  </h3>
-                  <Arithmetic dividend={dividend} row={row} />
-                </div>
-              ))
-            }
-          </Paged>
-        </>
-      )}
+    <Loaded from={useStatement(treasury, who)}>
+      {(found) => (found ? show(found) : <NoMatch treasury={treasury} who={who} />)}
     </Loaded>
   );
 }

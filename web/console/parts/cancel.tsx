@@ -1,79 +1,135 @@
-// Cancelling a transaction that has not ended, with its sender's key.
+// Cancelling a transaction that has not ended, with its sender's key, and what came of it.
 
 import { useState } from "preact/hooks";
-import { type Key, messageOf, OutcomeUnknown, type TransactionInfo } from "../../client/index.ts";
+import { type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { sender } from "../node.ts";
-import { Card, Notice, Text } from "./basics.tsx";
+import { node, useChain, useLoad } from "../node.ts";
+import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
+import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
+import { Deliberate } from "./deliberate.tsx";
 import { KeyForm } from "./keyform.tsx";
 
-type Stage = "offered" | "asked" | "sent";
+export interface Cancelling {
+  subject: string;
+  attempts: Attempt[];
+  /** A cancel has ended it, or has used up its nonce. */
+  cancelled: boolean;
+}
 
-function Button({ info, owner }: { info: TransactionInfo; owner: Key }) {
-  const [stage, setStage] = useState<Stage>("offered");
+export function useCancelling(id: Hex, info: TransactionInfo | null | undefined): Cancelling {
+  const subject = `${useChain().status.chain} cancel ${id.toLowerCase()}`;
+  const attempts = useAttempts(subject);
+  const winner = info?.failure?.winner;
+  const lostToCancel = useLoad(async () => {
+    const action = winner ? (await node.signedTransaction(winner)).transaction.action : null;
+    return action?.type === "cancel" && action.nonce === info?.nonce;
+  }, [winner]).value;
+  const cancelled =
+    info?.failure?.code === "cancelled" ||
+    lostToCancel === true ||
+    attempts.some((attempt) => attempt.info?.status === "succeeded");
+  return { subject, attempts, cancelled };
+}
+
+/** What became of the cancels that were signed in this browser. It stays for good. */
+function Outcome({ attempts, cancelled }: Cancelling) {
+  const attempt = attempts.find(({ info }) => info?.status === "succeeded") ?? attempts.at(-1);
+  if (!attempt) return null;
+  const { id, info, refusal, sending } = attempt;
+  const link = <TransactionLink id={id} />;
+  const unsaved = !info?.final && " That is not final yet.";
+  if (info?.status === "succeeded") {
+    return (
+      <Notice tone={info.final ? "good" : "plain"}>
+        <strong>Your cancel worked:</strong> {link}.{unsaved}
+      </Notice>
+    );
+  }
+  const trouble = refusal ?? info?.failure?.message;
+  if (trouble && cancelled) return <Notice tone="plain">It was cancelled already.</Notice>;
+  if (trouble) {
+    return (
+      <Notice tone="bad">
+        <strong>Nothing was cancelled:</strong> <Text>{trouble}</Text>.{!refusal && unsaved}
+      </Notice>
+    );
+  }
+  if (info === null && !sending) {
+    return (
+      <Notice tone="warn">
+        The node does not know your cancel {link}, which may or may not take effect.
+      </Notice>
+    );
+  }
+  return <Notice tone="plain">Your cancel {link} is on its way. It has had no effect yet…</Notice>;
+}
+
+function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo }) {
+  const [asked, setAsked] = useState(false);
   const [trouble, setTrouble] = useState<string | null>(null);
-  const cancel = async () => {
-    setStage("sent");
+  const cancel = () => {
+    setAsked(false);
     setTrouble(null);
-    try {
-      const signed = (await sender.signer(owner)).sign({ type: "cancel", nonce: info.nonce });
-      const { failure } = await sender.send(signed, { level: "confirmed" });
-      if (!failure) return;
-      setTrouble(`Nothing was cancelled: ${failure.message}`);
-    } catch (error) {
-      setTrouble(
-        error instanceof OutcomeUnknown
-          ? "The node stopped answering, and the cancel may or may not take effect."
-          : `The node refused the cancel: ${messageOf(error)}`,
-      );
-    }
-    setStage("offered");
+    signAndSend(info.sender, { type: "cancel", nonce: info.nonce }, { subject }).catch((error) =>
+      setTrouble(messageOf(error)),
+    );
   };
+  // The question opens below the button, so that nothing new appears under the pointer.
   return (
     <div class="stack">
+      <div class="actions">
+        <button
+          type="button"
+          aria-expanded={asked}
+          disabled={attempts.some(({ sending }) => sending)}
+          onClick={() => setAsked(true)}
+        >
+          Cancel this transaction
+        </button>
+      </div>
       <p>
-        Cancelling undoes it, and returns the attached money and the unused fee. The fee so far is
-        spent, and the cancel has a small one of its own.
+        {info.status === "pending"
+          ? "A cancel can come too late. If a block takes the transaction first and it ends there, as a transfer does, it stands. This page will say which happened."
+          : "If the cancel arrives before the call ends, it undoes the call, and returns the attached money and the unused fee. The fee so far is spent."}{" "}
+        The cancel has a small fee of its own.
       </p>
+      {asked && (
+        <fieldset class="actions" aria-label="Cancel it?">
+          <strong>Cancel it?</strong>
+          <button type="button" onClick={() => setAsked(false)}>
+            Keep it
+          </button>
+          <Deliberate primary press={cancel}>
+            Sign and cancel
+          </Deliberate>
+        </fieldset>
+      )}
       {trouble && (
         <Notice tone="bad">
           <Text>{trouble}</Text>
         </Notice>
       )}
-      <div class="actions">
-        {stage === "offered" ? (
-          <button type="button" onClick={() => setStage("asked")}>
-            Cancel this transaction
-          </button>
-        ) : (
-          <>
-            <button type="button" disabled={stage === "sent"} onClick={() => setStage("offered")}>
-              Keep it
-            </button>
-            <button class="primary" type="button" disabled={stage === "sent"} onClick={cancel}>
-              {stage === "sent" ? "Cancelling…" : "Sign and cancel"}
-            </button>
-          </>
-        )}
-      </div>
     </div>
   );
 }
 
 /** A cancel names a nonce of its own sender, so no other key may be offered the button. */
-export function Cancel({ info }: { info: TransactionInfo }) {
-  const key = useKey();
-  if (info.status === "succeeded" || info.status === "failed") return null;
+export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
+  const [key, { info }] = [useKey(), props];
+  const open = info && !props.cancelled && info.status !== "succeeded" && info.status !== "failed";
+  if (!open && props.attempts.length === 0) return null;
   return (
     <Card title="Cancel">
-      {key?.address === info.sender ? (
-        <Button key={info.id} info={info} owner={key} />
-      ) : (
-        <>
-          <p>Only its sender can cancel it{key && ", and the open key is another"}.</p>
-          <KeyForm />
-        </>
-      )}
+      {open &&
+        (key?.address === info.sender ? (
+          <Offer {...props} info={info} />
+        ) : (
+          <>
+            <p>Only its sender can cancel it{key && ", and the open key is another"}.</p>
+            <KeyForm />
+          </>
+        ))}
+      <Outcome {...props} />
     </Card>
   );
 }

@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { Key, messageOf } from "../../client/index.ts";
-import { setKey } from "../device.ts";
+import { openKey } from "../device.ts";
 import { Notice } from "./basics.tsx";
 
 const MAX_FILE_BYTES = 4096;
@@ -13,7 +13,7 @@ export function KeyForm() {
     const field = event.currentTarget as HTMLInputElement;
     const file = field.files?.[0];
     try {
-      if (file) setKey(Key.fromFile(await file.slice(0, MAX_FILE_BYTES).text()));
+      if (file) openKey(Key.fromFile(await file.slice(0, MAX_FILE_BYTES).text()));
     } catch (error) {
       setError(messageOf(error));
     }

@@ -1,8 +1,8 @@
 // How far a live computation has come. Only its prepaid units are known, so that is the yardstick.
 
-import type { Computation, Payment } from "../../client/index.ts";
+import type { Computation, Payment, Waiting } from "../../client/index.ts";
 import { count, counted, duration, percent } from "../format.ts";
-import { node, useLoad } from "../node.ts";
+import { node, useChain, useLoad } from "../node.ts";
 import { routes } from "../routes.ts";
 import { AccountLink, Badge, Bar, Text } from "./basics.tsx";
 
@@ -16,8 +16,14 @@ async function orderName({ id, method }: Computation): Promise<string | null> {
   return named ? `${order.kind} ${order.id?.slice(0, 64)}` : null;
 }
 
+export function Place({ waiting: { place, estimate_ms } }: { waiting: Waiting }) {
+  const { moving } = useChain();
+  return `Number ${count(place)} in line${moving ? `, for about ${duration(estimate_ms)}` : ""}.`;
+}
+
 export function Progress({ live }: { live: Computation }) {
   const name = useLoad(() => orderName(live), [live.id]).value ?? live.method;
+  const { moving } = useChain();
   const used = percent(live.units, live.max_units);
   return (
     <div class="measure">
@@ -39,7 +45,7 @@ export function Progress({ live }: { live: Computation }) {
         <span>
           {count(live.units)} of {count(live.max_units)} prepaid units, {counted(live.step, "step")}
         </span>
-        <span>about {duration(live.estimate_ms)} left</span>
+        {moving && <span>about {duration(live.estimate_ms)} left</span>}
       </div>
     </div>
   );

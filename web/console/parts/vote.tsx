@@ -1,111 +1,119 @@
-// Casting a vote: choose, see the fee, sign here, and follow the transaction until it is final.
+// Casting a vote: choose, see the fee, sign here, and follow it until it is final.
+//
+// Three things are kept apart, and each names its choice: what is selected, what was signed, and
+// what the ballot has counted.
 
 import { useEffect, useState } from "preact/hooks";
 import {
+  type Address,
   type Ballot,
-  type Key,
   maxFee,
   messageOf,
-  OutcomeUnknown,
   type Standing,
-  type Transaction,
-  type TransactionInfo,
   type Treasury,
-  transactionId,
 } from "../../client/index.ts";
-import { count, duration, percent } from "../format.ts";
-import { confirmed, SLOW, sender, useChain, useLoad } from "../node.ts";
+import { count, share } from "../format.ts";
+import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
+import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./basics.tsx";
+import { Deliberate } from "./deliberate.tsx";
+import { Place } from "./progress.tsx";
+
+const MAY_BE_WAITING =
+  "No vote of yours has been counted yet. If you voted from another device, that vote may be among those that wait in line.";
 
 interface Props {
   treasury: Treasury;
   ballot: Ballot;
-  voter: Key;
+  voter: Address;
   open: boolean;
 }
 
-interface Sending {
-  transaction: Transaction;
-  info?: TransactionInfo;
-  error?: unknown;
+function Choice({ ballot, index }: { ballot: Ballot; index: number | undefined }) {
+  return (
+    <strong>
+      <Text>{ballot.question.choices[index ?? -1] ?? ""}</Text>
+    </strong>
+  );
 }
 
-function Outcome({ transaction, info, error }: Sending) {
-  const link = <TransactionLink id={transactionId(transaction)} />;
-  if (error instanceof OutcomeUnknown) {
+const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
+const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.message;
+
+function Outcome({ ballot, attempt }: { ballot: Ballot; attempt: Attempt }) {
+  const { id, info, choice, sending } = attempt;
+  const [link, trouble] = [<TransactionLink key={id} id={id} />, failure(attempt)];
+  const yours = (
+    <>
+      Your vote for <Choice ballot={ballot} index={choice} />
+    </>
+  );
+  if (trouble !== undefined) {
     return (
-      <Notice tone="warn">
-        The node stopped answering, and your vote may or may not count. Look up {link} later, or
-        vote again.
+      <Notice tone="bad">
+        {yours} does not count: <Text>{trouble}</Text>. {info && link}
       </Notice>
     );
   }
-  if (error)
+  if (info?.final) {
     return (
-      <Notice tone="bad">
-        The node refused your vote: <Text>{messageOf(error)}</Text>
+      <Notice tone="good">
+        {yours} is final: {link}
       </Notice>
     );
-  if (info?.failure)
-    return (
-      <Notice tone="bad">
-        Your vote {link} failed: <Text>{info.failure.message}</Text>
-      </Notice>
-    );
-  if (info?.final) return <Notice tone="good">Your vote is final: {link}</Notice>;
+  }
   if (info?.waiting) {
-    const { place, estimate_ms } = info.waiting;
     return (
       <Notice tone="warn">
-        Your vote {link} is number {count(place)} in line, for about {duration(estimate_ms)}. You
-        can close this page, or follow the link to cancel it.
+        {yours} is waiting: {link}. <Place waiting={info.waiting} /> You can close this page, or
+        follow the link to cancel it.
       </Notice>
     );
   }
-  return <Notice tone="plain">Sending {link}. It is not final yet…</Notice>;
+  if (info === null && !sending) {
+    return (
+      <Notice tone="warn">
+        {yours} is unknown to this node, and may or may not count. Look up {link} later, or vote
+        again.
+      </Notice>
+    );
+  }
+  return (
+    <Notice tone="plain">
+      {yours} is on its way: {link}. It is not final yet…
+    </Notice>
+  );
 }
 
-function Cast({
-  treasury,
-  ballot,
-  voter,
-  standing,
-  onFinal,
-}: Props & { standing: Standing; onFinal: () => void }) {
+function Cast(props: Props & { subject: string; busy: boolean; cast: number | null }) {
+  const { treasury, ballot, voter, subject, busy, cast } = props;
   const [choice, setChoice] = useState<number | null>(null);
-  const [sending, setSending] = useState<Sending | null>(null);
-  const [leaving] = useState(() => new AbortController());
-  useEffect(() => () => leaving.abort(), [leaving]);
+  const [trouble, setTrouble] = useState<string | null>(null);
   const quote = useLoad(
     async () => {
       if (choice === null) return null;
-      const call = await treasury.prepareVote(voter.address, ballot.id, choice);
-      const { balance } = await confirmed.account(voter.address);
-      return { ...call, balance, signer: await sender.signer(voter) };
+      const { action } = await treasury.prepareVote(voter, ballot.id, choice);
+      return { action, balance: (await confirmed.account(voter)).balance };
     },
     [choice],
     SLOW,
   );
-  const { unit_price } = useChain().genesis.params;
-  const fee = quote.value && maxFee(quote.value.action, unit_price);
+  const { genesis, moving } = useChain();
+  const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price);
   const affordable = quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee);
-  const busy = sending !== null && !sending.error && !sending.info?.final;
-  const send = async (event: Event) => {
-    event.preventDefault();
-    if (!quote.value || busy) return;
-    const transaction = quote.value.signer.sign(quote.value.action);
-    const onProgress = (info?: TransactionInfo) => setSending({ transaction, info });
-    onProgress();
+  const error = trouble ?? quote.error;
+  const send = async () => {
+    if (!quote.value || choice === null) return;
+    setTrouble(null);
     try {
-      onProgress(await sender.send(transaction, { onProgress, signal: leaving.signal }));
+      await signAndSend(voter, quote.value.action, { subject, choice });
       setChoice(null);
-      onFinal();
     } catch (error) {
-      setSending({ transaction, error });
+      setTrouble(messageOf(error));
     }
   };
   return (
-    <form class="stack" onSubmit={send}>
+    <div class="stack">
       <fieldset disabled={busy} aria-label="Choices">
         {ballot.question.choices.map((text, index) => (
           <label class="choice" key={text}>
@@ -119,9 +127,24 @@ function Cast({
           </label>
         ))}
       </fieldset>
-      {quote.error && (
+      <div class="actions">
+        <Deliberate primary press={send} disabled={!affordable || busy || !moving}>
+          {cast === null ? "Sign and vote" : "Sign and change vote"}
+        </Deliberate>
+        {fee && (
+          <span class="soft">
+            Fee: at most <Coins amount={fee} />
+          </span>
+        )}
+      </div>
+      {choice !== null && choice !== cast && (
+        <Notice tone="warn">
+          You have selected <Choice ballot={ballot} index={choice} />, and have not signed it.
+        </Notice>
+      )}
+      {error && (
         <Notice tone="bad">
-          <Text>{quote.error}</Text>
+          <Text>{error}</Text>
         </Notice>
       )}
       {affordable === false && (
@@ -129,58 +152,72 @@ function Cast({
           This key has too little for the fee. Ask your treasurer for a grant.
         </Notice>
       )}
-      <div class="actions">
-        <button class="primary" type="submit" disabled={!affordable || busy}>
-          {standing.choice === null ? "Sign and vote" : "Sign and change vote"}
-        </button>
-        {fee && (
-          <span class="soft">
-            Fee: at most <Coins amount={fee} />
-          </span>
-        )}
-      </div>
-      {sending && <Outcome {...sending} />}
-    </form>
+    </div>
+  );
+}
+
+function Weight({ ballot, member }: { ballot: Ballot; member: Standing["member"] }) {
+  const part = share(BigInt(member.shares), BigInt(ballot.total_shares));
+  return (
+    <>
+      You are member{" "}
+      <strong>
+        <Text>{member.id}</Text>
+      </strong>
+      , with a weight of <strong>{count(member.shares)}</strong> ({part} of all shares).
+    </>
   );
 }
 
 export function Vote(props: Props) {
   const { treasury, ballot, voter, open } = props;
-  const read = () => treasury.standing(ballot.id, { Address: voter.address });
-  const { reload, ...standing } = useLoad(read, [voter.address], SLOW);
-  const member = (standing: Standing) => {
-    const { id, shares } = standing.member;
-    const chosen = standing.choice === null ? undefined : ballot.question.choices[standing.choice];
-    return (
-      <>
-        <p>
-          You are member{" "}
-          <strong>
-            <Text>{id}</Text>
-          </strong>
-          , with a weight of <strong>{count(shares)}</strong> (
-          {percent(BigInt(shares), BigInt(ballot.total_shares)) || "under 0.1"}% of all shares).{" "}
-          {chosen === undefined ? (
-            "You have not voted."
-          ) : (
-            <>
-              You voted{" "}
-              <strong>
-                <Text>{chosen}</Text>
-              </strong>
-              .
-            </>
-          )}
-        </p>
-        {open && <Cast {...props} standing={standing} onFinal={reload} />}
-      </>
-    );
+  const subject = `${useChain().status.chain} vote ${treasury.address} ${voter} ${ballot.id}`;
+  const attempts = useAttempts(subject);
+  const ended = attempts.filter(isOver).length;
+  const load = async () => {
+    // The line comes first, so that a vote which leaves it meanwhile is seen in one of the two.
+    const waiting = (await node.contract(treasury.ballotBox.info.address))?.info.waiting ?? 0;
+    return { ended, waiting, standing: await treasury.standing(ballot.id, { Address: voter }) };
   };
+  const { reload, ...loaded } = useLoad(load, [voter], SLOW);
+  useEffect(reload, [ended]);
+  const counted = loaded.value?.standing?.choice ?? null;
+  const last = attempts.at(-1);
+  // A final vote that a later one from elsewhere has replaced is no news.
+  const shown = attempts.filter(
+    (it) => !isOver(it) || (it === last && (failure(it) !== undefined || it.choice === counted)),
+  );
+  const settled = attempts.every(isOver) && loaded.value?.ended === ended;
+  const cast = attempts.findLast((it) => !isOver(it))?.choice ?? counted;
+  const member = ({ member }: Standing) => (
+    <>
+      <p>
+        <Weight ballot={ballot} member={member} />{" "}
+        {counted !== null ? (
+          <>
+            You voted <Choice ballot={ballot} index={counted} />.
+          </>
+        ) : (
+          settled && (loaded.value?.waiting ? MAY_BE_WAITING : "You have not voted.")
+        )}
+      </p>
+      {open && (
+        <Cast {...props} subject={subject} busy={attempts.some((it) => it.sending)} cast={cast} />
+      )}
+    </>
+  );
   const stranger = (
     <Notice tone="warn">
-      The key <AccountLink address={voter.address} /> has no vote here. It belongs to nobody who was
-      a member when the ballot was opened.
+      The key <AccountLink address={voter} /> has no vote here. It belongs to nobody who was a
+      member when the ballot was opened.
     </Notice>
   );
-  return <Loaded from={standing}>{(found) => (found ? member(found) : stranger)}</Loaded>;
+  return (
+    <>
+      <Loaded from={loaded}>{({ standing }) => (standing ? member(standing) : stranger)}</Loaded>
+      {shown.map((attempt) => (
+        <Outcome key={attempt.id} ballot={ballot} attempt={attempt} />
+      ))}
+    </>
+  );
 }

@@ -1,0 +1,132 @@
+// Seeing a signed transaction to its end.
+//
+// `Refused` is thrown only if nothing that this client sent can still make it take effect. In any
+// doubt the error is `OutcomeUnknown`.
+
+import type { Hex, Level, Problem, Transaction, TransactionInfo } from "./api.ts";
+import { fromHex } from "./borsh.ts";
+import { BadValue, OutcomeUnknown, Refused, Unreachable, unlessNotFound } from "./errors.ts";
+import { checkRecipient } from "./recipient.ts";
+import { transactionId } from "./transaction.ts";
+import { pause, type Transport } from "./transport.ts";
+
+/** A call that waits or runs has blocks ahead of it, and many others may wait with it. */
+const LOOK_MS = { pending: 200, held: 1_000 };
+const MAX_REMEMBERED = 65_536;
+
+/** No node could ever take such a transaction, or take it any more. */
+const HOPELESS: Problem["code"][] = ["bad_signature", "wrong_chain", "bad_module", "expired"];
+/** This node did not take it this time, which says nothing of a copy that is on its way. */
+const DECLINED: Problem["code"][] = ["cannot_pay", "nonce_used", "too_large", "bad_request"];
+
+export interface WaitOptions {
+  /** How firmly the chain must hold the outcome. By default, final. */
+  level?: Level;
+  /** Ends the wait, as with `AbortSignal.timeout(60_000)`. The transaction goes on. */
+  signal?: AbortSignal;
+  /** Sees each status before the last. */
+  onProgress?: (info: TransactionInfo) => void;
+}
+
+export function transactionPath(id: Hex): string {
+  fromHex(id, 32);
+  return `/v1/transactions/${id}`;
+}
+
+export class Delivery {
+  readonly #http: Transport;
+  /** The signatures of the latest transactions that a node may have, until they are seen to end. */
+  readonly #abroad: Map<Hex, Hex>;
+
+  constructor(http: Transport, like?: Delivery) {
+    // Sending decides things, so it takes no stale answer.
+    this.#http = http.with({ allowStale: false });
+    this.#abroad = like ? like.#abroad : new Map();
+  }
+
+  async submit(transaction: Transaction, signal?: AbortSignal): Promise<Hex> {
+    const id = transactionId(transaction);
+    const doubts = { count: Number(this.#abroad.get(id) === transaction.signature) };
+    try {
+      if (doubts.count === 0) await checkRecipient(this.#http, transaction.action, signal);
+      await this.#post(id, transaction, doubts, signal);
+    } catch (error) {
+      const code = error instanceof Refused ? error.code : null;
+      const declined = code && DECLINED.includes(code) && doubts.count === 0;
+      if (declined || error instanceof BadValue || (code && HOPELESS.includes(code))) throw error;
+      if (doubts.count > 0) this.#remember(id, transaction);
+      if (code !== "nonce_used") throw new OutcomeUnknown(id, error);
+      if ((await this.#winner(id, transaction, signal)) !== id) throw error;
+    }
+    this.#remember(id, transaction);
+    return id;
+  }
+
+  /** Follows `id`, and submits `resend` whenever the node that answers does not know it. */
+  async watch(id: Hex, options: WaitOptions, resend?: Transaction): Promise<TransactionInfo> {
+    const { level = "final", signal, onProgress } = options;
+    const path = transactionPath(id);
+    let lastKnown = performance.now();
+    for (;;) {
+      let info: TransactionInfo | null;
+      try {
+        info = await unlessNotFound(this.#http.request<TransactionInfo>(path, { signal }));
+        if (info?.final) this.#settle(info);
+        const ended = info?.status === "succeeded" || info?.status === "failed";
+        if (info && ended && (info.final || level === "confirmed")) return info;
+        if (info) onProgress?.(info);
+      } catch (error) {
+        throw new OutcomeUnknown(id, error);
+      }
+      if (info) lastKnown = performance.now();
+      else if (resend) await this.#resend(id, resend, lastKnown, signal);
+      await pause(LOOK_MS[info?.waiting || info?.progress ? "held" : "pending"], signal).catch(
+        (error) => Promise.reject(new OutcomeUnknown(id, error)),
+      );
+    }
+  }
+
+  /** Behind a balancer one node may decline what another holds, so that alone ends no wait. */
+  async #resend(id: Hex, transaction: Transaction, lastKnown: number, signal?: AbortSignal) {
+    this.#remember(id, transaction);
+    await this.submit(transaction, signal).catch((error) => {
+      const patient = performance.now() - lastKnown < this.#http.policy.patienceMs;
+      if (!(patient && error instanceof OutcomeUnknown && error.cause instanceof Refused))
+        throw error;
+    });
+  }
+
+  async #post(id: Hex, body: Transaction, doubts: { count: number }, signal?: AbortSignal) {
+    type Reply = { transactions?: { id?: Hex }[] };
+    const reply = await this.#http.request<Reply>("/v1/transactions", { body, signal, doubts });
+    if (reply.transactions?.[0]?.id !== id) throw new Unreachable("the reply is not a node's");
+  }
+
+  /** The transaction that has used the nonce for good. Until that is final, a fork may free it. */
+  async #winner(id: Hex, { sender, nonce }: Transaction, signal?: AbortSignal): Promise<Hex> {
+    const path = `/v1/accounts/${sender}/nonces/${nonce}`;
+    try {
+      for (;;) {
+        const winner = await this.#http.request<TransactionInfo>(path, { signal });
+        // A call that is still open is not `final`, though the block that took its nonce may be.
+        const query = { min_final_height: winner.height };
+        const again = await this.#http.request<TransactionInfo>(path, { signal, query });
+        if (again.id === winner.id) return winner.id;
+      }
+    } catch (error) {
+      throw new OutcomeUnknown(id, error);
+    }
+  }
+
+  #remember(id: Hex, { signature }: Transaction): void {
+    this.#abroad.set(id, signature);
+    const [oldest = id] = this.#abroad.keys();
+    if (this.#abroad.size > MAX_REMEMBERED) this.#abroad.delete(oldest);
+  }
+
+  #settle({ id, ended_height }: TransactionInfo): void {
+    this.#abroad.delete(id);
+    // So that the next read sees it, even through a proxy that drops a node's headers.
+    this.#http.nodes.reach("final", ended_height ?? 0);
+  }
+}

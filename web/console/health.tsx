@@ -1,0 +1,115 @@
+// Whether what the page shows is current, and the banner for when it is not.
+//
+// Nothing here reads the device's date, which may be wrong.
+
+import { useRef } from "preact/hooks";
+import { finalQuorum, type Genesis, OtherChain, type Status } from "../client/index.ts";
+import { count, counted, duration } from "./format.ts";
+import { type Chain, LIVE, node, useLoad } from "./node.ts";
+import { Notice, Text } from "./parts/basics.tsx";
+
+/** A block or two ahead of finality is the normal course of a round. */
+const LAG_BLOCKS = 3;
+const STALL = { slots: 5, ms: 5_000 };
+/** A paused node keeps its connections open and says nothing. */
+const SILENCE_MS = 6_000;
+
+export interface Health {
+  /** Null while the node has nothing to show. */
+  chain: Chain | null;
+  /** The latest that the node gave. */
+  status?: Status;
+  trouble: "silent" | "replaced" | "not ready" | "stalled" | null;
+}
+
+export function useHealth(): Health {
+  const rise = useRef({ height: -1, at: 0 });
+  // Pages that have been drawn stay, so that a moment's trouble loses nothing that was typed.
+  const known = useRef<Genesis | null>(null);
+  const load = async () => {
+    try {
+      const status = await node.status(AbortSignal.timeout(SILENCE_MS));
+      const [height, now] = [status.confirmed_height, performance.now()];
+      if (height !== rise.current.height) rise.current = { height, at: now };
+      if (status.confirmed) known.current = await node.genesis();
+      return { status, genesis: known.current, stillMs: now - rise.current.at };
+    } catch (error) {
+      if (error instanceof OtherChain) return null;
+      throw error;
+    }
+  };
+  const { value, error } = useLoad(load, [], (found) => found && LIVE());
+  if (value === null) return { chain: null, trouble: "replaced" };
+  if (!value) return { chain: null, trouble: error ? "silent" : null };
+  const { status, genesis, stillMs } = value;
+  const stalled =
+    status.reason !== null ||
+    stillMs > Math.max(STALL.ms, STALL.slots * (genesis?.params.block_time_ms ?? 0));
+  const trouble = error ? "silent" : !status.ready ? "not ready" : stalled ? "stalled" : null;
+  return { chain: genesis && { genesis, status, moving: !trouble }, status, trouble };
+}
+
+function Trouble({ status, trouble }: Health) {
+  switch (trouble) {
+    case "silent":
+      return (
+        <Notice tone="bad">
+          <strong>The node does not answer.</strong> What is shown may be old. Trying again…
+        </Notice>
+      );
+    case "replaced":
+      return (
+        <Notice tone="bad">
+          <strong>This address now serves another chain.</strong> Nothing that the page showed holds
+          there. Reload it to see the new chain.
+        </Notice>
+      );
+    case "not ready":
+      return (
+        <Notice tone="warn">
+          {status?.confirmed ? (
+            <>
+              <strong>What is shown may be out of date.</strong> It is as of block{" "}
+              {count(status.confirmed_height)}, and this node has not heard from enough producers
+              for {duration(status.age_ms)}. It is cut off, or the chain has stopped.
+            </>
+          ) : (
+            <>
+              <strong>This node is not ready, so anything shown may be old:</strong>{" "}
+              <Text>{status?.reason ?? ""}</Text>
+            </>
+          )}
+        </Notice>
+      );
+    case "stalled":
+      return (
+        <Notice tone="warn">
+          <strong>No new blocks.</strong> The node stands at block{" "}
+          {count(status?.confirmed_height ?? 0)}.
+        </Notice>
+      );
+    case null:
+      return null;
+  }
+}
+
+function Lag({ genesis, status }: Chain) {
+  const lag = status.confirmed_height - status.final_height;
+  if (lag < LAG_BLOCKS) return null;
+  return (
+    <Notice tone="warn">
+      <strong>Finality lags by {counted(lag, "block")}.</strong> Nothing after block{" "}
+      {count(status.final_height)} is saved until {finalQuorum(genesis)} of the{" "}
+      {genesis.producers.length} producers vote for it.
+    </Notice>
+  );
+}
+
+export function Banner(health: Health) {
+  return (
+    <>
+      <Trouble {...health} />
+      {health.chain && health.trouble !== "silent" && <Lag {...health.chain} />}
+    </>
+  );
+}

@@ -1,0 +1,69 @@
+// Looking a member up, and what to say when nobody matches.
+
+import { useState } from "preact/hooks";
+import type { Member, StatementLine, Treasury, Who } from "../../client/index.ts";
+import { useKey } from "../device.ts";
+import { count } from "../format.ts";
+import { type Loading, SLOW, useLoad } from "../node.ts";
+import { AccountLink, Notice, Text } from "./basics.tsx";
+
+const ADDRESS_LENGTH = 61;
+
+/** The member who was looked up, or else the owner of the key. */
+export function useMember(): [Who | null, (who: Who) => void] {
+  const [key, [who, choose]] = [useKey(), useState<Who | null>(null)];
+  return [who ?? (key && { Address: key.address }), choose];
+}
+
+export interface Statement {
+  /** Null if they have left. */
+  member: Member | null;
+  lines: StatementLine[];
+}
+
+/** Null if neither the register nor any dividend knows `who`. */
+export function useStatement(treasury: Treasury, who: Who): Loading<Statement | null> {
+  const load = async () => {
+    const [member, lines] = await Promise.all([treasury.member(who), treasury.statement(who)]);
+    return member || lines.some(({ row }) => row) ? { member, lines } : null;
+  };
+  return useLoad(load, [JSON.stringify(who)], SLOW);
+}
+
+function IdHint({ treasury, id }: { treasury: Treasury; id: string }) {
+  const similar = useLoad(async () => {
+    const spellings = [id.toUpperCase(), id.toLowerCase(), id.replace(/^0+(?=.)/, "")];
+    const others = [...new Set(spellings)].filter((spelling) => spelling !== id);
+    return (await Promise.all(others.map((Id) => treasury.member({ Id })))).find(Boolean) ?? null;
+  }, [id]).value;
+  if (similar) {
+    return (
+      <>
+        Did you mean{" "}
+        <strong>
+          <Text>{similar.id}</Text>
+        </strong>
+        ?
+      </>
+    );
+  }
+  return /^mg1/i.test(id)
+    ? `If it is an address, it has ${count(id.length)} of its ${ADDRESS_LENGTH} characters.`
+    : "An id must be typed exactly, with its capitals and leading zeros.";
+}
+
+export function NoMatch({ treasury, who }: { treasury: Treasury; who: Who }) {
+  return (
+    <Notice tone="warn">
+      {"Id" in who ? (
+        <>
+          No match for “<Text>{who.Id}</Text>”. <IdHint treasury={treasury} id={who.Id} />
+        </>
+      ) : (
+        <>
+          No match for the address <AccountLink address={who.Address} />. Try the member's id.
+        </>
+      )}
+    </Notice>
+  );
+}

@@ -1,0 +1,109 @@
+// What a transaction asks for, as lines of a `<dl>`.
+
+import type { ComponentChild } from "preact";
+import type { Action, Amount, Json, Method, SignedTransaction, Whole } from "../../client/index.ts";
+import { count, moment } from "../format.ts";
+import { AccountLink, Coins, Fact, Text, TransactionLink } from "./basics.tsx";
+import { Value } from "./value.tsx";
+
+function Units({ max_units, tip }: { max_units: Whole; tip: Amount }) {
+  return (
+    <>
+      {count(max_units)} units
+      {tip !== "0" && (
+        <>
+          , with a tip of <Coins amount={tip} /> each
+        </>
+      )}
+    </>
+  );
+}
+
+function Party({ name, address }: { name: string; address: string }) {
+  return (
+    <Fact name={name}>
+      <AccountLink address={address} whole />
+    </Fact>
+  );
+}
+
+function describe(action: Action, args: Json, method?: Method): ComponentChild {
+  switch (action.type) {
+    case "transfer":
+      return (
+        <>
+          <Fact name="Transfers">
+            <Coins amount={action.amount} />
+          </Fact>
+          <Party name="To" address={action.to} />
+        </>
+      );
+    case "deploy":
+      return <Fact name="Deploys">a module of {count(action.code.length / 2)} bytes</Fact>;
+    case "call":
+      return (
+        <>
+          <Fact name="Calls">
+            <strong>
+              <Text>{action.method}</Text>
+            </strong>
+          </Fact>
+          {action.input && (
+            <Fact name="Arguments">
+              <Value type={method && { struct: method.inputs }} value={args} bytes={action.input} />
+            </Fact>
+          )}
+          {action.value !== "0" && (
+            <Fact name="Attached">
+              <Coins amount={action.value} />
+            </Fact>
+          )}
+          <Fact name="Prepaid">
+            <Units {...action} />
+          </Fact>
+        </>
+      );
+    case "cancel":
+      return <Fact name="Cancels">nonce {action.nonce}</Fact>;
+    case "top_up":
+      return (
+        <Fact name="Tops up">
+          the call with nonce {action.nonce}, to at least <Units {...action} />
+        </Fact>
+      );
+    case "stop":
+      return (
+        <>
+          <Fact name="Asks to stop">
+            <TransactionLink id={action.computation} whole />
+          </Fact>
+          <Party name="On" address={action.contract} />
+          <Fact name="Note">A board stops it only once enough of its members have asked.</Fact>
+        </>
+      );
+    case "reserve":
+      return action.contracts.map((it) => <Party key={it} name="Reserves for" address={it} />);
+    case "unreserve":
+      return <Party name="Ends the reservation of" address={action.contract} />;
+    case "set_authority":
+      return (
+        <>
+          <Party name="Hands on the authority over" address={action.contract} />
+          {action.authority ? (
+            <Party name="To" address={action.authority} />
+          ) : (
+            <Fact name="To">nobody</Fact>
+          )}
+        </>
+      );
+  }
+}
+
+export function Request({ transaction, args, method }: SignedTransaction & { method?: Method }) {
+  return (
+    <>
+      {describe(transaction.action, args, method)}
+      {transaction.expires !== null && <Fact name="Expires">{moment(transaction.expires)}</Fact>}
+    </>
+  );
+}

@@ -1,0 +1,122 @@
+// What this browser has signed, and what became of it.
+//
+// Each transaction is noted before it is sent, so a reload, another tab or a change of page loses
+// sight of none. The notes hold nothing secret: all of it is on the chain for anyone to read.
+
+import {
+  type Action,
+  type Address,
+  chainId,
+  type Hex,
+  messageOf,
+  OutcomeUnknown,
+  Signer,
+  type Transaction,
+  type TransactionInfo,
+  transactionId,
+} from "../client/index.ts";
+import { keyOf } from "./device.ts";
+import { LIVE, node, sender, useLoad } from "./node.ts";
+import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
+
+const SENT = "marrowgate.sent";
+const MAX_NOTES = 50;
+
+interface Note {
+  /** What it is about, such as one member's vote in one ballot. It begins with the chain's id. */
+  subject: string;
+  id: Hex;
+  /** The index of a vote's choice. */
+  choice?: number;
+  /** Its final status, which a node that deletes old blocks would forget. */
+  ended?: TransactionInfo;
+  /** Why no node took it. */
+  refusal?: string;
+}
+
+export interface Attempt extends Note {
+  /** Null if the node does not know it, and undefined until the node has been asked. */
+  info?: TransactionInfo | null;
+  /** This tab is still seeing it into a block. */
+  sending: boolean;
+}
+
+function parse(text: string): Note[] {
+  const notes: Note[] = JSON.parse(text);
+  return notes.filter(({ subject, id }) => typeof subject === "string" && /^[\da-f]{64}$/.test(id));
+}
+
+const notes = new Watched(recall(SENT, parse) ?? []);
+const sending = new Watched<Hex[]>([]);
+let storable = true;
+
+const latest = () => (storable ? recall(SENT, parse) : null) ?? notes.value;
+
+onStorageChange(() => {
+  notes.value = latest();
+});
+
+function rewrite(change: (notes: Note[]) => Note[]): void {
+  notes.value = change(latest()).slice(-MAX_NOTES);
+  storable = keep(SENT, JSON.stringify(notes.value));
+}
+
+function amend(id: Hex, fields: Partial<Note>): void {
+  rewrite((all) => all.map((note) => (note.id === id ? { ...note, ...fields } : note)));
+}
+
+/** Signs with the open key, and begins to send. It throws only if nothing was signed. */
+export async function signAndSend(
+  from: Address,
+  action: Action,
+  about: Pick<Note, "subject" | "choice">,
+): Promise<void> {
+  const chain = chainId(await node.genesis());
+  const key = keyOf(from);
+  if (!key) throw new Error("The key is no longer open, so nothing was signed.");
+  const transaction = new Signer(chain, key).sign(action);
+  const id = transactionId(transaction);
+  sending.value = [...sending.value, id];
+  rewrite((all) => [...all, { ...about, id }]);
+  deliver(id, transaction);
+}
+
+async function deliver(id: Hex, transaction: Transaction): Promise<void> {
+  const held = new AbortController();
+  const onProgress = ({ status }: TransactionInfo) =>
+    (status === "waiting" || status === "running") && held.abort();
+  try {
+    amend(id, { ended: await sender.send(transaction, { onProgress, signal: held.signal }) });
+  } catch (error) {
+    if (!(error instanceof OutcomeUnknown)) amend(id, { refusal: messageOf(error) });
+  }
+  // Until the page has asked again, it may still hold "unknown" from before the node took it.
+  setTimeout(() => {
+    sending.value = sending.value.filter((other) => other !== id);
+  }, 2 * LIVE());
+}
+
+async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
+  const info = await node.transaction(id);
+  if (info?.final) amend(id, { ended: info });
+  return [id, info];
+}
+
+/** All that was signed here about `subject`, oldest first. */
+export function useAttempts(subject: string): Attempt[] {
+  const [own, busy] = [
+    useWatched(notes).filter((it) => it.subject === subject),
+    useWatched(sending),
+  ];
+  const open = own.filter(({ ended, refusal }) => !ended && !refusal).map(({ id }) => id);
+  const infos = useLoad(
+    async () => new Map(await Promise.all(open.map(follow))),
+    open,
+    ({ size }) => (size ? LIVE() : null),
+  ).value;
+  return own.map((note) => ({
+    ...note,
+    info: note.ended ?? infos?.get(note.id),
+    sending: open.includes(note.id) && busy.includes(note.id),
+  }));
+}

@@ -1,0 +1,147 @@
+// Keys and votes in the console, in Chromium on a real node.
+
+import assert from "node:assert/strict";
+import { after, type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Treasury } from "../client/index.ts";
+import { launch, PHONE, type Visit, visit } from "./browser.ts";
+import { crowd, Devnet, until } from "./devnet.ts";
+
+// With so few units in a block, a tally of these members locks the ballots for minutes.
+const SLOW_TALLY = ["block_units=250", "max_live=10"].flatMap((param) => ["--set", param]);
+const [net, browser] = await Promise.all([Devnet.start(1, ...SLOW_TALLY), launch()]);
+after(() => Promise.all([net.stop(), browser.close()]));
+
+const [ann, bob] = [await net.user("1"), await net.user("1")];
+const fund = await net.createTreasury([
+  ["ann", ann.address, 7],
+  ["bob", bob.address, 3],
+  ...crowd(40_000),
+]);
+const treasury = (await Treasury.open(net.client, fund)) ?? assert.fail();
+const ballot = (verb: string, id: string, ...rest: string[]) =>
+  net.run("treasury", "ballot", verb, fund, "--id", id, ...rest);
+const counted = async (id: string) => (await treasury.standing(id, { Id: "ann" }))?.choice;
+
+/** Opens a ballot that closes soon, and gives the function that waits for that. */
+async function closing(id: string): Promise<() => Promise<unknown>> {
+  const closes = new Date(Date.now() + 15_000);
+  await ballot("open", id, "In time?", "--closes", closes.toISOString());
+  return () => until(async () => ((await net.client.status()).final?.time ?? 0) > +closes);
+}
+
+async function asAnn(t: TestContext, id: string): Promise<Visit> {
+  const tab = await visit(t, browser, net.api, PHONE);
+  await tab.open("ballot", fund, id);
+  await tab.useKey(ann);
+  return tab;
+}
+
+async function vote({ page, press }: Visit, choice: string): Promise<void> {
+  await page.getByLabel(choice, { exact: true }).check();
+  await press(/^Sign and/);
+}
+
+async function twoTabs(t: TestContext): Promise<[Visit, Visit]> {
+  const shared = await browser.newContext();
+  const tabs = await Promise.all([visit(t, shared, net.api), visit(t, shared, net.api)]);
+  t.after(() => shared.close());
+  return tabs;
+}
+
+await ballot("open", "hall", "Build a hall?");
+
+for (const remembered of [true, false]) {
+  test(`forgetting a key ${remembered ? "that is remembered" : "from a file"} closes it in every tab`, async (t) => {
+    const [first, second] = await twoTabs(t);
+    await first.open("key");
+    await first.useKey(ann);
+    if (remembered) await first.page.getByLabel("Remember it").check();
+    await second.open("ballot", fund, "hall");
+    if (!remembered) await second.useKey(ann);
+    await second.page.getByLabel("yes", { exact: true }).check();
+    await second.see("Fee: at most");
+    await first.press("Forget this key");
+    await second.see("Open key file");
+    await second.miss(/Sign and/);
+  });
+}
+
+test("a tab that missed the forgetting of its key signs nothing", async (t) => {
+  const [tab] = await twoTabs(t);
+  await tab.open("key");
+  await tab.useKey(ann);
+  await tab.page.getByLabel("Remember it").check();
+  await tab.open("ballot", fund, "hall");
+  // A tab gets no event for its own changes.
+  await tab.page.evaluate(() => localStorage.clear());
+  await vote(tab, "yes");
+  await tab.see("Open key file");
+  assert.ok(!tab.sent.some((request) => request.includes("signature")));
+});
+
+test("no tab erases or replaces the key that another remembered", async (t) => {
+  const [first, second] = await twoTabs(t);
+  for (const tab of [first, second]) await tab.open("key");
+  await first.useKey(ann);
+  await second.useKey(bob);
+  await second.page.getByLabel("Remember it").check();
+  await first.see("The key that this device remembers");
+  assert.ok(await first.page.getByLabel("Remember it").isDisabled());
+  await first.shoot("other-key");
+  await first.press("Forget this key");
+  await first.see("Open key file");
+  await second.page.reload();
+  await second.see(bob.address);
+  assert.ok(await second.page.getByLabel("Remember it").isChecked());
+});
+
+test("a choice that is selected and not signed is named as such", async (t) => {
+  const tab = await asAnn(t, "hall");
+  await vote(tab, "yes");
+  await tab.see("Your vote for yes is final");
+  await tab.page.getByLabel("no", { exact: true }).check();
+  await tab.see("You have selected no, and have not signed it");
+  await tab.see("You voted yes");
+  await tab.shoot("unsigned");
+  assert.equal(await counted("hall"), 0);
+});
+
+test("the failure of a vote that missed the deadline stays in view", async (t) => {
+  const closed = await closing("late");
+  const tab = await asAnn(t, "late");
+  const { held } = await tab.holdSending();
+  await vote(tab, "yes");
+  const release = await held;
+  await closed();
+  release();
+  await tab.see("Voting has ended");
+  await tab.see("Your vote for yes does not count: the ballot is closed");
+  await setTimeout(2_000);
+  await tab.see("does not count");
+  await tab.shoot("late");
+  assert.equal(await counted("late"), null);
+});
+
+test("a vote behind a tally is shown waiting, after a reload and after the deadline", async (t) => {
+  await ballot("close", "hall");
+  const closed = await closing("next");
+  const tally = net.signer.sign(treasury.ballotBox.call("tally", { id: "hall" }, 100_000_000));
+  const tallying = await net.client.submit(tally);
+  await until(async () => (await net.client.transaction(tallying))?.progress);
+  const tab = await asAnn(t, "next");
+  await vote(tab, "no");
+  await tab.see("Your vote for no is waiting");
+  await tab.page.reload();
+  await tab.useKey(ann);
+  await closed();
+  await tab.see("Voting has ended");
+  await tab.see("Your vote for no is waiting");
+  await tab.miss("You have not voted");
+  await tab.shoot("vote-waiting");
+  const elsewhere = await asAnn(t, "next");
+  await elsewhere.see("may be among those that wait in line");
+  await net.send({ type: "cancel", nonce: tally.nonce });
+  await tab.see("Your vote for no is final");
+  await elsewhere.see("You voted no");
+});
