@@ -55,7 +55,10 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Transactions(sample_transactions()),
         Message::Certified { certificate, block: Some(block) },
         Message::Placed { place: Place::Fed, referrals: vec!["b:2".into()] },
-        Message::Ask { id: 1, request: Request::Chunks(vec![Hash::ZERO]) },
+        Message::Ask {
+            id: 1,
+            request: Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1 },
+        },
         reply(Response::Blocks(vec![header])),
         reply(Response::Chunks(vec![(Hash::ZERO, vec![1, 2])])),
     ];

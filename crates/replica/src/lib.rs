@@ -12,12 +12,14 @@
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
+//! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
 //! | `log` | the block log |
 //! | `checkpoints`, `votes`, `recovery` | the rest of the disk, and starting from it |
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
 mod batches;
+mod catch_up;
 mod checkpoints;
 mod config;
 mod error;

@@ -124,8 +124,9 @@ pub enum Request {
     Batches { hash: BlockHash, height: Height, positions: Vec<u16>, certified: bool },
     /// The certificate of the latest final state that can be served.
     Checkpoint,
-    /// Chunks of state.
-    Chunks(Vec<Hash>),
+    /// The chunks with these `hashes`, of the state with this `root`, until they reach so many `bytes`.
+    /// Asking keeps that state on disk.
+    Chunks { root: Hash, hashes: Vec<Hash>, bytes: u64 },
 }
 
 /// As much of what was asked for as the sender has and one message holds.
@@ -138,8 +139,8 @@ pub enum Response {
     Blocks(Vec<Header>),
     /// `batches`, whose signatures go unchecked if they are for a `certified` block.
     Batches { batches: Vec<HeldBatch>, certified: bool },
-    /// A final certificate.
-    Checkpoint(Arc<Certificate>),
+    /// A final `certificate`, and about how many `bytes` its state has.
+    Checkpoint { certificate: Arc<Certificate>, bytes: u64 },
     /// Chunks with their hashes.
     Chunks(Vec<(Hash, Vec<u8>)>),
 }

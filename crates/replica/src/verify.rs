@@ -81,7 +81,7 @@ impl Verifier {
             Message::Ask { request: Request::Batches { positions, .. }, .. } => {
                 require(positions.len() <= MAX_BLOCK_BATCHES, "too many batches are asked for")?;
             }
-            Message::Ask { request: Request::Chunks(hashes), .. } => {
+            Message::Ask { request: Request::Chunks { hashes, .. }, .. } => {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
             }
             Message::Ask { .. } | Message::UpToDate | Message::Pulse(_) => {}
@@ -101,7 +101,7 @@ impl Verifier {
                 Some(self.certificate(header.certificate.as_ref()?, Some(&header.block)))
             })),
             Response::Batches { batches, certified } => self.batches(batches, !certified),
-            Response::Checkpoint(certificate) => {
+            Response::Checkpoint { certificate, .. } => {
                 require(certificate.phase == Phase::Finalize, "a checkpoint must be final")?;
                 self.certificate(certificate, None)
             }

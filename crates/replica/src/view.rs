@@ -67,8 +67,12 @@ pub enum Activity {
     SyncingState {
         /// That state's height.
         target: Height,
-        /// How many chunks have arrived.
-        chunks: u64,
+        /// How much of it is here.
+        bytes: u64,
+        /// About how large it is.
+        total_bytes: u64,
+        /// How long the rest would take at the rate so far, once there is one.
+        left_ms: Option<u64>,
     },
     /// It has heard nothing of the chain for a few slots, so what it has may be stale.
     CutOff,
@@ -81,8 +85,10 @@ impl fmt::Display for Activity {
         match self {
             Self::Connecting => write!(f, "connecting"),
             Self::CatchingUp { target } => write!(f, "catching up to block {target}"),
-            Self::SyncingState { target, chunks } => {
-                write!(f, "fetching the state of block {target} ({chunks} chunks so far)")
+            Self::SyncingState { target, bytes, total_bytes, left_ms } => {
+                let [here, all] = [bytes, total_bytes].map(|bytes| bytes.div_ceil(1_000_000));
+                write!(f, "fetching the state of block {target}: {here} of about {all} MB")?;
+                left_ms.map_or(Ok(()), |ms| write!(f, ", about {} s left", ms.div_ceil(1_000)))
             }
             Self::CutOff => write!(f, "cut off, or the chain has stopped"),
             Self::Current => write!(f, "current"),

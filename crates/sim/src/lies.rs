@@ -183,7 +183,7 @@ fn spoil(message: &Message) -> Option<Message> {
             let twice = [&batch.transactions()[..1], batch.transactions()].concat();
             *batch = HeldBatch::new(Batch::new(batch.author(), batch.kind(), twice));
         }
-        Response::Nothing | Response::Checkpoint(_) => return None,
+        Response::Nothing | Response::Checkpoint { .. } => return None,
     }
     Some(Message::Reply { id: *id, response })
 }

@@ -30,6 +30,9 @@ pub const MAX_IN_FLIGHT: usize = 8192;
 /// How much of the local disk one call checks.
 const CHECK_BYTES: usize = 16 << 20;
 
+/// The most paths from the root that an estimate follows.
+const SAMPLED_PATHS: usize = 4096;
+
 /// What became of some chunks that a peer sent.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Accepted {
@@ -69,6 +72,7 @@ pub struct StateSync {
     queue: Vec<Hash>,
     in_flight: usize,
     fetched_bytes: u64,
+    held_bytes: u64,
 }
 
 impl Store {
@@ -78,9 +82,30 @@ impl Store {
         self.0.packs.index.clear(WHOLE);
         let (needs, queue) = Default::default();
         let store = self.clone();
-        let mut sync = StateSync { store, root, needs, queue, in_flight: 0, fetched_bytes: 0 };
+        let (in_flight, fetched_bytes, held_bytes) = (0, 0, 0);
+        let mut sync =
+            StateSync { store, root, needs, queue, in_flight, fetched_bytes, held_bytes };
         sync.retarget(root);
         sync
+    }
+
+    /// About how many bytes a sync of `root` would fetch, from a sample of its paths.
+    pub fn estimate_bytes(&self, root: Hash) -> Result<u64> {
+        // Each chunk that is read stands for `alike` others, and has `paths` to share out below it.
+        let (mut ahead, mut total) = (vec![(root, 1u64, SAMPLED_PATHS)], 0u64);
+        while let Some((hash, alike, paths)) = ahead.pop() {
+            let Some(bytes) = self.chunk(hash)? else { continue };
+            total = total.saturating_add(alike.saturating_mul(bytes.len() as u64));
+            let chunk = Chunk::split(&bytes).ok_or(StateError::Malformed(hash))?;
+            let children: Vec<_> = chunk.children().collect();
+            let (all, taken) = (children.len(), children.len().min(paths));
+            for share in 0..taken {
+                let group = &children[share * all / taken..(share + 1) * all / taken];
+                let child = group[usize::from(hash.0[0]) % group.len()];
+                ahead.push((child, alike.saturating_mul(group.len() as u64), paths / taken));
+            }
+        }
+        Ok(total)
     }
 
     /// Those of `roots` that a sync would need nothing for.
@@ -117,9 +142,14 @@ impl StateSync {
         self.fetched_bytes
     }
 
+    /// The size of the chunks that it has fetched or found here since it turned to this root.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
     /// Turns to another root. All that was fetched is kept, and all that is in flight is forgotten.
     pub fn retarget(&mut self, root: Hash) {
-        (self.root, self.in_flight) = (root, 0);
+        (self.root, self.in_flight, self.held_bytes) = (root, 0, 0);
         self.needs.clear();
         self.queue.clear();
         if root != Hash::ZERO {
@@ -217,6 +247,7 @@ impl StateSync {
 
     /// The needed chunk `hash` is on disk, so its children are needed next.
     fn stored(&mut self, hash: Hash, entry: Entry, chunk: &[u8]) -> Result<()> {
+        self.held_bytes += chunk.len() as u64;
         let chunk = Chunk::split(chunk).ok_or(StateError::Malformed(hash))?;
         let mut children_left = 0;
         if entry.flags & WHOLE == 0 {

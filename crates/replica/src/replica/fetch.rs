@@ -4,6 +4,8 @@
 //! from peer to peer until it is met. Nothing that arrives is trusted: a block counts only with a
 //! certificate or as the parent of one that counts, and a batch only if a block names its hash.
 
+mod stripes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{BlockHash, Height};
@@ -11,6 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::Replica;
 use super::serve::BLOCKS_PER_REPLY;
+use crate::catch_up::Pipes;
 use crate::peers::Link;
 use crate::tree::Stage;
 use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
@@ -54,6 +57,10 @@ pub(super) struct Fetcher {
     last_id: u64,
     /// When a peer may next be asked for a state to sync to.
     pub(super) target_due_ms: u64,
+    /// Whether it has fetched a state since it was last ready.
+    pub(super) has_jumped: bool,
+    /// The batches of old blocks that are on their way, by block and position.
+    stripes: Pipes<(BlockHash, u16)>,
 }
 
 impl Fetcher {
@@ -87,7 +94,16 @@ impl Replica {
     pub(super) fn fetch(&mut self) {
         let wants = self.wants();
         let mut known = std::mem::take(&mut self.fetcher.attempts);
+        let links = &self.peers.links;
+        for (hash, _) in self.fetcher.stripes.overdue(self.uptime_ms, |it| links.contains_key(&it))
+        {
+            known.entry(Want::Batches(hash)).or_default();
+        }
         for want in wants {
+            if matches!(want, Want::Batches(hash) if !known.contains_key(&want) && self.stripe(hash))
+            {
+                continue;
+            }
             let mut attempts = known.remove(&want).unwrap_or_default();
             if self.reached(attempts.until_ms) {
                 self.attempt(want, &mut attempts);
@@ -178,15 +194,22 @@ impl Replica {
     }
 
     pub(super) fn reply(&mut self, from: Peer, id: u64, response: Response) {
-        if self.sync.is_some() || matches!(response, Response::Checkpoint(_)) {
+        if self.sync.is_some() || matches!(response, Response::Checkpoint { .. }) {
             return self.sync_reply(from, id, response);
         }
+        let batches =
+            if let Response::Batches { batches, .. } = &response { &batches[..] } else { &[] };
+        let sizes = batches.iter().map(HeldBatch::size_bytes);
+        let stripe = self.fetcher.stripes.answered(from, id, sizes, self.uptime_ms);
         // A reply that comes after its time-out is as good as any.
         let useful = match response {
             Response::Blocks(headers) => self.take_blocks(headers),
             Response::Batches { batches, certified } => self.take_batches(&batches, certified),
-            Response::Nothing | Response::Checkpoint(_) | Response::Chunks(_) => false,
+            Response::Nothing | Response::Checkpoint { .. } | Response::Chunks(_) => false,
         };
+        if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()).filter(|_| !useful) {
+            self.fetcher.attempts.entry(Want::Batches(hash)).or_default();
+        }
         let mut all = self.fetcher.attempts.values_mut();
         let Some(attempts) = all.find(|attempts| attempts.asked == Some((id, from))) else {
             return;

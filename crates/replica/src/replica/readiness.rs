@@ -85,7 +85,7 @@ impl Replica {
 
     pub(super) fn activity(&self) -> Activity {
         match &self.sync {
-            Some(sync) => sync.activity(),
+            Some(sync) => sync.activity(self.uptime_ms),
             None if self.readiness.ready && self.is_fresh() => Activity::Current,
             None if self.hears_nothing() && self.has_something_to_show() => Activity::CutOff,
             None if self.readiness.ready && !self.has_word() => Activity::Connecting,

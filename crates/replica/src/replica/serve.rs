@@ -12,6 +12,7 @@ use marrowgate_state::Store;
 use marrowgate_types::{BlockHash, Hash, Height};
 
 use super::Replica;
+use crate::catch_up::{Lease, Leases};
 use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
 use crate::pace::chain_bytes_per_s;
 use crate::segments::Location;
@@ -27,13 +28,14 @@ const MAX_READS: usize = 20;
 /// Replies to followers may take as much as feeding them full blocks would, and at least this.
 const LEAST_BYTES_PER_S: u64 = 32 << 20;
 
-/// The service of followers' requests.
+/// The service of peers' requests. The turns are the followers'.
 #[derive(Default)]
 pub(super) struct Service {
     reading: bool,
     /// Who had the last turn.
     last: Option<Peer>,
     replies: Allowance,
+    pub(super) leases: Leases,
 }
 
 fn size_bytes(header: &Header) -> usize {
@@ -82,8 +84,13 @@ fn logged_batches(
     Some(fill_message(batches, HeldBatch::size_bytes))
 }
 
-fn chunks(store: &Store, hashes: Vec<Hash>) -> Vec<(Hash, Vec<u8>)> {
+fn chunks(store: &Store, hashes: Vec<Hash>, mut room_bytes: u64) -> Vec<(Hash, Vec<u8>)> {
     let chunks = hashes.into_iter().filter_map(|hash| Some((hash, store.chunk(hash).ok()??)));
+    let chunks = chunks.take_while(|(_, bytes)| {
+        let has_room = room_bytes > 0;
+        room_bytes = room_bytes.saturating_sub(bytes.len() as u64);
+        has_room
+    });
     fill_message(chunks, |(_, bytes)| bytes.len())
 }
 
@@ -101,6 +108,7 @@ impl Replica {
     }
 
     pub(super) fn serve_followers(&mut self) {
+        self.service.leases.expire(self.uptime_ms);
         let waiting = self.peers.matching(|_, link| !link.requests.is_empty());
         let next = waiting.iter().find(|&&peer| Some(peer) > self.service.last);
         let Some(&peer) = next.or(waiting.first()) else { return };
@@ -156,17 +164,37 @@ impl Replica {
                     Response::Batches { batches: batches.unwrap_or_default(), certified }
                 });
             }
-            Request::Checkpoint => {
-                let last = self.checkpoints.manifest.finals.last();
-                let certificate = last.and_then(|checkpoint| checkpoint.certificate.clone());
-                let response = certificate.map_or(Response::Nothing, Response::Checkpoint);
-                self.read_for(peer, id, move || response);
-            }
-            Request::Chunks(hashes) => {
+            Request::Checkpoint => self.offer_state(peer, id),
+            Request::Chunks { root, hashes, bytes } => {
                 let store = self.ledger.store().clone();
-                self.read_for(peer, id, move || Response::Chunks(chunks(&store, hashes)));
+                let held = self.lease(peer, root).is_some() || store.open(root).is_some();
+                self.read_for(peer, id, move || match held {
+                    true => Response::Chunks(chunks(&store, hashes, bytes)),
+                    false => Response::Nothing,
+                });
             }
         }
+    }
+
+    fn lease(&mut self, peer: Peer, root: Hash) -> Option<&Lease> {
+        let on_disk = (self.ledger.store(), &self.checkpoints.manifest.finals[..]);
+        self.service.leases.keep(peer, root, on_disk, self.uptime_ms)
+    }
+
+    /// Names the last final checkpoint, or the last state that is leased if no more can be.
+    fn offer_state(&mut self, peer: Peer, id: u64) {
+        let last = self.checkpoints.manifest.finals.last().map(|it| it.block.state_root);
+        let offer = [last, self.service.leases.newest()].into_iter().flatten().find_map(|root| {
+            self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
+        });
+        let store = self.ledger.store().clone();
+        self.read_for(peer, id, move || {
+            offer.map_or(Response::Nothing, |(certificate, bytes)| {
+                let root = certificate.block.state_root;
+                let bytes = *bytes.get_or_init(|| store.estimate_bytes(root).unwrap_or(0));
+                Response::Checkpoint { certificate, bytes }
+            })
+        });
     }
 
     fn read_for(&mut self, peer: Peer, id: u64, read: impl FnOnce() -> Response + Send + 'static) {

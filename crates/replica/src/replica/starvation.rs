@@ -28,7 +28,7 @@ pub(super) struct Starvation {
 struct Headway {
     confirmed: Height,
     batches: u64,
-    chunks: u64,
+    state_bytes: u64,
 }
 
 /// Where a node stands while it waits, and since when.
@@ -55,7 +55,7 @@ impl Replica {
         let headway = (asking && self.peers.upstream().is_some()).then(|| Headway {
             confirmed,
             batches: self.counters.fetched_batches,
-            chunks: self.sync.as_ref().map_or(0, |sync| sync.chunks),
+            state_bytes: self.sync.as_ref().map_or(0, |sync| sync.fetched_bytes),
         });
         let oldest = self.mempool.oldest().filter(|_| self.readiness.ready);
         let Starvation { replies, transactions } = &mut self.follower.starvation;

@@ -1,5 +1,7 @@
 //! Nodes that are far behind.
 
+mod thin;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 

@@ -105,7 +105,7 @@ fn the_encoding_of_messages_is_pinned() {
         Request::Ancestors { hash, height, above: Height(3) },
         Request::Batches { hash, height, positions: vec![1, 4], certified: true },
         Request::Checkpoint,
-        Request::Chunks(vec![Hash::ZERO]),
+        Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1 },
     ];
     let responses = [
         Response::Nothing,
@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "1ae46ce981d57aa0ab32ec9832441bd7a80bcfbf51cda8da1afbfc426e14c943"
+        "e84687bd104517ca10889f9f3247e4719585757d868b34e702663a5e53baf931"
     );
 }

@@ -1,0 +1,85 @@
+//! The states that this node keeps because peers are fetching them.
+//!
+//! A *lease* holds a state on disk after its checkpoint has been replaced, until nobody has asked
+//! for it for [`IDLE_MS`]. Each may cost as much disk as the state, so there are few.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use marrowgate_state::{Store, Tree};
+use marrowgate_types::{Certificate, Hash};
+
+use crate::Peer;
+use crate::checkpoints::Checkpoint;
+
+const MAX_LEASES: usize = 3;
+/// Long enough for the peer to restart.
+const IDLE_MS: u64 = 60_000;
+/// A lease of this age gives way to anyone, so that strangers cannot hold them all for ever.
+const SURE_MS: u64 = 3_600_000;
+
+#[derive(Debug)]
+pub(crate) struct Lease {
+    pub(crate) certificate: Arc<Certificate>,
+    /// The state's size, once somebody has asked.
+    pub(crate) bytes: Arc<OnceLock<u64>>,
+    _pin: Tree,
+    since_ms: u64,
+    /// Who is fetching it, and when each last asked. A peer holds one lease at most.
+    holders: BTreeMap<Peer, u64>,
+}
+
+/// The oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Leases(Vec<Lease>);
+
+impl Leases {
+    /// Keeps the state `root` for `peer`, if it is leased or is one of `finals`, and there is room.
+    pub(crate) fn keep(
+        &mut self,
+        peer: Peer,
+        root: Hash,
+        (store, finals): (&Store, &[Checkpoint]),
+        now_ms: u64,
+    ) -> Option<&Lease> {
+        let is_wanted = |lease: &Lease| lease.certificate.block.state_root == root;
+        let new = match self.0.iter().any(is_wanted) {
+            true => None,
+            false => {
+                let checkpoint = finals.iter().find(|it| it.block.state_root == root)?;
+                Some((checkpoint.certificate.clone()?, store.open(root)?))
+            }
+        };
+        self.0.retain_mut(|lease| {
+            lease.holders.remove(&peer);
+            is_wanted(lease) || !lease.holders.is_empty()
+        });
+        if let Some((certificate, _pin)) = new {
+            if self.0.len() >= MAX_LEASES {
+                let gives_way = |it: &Lease| {
+                    let for_producer = it.holders.keys().any(|it| it.producer().is_some());
+                    peer.producer().is_some() && !for_producer || it.since_ms + SURE_MS <= now_ms
+                };
+                self.0.remove(self.0.iter().position(gives_way)?);
+            }
+            let (bytes, holders) = Default::default();
+            self.0.push(Lease { certificate, bytes, _pin, since_ms: now_ms, holders });
+        }
+        let lease = self.0.iter_mut().find(|lease| is_wanted(lease))?;
+        lease.holders.insert(peer, now_ms);
+        Some(lease)
+    }
+
+    /// The root of the latest state that is leased.
+    pub(crate) fn newest(&self) -> Option<Hash> {
+        let blocks = self.0.iter().map(|lease| lease.certificate.block);
+        Some(blocks.max_by_key(|block| block.height)?.state_root)
+    }
+
+    pub(crate) fn expire(&mut self, now_ms: u64) {
+        self.0.retain_mut(|lease| {
+            lease.holders.retain(|_, asked_ms| now_ms < *asked_ms + IDLE_MS);
+            !lease.holders.is_empty()
+        });
+    }
+}
