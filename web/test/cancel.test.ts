@@ -1,6 +1,7 @@
 // Cancelling from the console, in Chromium on real nodes.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { BrowserContextOptions } from "playwright-core";
@@ -10,6 +11,8 @@ import { Devnet, endless, until } from "./devnet.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(4), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
+
+const DECIDED = /Your cancel worked: \S+\.$|Nothing was cancelled(?!.*not final)/;
 
 const owner = await net.user("10000");
 const signer = await net.client.signer(owner);
@@ -131,7 +134,26 @@ test("a call is topped up and then stopped by its contract's authority, and each
   await see("It had no effect but its fee");
 });
 
-test("a pending transfer that is cancelled before any block moves no money", async (t) => {
+test("a pending transfer that is cancelled well before the next block moves no money", async (t) => {
+  const slow = await Devnet.start(4, "--block-time", "15s");
+  t.after(() => slow.stop());
+  const to = Key.generate().address;
+  const transfer = slow.signer.sign({ type: "transfer", to, amount: "5" });
+  const { page, open, see, press, useKey } = await visit(t, browser, slow.api);
+  await open("key");
+  await useKey(Key.fromFile(await readFile(slow.described.key, "utf8")));
+  const { confirmed_height } = await slow.client.status();
+  await until(async () => (await slow.client.status()).confirmed_height > confirmed_height);
+  await open("transaction", await slow.client.submit(transfer));
+  await press("Cancel this transaction");
+  await press("Sign and cancel");
+  await see(DECIDED);
+  assert.equal((await slow.client.account(to)).balance, "0");
+  assert.equal(await page.locator(".heading .badge").first().textContent(), "cancelled");
+});
+
+// The first leader after the halt may have the transfer and not yet the cancel.
+test("a cancel in a halt warns that it may lose, and then says what became of the money", async (t) => {
   const to = Key.generate().address;
   const transfer = signer.sign({ type: "transfer", to, amount: "5" });
   const id = transactionId(transfer);
@@ -150,7 +172,8 @@ test("a pending transfer that is cancelled before any block moves no money", asy
     await tab.shoot("cancel-pending");
     return tab;
   });
-  await see(/Your cancel worked: \S+\.$|Nothing was cancelled/);
-  assert.equal((await net.client.account(to)).balance, "0");
-  assert.equal((await badges())[0], "cancelled");
+  await see(DECIDED);
+  const undone = (await net.client.account(to)).balance === "0";
+  await see(undone ? "Your cancel worked" : "Nothing was cancelled");
+  await until(async () => (await badges())[0] === (undone ? "cancelled" : "succeeded"));
 });
