@@ -31,7 +31,7 @@ Highest tip, then least prepaid left. Least left ends the many small computation
 Understating the work does not help, since a call that runs out of prepaid units fails.
 
 Its cost is the worst lock, three times that of oldest first, and an untipped payout on a saturated chain that is slower than under equal shares.
-So clients offer the leading tip by default. A higher tip that comes later overtakes, and a tip cannot be raised once sent.
+So clients offer the leading tip by default. A higher tip that comes later overtakes. [Fair shares](fair-shares.md) added top-ups, reservations, and age among equal tips.
 
 ## Details that mattered
 

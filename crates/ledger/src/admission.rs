@@ -75,7 +75,14 @@ impl Admission {
 
     /// See [`State::would_wait`].
     pub fn would_wait(&mut self, contract: Address) -> Result<bool> {
-        Ok(self.world.turn(contract)?.is_some())
+        self.world.would_wait(contract)
+    }
+
+    /// Whether it is a call that may use a reservation, and so has a share of each batch.
+    pub fn is_reserved(&mut self, transaction: &Transaction) -> Result<bool> {
+        let body = transaction.body();
+        let Action::Call(call) = &body.action else { return Ok(false) };
+        Ok(self.world.reservation(call.contract, body.sender)?.is_some())
     }
 
     /// The most that the transaction takes from its sender's balance, of which `reserved` is

@@ -31,12 +31,14 @@ impl Block {
         computation: TxId,
         by: TxId,
     ) -> Result<Verdict<(u8, u8)>> {
-        let Board { members, threshold } = match self.authority(contract)? {
+        let Board { members, threshold, .. } = match self.authority(contract)? {
             Err(cause) => return Ok(Err(cause)),
             Ok(None) => Board::default(),
-            Ok(Some(holder)) => {
-                self.world.board(holder)?.unwrap_or(Board { members: vec![holder], threshold: 1 })
-            }
+            Ok(Some(holder)) => self.world.board(holder)?.unwrap_or(Board {
+                members: vec![holder],
+                threshold: 1,
+                goes_first: false,
+            }),
         };
         if !members.contains(&sender) {
             return Ok(Err(Cause::NotAuthority));

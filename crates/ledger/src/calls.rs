@@ -6,11 +6,10 @@
 use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::block::Block;
-use crate::effort::Effort;
 use crate::execution::{Ending, Execution, frozen_effects};
 use crate::host::{Effects, Host};
 use crate::layers::{MAX_DIRECT_CREDITS, Stage};
-use crate::lines::Turn;
+use crate::lines::{Lane, NO_LINE, Turn};
 use crate::parked::Parked;
 use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::{Group, Live};
@@ -18,104 +17,59 @@ use crate::table::numbered;
 use crate::world::Location;
 use crate::{Cause, Entry, Failure, Kind, Receipt, Result, Status};
 
-/// What came of a call's first run.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum FirstRun {
-    Ended,
-    Frozen,
-    /// It is long, and there was no place for it. The run has left no trace.
-    Discarded,
-}
-
 impl Block {
-    /// Runs or parks a call that a block holds for the first time.
-    pub(crate) fn call(&mut self, call: Prepaid, input: &[u8]) -> Result<()> {
-        let turn = match self.world.turn(call.contract)? {
-            Some(turn) => turn,
-            // A call to no contract has no line to wait in, and fails at once.
-            None if !self.effort.is_on_offer()
-                && self.world.contracts.get(call.contract.0)?.is_some() =>
-            {
-                Turn::Ready
-            }
-            None => match self.first_run(&call, input, false)? {
-                FirstRun::Ended | FirstRun::Frozen => return Ok(()),
-                FirstRun::Discarded => self.world.lines.claim_place(call.tip),
-            },
-        };
-        let parked = Parked { call, input: input.to_vec() };
-        let call = &parked.call;
-        // A call before it runs in its place, so new calls do not slow a moving line.
-        self.owed_releases += u64::from(turn == Turn::Ready);
-        self.report(call, Entry::Parked, Status::Waiting(turn.wait()), Progress::default());
-        let (key, contract) = (call.key(), call.contract);
-        let ticket = self.world.lines.push(parked, turn)?;
+    /// Puts a call at the back of a lane. If its line is new, that has `turn`.
+    pub(crate) fn park(&mut self, parked: Parked, lane: Lane, turn: Turn) -> Result<()> {
+        let (key, contract) = (parked.call.key(), parked.call.contract);
+        let ticket = self.world.lines.push(parked, lane, turn)?;
         self.world.open_calls.set(key, Some(Location::Waiting { contract, ticket }));
         Ok(())
     }
 
-    /// Starts a call whose contract is unlocked.
-    /// Unless it has been `granted` a place, it takes one only if no call waits for one.
-    pub(crate) fn first_run(
-        &mut self,
-        call: &Prepaid,
-        input: &[u8],
-        granted: bool,
-    ) -> Result<FirstRun> {
+    /// The first call of a lane, which is known to have one.
+    pub(crate) fn head(&mut self, contract: Address, lane: Lane) -> Result<(u64, Parked)> {
+        let calls = self.world.lines.calls(contract, lane)?;
+        let head = calls.head()?.cloned().ok_or(NO_LINE)?;
+        // Each of them gets a refund.
+        self.world.accounts.rows.prefetch(calls.take_senders().iter().map(|it| it.0).collect())?;
+        Ok(head)
+    }
+
+    /// Prepares and runs a call whose contract is unlocked, and commits it if it ends. Otherwise it
+    /// is long, and gives its execution, which has left no trace until [`Self::make_live`].
+    pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
-        let started = Execution::start(&mut self.world, &call.request(input), |code| {
+        let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
             self.code.module(self.ledger.modules(), code, &mut self.effort)
         })?;
-        let mut execution = match started {
+        let mut execution = match prepared {
             Ok(execution) => execution,
             Err(cause) => {
-                self.fail(call, Entry::Included, progress, None, cause.into())?;
-                return Ok(FirstRun::Ended);
+                return self
+                    .fail(call, Entry::Included, progress, None, cause.into())
+                    .map(|()| None);
             }
         };
         let ending = execution.run(self.first_step, call.max_units)?;
+        execution.spend(&mut self.effort);
+        let Some(ending) = ending else { return Ok(Some(execution)) };
         progress.fuel = execution.fuel_used();
-        self.effort.spend(execution.effort());
-        if let Some(ending) = ending {
-            self.end(call, Entry::Included, progress, execution.host, ending)?;
-            return Ok(FirstRun::Ended);
-        }
-        if self.free_places == 0 || !granted && self.world.lines.next_claimant()?.is_some() {
-            return Ok(FirstRun::Discarded);
-        }
+        self.end(call, Entry::Included, progress, execution.host, ending).map(|()| None)
+    }
+
+    /// Gives a long call a place, and locks its contract.
+    pub(crate) fn make_live(&mut self, call: &Prepaid, execution: Execution) -> Result<()> {
+        let progress =
+            Progress { started: Some(self.world.height), steps: 0, fuel: execution.fuel_used() };
         self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
-        self.free_places = if self.pages_to_freeze == 0 { 0 } else { self.free_places - 1 };
+        self.free_places =
+            if self.pages_to_freeze == 0 { 0 } else { self.free_places.saturating_sub(1) };
         let group = self.world.schedule.join();
         self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
         self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
         self.world.open_calls.set(call.key(), Some(Location::Running { contract: call.contract }));
         self.report(call, Entry::Included, Status::Running, progress);
-        Ok(FirstRun::Frozen)
-    }
-
-    /// Takes a computation's next step. Gives the new frozen hash, unless it ended, and the fuel
-    /// that the step took.
-    pub(crate) fn step(&mut self, live: Live, offer: Fuel) -> Result<(Option<Hash>, Fuel)> {
-        let row = self.world.contract(live.call.contract)?;
-        let mut execution = Execution::thaw(&live.frozen, |hash| {
-            self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
-        })?;
-        let ending = execution.run(offer, live.call.max_units)?;
-        let (steps, fuel) = (live.progress.steps + 1, execution.fuel_used());
-        self.ledger.in_step(live.call.id, steps);
-        let progress = Progress { steps, fuel, ..live.progress };
-        let taken = fuel - live.progress.fuel;
-        let Some(ending) = ending else {
-            let hash = self.freeze(live.call, live.group, live.stoppers, progress, execution)?;
-            return Ok((Some(hash), taken));
-        };
-        self.unlock(&live)?;
-        let mut host = execution.host;
-        if ending.is_ok() {
-            self.stage_credits(&mut host.effects)?;
-        }
-        self.end(&live.call, Entry::Updated, progress, host, ending)?;
-        Ok((None, taken))
+        Ok(())
     }
 
     /// Ends the sender's open call with this nonce, if there is one, and gives its id.
@@ -129,10 +83,15 @@ impl Block {
         let (call, progress, layer) = match self.world.open_calls.get(key)?.copied() {
             None => return Ok(None),
             Some(Location::Waiting { contract, ticket }) => {
-                let parked = self.world.lines.line(contract)?.calls.get(ticket)?;
-                self.world.lines.remove(contract, ticket)?;
+                let parked = self.world.lines.line(contract)?.get(ticket)?;
+                let was_first = self.world.lines.remove(contract, ticket)?;
+                (self.rulebook.refile)(&mut self.world, contract, was_first)?;
                 self.world.open_calls.set(key, None);
-                (parked.call, Progress::default(), None)
+                // It has had a run that found no place, and will never pay for the one that counts.
+                let tried =
+                    if Lane::of(ticket) == Lane::Long { self.first_step } else { Fuel::ZERO };
+                let fuel = tried.min(parked.call.max_units.to_fuel());
+                (parked.call, Progress { fuel, ..Progress::default() }, None)
             }
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
@@ -148,7 +107,7 @@ impl Block {
     }
 
     /// Moves the credits to the call's layer once they are too many to keep at hand.
-    fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
+    pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
         if effects.credits.len() > MAX_DIRECT_CREDITS {
             let credits = std::mem::take(&mut effects.credits);
             effects.layer = Some(self.world.accounts.layers.stage(effects.layer, credits)?);
@@ -156,7 +115,7 @@ impl Block {
         Ok(())
     }
 
-    fn freeze(
+    pub(crate) fn freeze(
         &mut self,
         call: Prepaid,
         group: Group,
@@ -164,7 +123,7 @@ impl Block {
         progress: Progress,
         mut execution: Execution,
     ) -> Result<Hash> {
-        self.effort.spend(Effort::of_freezing(execution.dirty_pages()));
+        self.effort.spend_on_freezing(execution.dirty_pages());
         self.stage_credits(&mut execution.host.effects)?;
         let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
         let (contract, frozen) = (call.contract, execution.freeze()?);
@@ -174,14 +133,14 @@ impl Block {
         Ok(hash)
     }
 
-    fn unlock(&mut self, live: &Live) -> Result<()> {
+    pub(crate) fn unlock(&mut self, live: &Live) -> Result<()> {
         self.world.schedule.leave(live.call.contract, live.group);
         self.world.open_calls.set(live.call.key(), None);
-        self.world.lines.set_turn(live.call.contract, Turn::Ready)
+        (self.rulebook.refile)(&mut self.world, live.call.contract, false)
     }
 
     /// Lands everything that the call did, or nothing.
-    fn end(
+    pub(crate) fn end(
         &mut self,
         call: &Prepaid,
         entry: Entry,

@@ -10,10 +10,10 @@ use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params};
 use marrowgate_vm::{Import, Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
-use crate::effort::Efforts;
+use crate::effort::Effort;
 use crate::host::IMPORTS;
 use crate::table::{Row, decode_grown, encode_grown};
-use crate::terms::{BoardPlace, Standing};
+use crate::terms::{BoardPlace, Standing, check_caps};
 use crate::{Fault, Result};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -131,7 +131,7 @@ impl Modules {
         &self,
         module: &Module,
     ) -> std::result::Result<Option<BoardPlace>, BadModule> {
-        BoardPlace::declared(module).map_err(BadModule::Section)
+        check_caps(module).and_then(|()| BoardPlace::declared(module)).map_err(BadModule::Section)
     }
 
     /// Code that was deployed. Imports are only ever added, so one list serves all rules.
@@ -155,7 +155,7 @@ impl HeldCode {
         &mut self,
         modules: &Modules,
         code: &Code,
-        effort: &mut Efforts,
+        effort: &mut Effort,
     ) -> Result<Module> {
         let (code_hash, code_bytes) = (code.hash, code.bytes);
         if let Some(held) = self.modules.get(&code_hash) {

@@ -15,7 +15,7 @@ use crate::host::{Context, Effects, Host, Origin, Outlook};
 use crate::request::Request;
 use crate::stores::Stores;
 use crate::table::decode;
-use crate::terms::Standing;
+use crate::terms::{Standing, cap};
 use crate::world::World;
 use crate::{Cause, Failure, Fault, Result};
 
@@ -97,7 +97,9 @@ impl Execution {
         let outlook = row.standing.map(|Standing { cancels, .. }| {
             let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
             let origin = Origin { nonce, held, cancels, cancels_when_held };
-            Outlook { origin, facts: world.facts.clone() }
+            let cap =
+                cap(&module, request.method, &world.charter.params).filter(|_| caller != deployer);
+            Outlook { origin, cap, facts: world.facts.clone() }
         });
         let host = Host {
             outlook,
@@ -118,7 +120,10 @@ impl Execution {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
         let module = &module_of(code_hash)?;
         let outlook = match frozen.get(OUTLOOK)? {
-            Some(it) => Some(Outlook { origin: decode(&it.bytes)?, facts: Facts(it.tree(0)?) }),
+            Some(saved) => {
+                let (origin, cap) = decode(&saved.bytes)?;
+                Some(Outlook { origin, cap, facts: Facts(saved.tree(0)?) })
+            }
             None => None,
         };
         let saved = entry(frozen, MACHINE)?;
@@ -147,7 +152,8 @@ impl Execution {
         pages.update(dirty.collect::<Result<Vec<_>>>()?)?;
         let machine = Value::default().with_blob(&store.blob(&machine.freeze())?).with_tree(&pages);
         let mut frozen = store.tree();
-        let outlook = host.outlook.map(|it| Value::new(encode(&it.origin)).with_tree(&it.facts.0));
+        let outlook =
+            host.outlook.map(|it| Value::new(encode(&(it.origin, it.cap))).with_tree(&it.facts.0));
         frozen.update([
             (EFFECTS, Some(encode(&host.effects).into())),
             (MACHINE, Some(machine)),
@@ -162,9 +168,9 @@ impl Execution {
         self.machine.dirty_pages().count()
     }
 
-    /// The effort of its first run.
-    pub(crate) fn effort(&self) -> Effort {
-        Effort::of_run(self.machine.last_step(), self.host.lookups)
+    /// Counts the effort of its first run.
+    pub(crate) fn spend(&self, effort: &mut Effort) {
+        effort.spend_on_run(self.machine.last_step(), self.host.lookups);
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {
@@ -173,12 +179,15 @@ impl Execution {
 
     /// Runs one step of at most `offer`, and says how the call ended if it did.
     pub(crate) fn run(&mut self, offer: Fuel, max_units: Units) -> Result<Option<Ending>> {
-        let prepaid = max_units.to_fuel() - self.fuel_used();
+        let cap = self.host.outlook.as_ref().and_then(|it| it.cap).filter(|&cap| cap <= max_units);
+        let prepaid = cap.unwrap_or(max_units).to_fuel() - self.fuel_used();
         let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel if offer < prepaid => return Ok(None),
-            Outcome::OutOfFuel => Cause::OutOfUnits { max_units },
+            Outcome::OutOfFuel => {
+                cap.map_or(Cause::OutOfUnits { max_units }, |cap| Cause::OverCap { cap })
+            }
             Outcome::Trapped(trap) => Cause::Trap(trap),
             Outcome::Stopped(cause) => cause,
         };

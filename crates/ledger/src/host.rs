@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ethnum::U256;
-use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, encode};
+use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, Units, encode};
 use marrowgate_vm::{Guest, Import, Interrupt};
 
 use crate::answer::Answer;
@@ -48,6 +48,8 @@ pub(crate) struct Origin {
 /// What else is pinned when a call starts, from rules 2 on.
 pub(crate) struct Outlook {
     pub(crate) origin: Origin,
+    /// The most units that its module allows it.
+    pub(crate) cap: Option<Units>,
     pub(crate) facts: Facts,
 }
 

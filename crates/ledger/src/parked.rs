@@ -94,7 +94,7 @@ impl Calls {
     }
 
     pub(crate) fn head(&mut self) -> Result<Option<&(u64, Parked)>> {
-        if self.front.is_empty() {
+        if self.front.is_empty() && !self.tree.is_empty() {
             let from = self.taken.last().map_or(0, |last| last + 1);
             let count = self.taken.len().clamp(1, READ_AHEAD);
             self.front = read(&self.tree, from).take(count).collect::<Result<_>>()?;

@@ -40,7 +40,12 @@ pub(crate) struct Pins {
     pub(crate) code_hash: Hash,
     /// Its contract's cancelled computations.
     pub(crate) cancels: u64,
+    /// Orders the calls that one block held.
+    pub(crate) position: u32,
 }
+
+/// When a call came: its block, and its position there.
+pub(crate) type Arrival = (Height, u32);
 
 /// A call, without its input, whose [`reserve`] has been taken.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -84,6 +89,10 @@ impl Prepaid {
             held_at,
             pins: None,
         }
+    }
+
+    pub(crate) fn arrival(&self) -> Arrival {
+        (self.held, self.pins.map_or(0, |pins| pins.position))
     }
 
     /// Its key among the open calls.

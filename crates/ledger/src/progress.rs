@@ -1,16 +1,12 @@
 //! Queries about computations and lines: how far each has come, and how long it may take.
-//!
-//! Estimates assume that every computation uses all its prepaid units and that no new one comes.
-
-use std::cmp::Reverse;
 
 use marrowgate_types::{Address, Amount, Hash, Height, Nonce, TxId, Units};
 
-use crate::effort::blocks_to_release;
 use crate::execution::frozen_memory_bytes;
+use crate::forecast::Forecast;
 use crate::prepaid::{Prepaid, Progress};
-use crate::schedule::{Live, blocks_left};
-use crate::table::numbered;
+use crate::schedule::Live;
+use crate::table::{decode, numbered};
 use crate::world::Location;
 use crate::{Entry, Fault, Receipt, Result, State, Status, Wait};
 
@@ -74,18 +70,11 @@ pub struct OpenCall {
 }
 
 impl State {
-    /// The computations in the order in which they get spare units, each with its blocks left.
-    fn queue(&self) -> Result<impl Iterator<Item = (Live, u64)>> {
-        let queue = self.world().schedule.queue()?;
-        let priorities: Vec<_> = queue.iter().map(Live::priority).collect();
-        Ok(queue.into_iter().zip(blocks_left(self.params(), &priorities)))
-    }
-
     /// The live computations, in the order in which they get spare units.
     pub fn computations(&self) -> Result<Vec<Computation>> {
         let mut lines = self.world().lines;
-        let describe = |(live, blocks_left): (Live, u64)| {
-            let Live { call, progress, last_step, transfers, frozen, .. } = live;
+        let describe = |(live, blocks_left): (&Live, u64)| {
+            let Live { call, progress, last_step, transfers, frozen, .. } = live.clone();
             Ok(Computation {
                 id: call.id,
                 sender: call.sender,
@@ -105,7 +94,7 @@ impl State {
                 blocks_left,
             })
         };
-        self.queue()?.map(describe).collect()
+        Forecast::of(self)?.computations().map(describe).collect()
     }
 
     /// Up to `limit` lines in the order of their contracts' addresses, from the one after `after`.
@@ -113,34 +102,29 @@ impl State {
         let from = after.map(|after| [&after.0[..], &[0]].concat()).unwrap_or_default();
         let lines = self.world().lines.rows.rows(&from).take(limit).map(|row| {
             let (key, line) = row?;
-            Ok(Line { contract: Address(key), length: line.calls.len()?, wait: line.turn.wait() })
+            Ok(Line { contract: Address(key), length: line.len()?, wait: line.turn.wait() })
         });
         lines.collect()
     }
 
     /// The sender's call with this nonce, if it is waiting or running.
     pub fn open_call(&self, sender: Address, nonce: Nonce) -> Result<Option<OpenCall>> {
-        let (params, mut world) = (self.params(), self.world());
-        let (contract, ticket) = match world.open_calls.get(numbered(sender, nonce.0))? {
+        let Some(receipt) = self.open_receipt(sender, nonce)? else { return Ok(None) };
+        let mut forecast = Forecast::of(self)?;
+        let (ahead, blocks_left) = match self.world().open_calls.get(numbered(sender, nonce.0))? {
             None => return Ok(None),
-            Some(&Location::Waiting { contract, ticket }) => (contract, ticket),
             Some(&Location::Running { contract }) => {
-                let (live, blocks_left) = self.lock_holder(contract)?;
-                let receipt = self.running_receipt(&live);
-                return Ok(Some(OpenCall { receipt, ahead: None, blocks_left }));
+                (None, forecast.until_unlocked(contract).ok_or(Fault::Corrupt("lock"))?)
+            }
+            Some(&Location::Waiting { contract, ticket }) => {
+                let (ahead, mut blocks) = forecast.waiting(contract, sender, Some(ticket))?;
+                if receipt.status == Status::Waiting(Wait::Place) {
+                    blocks = blocks.saturating_add(forecast.until_place(contract, sender)?);
+                }
+                (Some(ahead), blocks.max(1))
             }
         };
-        let line = world.lines.line(contract)?;
-        let (wait, ahead) = (line.turn.wait(), line.calls.tree().rank(&ticket.to_be_bytes())?);
-        let blocked = match wait {
-            Wait::Lock { .. } => self.lock_holder(contract)?.1,
-            Wait::Line => 1,
-            Wait::Place => self.blocks_until_place()?.max(1),
-        };
-        let call = line.calls.get(ticket)?.call;
-        let receipt = self.waiting_receipt(&call, wait);
-        let blocks_left = blocked.saturating_add(blocks_to_release(params, ahead, call.max_units));
-        Ok(Some(OpenCall { receipt, ahead: Some(ahead), blocks_left }))
+        Ok(Some(OpenCall { receipt, ahead, blocks_left }))
     }
 
     /// The receipt of [`Self::open_call`] alone, which takes no pass over the live computations.
@@ -153,7 +137,7 @@ impl State {
             }
             Some(&Location::Waiting { contract, ticket }) => {
                 let line = world.lines.line(contract)?;
-                Some(self.waiting_receipt(&line.calls.get(ticket)?.call, line.turn.wait()))
+                Some(self.waiting_receipt(&line.get(ticket)?.call, line.wait(ticket)))
             }
         })
     }
@@ -168,43 +152,31 @@ impl State {
                 Err(fault) => (None, Some(Err(fault))),
             };
             let receipts = line.into_iter().flat_map(move |line| {
-                let wait = line.turn.wait();
-                line.calls.iter().map(move |entry| Ok(self.waiting_receipt(&entry?.1.call, wait)))
+                line.iter().map(move |entry| {
+                    let (ticket, parked) = entry?;
+                    Ok(self.waiting_receipt(&parked.call, line.wait(ticket)))
+                })
             });
             receipts.chain(fault)
         });
         running.chain(waiting)
     }
 
-    /// The least tip that puts a new computation before all that are live.
+    /// A receipt for each of the sender's open calls, in the order of their nonces.
+    pub fn open_calls_of(&self, sender: Address) -> impl Iterator<Item = Result<Receipt>> {
+        let rows = self.world().open_calls.rows(&sender.0);
+        let own =
+            rows.take_while(move |row| !row.as_ref().is_ok_and(|(key, _)| key[..32] != sender.0));
+        own.map(move |row| {
+            let nonce = Nonce(u64::from_be_bytes(decode(&row?.0[32..])?));
+            self.open_receipt(sender, nonce)?.ok_or(Fault::Corrupt("open call"))
+        })
+    }
+
+    /// The least tip that puts a new computation before all that are live and not reserved.
     pub fn leading_tip(&self) -> Result<Amount> {
-        let first = self.queue()?.next();
-        Ok(first.map_or(Amount::ZERO, |(live, _)| Amount(live.call.tip.0.saturating_add(1))))
-    }
-
-    /// An estimate of the blocks that a new call of this cost would span, its first included.
-    pub fn estimate_blocks(&self, units: Units, tip: Amount) -> Result<u64> {
-        let params = self.params();
-        if units <= params.step_units {
-            return Ok(1);
-        }
-        let own = (Reverse(tip), units - params.step_units);
-        let mut priorities: Vec<_> = self.queue()?.map(|(live, _)| live.priority()).collect();
-        let position = priorities.partition_point(|other| *other <= own);
-        priorities.insert(position, own);
-        let running = blocks_left(params, &priorities)[position];
-        Ok(running.saturating_add(self.blocks_until_place()?.max(1)))
-    }
-
-    fn lock_holder(&self, contract: Address) -> Result<(Live, u64)> {
-        self.queue()?.find(|(live, _)| live.call.contract == contract).ok_or(Fault::Corrupt("lock"))
-    }
-
-    fn blocks_until_place(&self) -> Result<u64> {
-        if self.world().schedule.count() < self.params().max_live {
-            return Ok(0);
-        }
-        Ok(self.queue()?.map(|(_, blocks)| blocks).min().unwrap_or(0))
+        let highest = Forecast::of(self)?.highest_tip();
+        Ok(highest.map_or(Amount::ZERO, |tip| Amount(tip.0.saturating_add(1))))
     }
 
     fn running_receipt(&self, live: &Live) -> Receipt {

@@ -1,17 +1,13 @@
-//! Live computations, and which of them step in a block.
+//! Live computations, and the groups that guarantee their steps.
 //!
 //! Each belongs to one of `step_gap_blocks` groups, and a group gets a least step for each member
 //! whenever the height comes round to it. The genesis makes sure that the fullest group fits a
-//! block, so nobody waits longer. The spare units go to one computation at a time, so that locks
-//! lift early.
-
-use std::cmp::Reverse;
+//! block, so nobody waits longer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, Continuation, Height, Params, Units};
+use marrowgate_types::{Address, Height, Units};
 
-use crate::block::Block;
 use crate::prepaid::{Prepaid, Progress};
 use crate::table::{Row, Table, decode_grown, encode_grown};
 use crate::{Fault, Result};
@@ -46,16 +42,9 @@ impl Row for Live {
     }
 }
 
-/// Orders computations for the spare units: the highest tip, then the least prepaid work left.
-pub(crate) type Priority = (Reverse<Amount>, Units);
-
 impl Live {
     pub(crate) fn units_left(&self) -> Units {
         self.call.max_units - self.progress.fuel.to_units()
-    }
-
-    pub(crate) fn priority(&self) -> Priority {
-        (Reverse(self.call.tip), self.units_left())
     }
 }
 
@@ -91,51 +80,14 @@ impl Schedule {
         self.rows.set(contract.0, None);
     }
 
-    /// The computations as of the last commit, in the order of their priority and then their age.
-    pub(crate) fn queue(&self) -> Result<Vec<Live>> {
-        let mut queue = self.rows.rows(&[]).map(|row| Ok(row?.1)).collect::<Result<Vec<_>>>()?;
-        queue.sort_by_key(|live| (live.priority(), live.progress.started));
-        Ok(queue)
+    /// The computations as of the last commit, in the order of their contracts.
+    pub(crate) fn all(&self) -> Result<Vec<Live>> {
+        self.rows.rows(&[]).map(|row| Ok(row?.1)).collect()
     }
-}
 
-impl Block {
-    /// Runs the steps that are due. Each counts as at least a least step, which bounds their number.
-    pub(crate) fn run_continuations(&mut self) -> Result<Vec<Continuation>> {
-        let &Params { block_units, step_units, step_gap_blocks, .. } = &self.world.charter.params;
-        let due = Group((self.world.height.0 % step_gap_blocks) as u16);
-        let members = u64::from(self.world.schedule.group_sizes[usize::from(due.0)]);
-        let mut spare = block_units - Units(members * step_units.0);
-        let mut continuations = Vec::new();
-        for live in self.world.schedule.queue()? {
-            let units = if live.group == due { spare + step_units } else { spare };
-            if units < step_units {
-                continue;
-            }
-            let (computation, step) = (live.call.id, live.progress.steps + 1);
-            let before = live.frozen.root();
-            let (after, fuel) = self.step(live, units.to_fuel())?;
-            let ended = after.is_none();
-            spare = if ended { units - fuel.to_units().max(step_units) } else { Units::ZERO };
-            continuations.push(Continuation { computation, step, units, before, after });
-        }
-        Ok(continuations)
+    /// The group whose members must step at this height, and how many those are.
+    pub(crate) fn due(&self, height: Height) -> (Group, u64) {
+        let number = (height.0 % self.group_sizes.len() as u64) as usize;
+        (Group(number as u16), self.group_sizes[number].into())
     }
-}
-
-/// The blocks that each of these computations, given in order, needs to use up its units.
-///
-/// One that is not first gets its guaranteed steps until those before it have ended.
-pub(crate) fn blocks_left(params: &Params, queue: &[Priority]) -> Vec<u64> {
-    let gap = u128::from(params.step_gap_blocks);
-    let step = u128::from(params.step_units.0);
-    let mut up_to_here = 0;
-    let estimates = (0..queue.len() as u128).rev().zip(queue).map(|(behind, (_, left))| {
-        let left = u128::from(left.0);
-        up_to_here += left;
-        let per_round = (u128::from(params.block_units.0) * gap).saturating_sub(behind * step);
-        let in_turn = (up_to_here * gap).div_ceil(per_round.max(step));
-        u64::try_from(in_turn.min(left.div_ceil(step) * gap).max(1)).unwrap_or(u64::MAX)
-    });
-    estimates.collect()
 }

@@ -8,6 +8,7 @@ use marrowgate_types::{
 };
 
 use crate::execution::{Ending, Execution};
+use crate::forecast::Forecast;
 use crate::host::Effects;
 use crate::prepaid::plain_fee;
 use crate::request::Request;
@@ -27,7 +28,8 @@ pub struct Simulation {
     pub fee: Amount,
     /// The blocks that it spans when it is alone. It ends in step `blocks - 1`.
     pub blocks: u64,
-    /// An estimate of the blocks that it spans at the present load, with its tip.
+    /// An estimate of the blocks until it would end, with its tip, at the present load and behind
+    /// its contract's lock and line.
     pub blocks_now: u64,
     /// The payments that it makes, or had staged when it failed.
     pub credits: u64,
@@ -110,7 +112,7 @@ impl State {
             units,
             fee: Amount(price.saturating_mul(units.0.into()).saturating_add(size_fee.0)),
             blocks,
-            blocks_now: self.estimate_blocks(units, tip)?.max(blocks),
+            blocks_now: Forecast::of(self)?.new_call(contract, sender, units, tip)?.max(blocks),
             credits: effects.transfers,
             paid: effects.paid,
         })
@@ -142,7 +144,7 @@ impl State {
         };
         execution.host.is_view = is_view;
         let params = self.params();
-        let (mut offer, mut blocks) = (params.step_units, 1);
+        let (mut offer, mut blocks) = (params.first_run_units(), 1);
         loop {
             if let Some(ending) = execution.run(offer.to_fuel(), max_units)? {
                 let units = execution.fuel_used().to_units();

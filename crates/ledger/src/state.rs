@@ -162,7 +162,7 @@ impl State {
             balance: world.accounts.balance(address)?,
             next_nonce: world.accounts.next_nonce(address)?,
             is_contract: world.contracts.get(address.0)?.is_some(),
-            locked_by: world.schedule.rows.get(address.0)?.map(|live| live.call.id),
+            locked_by: world.lock(address)?,
             waiting: world.lines.length(address)?,
         })
     }
@@ -174,7 +174,7 @@ impl State {
 
     /// Whether a new call to the contract would find it locked, or find a line.
     pub fn would_wait(&self, contract: Address) -> Result<bool> {
-        Ok(self.world().turn(contract)?.is_some())
+        self.world().would_wait(contract)
     }
 
     /// The contract at an address.

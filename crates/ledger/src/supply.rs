@@ -21,7 +21,7 @@ impl State {
             add(reserve(&row?.1.call));
         }
         for row in world.lines.rows.rows(&[]) {
-            for parked in row?.1.calls.iter() {
+            for parked in row?.1.iter() {
                 add(reserve(&parked?.1.call));
             }
         }

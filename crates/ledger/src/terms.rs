@@ -2,12 +2,41 @@
 //! beside its code and storage.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Params, Units};
 use marrowgate_vm::Module;
 
 use crate::failure::Limit;
 
-pub(crate) const BOARD_SECTION: &str = "marrowgate.board";
+const BOARD_SECTION: &str = "marrowgate.board";
+const CAPS_SECTION: &str = "marrowgate.caps";
+/// Each call reads through the caps.
+const MAX_CAPS_BYTES: usize = 8 * 1024;
+
+/// Each cap is its units, the length of its method's name in one byte, and that name.
+fn take_cap<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Units)> {
+    let (units, length) = <(Units, u8)>::deserialize(rest).ok()?;
+    Some((rest.split_off(..usize::from(length))?, units))
+}
+
+/// Refuses caps that cannot be read, by the name of their section.
+pub(crate) fn check_caps(module: &Module) -> Result<(), &'static str> {
+    let mut rest = module.custom_section(CAPS_SECTION).unwrap_or_default();
+    if rest.len() > MAX_CAPS_BYTES {
+        return Err(CAPS_SECTION);
+    }
+    while !rest.is_empty() {
+        take_cap(&mut rest).ok_or(CAPS_SECTION)?;
+    }
+    Ok(())
+}
+
+/// The most that the module lets a method use. A cap of 0 stands for a first run.
+pub(crate) fn cap(module: &Module, method: &str, params: &Params) -> Option<Units> {
+    let mut rest = module.custom_section(CAPS_SECTION).filter(|it| it.len() <= MAX_CAPS_BYTES)?;
+    let mut caps = std::iter::from_fn(|| take_cap(&mut rest));
+    let (_, units) = caps.find(|(name, _)| *name == method.as_bytes())?;
+    Some(if units == Units::ZERO { params.first_run_units() } else { units })
+}
 
 /// Where a contract keeps its board. The ledger reads it there, so no code has to run, and no lock
 /// stands in the way.
@@ -36,8 +65,11 @@ impl BoardPlace {
 pub struct Board {
     /// The accounts.
     pub members: Vec<Address>,
-    /// How many are enough. None is never enough.
+    /// How many are enough.
     pub threshold: u8,
+    /// Whether the members' calls go ahead of the others in the contract's line.
+    #[borsh(skip)]
+    pub goes_first: bool,
 }
 
 /// What rules 2 added to a contract's row.

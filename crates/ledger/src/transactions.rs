@@ -9,10 +9,14 @@ use crate::accounts::{NonceUse, share_word};
 use crate::authority::Verdict;
 use crate::block::Block;
 use crate::contracts::{Code, ContractRow};
+use crate::lines::Lane;
 use crate::prepaid::{Prepaid, plain_fee, reserve};
 use crate::table::numbered;
 use crate::world::{Location, World};
 use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
+
+/// How many transactions have their accounts brought into the processor's cache together.
+const WARMED_TRANSACTIONS: usize = 64;
 
 /// What a transaction costs before its action runs.
 pub(crate) struct Bill {
@@ -70,7 +74,29 @@ impl Bill {
     }
 }
 
+/// The senders, and the recipients of transfers.
+fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = [u8; 32]> {
+    transactions.iter().flat_map(|transaction| {
+        let body = transaction.body();
+        let to = if let Action::Transfer { to, .. } = body.action { Some(to.0) } else { None };
+        [body.sender.0].into_iter().chain(to)
+    })
+}
+
 impl Block {
+    /// Applies a block's transactions, whose handling has the first claim on its effort.
+    pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
+        self.effort.spend_on_handling(transactions.iter().map(|it| it.handling()).sum());
+        self.effort.offer(1, 1);
+        self.world.accounts.rows.prefetch(accounts_of(transactions).collect())?;
+        self.outcome.receipts.reserve(transactions.len());
+        for group in transactions.chunks(WARMED_TRANSACTIONS) {
+            self.world.accounts.rows.warm(accounts_of(group));
+            group.iter().try_for_each(|transaction| self.apply(transaction))?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply(&mut self, transaction: &Transaction) -> Result<()> {
         let body = transaction.body();
         let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
@@ -221,7 +247,8 @@ impl Block {
         let (call, _) = call.raised(self.ledger.genesis(), units, tip).expect("it was billed");
         match self.world.open_calls.get(call.key())?.copied() {
             Some(Location::Waiting { contract, ticket }) => {
-                self.world.lines.calls(contract)?.replace(ticket, call)?;
+                self.world.lines.calls(contract, Lane::of(ticket))?.replace(ticket, call)?;
+                (self.rulebook.refile)(&mut self.world, contract, false)?;
             }
             _ => {
                 let live = self.world.schedule.live(call.contract)?;

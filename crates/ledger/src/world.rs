@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp};
+use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp, TxId};
 
 use crate::accounts::Accounts;
 use crate::charter::Charter;
@@ -119,11 +119,7 @@ impl World {
             },
             contracts: Table::new(tree(Link::Contracts)?),
             schedule: Schedule { rows: Table::new(tree(Link::Computations)?), group_sizes },
-            lines: Lines {
-                header: lines,
-                rows: Table::new(tree(Link::Lines)?),
-                queues: tree(Link::Queues)?,
-            },
+            lines: Lines::new(lines, tree(Link::Lines)?, tree(Link::Queues)?),
             open_calls: Table::new(tree(Link::OpenCalls)?),
         })
     }
@@ -138,7 +134,7 @@ impl World {
             .with_tree(self.contracts.commit()?)
             .with_tree(self.schedule.rows.commit()?)
             .with_tree(self.lines.commit()?)
-            .with_tree(&self.lines.queues)
+            .with_tree(self.lines.queues()?)
             .with_tree(self.open_calls.commit()?);
         let charter = Some(&*self.charter).filter(|charter| charter.rules != Rules::FIRST);
         if charter.is_some() {
@@ -152,7 +148,7 @@ impl World {
             lines: self.lines.header.clone(),
         };
         entry.bytes = encode_grown(&header, charter);
-        let mut root = self.lines.queues.store().tree();
+        let mut root = self.facts.0.store().tree();
         root.insert(ROOT_KEY, entry)?;
         Ok(root)
     }
@@ -185,10 +181,27 @@ impl World {
         };
         let keeper = [&contract].into_iter().chain(&row.reads).nth(place.store.into()).copied();
         let Some(keeper) = keeper else { return Ok(Some(Board::default())) };
-        let (key, skip) = (Space::Data.key(&place.key), usize::from(place.skip));
+        let (key, skip, goes_first) =
+            (Space::Data.key(&place.key), usize::from(place.skip), place.goes_first);
         let value = self.contract(keeper)?.storage.get(&key)?;
         let board = value.and_then(|it| Board::deserialize(&mut it.bytes.get(skip..)?).ok());
-        Ok(Some(board.unwrap_or_default()))
+        Ok(Some(Board { goes_first, ..board.unwrap_or_default() }))
+    }
+
+    /// The reservation that a call may use: its contract's, unless that has a board of others.
+    pub(crate) fn reservation(
+        &mut self,
+        contract: Address,
+        sender: Address,
+    ) -> Result<Option<usize>> {
+        let Some(position) = self.charter.reservation(contract) else { return Ok(None) };
+        let may = self.board(contract)?.is_none_or(|board| board.members.contains(&sender));
+        Ok(may.then_some(position))
+    }
+
+    /// The computation that holds a contract's lock.
+    pub(crate) fn lock(&mut self, contract: Address) -> Result<Option<TxId>> {
+        Ok(self.schedule.rows.get(contract.0)?.map(|live| live.call.id))
     }
 
     /// The sender's call with this nonce, if it is waiting or running.
@@ -199,16 +212,15 @@ impl World {
                 Some(self.schedule.live(contract)?.call.clone())
             }
             Some(Location::Waiting { contract, ticket }) => {
-                Some(self.lines.line(contract)?.calls.get(ticket)?.call)
+                Some(self.lines.line(contract)?.get(ticket)?.call)
             }
         })
     }
 
-    /// What a new call to the contract would wait for, if anything.
-    pub(crate) fn turn(&mut self, contract: Address) -> Result<Option<Turn>> {
-        if let Some(live) = self.schedule.rows.get(contract.0)? {
-            return Ok(Some(Turn::Locked { computation: live.call.id }));
-        }
-        Ok(self.lines.rows.get(contract.0)?.map(|line| line.turn))
+    /// Whether a new call to the contract would find it locked, or find calls that go before it.
+    pub(crate) fn would_wait(&mut self, contract: Address) -> Result<bool> {
+        let turn = self.lines.rows.get(contract.0)?.map(|line| line.turn);
+        let is_clear = matches!(turn, None | Some(Turn::Open { ready: None, .. }));
+        Ok(!is_clear || self.lock(contract)?.is_some())
     }
 }

@@ -27,7 +27,7 @@ pub struct Params {
     pub block_time_ms: u64,
     /// What continuations may use in one block.
     pub block_units: Units,
-    /// The least that a step is offered, and what a call's first run may use.
+    /// The least that a step is offered. A call's first run is offered eight times this.
     pub step_units: Units,
     /// How many computations may be live. The next waits for a place.
     pub max_live: u64,
@@ -144,6 +144,11 @@ impl Params {
     /// The most computations in one scheduling group: the most steps that a block must hold.
     pub fn group_size(&self) -> u64 {
         self.max_live.div_ceil(self.step_gap_blocks)
+    }
+
+    /// What a call may use in its first run. One that needs no more takes no lock and no place.
+    pub fn first_run_units(&self) -> Units {
+        Units(8 * self.step_units.0).min(self.block_units)
     }
 
     /// Room for the largest transaction and a first run.

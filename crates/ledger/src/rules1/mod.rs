@@ -2,18 +2,55 @@
 //!
 //! Nothing in this folder may change a result: the roots of released chains depend on it.
 
-use marrowgate_types::{Action, Address, Transaction};
+mod release;
+
+use std::cmp::Reverse;
+
+use marrowgate_types::{Action, Address, Params, Transaction};
 
 use crate::Result;
 use crate::block::{Accepted, Block, Rulebook};
 use crate::contracts::Modules;
+use crate::effort::{Effort, Rates};
 use crate::host::IMPORTS;
+use crate::schedule::Live;
+use crate::world::World;
 
 /// The host's functions up to `hash`.
 const FIRST_IMPORTS: usize = 16;
 
-pub(crate) static RULEBOOK: Rulebook =
-    Rulebook { enter: |_| Ok(()), finish, accept, hold: Block::call };
+static RATES: Rates = Rates {
+    instruction: 9,
+    host: 3,
+    start: 2,
+    lookup: 9_000,
+    handling: 100,
+    loading: 100,
+    page: 10_000,
+};
+
+pub(crate) static RULEBOOK: Rulebook = Rulebook {
+    effort,
+    first_run: |params| params.step_units,
+    queue,
+    release_ahead: release::ahead,
+    finish,
+    accept,
+    hold: release::hold,
+    refile: release::refile,
+};
+
+fn effort(params: &Params) -> Effort {
+    let continuations = RATES.instruction * params.block_units.to_fuel().0;
+    Effort::new(&RATES, continuations.max(240 * params.ordinary_units.0))
+}
+
+/// The highest tip, then the least prepaid work left, then the earliest start.
+fn queue(world: &mut World) -> Result<Vec<Live>> {
+    let mut queue = world.schedule.all()?;
+    queue.sort_by_key(|live| (Reverse(live.call.tip), live.units_left(), live.progress.started));
+    Ok(queue)
+}
 
 fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> {
     // The others could not be encoded then, so only a lying leader puts one in such a block.
@@ -24,7 +61,8 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
             Transfer { .. } | Deploy { .. } | Call(_) | Cancel { .. }
         )
     });
-    block.run_transactions(&transactions)
+    block.apply_all(&transactions)?;
+    release::release(block, block.owed_releases)
 }
 
 fn accept<'a>(modules: &Modules, code: &'a [u8], _: Address, _: Address) -> Accepted<'a> {

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use marrowgate_types::{Address, Hash, Rules};
 
 use crate::contracts::{Code, Modules};
+use crate::lines::LinesHeader;
+use crate::rules2::queues::refile;
 use crate::terms::Standing;
 use crate::world::World;
 use crate::{Fault, Result};
@@ -58,5 +60,10 @@ pub(crate) fn to_current(world: &mut World, modules: &Modules) -> Result<()> {
         addresses.push(Address(address));
     }
     world.facts.add_contracts(addresses)?;
+    // A call that waited for a place tries again, and may now fit its first run.
+    world.lines.header = LinesHeader::default();
+    for line in world.lines.rows.rows(&[]) {
+        refile(world, Address(line?.0), 0)?;
+    }
     world.commit().map(drop)
 }

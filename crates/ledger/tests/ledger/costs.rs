@@ -15,7 +15,7 @@ fn page(name: &str) -> String {
 fn the_published_costs_are_those_in_the_code() {
     let page = page("costs.md").replace(',', "");
     let rows = [
-        ("`input` `context` `iter_close`", COPY),
+        ("`input` `context` `origin` `iter_close`", COPY),
         ("`output` in a view", COPY),
         ("`output` `fail` `event`", RECORD),
         ("`storage_get` `iter_open` `snapshot_open`", READ),

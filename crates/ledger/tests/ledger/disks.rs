@@ -44,7 +44,7 @@ fn a_damaged_disk_is_a_fault_and_never_a_contracts_result() {
     let mut chain = Sandbox::with_store(Params::default(), open_store(&disk));
     let contract = puppets(&mut chain, 1, 0)[0];
     chain.call(alice(), script().set(b"key", &[0xab; 8192]).on(contract));
-    send(&mut chain, alice(), script().idle(300).get(0, b"key").on(contract));
+    send(&mut chain, alice(), script().idle(3_000).get(0, b"key").on(contract));
     chain.block();
     chain.state().ledger().store().checkpoint(&[chain.state().tree()]).unwrap();
     let disk = disk.snapshot();

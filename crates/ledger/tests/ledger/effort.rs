@@ -65,7 +65,7 @@ fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
     let (run, units) = calls_run(&mut chain);
     assert!(units <= MOST_UNITS);
     for sent in [old, new] {
-        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 3);
+        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 4);
     }
 }
 
@@ -99,7 +99,8 @@ fn lines_whose_code_is_loaded_again_in_every_round_leave_a_cheap_line_its_share(
     let sent = send_many(&mut chain, 20_000, &cheap);
     assert!(chain.block().parked().count() > sent.len());
     let run = (0..5).flat_map(|_| calls_run(&mut chain).0).filter(|id| sent.contains(id)).count();
-    assert!(run / 5 >= alone / 13 / 2, "{run} in five blocks, and {alone} in one when alone");
+    // Half of the effort goes to the oldest lines, which are the others.
+    assert!(run / 5 >= alone / 13 / 4, "{run} in five blocks, and {alone} in one when alone");
 }
 
 #[test]
@@ -128,7 +129,7 @@ fn first_runs_that_are_discarded_take_effort_too() {
     }
     let receipts = &chain.block().receipts;
     let discarded = receipts.iter().filter(|it| it.status == Status::Waiting(Wait::Place)).count();
-    assert!((500..=MOST_UNITS / 250).contains(&(discarded as u64)), "{discarded}");
+    assert!((60..=MOST_UNITS / 2_000).contains(&(discarded as u64)), "{discarded}");
 }
 
 #[test]

@@ -177,7 +177,7 @@ fn running_out_of_memory_leaves_no_write() {
 
 #[test]
 fn a_fee_exhausted_in_any_step_leaves_no_write_and_no_work_unpaid() {
-    for max_units in [0, 1, 249, 250, 251, 10_249, 10_250, 10_251, 20_250, 35_000] {
+    for max_units in [0, 1, 1_999, 2_000, 2_001, 11_999, 12_000, 12_001, 22_000, 35_000] {
         let receipt = leaves_nothing(Script::forever, max_units, None);
         assert_eq!(*cause(&receipt), Cause::OutOfUnits { max_units: Units(max_units) });
         assert!(max_units - receipt.call().unwrap().used.0 < 15);
@@ -190,7 +190,7 @@ fn a_cancel_after_any_step_leaves_no_write_and_no_work_unpaid() {
         let receipt = leaves_nothing(Script::forever, 100_000, Some(blocks));
         assert!(matches!(cause(&receipt), Cause::Cancelled { .. }));
         // The block that holds the cancel takes its step first.
-        assert!(receipt.call().unwrap().used.0.abs_diff(250 + 10_000 * blocks) < 30);
+        assert!(receipt.call().unwrap().used.0.abs_diff(2_000 + 10_000 * blocks) < 30);
     }
 }
 

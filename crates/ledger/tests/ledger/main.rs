@@ -6,6 +6,8 @@ mod crowd;
 mod cuts;
 mod disks;
 mod effort;
+mod estimates;
+mod fairness;
 mod golden;
 mod host;
 mod landing;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::{FAUCET, FEE_ACCOUNT, SUPPLY, Sandbox};
-use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, State, Status};
+use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, State, Status, Wait};
 use marrowgate_state::Store;
 use marrowgate_types::{
     Action, Address, Amount, Call, Continuation, Nonce, Params, Transaction, TxId, Units,
@@ -100,7 +100,8 @@ struct Books {
     /// The latest receipt of every transaction.
     receipts: BTreeMap<TxId, Receipt>,
     nonces: BTreeSet<(Address, Nonce)>,
-    lines: BTreeMap<Address, VecDeque<TxId>>,
+    /// For each contract: the calls that wait their turn, and those that wait for a place.
+    lines: BTreeMap<Address, [VecDeque<TxId>; 2]>,
     /// For each locked contract: the computation, its steps, and the height of the last.
     locks: BTreeMap<Address, (TxId, u64, u64)>,
     /// For each contract, the call that last wrote its storage.
@@ -146,18 +147,23 @@ impl Books {
     }
 
     fn enter_call(&mut self, height: u64, contract: Address, receipt: &Receipt) {
-        let (call, line) = (receipt.call().unwrap(), self.lines.entry(contract).or_default());
-        if receipt.entry == Entry::Parked {
-            line.push_back(receipt.id);
+        let (id, call) = (receipt.id, receipt.call().unwrap());
+        let [line, long] = self.lines.entry(contract).or_default();
+        if receipt.status == Status::Waiting(Wait::Place) {
+            assert!(line.pop_front().is_none_or(|first| first == id), "it jumped the line");
+            long.push_back(id);
+        } else if receipt.entry == Entry::Parked {
+            line.push_back(id);
         } else if receipt.entry == Entry::Included && call.started.is_some() {
             assert!(!self.locks.contains_key(&contract), "a call ran on a locked contract");
-            assert!(line.pop_front().is_none_or(|first| first == receipt.id), "it jumped the line");
+            let own = if long.contains(&id) { &mut *long } else { &mut *line };
+            assert!(own.pop_front().is_none_or(|first| first == id), "it jumped the line");
         }
         if receipt.status == Status::Running {
             self.locks.insert(contract, (receipt.id, 0, height));
         } else if receipt.ended() {
             assert_eq!(receipt.fee + call.refund, call.prepaid);
-            line.retain(|&id| id != receipt.id);
+            [line, long].into_iter().for_each(|lane| lane.retain(|&other| other != id));
             self.locks.retain(|_, lock| lock.0 != receipt.id);
         }
     }

@@ -35,13 +35,15 @@ fn an_honest_call_among_499_endless_loops_ends_on_time_and_nobody_starves() {
     for &contract in &contracts[..499] {
         send(&mut chain, bob(), tipped(script().forever().on(contract), 4));
     }
-    chain.block();
+    while chain.state().computations().unwrap().len() < 499 {
+        chain.block();
+    }
     let tip = chain.state().leading_tip().unwrap();
     assert_eq!(tip, Amount(5));
     let call = tipped(script().idle(200_000).on(contracts[499]), tip.0);
     let simulation = chain.state().simulate(alice(), &call).unwrap();
     let honest = send(&mut chain, alice(), call);
-    let the_501st = send(&mut chain, alice(), script().idle(300).on(contracts[500]));
+    let the_501st = send(&mut chain, alice(), script().idle(2_050).on(contracts[500]));
     chain.block();
     let began = chain.state().height();
 
@@ -57,7 +59,7 @@ fn an_honest_call_among_499_endless_loops_ends_on_time_and_nobody_starves() {
     }
     // It gets the 3,750 units that the groups leave, and its own least steps.
     let blocks = chain.state().height().0 - began.0 + 1;
-    assert!(blocks.abs_diff(200_000 * 20 / (3_750 * 20 + 250)) <= 2, "{blocks}");
+    assert!(blocks.abs_diff(198_000 * 20 / (3_750 * 20 + 250)) <= 2, "{blocks}");
     assert!(blocks.abs_diff(simulation.blocks_now) <= 1);
     assert_eq!(status(&chain, the_501st), Status::Running);
     let started = chain.state().height().0;
@@ -70,7 +72,7 @@ fn spare_units_go_to_the_highest_tip_then_the_least_left_and_pass_on() {
     let mut chain = Sandbox::new();
     let contracts = puppets(&mut chain, 3, 0);
     let mut start = |index: usize, max_units, tip| {
-        let call = script().idle(4_000).on(contracts[index]);
+        let call = script().idle(5_750).on(contracts[index]);
         send(&mut chain, alice(), tipped(capped(call, max_units), tip))
     };
     let (last, second, first) = (start(0, 9_000, 0), start(1, 8_000, 0), start(2, 99_000, 1));
@@ -85,11 +87,11 @@ fn spare_units_go_to_the_highest_tip_then_the_least_left_and_pass_on() {
 #[test]
 fn no_block_takes_more_steps_than_least_steps_fit() {
     let mut chain = Sandbox::new();
-    for contract in puppets(&mut chain, 200, 0) {
-        send(&mut chain, alice(), script().idle(250).on(contract));
+    for contract in puppets(&mut chain, 120, 0) {
+        send(&mut chain, alice(), script().idle(2_000).on(contract));
     }
     chain.block();
-    for _ in 0..5 {
+    for _ in 0..3 {
         assert_eq!(chain.block().receipts.len(), 40);
     }
 }
@@ -99,25 +101,24 @@ fn free_places_go_by_turns_to_the_highest_tip_and_the_longest_wait() {
     let mut chain = Sandbox::with_params(Params { max_live: 1, ..Params::default() });
     let contracts = puppets(&mut chain, 7, 0);
     let mut start = |index: usize, tip| {
-        send(&mut chain, alice(), tipped(script().idle(1_000).on(contracts[index]), tip))
+        send(&mut chain, alice(), tipped(script().idle(3_000).on(contracts[index]), tip))
     };
     let ids =
         [(0, 0), (1, 0), (2, 1), (3, 9), (4, 8), (5, 7)].map(|(index, tip)| start(index, tip));
     let behind = send(&mut chain, bob(), script().on(contracts[1]));
     let short = send(&mut chain, bob(), script().on(contracts[6]));
     let mut order: Vec<_> = chain.block().included().collect();
-    assert_eq!(status(&chain, behind), Status::Waiting(Wait::Place));
     for _ in 0..7 {
         order.extend(chain.block().included());
     }
-    assert_eq!(order, [ids[0], short, ids[3], ids[1], ids[4], behind, ids[2], ids[5]]);
+    assert_eq!(order, [ids[0], behind, short, ids[3], ids[1], ids[4], ids[2], ids[5]]);
 }
 
 #[test]
 fn a_run_that_finds_no_place_leaves_no_trace_and_is_not_charged() {
     let mut chain = Sandbox::with_params(Params { max_live: 1, ..Params::default() });
     let contracts = puppets(&mut chain, 2, 10);
-    let call = script().set(b"key", b"").pay(bob(), 10).idle(1_000).on(contracts[1]);
+    let call = script().set(b"key", b"").pay(bob(), 10).idle(3_000).on(contracts[1]);
     let alone = chain.clone().call(alice(), call.clone());
     send(&mut chain, bob(), script().idle(25_000).on(contracts[0]));
     let id = send(&mut chain, alice(), call);
@@ -129,16 +130,14 @@ fn a_run_that_finds_no_place_leaves_no_trace_and_is_not_charged() {
 }
 
 #[test]
-fn cancelling_the_call_that_waits_for_a_place_frees_those_behind_it() {
+fn a_call_that_is_cancelled_while_it_waits_for_a_place_pays_for_the_run_that_it_had() {
     let mut chain = Sandbox::with_params(Params { max_live: 1, ..Params::default() });
     let contracts = puppets(&mut chain, 2, 0);
     send(&mut chain, alice(), script().forever().on(contracts[0]));
-    let head = send(&mut chain, alice(), script().forever().on(contracts[1]));
-    let behind = send(&mut chain, bob(), script().on(contracts[1]));
+    let id = send(&mut chain, alice(), script().forever().on(contracts[1]));
     chain.block();
-    cancel(&mut chain, head);
-    chain.block();
-    assert_eq!(status(&chain, behind), Status::Succeeded);
+    cancel(&mut chain, id);
+    assert_eq!(chain.wait(id).call().unwrap().used, Units(2_000));
     assert_eq!(chain.state().lines(None, 9).unwrap(), []);
 }
 
@@ -151,6 +150,6 @@ fn computations_that_would_freeze_a_gigabyte_at_once_start_over_several_blocks()
     for contract in puppets(&mut chain, 100, 0) {
         send(&mut chain, alice(), every_page.clone().forever().on(contract));
     }
-    let started = [(); 4].map(|()| chain.block().included().count());
-    assert_eq!(started, [34, 34, 32, 0]);
+    let started = [(); 5].map(|()| chain.block().included().count());
+    assert_eq!((started.iter().max(), started.iter().sum()), (Some(&34), 100));
 }

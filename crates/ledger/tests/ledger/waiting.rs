@@ -136,7 +136,7 @@ fn a_long_line_of_light_calls_runs_ahead_of_the_slot_but_for_one_for_each_that_j
     let (mut chain, contract) = one_puppet(0);
     let holder = lock(&mut chain, contract);
     let join = |chain: &mut Sandbox| send(chain, bob(), capped(script().on(contract), 50));
-    (0..40_000).for_each(|_| _ = join(&mut chain));
+    (0..120_000).for_each(|_| _ = join(&mut chain));
     chain.block();
     cancel(&mut chain, holder);
     chain.block();
@@ -165,11 +165,12 @@ fn a_long_line_does_not_hold_up_a_short_one() {
         [0, 1, 2].map(|index| chain.state().account(contracts[index]).unwrap().waiting)
     };
     let mut before = [1_000, 1_000];
-    for _ in 0..20 {
+    for _ in 0..10 {
         let [first, second, short] = next_block();
         let run = [before[0] - first, before[1] - second];
-        assert!(run[0] < 100 && run[0].abs_diff(run[1]) <= 3, "a turn is three of these");
-        assert_eq!(short, 0);
+        // The oldest line has a share of its own, and an equal part of the other.
+        assert!(run[0] < 100 && run[1] >= run[0] / 6, "{run:?}");
+        assert!(short == 0 || before == [1_000, 1_000]);
         before = [first, second];
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use marrowgate_ledger::{Cause, Entry, State, Status};
+use marrowgate_ledger::{Entry, State, Status, Wait};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_types::{Address, TxId};
 
@@ -11,7 +11,25 @@ use super::{Checked, demand};
 #[derive(Default)]
 struct Contract {
     locked_by: Option<TxId>,
-    line: VecDeque<TxId>,
+    /// The calls of a board that goes first, the other calls, and those that wait for a place.
+    lanes: [VecDeque<TxId>; 3],
+}
+
+impl Contract {
+    fn waiting(&self) -> usize {
+        self.lanes.iter().map(VecDeque::len).sum()
+    }
+
+    /// Takes a call that is tried out of its lane, or gives the one that it has passed.
+    fn try_call(&mut self, id: TxId) -> Option<TxId> {
+        let [board, plain, long] = &mut self.lanes;
+        let lane = match () {
+            () if long.contains(&id) => long,
+            () if board.is_empty() => plain,
+            () => board,
+        };
+        lane.pop_front().filter(|&first| first != id)
+    }
 }
 
 #[derive(Default)]
@@ -22,30 +40,36 @@ impl Lines {
         let height = block.block.height;
         for receipt in &block.outcome.receipts {
             let (id, Some(call)) = (receipt.id, receipt.call()) else { continue };
-            let Contract { locked_by, line } = self.0.entry(call.contract).or_default();
-            let cancelled =
-                receipt.failure().is_some_and(|it| matches!(it.cause, Cause::Cancelled { .. }));
-            match receipt.entry {
-                Entry::Parked => line.push_back(id),
-                Entry::Included if call.started.is_some() => {
-                    demand!(
-                        locked_by.is_none(),
-                        P3Lock,
-                        "block {height} runs {id} on a locked contract"
-                    );
-                    let turn = line.pop_front().unwrap_or(id);
-                    demand!(turn == id, WaitingCalls, "block {height} runs {id} ahead of {turn}");
-                    *locked_by = (receipt.status == Status::Running).then_some(id);
-                }
-                Entry::Updated if *locked_by == Some(id) => *locked_by = None,
-                Entry::Updated if cancelled => line.retain(|&other| other != id),
-                Entry::Included | Entry::Updated => {
-                    let stays = !receipt.ended() || !line.contains(&id);
-                    demand!(stays, WaitingCalls, "block {height} ends {id} while it waits");
-                }
+            let contract = self.0.entry(call.contract).or_default();
+            let interrupted = receipt.failure().is_some_and(|it| it.cause.is_interruption());
+            let is_long = receipt.status == Status::Waiting(Wait::Place);
+            if is_long || receipt.entry == Entry::Included && call.started.is_some() {
+                let is_free = contract.locked_by.is_none();
+                demand!(is_free, P3Lock, "block {height} runs {id} on a locked contract");
+                let passed = contract.try_call(id);
+                demand!(
+                    passed.is_none(),
+                    WaitingCalls,
+                    "block {height} runs {id} ahead of {passed:?}"
+                );
+                contract.locked_by = (receipt.status == Status::Running).then_some(id);
+                contract.lanes[2].extend(is_long.then_some(id));
+            } else if receipt.entry == Entry::Parked {
+                let deployed = state.contract(call.contract).expect("memory does not fail");
+                let board = deployed.and_then(|it| it.board).filter(|board| board.goes_first);
+                let goes_first = board.is_some_and(|board| board.members.contains(&receipt.sender));
+                contract.lanes[usize::from(!goes_first)].push_back(id);
+            } else if contract.locked_by == Some(id) {
+                contract.locked_by = None;
+            } else if interrupted {
+                contract.lanes.iter_mut().for_each(|lane| lane.retain(|&other| other != id));
+            } else {
+                let waits = contract.lanes.iter().any(|lane| lane.contains(&id));
+                demand!(!waits, WaitingCalls, "block {height} ends {id} while it waits");
             }
         }
-        for (&address, Contract { locked_by, line }) in &self.0 {
+        for (&address, contract) in &self.0 {
+            let locked_by = &contract.locked_by;
             let account = state.account(address).expect("memory does not fail");
             demand!(
                 account.locked_by == *locked_by,
@@ -54,14 +78,14 @@ impl Lines {
                 account.locked_by
             );
             demand!(
-                account.waiting == line.len() as u64,
+                account.waiting == contract.waiting() as u64,
                 WaitingCalls,
                 "after block {height}, {} calls wait for {address} where {} were left",
                 account.waiting,
-                line.len()
+                contract.waiting()
             );
         }
-        self.0.retain(|_, contract| contract.locked_by.is_some() || !contract.line.is_empty());
+        self.0.retain(|_, contract| contract.locked_by.is_some() || contract.waiting() > 0);
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! does not grow with the chain's length: the state lies on disk, and the checks keep only the
 //! calls that are open.
 
+mod lines;
 mod promises;
 mod replay;
 mod report;

@@ -3,11 +3,12 @@
 //! A replay shows only that the node ran the same ledger. These checks keep books of their own, so
 //! they also catch a ledger that is wrong everywhere.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_types::{Address, Amount, Transaction, TxId};
 
+use super::lines::Lines;
 use super::report::Findings;
 use super::rerun::Reruns;
 use super::{Check, Violation};
@@ -17,17 +18,15 @@ use super::{Check, Violation};
 pub struct Promises {
     supply: Amount,
     locks: BTreeMap<Address, TxId>,
-    /// No line is empty.
-    lines: BTreeMap<Address, VecDeque<TxId>>,
-    waiting: BTreeSet<TxId>,
+    lines: Lines,
     reruns: Reruns,
 }
 
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
-        let (locks, lines, waiting, reruns) = Default::default();
-        Self { supply, locks, lines, waiting, reruns }
+        let (locks, lines, reruns) = Default::default();
+        Self { supply, locks, lines, reruns }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -43,7 +42,7 @@ impl Promises {
         let (mut landed, mut nonces) = (BTreeSet::new(), BTreeSet::new());
         for receipt in &outcome.receipts {
             let Receipt { id, sender, nonce, .. } = *receipt;
-            if receipt.entry != Entry::Updated && !self.waiting.contains(&id) {
+            if receipt.entry != Entry::Updated && !self.lines.holds(id) {
                 let once = nonces.insert((sender, nonce))
                     && !before.nonce_used(sender, nonce)?
                     && after.nonce_used(sender, nonce)?;
@@ -57,10 +56,10 @@ impl Promises {
             let settled = receipt.fee.checked_add(call.refund) == Some(call.prepaid);
             let short = format_args!("the fee and refund of {id} are not what it prepaid");
             found.require(settled || !receipt.ended(), Check::P2, short);
-            self.follow_line(receipt, call.contract, &mut found);
+            self.lines.follow(receipt, [before, after], &mut found)?;
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
-        contracts.extend(self.lines.keys());
+        contracts.extend(self.lines.contracts());
         for &contract in &contracts {
             self.check_books(contract, after, &mut found)?;
             if !landed.contains(&contract) {
@@ -91,24 +90,6 @@ impl Promises {
         self.reruns.states()
     }
 
-    fn follow_line(&mut self, receipt: &Receipt, contract: Address, found: &mut Findings) {
-        let (id, line) = (receipt.id, self.lines.entry(contract).or_default());
-        let ran = receipt.call().is_some_and(|call| call.started.is_some());
-        if receipt.entry == Entry::Included && ran {
-            let in_turn = line.front().is_none_or(|&first| first == id);
-            found.require(in_turn, Check::P3, format_args!("{id} runs before an earlier call"));
-        }
-        if receipt.entry == Entry::Parked {
-            line.push_back(id);
-            self.waiting.insert(id);
-        } else if !matches!(receipt.status, Status::Waiting(_)) && self.waiting.remove(&id) {
-            line.iter().position(|&waiting| waiting == id).and_then(|place| line.remove(place));
-        }
-        if line.is_empty() {
-            self.lines.remove(&contract);
-        }
-    }
-
     fn follow_lock(
         &mut self,
         receipt: &Receipt,
@@ -129,7 +110,7 @@ impl Promises {
 
     fn check_books(&self, contract: Address, after: &State, found: &mut Findings) -> Result<()> {
         let account = after.account(contract)?;
-        let (due, held) = (self.lines.get(&contract).map_or(0, VecDeque::len), account.waiting);
+        let (due, held) = (self.lines.length(contract), account.waiting);
         let dropped = format_args!("{due} calls should wait for {contract}, and {held} do");
         found.require(due as u64 == held, Check::P3, dropped);
         let locked = account.locked_by == self.locks.get(&contract).copied();

@@ -1,22 +1,31 @@
 //! The current rules, as far as they differ from earlier ones.
 
+pub(crate) mod places;
+pub(crate) mod queues;
+pub(crate) mod rates;
+mod release;
+
 use std::collections::BTreeMap;
 
-use marrowgate_types::{Action, Address, Hash, Rules, Transaction};
+use marrowgate_types::{Action, Address, Hash, Params, Transaction};
 
 use crate::block::{Accepted, Block, Rulebook};
 use crate::contracts::Modules;
 use crate::facts::Halt;
 use crate::host::IMPORTS;
-use crate::prepaid::{Pins, Prepaid};
 use crate::terms::Standing;
 use crate::{Result, upgrade};
 
-pub(crate) static RULEBOOK: Rulebook = Rulebook { enter, finish, accept, hold };
-
-fn enter(block: &mut Block) -> Result<()> {
-    upgrade::to_current(&mut block.world, block.ledger.modules())
-}
+pub(crate) static RULEBOOK: Rulebook = Rulebook {
+    effort: rates::of_block,
+    first_run: Params::first_run_units,
+    queue: places::queue,
+    release_ahead: release::ahead,
+    finish,
+    accept,
+    hold: release::hold,
+    refile: |world, contract, _| queues::refile(world, contract, 0),
+};
 
 fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> {
     if let Some(from) = block.parent_time {
@@ -24,7 +33,8 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
         block.world.facts.note_gap(gap, &block.world.charter.params)?;
     }
     put_cancels_first(&mut transactions);
-    block.run_transactions(&transactions)
+    block.apply_all(&transactions)?;
+    release::release(block, block.owed_releases)
 }
 
 /// Moves each cancel to just before the first transaction that has the nonce which it names, if
@@ -61,12 +71,4 @@ pub(crate) fn accept<'a>(
     let code = upgrade::successor(Hash::of(code)).unwrap_or(code);
     let board = modules.board_of(&modules.load(code, &IMPORTS)?)?;
     Ok((code, Some(Standing::new(contract, board, Some(deployer)))))
-}
-
-fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
-    let unit_price = block.world.charter.params.unit_price;
-    let row = block.world.contracts.get(call.contract.0)?;
-    let (code_hash, cancels) = row.map_or((Hash([0; 32]), 0), |it| (it.code.hash, it.cancels()));
-    call.pins = Some(Pins { unit_price, prices: Rules::CURRENT, code_hash, cancels });
-    block.call(call, input)
 }

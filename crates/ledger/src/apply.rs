@@ -1,0 +1,76 @@
+//! Applying a block: begin, which the parent's state alone decides, then apply and seal.
+//!
+//! This is the one place that chooses the rules.
+
+use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
+
+use crate::block::Block;
+use crate::{Fault, Ledger, Outcome, Result, State, rules1, rules2};
+
+/// A block whose continuations and released calls have run. It can be finished with any valid time
+/// and any transactions.
+#[derive(Clone)]
+pub struct Begun {
+    pub(crate) block: Block,
+    continuations: Vec<Continuation>,
+}
+
+impl Begun {
+    /// The steps that a valid block on this parent lists.
+    pub fn continuations(&self) -> &[Continuation] {
+        &self.continuations
+    }
+}
+
+impl std::fmt::Debug for Begun {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Begun block {}", self.block.world.height)
+    }
+}
+
+impl Ledger {
+    /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
+    /// Its time is not known yet, so those calls see the earliest that it may have.
+    pub fn begin_block(&self, parent: &State) -> Result<Begun> {
+        self.begin_under(Rules::CURRENT, parent)
+    }
+
+    /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.
+    pub fn begin_under(&self, rules: Rules, parent: &State) -> Result<Begun> {
+        let (rulebook, world) = match (parent.rules(), rules) {
+            (Rules::FIRST, Rules::FIRST) => (&rules1::RULEBOOK, parent.world()),
+            (_, Rules::CURRENT) => (&rules2::RULEBOOK, parent.current_world()?),
+            _ => return Err(Fault::Corrupt("version of the rules")),
+        };
+        let mut block = Block::after(self, world, rulebook)?;
+        let continuations = block.run_continuations()?;
+        (rulebook.release_ahead)(&mut block)?;
+        // Hashing now takes it off the path from proposal to vote.
+        block.world.commit()?.root();
+        Ok(Begun { block, continuations })
+    }
+
+    /// Applies the transactions, whose signatures, chain id and total
+    /// weight the caller has checked.
+    pub fn finish_block<'a>(
+        &self,
+        begun: &Begun,
+        time: Timestamp,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(State, Outcome)> {
+        let mut block = begun.block.clone();
+        block.world.time = time;
+        (block.rulebook.finish)(&mut block, Vec::from_iter(transactions))?;
+        block.seal()
+    }
+
+    /// Runs a valid block again, under the rules that it names.
+    pub fn run_block<'a>(
+        &self,
+        parent: &State,
+        block: &marrowgate_types::Block,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(State, Outcome)> {
+        self.finish_block(&self.begin_under(block.rules, parent)?, block.time, transactions)
+    }
+}

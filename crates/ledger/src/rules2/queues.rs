@@ -1,0 +1,39 @@
+//! Where a line stands in the queues, which follows from its lock and the first call of each lane.
+
+use marrowgate_types::Address;
+
+use super::rates::{self, RATES};
+use crate::Result;
+use crate::lines::{Lane, Rank, Share, Turn};
+use crate::world::World;
+
+/// Gives a contract's line its turn anew, after it has had `spent` more effort by its share.
+pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result<()> {
+    if world.lines.rows.get(contract.0)?.is_none() {
+        return Ok(());
+    }
+    if let Some(computation) = world.lock(contract)? {
+        return world.lines.set_turn(contract, Turn::Locked { computation });
+    }
+    let loading = RATES.loading * world.contract(contract)?.code.bytes;
+    let mut head = |lane| -> Result<_> {
+        let head = world.lines.calls(contract, lane)?.head()?;
+        Ok(head.map(|(_, it)| {
+            (Rank { arrival: it.call.arrival(), tip: it.call.tip }, it.call.max_units)
+        }))
+    };
+    let (board, plain, long) = (head(Lane::Board)?, head(Lane::Plain)?, head(Lane::Long)?);
+    let served = match world.lines.line(contract)?.turn {
+        Turn::Open { ready: Some((_, share)), .. } => share.served + spent,
+        _ => world.lines.header.count,
+    };
+    let ready = board.or(plain).map(|(next, max_units)| {
+        // A line is as old as its oldest call, whichever runs next.
+        let arrival = plain.map_or(next.arrival, |(plain, _)| plain.arrival.min(next.arrival));
+        let due = served + loading + rates::of_first_run(&world.charter.params, max_units);
+        (Rank { arrival, ..next }, Share { served, due })
+    });
+    // A long call would lock the contract against its board.
+    let claim = long.filter(|_| board.is_none()).map(|(rank, _)| rank);
+    world.lines.set_turn(contract, Turn::Open { ready, claim })
+}

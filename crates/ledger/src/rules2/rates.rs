@@ -1,0 +1,48 @@
+//! What work counts as in a block's effort. The `worst` example holds the figures against a clock.
+
+use marrowgate_types::{Params, Units};
+
+use crate::effort::{Effort, Rates};
+
+pub(crate) static RATES: Rates = Rates {
+    // Code in which the processor can foresee no instruction.
+    instruction: 9,
+    // Writes that go into a deep tree one by one.
+    host: 3,
+    // Memory of which every page is touched.
+    start: 2,
+    // A bucket that is read from a file, checked and decoded.
+    lookup: 9_000,
+    // Transfers among many accounts. Other transactions are weighed to match.
+    handling: 100,
+    // A module of the most awkward shape.
+    loading: 100,
+    // Reading a saved page, and hashing it again.
+    page: 10_000,
+};
+
+/// A call's refund and receipt, and taking it out of a line. A call that never waited counts the
+/// same, so that a line moves as fast as calls run without one.
+const CALL: u64 = 12_000;
+const CALL_PER_INPUT_BYTE: u64 = 8;
+
+/// What a block may take for each of its `ordinary_units`: 1.2 s by default.
+const BLOCK_PER_ORDINARY_UNIT: u64 = 240;
+/// But it may take no more than this for each millisecond of its slot.
+const BLOCK_PER_MS: u64 = 600_000;
+
+/// A chain that lets its continuations take longer than the usual bound lets its calls do so.
+pub(crate) fn of_block(params: &Params) -> Effort {
+    let usual = (BLOCK_PER_ORDINARY_UNIT * params.ordinary_units.0)
+        .min(BLOCK_PER_MS * params.block_time_ms);
+    Effort::new(&RATES, usual.max(RATES.instruction * params.block_units.to_fuel().0))
+}
+
+pub(crate) fn of_call(input: &[u8]) -> u64 {
+    CALL + CALL_PER_INPUT_BYTE * input.len() as u64
+}
+
+/// The most that the instructions of a call's first run can count as.
+pub(crate) fn of_first_run(params: &Params, max_units: Units) -> u64 {
+    RATES.instruction * max_units.min(params.first_run_units()).to_fuel().0
+}

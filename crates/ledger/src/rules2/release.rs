@@ -1,0 +1,167 @@
+//! Which calls run in a block: new ones that need not wait, and those that leave their lines.
+//!
+//! Reserved contracts have their share first. The other lines are served in three orders, each
+//! with the same effort: the oldest call, which bounds every wait by what came before it; the
+//! least effort had, which keeps a short line from waiting for a long one; and the highest tip.
+
+use marrowgate_types::{Address, Hash, Rules};
+
+use super::places::{finds_place, has_open_place, has_own_place};
+use super::queues::refile;
+use super::rates;
+use crate::block::Block;
+use crate::lines::{Lane, Queue, Turn};
+use crate::parked::Parked;
+use crate::prepaid::{Pins, Prepaid, Progress};
+use crate::{Entry, Result, Status, Wait};
+
+/// The effort that a line may use before the next has its turn.
+const TURN: u64 = 1_000_000;
+/// Finding a line, and putting it back in the queues.
+const TURN_CHANGE: u64 = 30_000;
+
+/// Says whether the call began. Otherwise it is long, and its run has left no trace.
+fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
+    block.effort.spend(rates::of_call(input));
+    let Some(execution) = block.first_run(call, input)? else { return Ok(true) };
+    let has_place = finds_place(block, call, granted)?;
+    if has_place {
+        block.make_live(call, execution)?;
+    }
+    Ok(has_place)
+}
+
+pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
+    let (contract, world) = (call.contract, &mut block.world);
+    let row = world.contracts.get(contract.0)?.map(|row| (row.code.hash, row.cancels()));
+    let (code_hash, cancels) = row.unwrap_or((Hash::ZERO, 0));
+    let (unit_price, position) =
+        (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
+    call.pins = Some(Pins { unit_price, prices: Rules::CURRENT, code_hash, cancels, position });
+    // A call to no contract has no line to wait in, and fails at once.
+    let (lane, wait) =
+        if row.is_none() || block.effort.is_on_offer() && !world.would_wait(contract)? {
+            if begin(block, &call, input, false)? {
+                return Ok(());
+            }
+            (Lane::Long, Wait::Place)
+        } else {
+            let board = world.board(contract)?.filter(|board| board.goes_first);
+            let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
+            let wait =
+                world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
+            (if goes_first { Lane::Board } else { Lane::Plain }, wait)
+        };
+    // A call before it runs in its place, so new calls do not slow a moving line.
+    block.owed_releases += u64::from(wait == Wait::Line);
+    block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
+    block.park(Parked { call, input: input.to_vec() }, lane, Turn::UNFILED)?;
+    refile(&mut block.world, contract, 0)
+}
+
+/// Runs the first call of a lane. The caller refiles the line.
+fn run_head(block: &mut Block, contract: Address, lane: Lane) -> Result<()> {
+    let (ticket, parked) = block.head(contract, lane)?;
+    let call = &parked.call;
+    if !begin(block, call, &parked.input, lane == Lane::Long)? {
+        block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
+        block.park(parked, Lane::Long, Turn::UNFILED)?;
+    } else if block.world.lock(contract)?.is_none() {
+        block.world.open_calls.set(call.key(), None);
+    }
+    block.world.lines.remove(contract, ticket).map(drop)
+}
+
+/// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
+/// cannot be cut short, so the line may also run calls for as long as that took.
+fn take_turn(block: &mut Block, contract: Address, length: u64, most: &mut u64) -> Result<()> {
+    let (left, loading) = (block.effort.left(), block.effort.loading());
+    while block.world.lock(contract)?.is_none()
+        && let Some(line) = block.world.lines.line_mut(contract)?
+        && let Some(lane) = line.ready_lane()?
+    {
+        run_head(block, contract, lane)?;
+        *most -= 1;
+        block.owed_releases = block.owed_releases.saturating_sub(1);
+        let length = length + 2 * (block.effort.loading() - loading);
+        if *most == 0 || !block.effort.is_on_offer() || left - block.effort.left() >= length {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Serves the ready lines until the offer is used, or `most` calls have run.
+pub(super) fn release(block: &mut Block, mut most: u64) -> Result<()> {
+    // Each order with the effort that it has had. No line joins one meanwhile.
+    let mut orders = vec![(0, Queue::ByAge), (0, Queue::ByShare), (0, Queue::ByTip)];
+    while most > 0
+        && block.effort.is_on_offer()
+        && let Some(&mut (ref mut had, order)) = orders.iter_mut().min_by_key(|(had, _)| *had)
+    {
+        let lines = &mut block.world.lines;
+        let Some(contract) = lines.first(order, &[])? else {
+            orders.retain(|(_, other)| *other != order);
+            continue;
+        };
+        let by_share = order == Queue::ByShare;
+        if let (true, Turn::Open { ready: Some((_, share)), .. }) =
+            (by_share, lines.line(contract)?.turn)
+        {
+            lines.header.count = lines.header.count.max(share.served);
+        }
+        let left = block.effort.left();
+        take_turn(block, contract, TURN, &mut most)?;
+        block.effort.spend(TURN_CHANGE);
+        let spent = left - block.effort.left();
+        *had += spent;
+        refile(&mut block.world, contract, if by_share { spent } else { 0 })?;
+    }
+    Ok(())
+}
+
+/// Gives each reserved contract an equal part of a quarter of the effort, and one call at least.
+fn serve_reserved(block: &mut Block) -> Result<()> {
+    let mut busy = Vec::new();
+    for &contract in block.world.charter.clone().reservations.iter().flatten() {
+        busy.extend(block.world.lines.rows.get(contract.0)?.map(|_| contract));
+    }
+    let length = block.effort.left() / 4 / busy.len().max(1) as u64;
+    for contract in busy {
+        if let Turn::Open { claim: Some(_), .. } = block.world.lines.line(contract)?.turn {
+            let sender = block.head(contract, Lane::Long)?.1.call.sender;
+            if has_own_place(&mut block.world, contract, sender)? {
+                run_head(block, contract, Lane::Long)?;
+            }
+        }
+        take_turn(block, contract, length, &mut { u64::MAX })?;
+        refile(&mut block.world, contract, 0)?;
+    }
+    Ok(())
+}
+
+/// Offers each open place once, by turns to the highest tip and to the longest wait.
+fn grant_places(block: &mut Block) -> Result<()> {
+    for _ in 0..block.free_places {
+        let Some(contract) = block.world.lines.next_claimant()? else { break };
+        if block.free_places == 0
+            || !block.effort.is_on_offer()
+            || !has_open_place(&mut block.world)?
+        {
+            break;
+        }
+        block.world.lines.header.age_is_next ^= true;
+        run_head(block, contract, Lane::Long)?;
+        refile(&mut block.world, contract, 0)?;
+    }
+    Ok(())
+}
+
+pub(super) fn ahead(block: &mut Block) -> Result<()> {
+    serve_reserved(block)?;
+    block.effort.keep_some_for_calls();
+    block.effort.offer(1, 4);
+    grant_places(block)?;
+    block.effort.offer(2, 3);
+    release(block, u64::MAX)
+}

@@ -1,0 +1,225 @@
+//! Nobody can starve a short call or a reserved payout.
+
+use marrowgate_ledger::sandbox::{Sandbox, call};
+use marrowgate_ledger::{Cause, Entry, Status, Wait};
+use marrowgate_types::{Action, Address, Call, Params, TxId, Units, encode};
+use proptest::prelude::*;
+
+use crate::authority::{seat, with_board};
+use crate::crowd::crowded;
+use crate::puppet::*;
+
+/// Queues a new contract of Bob's, and a call to it that never ends.
+fn spin(chain: &mut Sandbox, max_units: u64, tip: u128) -> TxId {
+    let code = wat::parse_str(r#"(module (func (export "x") (loop (br 0))))"#).unwrap();
+    let deploy = chain.transaction(bob(), Action::Deploy { code, reads: Vec::new() });
+    let contract = Address::of_contract(bob(), deploy.body().nonce);
+    chain.submit(deploy);
+    send(chain, bob(), tipped(capped(call(contract, "x", Vec::new()), max_units), tip))
+}
+
+fn fill_places(chain: &mut Sandbox, tip: u128) {
+    let count = chain.state().params().max_live + 5;
+    let last = (0..count).map(|_| spin(chain, 1 << 40, tip)).last().unwrap();
+    while chain.receipt(last).is_none_or(|it| it.status != Status::Waiting(Wait::Place)) {
+        chain.block();
+    }
+    (0..20).for_each(|_| _ = chain.block());
+}
+
+/// A funded contract whose board is Alice.
+fn treasury(chain: &mut Sandbox) -> Address {
+    puppets(chain, 0, 0);
+    let fund = chain.deploy(alice(), &with_board(0, true), &[]);
+    chain.fund(fund, RICH);
+    seat(chain, fund, &[alice()], 1);
+    fund
+}
+
+/// The blocks from the one that held the call to the one in which it began.
+fn waited(chain: &Sandbox, id: TxId) -> Option<u64> {
+    let call = chain.receipt(id)?.call()?;
+    Some(call.started?.0 - call.held.0)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    /// Each first run of 250 units takes a turn, and a block of 120 ms has 15 or more for the oldest lines.
+    #[test]
+    fn a_short_calls_wait_is_bounded_by_what_came_before_it(
+        before in 120..400u64,
+        later in proptest::collection::vec((0..3u128, prop_oneof![Just(1u64), Just(250), Just(2_000)], any::<bool>()), 1..4),
+    ) {
+        let mut chain = Sandbox::with_params(Params { ordinary_units: Units(500_000), ..crowded() });
+        let contract = puppets(&mut chain, 1, 0)[0];
+        (0..before).for_each(|_| _ = spin(&mut chain, 250, 0));
+        let id = send(&mut chain, alice(), script().on(contract));
+        chain.block();
+        prop_assert_eq!(&chain.receipt(id).unwrap().status, &Status::Waiting(Wait::Line));
+        for _ in 0..=before / 15 {
+            for &(tip, units, in_its_line) in later.iter().cycle().take(100) {
+                match in_its_line {
+                    true => send(&mut chain, bob(), tipped(capped(script().forever().on(contract), units), tip)),
+                    false => spin(&mut chain, units, tip),
+                };
+            }
+            chain.block();
+        }
+        prop_assert_eq!(&chain.receipt(id).unwrap().status, &Status::Succeeded);
+    }
+}
+
+#[test]
+fn a_reserved_payout_starts_within_2_blocks_and_lands_within_900_whatever_strangers_do() {
+    let mut chain = Sandbox::new();
+    let fund = treasury(&mut chain);
+    chain.reserve(&[fund]);
+    fill_places(&mut chain, 1_000);
+    assert_eq!(chain.state().computations().unwrap().len(), 499);
+    let junk = |chain: &mut Sandbox, count, units| {
+        let junk = tipped(capped(script().forever().on(fund), units), 1_000);
+        (0..count).for_each(|_| _ = send(chain, bob(), junk.clone()));
+    };
+    // Long calls that would take its place, and more short ones than ten blocks can run.
+    junk(&mut chain, 5, 1 << 40);
+    junk(&mut chain, 2_000, 2_000);
+    chain.block();
+    (0..500).for_each(|_| _ = spin(&mut chain, 2_000, 1_000));
+    let payout = send(&mut chain, alice(), script().pay_many(1_000, 1).idle(3_000_000).on(fund));
+    chain.block();
+    let held = chain.state().height().0;
+    assert_eq!(chain.wait(payout).status, Status::Succeeded);
+    assert!(waited(&chain, payout) <= Some(2));
+    let blocks = chain.state().height().0 - held;
+    assert!((780..=820).contains(&blocks), "{blocks}");
+}
+
+#[test]
+fn a_reservation_made_while_every_place_is_held_gets_the_first_that_is_free() {
+    let mut chain = Sandbox::with_params(crowded());
+    let fund = treasury(&mut chain);
+    fill_places(&mut chain, 9);
+    chain.reserve(&[fund]);
+    let payout = send(&mut chain, alice(), script().idle(5_000).on(fund));
+    chain.block();
+    assert_eq!(chain.receipt(payout).unwrap().status, Status::Waiting(Wait::Place));
+    let holder = chain.state().computations().unwrap()[0].id;
+    cancel(&mut chain, holder);
+    chain.block();
+    assert!(chain.block().included().eq([payout]));
+}
+
+#[test]
+fn a_call_that_tips_stays_ahead_of_later_ones_that_do_not_outbid_it_until_one_is_topped_up() {
+    let (mut chain, contract) = one_puppet(0);
+    let payout = send(&mut chain, alice(), tipped(script().idle(500_000).on(contract), 1));
+    let rivals: Vec<_> = (0..10).map(|index| spin(&mut chain, 50_000, index % 2)).collect();
+    let leader = |chain: &mut Sandbox| {
+        chain.block();
+        chain.state().computations().unwrap()[0].id
+    };
+    (0..5).for_each(|_| assert_eq!(leader(&mut chain), payout));
+    let nonce = chain.receipt(rivals[0]).unwrap().nonce;
+    let tip = chain.state().leading_tip().unwrap();
+    chain.send(bob(), Action::TopUp { nonce, max_units: Units::ZERO, tip });
+    assert_eq!(leader(&mut chain), rivals[0]);
+}
+
+#[test]
+fn short_calls_pass_those_that_wait_for_a_place_and_those_keep_their_order() {
+    let mut chain = Sandbox::with_params(crowded());
+    let contract = puppets(&mut chain, 1, 0)[0];
+    fill_places(&mut chain, 0);
+    let long = [(); 2].map(|()| send(&mut chain, bob(), script().idle(4_000).on(contract)));
+    for _ in 0..3 {
+        let short = send(&mut chain, alice(), script().on(contract));
+        chain.wait(short);
+        assert!(waited(&chain, short) <= Some(1));
+    }
+    assert!(!chain.state().would_wait(contract).unwrap());
+    let open: Vec<_> = chain.state().open_calls().map(|it| it.unwrap().id).collect();
+    open.into_iter().filter(|id| !long.contains(id)).for_each(|id| _ = cancel(&mut chain, id));
+    let ended = long.map(|id| chain.wait(id).call().unwrap().started);
+    assert!(ended[0] < ended[1]);
+}
+
+#[test]
+fn a_board_goes_first_only_where_the_module_says_so() {
+    for goes_first in [true, false] {
+        let (mut chain, keeper) = one_puppet(0);
+        seat(&mut chain, keeper, &[alice()], 1);
+        let contract = chain.deploy(alice(), &with_board(1, goes_first), &[keeper]);
+        send(&mut chain, bob(), script().idle(5_000).on(contract));
+        let ids =
+            [bob(), alice(), bob(), alice()].map(|it| send(&mut chain, it, script().on(contract)));
+        chain.block();
+        let order = if goes_first { [1, 3, 0, 2] } else { [0, 1, 2, 3] };
+        assert!(chain.block().included().eq(order.map(|index| ids[index])));
+    }
+}
+
+#[test]
+fn a_capped_method_cannot_lock_its_contract_unless_the_deployer_calls_it() {
+    let (mut chain, _) = one_puppet(0);
+    for (declared, cap, locks) in [(0, 2_000, false), (25_000, 25_000, true)] {
+        let caps = encode(&(7u64, 1u8, *b"x", Units(declared), 3u8, *b"run"));
+        let contract = chain.deploy(alice(), &with_section("marrowgate.caps", &caps), &[]);
+        let long = script().idle(30_000).on(contract);
+        let simulated = chain.state().simulate(bob(), &long).unwrap().result.unwrap_err();
+        let refused = chain.call(bob(), long.clone());
+        assert_eq!(*cause(&refused), Cause::OverCap { cap: Units(cap) });
+        assert_eq!((refused.failure(), refused.entry == Entry::Updated), (Some(&simulated), locks));
+        assert_eq!(chain.call(alice(), long).status, Status::Succeeded);
+    }
+}
+
+#[test]
+fn a_line_moves_at_nine_tenths_of_the_rate_that_calls_run_at_without_one() {
+    for work in [script(), script().get(0, b"key").set(b"key", &[0; 200]), script().idle(100)] {
+        let (mut chain, contract) = one_puppet(0);
+        let call: Call = capped(work.on(contract), 250);
+        let mut offer = |count| {
+            (0..count).for_each(|_| _ = send(&mut chain, bob(), call.clone()));
+            (chain.block().included().count(), chain.state().account(contract).unwrap().waiting)
+        };
+        let (mut clean, mut burst) = (1_000, offer(1_000));
+        while burst.1 == 0 {
+            clean = burst.0;
+            burst = offer(clean * 5 / 4);
+        }
+        let mut length = offer(2 * clean).1;
+        for _ in 0..3 {
+            let (_, shorter) = offer(clean * 9 / 10);
+            assert!(shorter < length, "{length} became {shorter} at {clean} a block");
+            length = shorter;
+        }
+    }
+}
+
+#[test]
+fn a_bystander_waits_at_most_a_block_behind_floods_of_slow_calls_and_a_tip_passes_any_number_of_lines()
+ {
+    let mut chain = Sandbox::new();
+    let contracts = puppets(&mut chain, 22, 0);
+    let mut calls = Vec::new();
+    for _ in 0..6 {
+        for &flooded in &contracts[2..] {
+            (0..30).for_each(|_| {
+                _ = send(&mut chain, bob(), capped(script().forever().on(flooded), 2_000))
+            });
+        }
+        calls
+            .extend((0..50).map(|_| {
+                send(&mut chain, alice(), capped(script().idle(30).on(contracts[0]), 50))
+            }));
+        chain.block();
+    }
+    for _ in 0..3 {
+        (0..3_000).for_each(|_| _ = spin(&mut chain, 200, 0));
+        calls.push(send(&mut chain, alice(), tipped(script().idle(200).on(contracts[1]), 1)));
+        chain.block();
+    }
+    chain.block();
+    assert_eq!(calls.iter().map(|&id| waited(&chain, id).unwrap()).max(), Some(1));
+}

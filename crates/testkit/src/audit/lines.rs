@@ -1,0 +1,93 @@
+//! Checks that waiting calls run in their turn, from the receipts alone.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use marrowgate_ledger::{Entry, Receipt, Result, State, Status, Wait};
+use marrowgate_types::{Address, Rules, TxId};
+
+use super::Check;
+use super::report::Findings;
+
+/// The calls of one lane run in the order in which they joined it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Plain,
+    /// They wait for a place, and are passed.
+    Long,
+    /// Their senders may have been on a board that goes first. States exist only between blocks,
+    /// so that is not certain, and their order is not checked.
+    Board,
+}
+
+/// The lines that the receipts so far imply.
+#[derive(Debug, Default)]
+pub(super) struct Lines {
+    /// No lane is empty.
+    lanes: BTreeMap<(Address, Lane), VecDeque<TxId>>,
+    waiting: BTreeMap<TxId, Lane>,
+}
+
+impl Lines {
+    pub(super) fn holds(&self, id: TxId) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
+    pub(super) fn contracts(&self) -> impl Iterator<Item = Address> {
+        self.lanes.keys().map(|&(contract, _)| contract)
+    }
+
+    pub(super) fn length(&self, contract: Address) -> usize {
+        let lanes = self.lanes.range((contract, Lane::Plain)..=(contract, Lane::Board));
+        lanes.map(|(_, lane)| lane.len()).sum()
+    }
+
+    /// Takes a call's receipt from the block between two `states`.
+    pub(super) fn follow(
+        &mut self,
+        receipt: &Receipt,
+        states: [&State; 2],
+        found: &mut Findings,
+    ) -> Result<()> {
+        let (id, Some(call)) = (receipt.id, receipt.call()) else { return Ok(()) };
+        let has_lanes = states[1].rules() > Rules::FIRST;
+        let is_long = has_lanes && receipt.status == Status::Waiting(Wait::Place);
+        let own = self.waiting.get(&id).copied();
+        if own != Some(Lane::Board)
+            && (is_long || receipt.entry == Entry::Included && call.started.is_some())
+        {
+            let lane = self.lanes.get(&(call.contract, own.unwrap_or(Lane::Plain)));
+            let in_turn = lane.is_none_or(|lane| lane[0] == id);
+            found.require(in_turn, Check::P3, format_args!("{id} runs before an earlier call"));
+        }
+        if is_long || !matches!(receipt.status, Status::Waiting(_)) {
+            self.leave(call.contract, id);
+        }
+        if is_long {
+            self.join(call.contract, Lane::Long, id);
+        } else if receipt.entry == Entry::Parked {
+            let mut lane = Lane::Plain;
+            for state in states.into_iter().filter(|_| has_lanes) {
+                let board = state.contract(call.contract)?.and_then(|contract| contract.board);
+                if board.is_some_and(|it| it.goes_first && it.members.contains(&receipt.sender)) {
+                    lane = Lane::Board;
+                }
+            }
+            self.join(call.contract, lane, id);
+        }
+        Ok(())
+    }
+
+    fn join(&mut self, contract: Address, lane: Lane, id: TxId) {
+        self.lanes.entry((contract, lane)).or_default().push_back(id);
+        self.waiting.insert(id, lane);
+    }
+
+    fn leave(&mut self, contract: Address, id: TxId) {
+        let Some(lane) = self.waiting.remove(&id) else { return };
+        let calls = self.lanes.entry((contract, lane)).or_default();
+        calls.iter().position(|&waiting| waiting == id).and_then(|place| calls.remove(place));
+        if calls.is_empty() {
+            self.lanes.remove(&(contract, lane));
+        }
+    }
+}

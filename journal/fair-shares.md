@@ -1,0 +1,52 @@
+# Fair shares: bounds that a stranger cannot raise
+
+[docs/ledger.md](../docs/ledger.md#waiting) has the rules. `crates/ledger/tests/ledger/fairness.rs` holds each of them.
+
+## The problem
+
+Live computations were safe from starvation, and nothing around them was. With the default genesis and the rules of the first release:
+
+| A stranger | Did |
+| --- | --- |
+| made new lines just past the cursor that went round by address | kept a withdrawal waiting for 1,000 blocks, at 0.09 coin a block |
+| held all 500 places | kept any dividend from starting, at 0.01 coin a block |
+| tipped 1 | turned a payout's 54 s into 11.5 hours |
+| put a long call at the head of a line while no place was free | stopped every short call behind it |
+
+One burst could also leave a line that never shrank, because a released call counted 16 µs more than a new one.
+
+## Serving lines
+
+| Order | Fails because |
+| --- | --- |
+| round and round, new lines at the back | a call with k before it waits k rounds, and later lines make the rounds longer |
+| oldest first alone | bounded, but once a bystander has been parked its later calls queue behind all of a flood's backlog, which only grows |
+| least effort had alone | new lines always have had none, so a stream of them passes for ever |
+| highest tip alone | a tip of 1 starves everyone who offers none |
+
+Each gives one thing that the others cannot, so the three share the effort equally, by what each has really spent. That replaced turns measured by
+the mean loading of earlier turns: a line that loads a large module has simply had more, and waits longer for its next turn.
+
+A line's place by share includes what its next call may take. Without that, lines that hold one dear call each would all start level with a cheap one.
+
+The cost: a cheap line beside twelve older lines of large modules ran 707 calls a block, where equal turns gave it 1,470.
+
+## Equal tips
+
+"Ten untipped jobs after a payout" is cured by ordering equals by age. But then one endless call that offers nothing would hold back every later small one,
+and [least left first](scheduling.md) had a median lock of 12 blocks against 1,800. So age decides among equal tips above zero, least left among those that
+offer nothing, and a payout that is not reserved tips at least 1.
+
+## A longer first run
+
+250 units is 125 µs, so a payment to 20 people took a lock and a place. A first run now has 2,000, which is also what a capped method may use.
+
+A run that finds no place is discarded. Charging for it at once would make a fee depend on the load. A call that runs later pays for at least as much then,
+so only one that is cancelled while it waits is charged for it.
+
+The slowest first run now counts 9 ms, so a block starts about 130 computations that do nothing but compute, where it started 500.
+
+## Reservations end nobody's call
+
+A reservation that is made while all 500 places are held could have had a 501st, which the default budget has room for. Tighter parameters have not,
+and then the guaranteed step would fail. It gets the next free place instead.
