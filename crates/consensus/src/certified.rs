@@ -63,10 +63,17 @@ impl Certified {
         }
     }
 
-    pub(crate) fn add(&mut self, committee: &Committee, certificate: &Arc<Certificate>) {
+    /// In a thin committee a confirm certificate is an anchor only if it is known to be `backed`.
+    pub(crate) fn add(
+        &mut self,
+        committee: &Committee,
+        certificate: &Arc<Certificate>,
+        backed: bool,
+    ) {
         if certificate.phase >= Phase::Confirm {
             raise(&mut self.confirmed, certificate);
-            if certificate.signatures.len() >= committee.final_quorum() {
+            let counts = backed || !committee.is_thin() || certificate.phase == Phase::Finalize;
+            if counts && certificate.signatures.len() >= committee.final_quorum() {
                 raise(&mut self.anchor, certificate);
                 // Rule 5: a final quorum of finalize votes makes the block final.
                 if certificate.phase == Phase::Finalize {

@@ -26,6 +26,9 @@ pub struct Config {
     pub record: Option<Record>,
     /// Randomness that no earlier start has used.
     pub challenge: [u8; 32],
+    /// Whether the operator vouches for the disk where too few producers can. What the disk has
+    /// forgotten may then be lost, even if it was final.
+    pub trust_disk: bool,
 }
 
 /// How a producer signs.
@@ -130,6 +133,8 @@ pub enum Action {
     Final(Arc<Certificate>),
     /// Keep the first proof that a producer voted twice.
     DoubleVote(DoubleVote),
+    /// Tell the operator that this producer goes on from this block on their word alone.
+    Trusted(BlockRef),
     /// Tell the operator that this producer has stopped voting.
     Halt(OwnKeyInUse),
 }
@@ -145,6 +150,32 @@ pub enum Standing {
     Voting,
     /// Its key votes elsewhere, so it only follows.
     Halted,
+}
+
+/// What doubts about the producers' disks are holding up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Hindrance {
+    #[error(
+        "the chain has stopped: {restored} of {producers} producers run on restored, copied or \
+         empty disks, which leaves too few to vouch for it. Put back their own disks, or start \
+         every producer that you can and then restart the restored ones with --trust-disk. Blocks \
+         that no running producer holds are then lost, even final ones"
+    )]
+    TooManyRestored { restored: usize, producers: usize },
+    #[error(
+        "this producer's disk is restored, copied or empty, so it does not vote until {needed} \
+         producers with sound disks vouch for the chain, and {answered} have. Start the others. If \
+         they are gone for good, restart this one with --trust-disk. Blocks that only they hold \
+         are then lost, even final ones"
+    )]
+    TooFewWitnesses { answered: usize, needed: usize },
+    #[error(
+        "this producer has restarted, and helps to make blocks final only once {needed} others \
+         have shown that its disk is not an old one; {answered} have. Start the others. If they are \
+         gone for good and this disk was not restored, restart this one with --trust-disk"
+    )]
+    Unsure { answered: usize, needed: usize },
 }
 
 /// Evidence that another process votes with this producer's key.

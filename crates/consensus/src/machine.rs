@@ -7,6 +7,7 @@
 mod inbound;
 mod leading;
 mod outbound;
+mod recovering;
 mod rounds;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use crate::{
 #[derive(Debug, Clone, Default)]
 struct Unsent {
     votes: Vec<Vote>,
+    backs: Option<BlockRef>,
     ask: Option<Ask>,
 }
 
@@ -40,6 +42,7 @@ struct Due {
     pull: Ms,
     challenge: Ms,
     fetch: Ms,
+    overrule: Option<Ms>,
 }
 
 /// One producer's part in consensus.
@@ -84,7 +87,8 @@ pub struct Consensus {
 impl Consensus {
     /// Starts a producer. It votes only after enough others have answered its challenge.
     pub fn new(config: Config, now: Timestamp) -> Self {
-        let Config { committee, params, genesis, me, signer, record, challenge } = config;
+        let Config { committee, params, genesis, me, signer, record, challenge, trust_disk } =
+            config;
         let record = record.unwrap_or_else(Record::lost);
         let timing = Timing::new(&params);
         let mut machine = Self {
@@ -95,7 +99,7 @@ impl Consensus {
             record: record.clone(),
             unsaved: None,
             saving: None,
-            restart: Restart::new(&committee, &record, challenge),
+            restart: Restart::new(&committee, &record, challenge, trust_disk),
             tally: Tally::new(committee.size()),
             certified: Certified::new(genesis),
             proposals: BTreeMap::new(),
@@ -113,15 +117,20 @@ impl Consensus {
             committee,
         };
         machine.add_votes(record.last_vote);
-        machine.add_certificates(record.soft_lock.iter().chain(&record.hard_lock));
+        machine.add_certificates(&record.soft_lock);
+        machine.add_anchor(&record.hard_lock);
         machine.add_entry(&record.entry);
         machine
     }
 
     /// Reports that the record of the last [`Action::Save`] is synced.
     pub fn saved(&mut self) {
-        let Unsent { votes, ask } = self.saving.take().expect("a save was under way");
+        let Unsent { votes, backs, ask } = self.saving.take().expect("a save was under way");
         if self.standing() == Standing::Voting {
+            if backs.is_some() {
+                self.peers[self.me].backs = backs;
+                self.announce_backing();
+            }
             self.actions.extend(votes.iter().map(|&vote| Action::Broadcast(Message::Vote(vote))));
             self.add_votes(votes);
         }
@@ -135,11 +144,10 @@ impl Consensus {
     pub fn poll(&mut self, now: Timestamp, chain: &impl Chain) -> Vec<Action> {
         self.clock.set(now);
         self.wake_at = self.clock.ms + self.timing.slot_ms;
+        self.count_backing();
         self.certified.review(chain, &self.record.soft_lock);
         let tip = chain.holding(self.next_parent().hash);
-        if matches!(tip, Holding::Held { .. }) && self.restart.finish(&mut self.record) {
-            self.unsaved.get_or_insert_default();
-        }
+        self.end_recovery(tip);
         self.assess_readiness(tip);
         self.enter_if_asked();
         self.announce();
@@ -162,12 +170,17 @@ impl Consensus {
 
     /// How far this producer has got since it started.
     pub fn standing(&self) -> Standing {
-        self.restart.standing()
+        self.restart.standing(&self.record)
     }
 
     /// The round that it has entered.
     pub fn round(&self) -> Round {
         self.pacing.round
+    }
+
+    /// The last vote that it has sent.
+    pub fn last_vote(&self) -> Option<Vote> {
+        self.sent_votes().next()
     }
 
     /// The block that the next proposal will probably extend, as of the last poll.
@@ -203,6 +216,9 @@ impl Consensus {
         let readiness = match (self.standing(), tip) {
             (Standing::Voting, Holding::Missing) => Readiness::CatchingUp,
             (Standing::Voting, _) => Readiness::Ready,
+            _ if self.record.behind && self.restart.hindrance(&self.record).is_some() => {
+                Readiness::Forgetful
+            }
             _ => Readiness::Restarting,
         };
         if std::mem::replace(&mut self.peers[self.me].readiness, readiness) != readiness {
@@ -242,7 +258,10 @@ impl Consensus {
             let vote = self.signer.vote(self.committee.chain(), phase, block, self.me);
             allowed.lock(&mut self.record);
             self.record.last_vote = Some(vote);
-            self.unsaved.get_or_insert_default().votes.push(vote);
+            let backs = self.backs(phase).then_some(block);
+            let unsent = self.unsaved.get_or_insert_default();
+            unsent.votes.push(vote);
+            unsent.backs = backs.or(unsent.backs);
             if block.round == self.round() {
                 self.progress();
             }

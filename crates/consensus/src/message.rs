@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    BadCertificate, Block, Certificate, Claim, Committee, Phase, ProducerId, Round, Vote,
+    BadCertificate, Block, BlockRef, Certificate, Claim, Committee, Phase, ProducerId, Round, Vote,
 };
 
 use crate::{Ask, DoubleVote, Entry};
@@ -44,6 +44,10 @@ pub enum Message {
     Forgotten([u8; 32]),
     /// Somebody voted twice.
     DoubleVote(Arc<DoubleVote>),
+    /// In a thin committee: the sender was sure of its past when it confirmed this block.
+    Backing(BlockRef),
+    /// In a thin committee, with the reply to a pull: a final quorum has backed this block.
+    Anchor(Arc<Certificate>),
 }
 
 /// A leader's block, with the certificates that justify its parent.
@@ -87,9 +91,13 @@ impl Summary {
     }
 }
 
-/// What a producer is fit to do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// What a producer is fit to do, from the least up.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Readiness {
+    /// It may have forgotten votes, and needs witnesses.
+    Forgetful,
     /// It may not vote yet.
     Restarting,
     /// It may vote, but lacks the block that comes next in line to be extended.
@@ -184,7 +192,8 @@ impl Message {
                 check.votes([&proof.first, &proof.second])?;
             }
             Self::DoubleVote(_) => return Err(BadMessage::NotADoubleVote),
-            Self::Pull(_) | Self::Challenge(_) | Self::Forgotten(_) => {}
+            Self::Anchor(anchor) => check.anchor(Some(anchor))?,
+            Self::Pull(_) | Self::Challenge(_) | Self::Forgotten(_) | Self::Backing(_) => {}
         }
         Ok(check.claims)
     }

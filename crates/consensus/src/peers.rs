@@ -4,7 +4,7 @@
 //! call* marks those who did not as *silent*, all at once, until they are heard again. So finding
 //! dead leaders costs no messages while the chain is healthy.
 
-use marrowgate_types::{ProducerId, Round};
+use marrowgate_types::{BlockRef, ProducerId, Round};
 
 use crate::pacing::Ms;
 use crate::{Ask, Readiness, Summary};
@@ -16,6 +16,7 @@ pub(crate) enum Reply {
     Proposal,
     Proofs,
     Answer,
+    Anchor,
 }
 
 #[derive(Debug, Clone)]
@@ -26,7 +27,9 @@ pub(crate) struct Peer {
     /// What it claims it can prove.
     pub(crate) summary: Summary,
     pub(crate) ask: Option<Ask>,
-    next_reply_at: [Ms; 4],
+    /// The last block that it backs, in a thin committee.
+    pub(crate) backs: Option<BlockRef>,
+    next_reply_at: [Ms; 5],
 }
 
 impl Peer {
@@ -35,7 +38,7 @@ impl Peer {
     }
 
     pub(crate) fn can_vote(&self) -> bool {
-        !self.silent && self.readiness != Readiness::Restarting
+        !self.silent && self.readiness > Readiness::Restarting
     }
 
     /// Whether to send `reply` now. Each kind goes out at most once in `gap`.
@@ -67,7 +70,8 @@ impl Peers {
             readiness: Readiness::Ready,
             summary: Summary::default(),
             ask: None,
-            next_reply_at: [0; 4],
+            backs: None,
+            next_reply_at: [0; 5],
         };
         Self { me, peers: vec![peer; producers], roll_call: None, last_pulled: me }
     }

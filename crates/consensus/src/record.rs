@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Certificate, Phase, Round, Vote};
+use marrowgate_types::{BlockRef, Certificate, Phase, Round, Vote};
 
 use crate::Entry;
 
@@ -67,6 +67,28 @@ impl Record {
     /// The last vote that the producer cast, as far as this record knows.
     pub fn last_vote(&self) -> Option<&Vote> {
         self.last_vote.as_ref()
+    }
+
+    /// The same record on a disk that is known to be a copy, so that later votes may be missing.
+    #[must_use]
+    pub fn copied(self) -> Self {
+        Self { behind: true, ..self }
+    }
+
+    /// The same record without whatever names a block that the disk has `lost`. A copy that was
+    /// taken file by file can be locked on a block that nobody holds, and would wait for ever.
+    /// This breaks promises, so it is only for a disk that the operator vouches for.
+    #[must_use]
+    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool) -> Self {
+        self.soft_lock.take_if(|lock| lost(&lock.block));
+        self.hard_lock.take_if(|lock| lost(&lock.block));
+        if let Some(vote) = self.last_vote.take_if(|vote| lost(&vote.block)) {
+            self.floor = self.floor.max(vote.block.round);
+        }
+        if matches!(&self.entry, Entry::Certified(proof) if lost(&proof.block)) {
+            self.entry = Entry::Genesis;
+        }
+        self
     }
 
     pub(crate) fn lost() -> Self {

@@ -1,14 +1,17 @@
 //! The restart rule: when a producer that has just started may vote.
 //!
-//! An old disk looks like a good one, so every start challenges the others. A producer with a
-//! record votes once the answers make a majority with itself. One whose record is lost, or is shown
-//! to be *behind* by a vote of its own, needs *witnesses*: enough others to overlap every majority
-//! that it could have been part of.
+//! An old disk can look like a good one, so every start challenges the others. A producer with a
+//! record votes once the answers make a majority with itself. One whose record is lost, is a copy,
+//! or is shown to be *behind* by a vote of its own must *recover* first. That needs *witnesses*:
+//! enough others to overlap every majority that it could have been part of.
 //!
 //! - Their first answers fix the *horizon*, one round past any that they had entered or asked for.
 //!   It cannot have entered a later round without one of them, so it cast no vote above that.
 //! - Their answers after voting above the horizon carry their locks. They can add no vote to its
 //!   forgotten ones any more, so those locks cover every certificate that it helped to make.
+//!
+//! In a [thin](Committee::is_thin) committee every producer recovers after every start. One whose
+//! record looks good votes meanwhile, but is not *sure* of its past, and backs no anchor.
 
 use std::collections::BTreeSet;
 
@@ -16,18 +19,20 @@ use marrowgate_types::{Committee, ProducerId, Round, Vote};
 
 use crate::entry::furthest;
 use crate::record::raise;
-use crate::{Answer, Record, Standing};
+use crate::{Answer, Hindrance, Record, Standing};
 
 #[derive(Debug, Clone)]
 enum State {
-    /// The record has not been shown to be behind.
+    /// The record is taken to hold every vote.
     Trusting,
-    /// The record is behind, and the horizon is at least this.
+    /// It is recovering, and the horizon is at least this.
     Bounding(Round),
     /// Waiting for witnesses to vote above the horizon.
     Waiting(Round),
     /// It has recovered in this run, from this horizon.
     Recovered(Round),
+    /// It has given up recovering, on its operator's word.
+    Overruled,
     Halted,
 }
 
@@ -37,47 +42,76 @@ pub(crate) struct Restart {
     state: State,
     /// Who has given the answer that the state needs.
     answered: BTreeSet<ProducerId>,
-    /// Who has said that it cannot answer.
-    excused: BTreeSet<ProducerId>,
+    /// Who has given any answer.
+    greeted: BTreeSet<ProducerId>,
+    /// Who has answered, or said that it cannot.
+    replied: BTreeSet<ProducerId>,
+    trust_disk: bool,
     producers: usize,
     majority: usize,
     witnesses: usize,
 }
 
 impl Restart {
-    pub(crate) fn new(committee: &Committee, record: &Record, challenge: [u8; 32]) -> Self {
-        let state = if record.behind { State::Bounding(record.floor) } else { State::Trusting };
-        let majority = committee.majority();
-        let producers = committee.size();
-        let witnesses = producers - majority + 1;
-        let (answered, excused) = Default::default();
-        Self { challenge, state, answered, excused, producers, majority, witnesses }
+    pub(crate) fn new(
+        committee: &Committee,
+        record: &Record,
+        challenge: [u8; 32],
+        trust_disk: bool,
+    ) -> Self {
+        let recovers = record.behind || committee.is_thin() && !trust_disk;
+        let (producers, majority) = (committee.size(), committee.majority());
+        Self {
+            challenge,
+            state: if recovers { State::Bounding(record.floor) } else { State::Trusting },
+            answered: BTreeSet::new(),
+            greeted: BTreeSet::new(),
+            replied: BTreeSet::new(),
+            trust_disk,
+            producers,
+            majority,
+            witnesses: producers - majority + 1,
+        }
     }
 
     /// A majority with itself, or else all who can answer: of two producers, one that restarts
     /// while the other recovers would otherwise wait for it for ever, and be waited for in turn.
     fn has_enough_answers(&self) -> bool {
-        self.answered.len() + 1 >= self.majority
-            || self.answered.union(&self.excused).count() + 1 == self.producers
+        self.greeted.len() + 1 >= self.majority || self.replied.len() + 1 == self.producers
     }
 
     pub(crate) fn excuse(&mut self, peer: ProducerId, challenge: [u8; 32]) {
         if challenge == self.challenge {
-            self.excused.insert(peer);
+            self.replied.insert(peer);
         }
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self, record: &Record) -> Standing {
         match self.state {
-            State::Trusting if self.has_enough_answers() => Standing::Voting,
-            State::Trusting | State::Bounding(_) => Standing::Challenging,
-            State::Waiting(_) => Standing::Recovering,
-            State::Recovered(_) => Standing::Voting,
             State::Halted => Standing::Halted,
+            State::Recovered(_) | State::Overruled => Standing::Voting,
+            State::Waiting(_) if record.behind => Standing::Recovering,
+            _ if !record.behind && self.has_enough_answers() => Standing::Voting,
+            _ => Standing::Challenging,
         }
     }
 
-    /// The round that the others must vote above before this producer may.
+    /// Whether it has no recovery ahead of it.
+    pub(crate) fn is_sure(&self) -> bool {
+        matches!(self.state, State::Trusting | State::Recovered(_) | State::Overruled)
+    }
+
+    /// The answers that its recovery still waits for, if any.
+    pub(crate) fn hindrance(&self, record: &Record) -> Option<Hindrance> {
+        let (answered, needed) = (self.answered.len(), self.witnesses);
+        let waits = matches!(self.state, State::Bounding(_) | State::Waiting(_));
+        (waits && answered < needed).then_some(match record.behind {
+            true => Hindrance::TooFewWitnesses { answered, needed },
+            false => Hindrance::Unsure { answered, needed },
+        })
+    }
+
+    /// The round that the others must vote above before this producer has recovered.
     pub(crate) fn horizon(&self) -> Option<Round> {
         if let State::Waiting(horizon) = self.state { Some(horizon) } else { None }
     }
@@ -87,7 +121,7 @@ impl Restart {
     pub(crate) fn wants_answer(&self, peer: ProducerId, voted: impl FnOnce() -> Round) -> bool {
         !self.answered.contains(&peer)
             && match self.state {
-                State::Trusting | State::Bounding(_) => true,
+                State::Trusting | State::Bounding(_) | State::Overruled => true,
                 State::Waiting(horizon) => voted() > horizon,
                 State::Recovered(_) | State::Halted => false,
             }
@@ -105,7 +139,9 @@ impl Restart {
         if !self.wants_answer(from, || vote.map_or(Round::ZERO, |vote| vote.block.round)) {
             return;
         }
-        self.answered.insert(from);
+        for set in [&mut self.answered, &mut self.greeted, &mut self.replied] {
+            set.insert(from);
+        }
         for lock in answer.soft_lock.iter().chain(&answer.hard_lock) {
             raise(&mut record.soft_lock, lock);
         }
@@ -124,7 +160,7 @@ impl Restart {
             }
             // It has forgotten its own asks too, and will be a witness for others.
             State::Waiting(_) => record.reach = record.reach.max(reach),
-            State::Trusting | State::Recovered(_) | State::Halted => {}
+            State::Trusting | State::Recovered(_) | State::Overruled | State::Halted => {}
         }
     }
 
@@ -137,12 +173,26 @@ impl Restart {
         true
     }
 
+    /// Whether it lacks witnesses, may do without them, and has heard from a majority.
+    pub(crate) fn may_overrule(&self) -> bool {
+        let lacks_witnesses = matches!(self.state, State::Bounding(_));
+        self.trust_disk && lacks_witnesses && self.replied.len() + 1 >= self.majority
+    }
+
+    /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.
+    pub(crate) fn overrule(&mut self, round: Round, record: &mut Record) {
+        if let State::Bounding(horizon) = self.state {
+            (record.floor, record.behind) = (horizon.max(round), false);
+            self.state = State::Overruled;
+        }
+    }
+
     /// Takes note of a vote by this producer's key that the record does not account for. Up to the
     /// horizon it is a forgotten vote. Above it, another process must be using the key.
     pub(crate) fn unaccounted(&mut self, vote: &Vote, record: &mut Record) {
         let round = vote.block.round;
         match self.state {
-            State::Trusting => {
+            State::Trusting | State::Bounding(_) | State::Waiting(_) if !record.behind => {
                 record.behind = true;
                 self.state = State::Bounding(round.max(record.floor));
                 self.answered.clear();
@@ -151,7 +201,8 @@ impl Restart {
             State::Waiting(horizon) | State::Recovered(horizon) if round > horizon => {
                 self.state = State::Halted;
             }
-            State::Waiting(_) | State::Recovered(_) | State::Halted => {}
+            State::Overruled => record.floor = record.floor.max(round),
+            State::Trusting | State::Waiting(_) | State::Recovered(_) | State::Halted => {}
         }
     }
 }

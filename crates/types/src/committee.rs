@@ -67,4 +67,9 @@ impl Committee {
     pub fn final_quorum(&self) -> usize {
         self.final_quorum
     }
+
+    /// Whether two final quorums of several producers may have just one in common, as with 2 of 3.
+    pub fn is_thin(&self) -> bool {
+        self.size() > 1 && 2 * self.final_quorum == self.size() + 1
+    }
 }

@@ -43,6 +43,11 @@ impl Consensus {
             Message::Answer(answer) => self.on_answer(from, &answer),
             Message::Forgotten(challenge) => self.restart.excuse(from, challenge),
             Message::DoubleVote(proof) => self.add_double_vote(&proof),
+            Message::Backing(block) => {
+                let backs = &mut self.peers[from].backs;
+                *backs = (*backs).max(Some(block));
+            }
+            Message::Anchor(anchor) => self.add_anchor([&anchor]),
         }
     }
 
@@ -72,6 +77,14 @@ impl Consensus {
         }
     }
 
+    /// Takes a certificate that a producer names as an anchor.
+    pub(super) fn add_anchor<'a>(&mut self, anchor: impl IntoIterator<Item = &'a Arc<Certificate>>) {
+        for anchor in anchor {
+            self.add_certificates([anchor]);
+            self.certified.add(&self.committee, anchor, true);
+        }
+    }
+
     pub(super) fn add_entry(&mut self, entry: &Entry) {
         match entry {
             Entry::Certified(certificate) => self.add_certificates([certificate]),
@@ -96,7 +109,7 @@ impl Consensus {
     }
 
     fn adopt(&mut self, certificate: Arc<Certificate>) {
-        self.certified.add(&self.committee, &certificate);
+        self.certified.add(&self.committee, &certificate, false);
         self.enter(Entry::Certified(certificate));
     }
 
@@ -126,7 +139,8 @@ impl Consensus {
 
     pub(super) fn add_proposal(&mut self, from: ProducerId, proposal: &Proposal) {
         let Proposal { block, anchor, parent, entry } = proposal;
-        self.add_certificates(anchor.iter().chain(parent));
+        self.add_anchor(anchor);
+        self.add_certificates(parent);
         entry.iter().for_each(|entry| self.add_entry(entry));
 
         let anchor = self.certified.block(anchor);
@@ -176,6 +190,10 @@ impl Consensus {
         if entry.is_some() || !certificates.is_empty() {
             self.reply(from, Reply::Proofs, |_| Message::Proofs { entry, certificates });
         }
+        let anchor = self.certified.anchor.clone().filter(|it| it.block.round > summary.anchor);
+        if let Some(anchor) = anchor.filter(|_| self.committee.is_thin()) {
+            self.reply(from, Reply::Anchor, |_| Message::Anchor(anchor));
+        }
     }
 
     fn on_challenge(&mut self, from: ProducerId, challenge: [u8; 32]) {
@@ -191,7 +209,7 @@ impl Consensus {
                 soft_lock: this.record.soft_lock.clone(),
                 hard_lock: this.record.hard_lock.clone(),
                 certificates: this.certified.news_for(&Summary::default()),
-                my_vote: this.sent_votes().next(),
+                my_vote: this.last_vote(),
                 your_vote: this.tally.latest(from).next(),
             }))
         });
@@ -200,8 +218,8 @@ impl Consensus {
     fn on_answer(&mut self, from: ProducerId, answer: &Answer) {
         // The evidence comes first, since it may change what the answer is needed for.
         self.add_votes(answer.your_vote.into_iter().chain(answer.my_vote));
-        let locks = answer.soft_lock.iter().chain(&answer.hard_lock);
-        self.add_certificates(locks.chain(&answer.certificates));
+        self.add_anchor(&answer.hard_lock);
+        self.add_certificates(answer.soft_lock.iter().chain(&answer.certificates));
         self.add_entry(&answer.entry);
         if answer.challenge == self.restart.challenge {
             self.restart.answered(&self.committee, from, answer, &mut self.record);

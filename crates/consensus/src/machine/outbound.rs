@@ -45,6 +45,7 @@ impl Consensus {
             return;
         }
         self.status_changed = false;
+        self.announce_backing();
         self.actions.push(Action::Broadcast(self.status()));
         // A round that has timed out may stay so for as long as a partition lasts.
         let beats = if self.pacing.stage == Stage::TimedOut { 2 } else { 1 };

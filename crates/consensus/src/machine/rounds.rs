@@ -84,6 +84,7 @@ impl Consensus {
             _ if self.standing() == Standing::Halted => return None,
             Stage::TimedOut if !informed => return Some(round.next()),
             Stage::TimedOut => self.pacing.stride(self.committee.size()),
+            _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,
             _ if can_lead(&round) || self.proposals.contains_key(&round) => return None,
             // While the others are still starting, the first that can lead may be far ahead.
             _ if !self.majority_can_lead() => return None,
@@ -100,10 +101,20 @@ impl Consensus {
         let needed = !self.majority_can_lead();
         let others = self.peers.asks(self.round()).filter(|ask| {
             let readiness = self.peers[ask.asker].readiness;
-            needed && ask.asker != self.me && readiness == Readiness::Restarting
+            needed && ask.asker != self.me && readiness <= Readiness::Restarting
         });
-        let own = self.restart.horizon().map(Round::next);
-        others.map(|ask| ask.to).chain(own).max().unwrap_or_default()
+        others.map(|ask| ask.to).fold(self.own_round_for_recovery(), Round::max)
+    }
+
+    /// The first round in which this producer's votes can count in full.
+    fn own_round_for_recovery(&self) -> Round {
+        self.restart.horizon().unwrap_or(self.record.floor).next()
+    }
+
+    /// Whether this producer votes, and waiting out a round would only put off final blocks. If a
+    /// majority is in that place, as after a power cut, they skip ahead together between slots.
+    fn is_kept_waiting(&self) -> bool {
+        self.standing() == Standing::Voting && !self.proposals.contains_key(&self.round())
     }
 
     fn majority_can_lead(&self) -> bool {
@@ -122,6 +133,8 @@ impl Consensus {
         if confirmed.height.0 >= finalized.height.0 + FINALITY_LAG_BLOCKS
             && confirmed.height.0.is_multiple_of(FINALITY_LAG_BLOCKS)
             && self.finality_is_possible()
+            // Where a majority is a final quorum, nobody slower is needed.
+            && !self.committee.is_thin()
         {
             self.pacing.await_finality(confirmed.round);
         }

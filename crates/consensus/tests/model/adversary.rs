@@ -12,6 +12,8 @@ use crate::producer::{Input, Output, World};
 pub(crate) struct Adversary {
     /// Every certificate that it can make, at each quorum that means something.
     pub(crate) certificates: Vec<Arc<Certificate>>,
+    /// The blocks that it can show to be anchors.
+    anchors: BTreeSet<BlockRef>,
     /// A proof for each round that can be opened without showing a block.
     asked: BTreeMap<Round, Entry>,
     proposals: Vec<Arc<Proposal>>,
@@ -30,12 +32,14 @@ impl Adversary {
             signers.get(..quorum).map(|chosen| chosen.iter().copied().collect::<BTreeSet<_>>())
         };
         let mut votes = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut backers = BTreeMap::<_, usize>::new();
         let (mut asks, mut proposals) = (Vec::new(), Vec::new());
         for output in held {
             match output {
                 Output::Vote(vote) => {
                     votes.entry((vote.block, vote.phase)).or_default().insert(vote.voter);
                 }
+                Output::Backing(_, block) => *backers.entry(*block).or_default() += 1,
                 Output::Ask(ask) => asks.push(*ask),
                 Output::Proposal(proposal) => proposals.push(proposal.clone()),
             }
@@ -54,6 +58,14 @@ impl Adversary {
             }
         }
 
+        let backed = |block| backers.get(block).is_some_and(|&it| it >= committee.final_quorum());
+        let anchors = (certificates.iter())
+            .filter(|it| it.phase == Phase::Confirm)
+            .filter(|it| it.signatures.len() >= committee.final_quorum())
+            .filter(|it| !committee.is_thin() || backed(&it.block))
+            .map(|it| it.block)
+            .collect();
+
         let mut asked = BTreeMap::from([(Round(1), Entry::Genesis)]);
         for &Ask { from, to, .. } in &asks {
             let allows = |ask: &&Ask| ask.from == from && ask.to >= to;
@@ -71,7 +83,7 @@ impl Adversary {
                 asked.insert(to, Entry::Asked(Arc::new(committee.ids().map(ask).collect())));
             }
         }
-        Self { certificates, asked, proposals, target }
+        Self { certificates, anchors, asked, proposals, target }
     }
 
     /// Every step that it can make its target take, apart from those of a restart.
@@ -83,7 +95,9 @@ impl Adversary {
         let certified = self.certificates.iter().cloned().map(Entry::Certified);
         let entries: Vec<_> = self.asked.values().cloned().chain(certified).collect();
 
-        let mut steps = Vec::new();
+        let show = |anchor: &Arc<Certificate>| Input::Receive(other, Message::Anchor(anchor.clone()));
+        let anchors = self.anchors(world).filter(|_| committee.is_thin());
+        let mut steps: Vec<_> = anchors.map(|anchor| vec![show(&anchor)]).collect();
         let mut proposals = self.proposals.clone();
         for entry in &entries {
             let (round, enter) = (entry.round(), proofs(Some(entry.clone()), Vec::new()));
@@ -97,8 +111,8 @@ impl Adversary {
             }
             for (anchor, parent) in self.justifications(world, round) {
                 if leader == self.target {
-                    let known = anchor.into_iter().chain(parent).collect();
-                    steps.push(vec![proofs(Some(entry.clone()), known)]);
+                    let known = proofs(Some(entry.clone()), parent.into_iter().collect());
+                    steps.push(anchor.iter().map(show).chain([known]).collect());
                 } else if world.bounds.liars.contains(&leader.0) {
                     let on = parent.as_ref().or(anchor.as_ref());
                     let on = on.map_or(world.setup.genesis, |proof| proof.block);
@@ -118,19 +132,24 @@ impl Adversary {
         steps
     }
 
+    fn anchors(&self, world: &World) -> impl Iterator<Item = Arc<Certificate>> + use<'_> {
+        let quorum = world.setup.committee.final_quorum();
+        (self.certificates.iter())
+            .filter(move |it| it.phase == Phase::Confirm && it.signatures.len() >= quorum)
+            .filter(|it| self.anchors.contains(&it.block))
+            .cloned()
+    }
+
     /// Every anchor from before `round`, alone and with every prepared block between the two.
     fn justifications(&self, world: &World, round: Round) -> Vec<(Proof, Proof)> {
-        let earlier = |phase, quorum| {
-            let fits = move |proof: &&Arc<Certificate>| {
-                proof.phase == phase
-                    && proof.signatures.len() >= quorum
-                    && proof.block.round < round
-            };
-            self.certificates.iter().filter(fits).cloned().map(Some).chain([None])
+        let earlier = |proofs: &mut dyn Iterator<Item = Arc<Certificate>>| -> Vec<Proof> {
+            proofs.filter(|proof| proof.block.round < round).map(Some).chain([None]).collect()
         };
+        let mut prepared = self.certificates.iter().filter(|it| it.phase == Phase::Prepare).cloned();
+        let parents = earlier(&mut prepared);
         let round_of = |proof: &Proof| proof.as_ref().map(|proof| proof.block.round);
-        earlier(Phase::Confirm, world.setup.committee.final_quorum())
-            .flat_map(|anchor| earlier(Phase::Prepare, 0).map(move |it| (anchor.clone(), it)))
+        (earlier(&mut self.anchors(world)).into_iter())
+            .flat_map(|anchor| parents.iter().map(move |it| (anchor.clone(), it.clone())))
             .filter(|(anchor, parent)| parent.is_none() || round_of(parent) > round_of(anchor))
             .collect()
     }

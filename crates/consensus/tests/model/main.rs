@@ -13,6 +13,7 @@ mod search;
 #[path = "../support/mod.rs"]
 mod support;
 
+use marrowgate_types::Phase;
 use producer::Disk;
 
 /// The bounds of one search.
@@ -28,6 +29,10 @@ struct Bounds {
     forged_asks: bool,
     /// The disks on which some producer may restart, in this order.
     restarts: &'static [Disk],
+    /// An old disk or a copy has forgotten the votes from this round and phase on.
+    backup_before: (u64, Phase),
+    /// Whether a producer that votes but is not yet sure goes on getting answers, which is costly.
+    late_answers: bool,
 }
 
 const THREE: Bounds = Bounds {
@@ -37,6 +42,8 @@ const THREE: Bounds = Bounds {
     rounds: &[1, 2],
     forged_asks: true,
     restarts: &[],
+    backup_before: (1, Phase::Prepare),
+    late_answers: false,
 };
 const PACED: Bounds = Bounds { forged_asks: false, ..THREE };
 /// The smallest committee in which final needs more votes than confirmed.
@@ -66,6 +73,49 @@ fn a_wiped_producer_never_votes_twice() {
         Bounds { restarts: &[Disk::Empty], rounds: &[3], ..PACED },
         &["final", "recovery"],
     );
+}
+
+#[test]
+fn of_three_an_old_disk_with_no_sign_undoes_no_final_block() {
+    search::check(Bounds { restarts: &[Disk::Old], ..THREE }, &["final", "confirmed fork"]);
+}
+
+#[test]
+fn of_two_an_old_disk_with_no_sign_undoes_no_confirmed_block() {
+    search::check(Bounds { producers: 2, restarts: &[Disk::Old], ..THREE }, &["final"]);
+}
+
+#[test]
+fn a_copy_votes_only_once_it_has_recovered() {
+    search::check(Bounds { restarts: &[Disk::Copy], rounds: &[3], ..PACED }, &["recovery"]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_copies_are_no_witnesses_for_each_other() {
+    search::check(Bounds { restarts: &[Disk::Copy; 2], rounds: &[3], ..PACED }, &["final"]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_an_old_disk_from_any_moment_of_a_round_undoes_no_final_block() {
+    for backup_before in [(1, Phase::Confirm), (1, Phase::Finalize), (2, Phase::Prepare)] {
+        search::check(Bounds { restarts: &[Disk::Old], backup_before, ..THREE }, &["final"]);
+    }
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_an_old_disk_that_has_become_sure_undoes_no_final_block() {
+    let bounds = Bounds { restarts: &[Disk::Old], rounds: &[1, 3], late_answers: true, ..THREE };
+    search::check(bounds, &["final", "confirmed fork", "recovery"]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_of_four_an_old_disk_with_no_sign_undoes_no_confirmed_block() {
+    let bounds = Bounds { producers: 4, final_quorum: 3, restarts: &[Disk::Old], ..THREE };
+    search::check(Bounds { rounds: &[1], ..bounds }, &["final"]);
 }
 
 #[test]

@@ -62,8 +62,13 @@ impl Memo {
         self.producers.values.len()
     }
 
-    pub(crate) fn standing(&self, state: ProducerState) -> Standing {
-        self.producers.get(state).machine.standing()
+    pub(crate) fn wants_answers(&self, state: ProducerState) -> bool {
+        let votes = self.producers.get(state).machine.standing() == Standing::Voting;
+        !votes || self.world.bounds.late_answers && !self.is_sure(state)
+    }
+
+    pub(crate) fn is_sure(&self, state: ProducerState) -> bool {
+        self.producers.get(state).machine.is_sure()
     }
 
     pub(crate) fn output(&self, id: OutputId) -> &Output {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{
-    Action, Ask, Chain, Consensus, Holding, Message, Proposal, Readiness, Record, Status, Summary,
+    Action, Ask, Chain, Config, Consensus, Holding, Message, Proposal, Readiness, Record, Status, Summary,
     leader,
 };
 use marrowgate_types::{Block, BlockHash, BlockRef, ProducerId, Round, Timestamp, Vote, encode};
@@ -22,8 +22,10 @@ const LONG_MS: u64 = 60_000;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, borsh::BorshSerialize)]
 pub(crate) enum Disk {
     Good,
-    /// Rolled back to before its first vote.
+    /// Rolled back to its backup, with no sign of that.
     Old,
+    /// Rolled back to its backup, and known to be a copy.
+    Copy,
     Empty,
 }
 
@@ -42,6 +44,7 @@ pub(crate) enum Input {
 #[derive(Debug, Clone)]
 pub(crate) enum Output {
     Vote(Vote),
+    Backing(ProducerId, BlockRef),
     Ask(Ask),
     Proposal(Arc<Proposal>),
 }
@@ -51,6 +54,7 @@ impl Output {
     pub(crate) fn identity(&self) -> Vec<u8> {
         match self {
             Self::Vote(vote) => encode(vote),
+            Self::Backing(backer, block) => encode(&(backer, block)),
             Self::Ask(ask) => encode(ask),
             Self::Proposal(it) => encode(&(&it.block, it.anchor.as_ref().map(|it| it.block))),
         }
@@ -89,6 +93,8 @@ pub(crate) struct Producer {
     pub(crate) id: ProducerId,
     pub(crate) machine: Consensus,
     record: Option<Record>,
+    /// The last record saved before its first vote from `Bounds::backup_before` on.
+    backup: Record,
     now: Timestamp,
     pub(crate) starts: u64,
 }
@@ -96,8 +102,10 @@ pub(crate) struct Producer {
 impl Producer {
     pub(crate) fn new(world: &World, id: ProducerId) -> Self {
         let record = Some(Record::first());
-        let machine = Consensus::new(world.setup.config(id, record.clone(), 0), START);
-        Self { id, machine, record, now: START, starts: 0 }
+        // Nothing can have been forgotten yet, so the search begins with every producer sure.
+        let config = Config { trust_disk: true, ..world.setup.config(id, record.clone(), 0) };
+        let machine = Consensus::new(config, START);
+        Self { id, machine, record, backup: Record::first(), now: START, starts: 0 }
     }
 
     pub(crate) fn challenge(&self, world: &World) -> Message {
@@ -134,7 +142,8 @@ impl Producer {
                 Input::Restart(disk) => {
                     match disk {
                         Disk::Good => {}
-                        Disk::Old => self.record = Some(Record::first()),
+                        Disk::Old => self.record = Some(self.backup.clone()),
+                        Disk::Copy => self.record = Some(self.backup.clone().copied()),
                         Disk::Empty => self.record = None,
                     }
                     (self.starts, self.now) = (self.starts + 1, START);
@@ -168,6 +177,12 @@ impl Producer {
             for action in self.machine.poll(self.now, &world.tree) {
                 match action {
                     Action::Save(record) => {
+                        let early = |vote: &Vote| {
+                            (vote.block.round.0, vote.phase) < world.bounds.backup_before
+                        };
+                        if self.starts == 0 && record.last_vote().is_some_and(early) {
+                            self.backup = record.clone();
+                        }
                         (self.record, again) = (Some(record), true);
                         self.machine.saved();
                     }
@@ -178,6 +193,9 @@ impl Producer {
                         again = true;
                     }
                     Action::Broadcast(Message::Vote(vote)) => outputs.push(Output::Vote(vote)),
+                    Action::Broadcast(Message::Backing(block)) => {
+                        outputs.push(Output::Backing(self.id, block));
+                    }
                     Action::Broadcast(Message::Proposal(it)) => outputs.push(Output::Proposal(it)),
                     Action::Broadcast(Message::Status(status)) => {
                         let opens = |ask: &Ask| {

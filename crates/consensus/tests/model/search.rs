@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_consensus::Standing;
 use marrowgate_types::{Params, Phase, ProducerId, Round};
 
 use crate::Bounds;
@@ -106,8 +105,7 @@ impl Search {
                     else {
                         continue;
                     };
-                    let standings = [state, next].map(|state| self.memo.standing(state));
-                    if standings == [Standing::Recovering, Standing::Voting] {
+                    if !self.memo.is_sure(state) && self.memo.is_sure(next) {
                         self.seen.insert("recovery");
                     }
                     outputs.retain(|output| !stage.signed.contains(output));
@@ -123,7 +121,7 @@ impl Search {
         for ((place, outputs, restarts), (step, states)) in moves {
             let (id, mut next) = (self.honest[place], stage.clone());
             if restarts {
-                let wiped = self.memo.world.bounds.restarts[stage.restarts.len()] == Disk::Empty;
+                let wiped = self.memo.world.bounds.restarts[stage.restarts.len()] != Disk::Good;
                 let voted =
                     stage.signed.iter().filter_map(|&output| match self.memo.output(output) {
                         Output::Vote(vote) if wiped && vote.voter == id => Some(vote.block.round),
@@ -147,7 +145,7 @@ impl Search {
 
     /// Every answer that a producer in `state` could get to its challenge, if it needs any.
     fn answers(&mut self, state: ProducerState, reached: &Reached) -> BTreeSet<StepId> {
-        if self.memo.standing(state) == Standing::Voting {
+        if !self.memo.wants_answers(state) {
             return BTreeSet::new();
         }
         let others = reached.states.iter().filter(|states| !states.contains(&state)).flatten();
@@ -187,15 +185,16 @@ impl Search {
     }
 }
 
-/// A level forks only with `2 * quorum - n` liars. An old disk counts as one, and a wiped disk
-/// does not.
+/// A level forks only with `2 * quorum - n` liars. An old disk with no sign counts as one, but
+/// alone it never forks a final block. A copy or an empty disk does not count.
 fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), String> {
     let (bounds, committee) = (world.bounds, &world.setup.committee);
     let old_disks = bounds.restarts.iter().filter(|&&disk| disk == Disk::Old).count();
     for (phase, quorum) in
         [(Phase::Confirm, committee.majority()), (Phase::Finalize, committee.final_quorum())]
     {
-        let tolerated = bounds.liars.len() + old_disks < 2 * quorum - bounds.producers;
+        let tolerated = bounds.liars.len() + old_disks < 2 * quorum - bounds.producers
+            || phase == Phase::Finalize && bounds.liars.is_empty() && old_disks == 1;
         if let Some(fork) = adversary.fork(world, phase).filter(|_| tolerated) {
             return Err(format!("conflicting {phase:?} certificates for {fork:?}"));
         }

@@ -39,7 +39,8 @@ impl Setup {
     pub(crate) fn config(&self, me: ProducerId, record: Option<Record>, start: u64) -> Config {
         let Self { committee, params, genesis } = self.clone();
         let challenge = Hash::of(&start.to_le_bytes()).0;
-        Config { committee, params, genesis, me, signer: Signer::Blank, record, challenge }
+        let (signer, trust_disk) = (Signer::Blank, false);
+        Config { committee, params, genesis, me, signer, record, challenge, trust_disk }
     }
 
     /// Blocks that differ only in `content` are different blocks.

@@ -1,0 +1,74 @@
+//! What a doubtful past changes: ending a recovery, backing anchors, and saying what is awaited.
+//!
+//! In a thin committee one forgetful producer can help to confirm two conflicting blocks. So there
+//! a confirm certificate is an anchor only if a final quorum *backs* it, and a producer backs only
+//! what it confirms while it is sure of its past. Backing is not signed: a thin committee survives
+//! no liar in any case, so its producers take each other's word, also that a block is an anchor.
+
+use marrowgate_types::{BlockRef, Phase};
+
+use super::Consensus;
+use crate::pacing::Ms;
+use crate::record::round_of;
+use crate::{Action, Hindrance, Holding, Message, Readiness, Standing};
+
+/// How long a producer that may do without witnesses still waits for them, and for their blocks.
+const LAST_CALL_MS: Ms = 3_000;
+
+impl Consensus {
+    /// Whether its votes count in full: it may vote, and they can make blocks final.
+    pub fn is_sure(&self) -> bool {
+        self.standing() == Standing::Voting && self.restart.is_sure()
+    }
+
+    /// What doubts about the producers' disks are holding up, if anything.
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        let restored = self.peers.count(|it| !it.silent && it.readiness == Readiness::Forgetful);
+        let producers = self.committee.size();
+        let stranded = restored >= self.committee.majority();
+        let stranded = stranded.then_some(Hindrance::TooManyRestored { restored, producers });
+        stranded.or_else(|| self.restart.hindrance(&self.record))
+    }
+
+    /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
+    pub(super) fn end_recovery(&mut self, tip: Holding) {
+        let Holding::Held { block, .. } = tip else { return };
+        if self.restart.finish(&mut self.record) {
+            self.unsaved.get_or_insert_default();
+        } else if self.restart.may_overrule() {
+            let wait_ms = if self.committee.size() == 1 { 0 } else { LAST_CALL_MS };
+            let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
+            if self.reached(due) {
+                self.restart.overrule(self.round(), &mut self.record);
+                self.unsaved.get_or_insert_default();
+                self.actions.push(Action::Trusted(block));
+            }
+        }
+    }
+
+    /// Whether the vote that is being cast backs its block.
+    pub(super) fn backs(&self, phase: Phase) -> bool {
+        phase == Phase::Confirm && self.committee.is_thin() && self.restart.is_sure()
+    }
+
+    /// Tells the others of the last block that this producer backs, unless that is an anchor.
+    pub(super) fn announce_backing(&mut self) {
+        let backed = self.peers[self.me].backs;
+        let news = backed.filter(|block| block.round > round_of(&self.certified.anchor));
+        self.actions.extend(news.map(|block| Action::Broadcast(Message::Backing(block))));
+    }
+
+    /// Makes an anchor of the block that a final quorum backs, once their votes are here.
+    pub(super) fn count_backing(&mut self) {
+        let quorum = self.committee.final_quorum();
+        let backed = |block: &BlockRef| {
+            block.round > round_of(&self.certified.anchor)
+                && self.peers.count(|peer| peer.backs == Some(*block)) >= quorum
+        };
+        let block = self.peers.iter().filter_map(|(_, peer)| peer.backs).find(backed);
+        if let Some(proof) = block.and_then(|it| self.tally.certificate(Phase::Confirm, it, quorum))
+        {
+            self.add_anchor([&proof.into()]);
+        }
+    }
+}
