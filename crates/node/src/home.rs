@@ -1,6 +1,6 @@
 //! A node's home: the folder with its key, genesis, settings and data.
 //!
-//! Only one process has a home open at a time. Everything that a node writes is under `data`, which
+//! Only one process has a home open at a time. Everything that a node stores is under `data`, which
 //! may be deleted or replaced by an older copy while the node is stopped.
 
 use std::fs::{self, File, TryLockError};
@@ -112,6 +112,25 @@ impl Home {
     /// Exists if the data began in format 1, when every node kept all blocks by default.
     fn upgraded_mark(&self) -> PathBuf {
         self.data().join("FROM-FORMAT-1")
+    }
+
+    /// Exists from the first start on. It is outside `data`, so that putting back a copy of that
+    /// from before the first start, or from format 1, does not remove it.
+    fn start_mark(&self) -> PathBuf {
+        self.0.join("STARTED")
+    }
+
+    pub(crate) fn has_started(&self) -> bool {
+        self.start_mark().exists()
+    }
+
+    /// A node runs without the mark if it must, since only `data` need be writable.
+    pub(crate) fn note_start(&self) {
+        if !self.has_started()
+            && let Err(error) = save(&self.start_mark(), "")
+        {
+            tracing::debug!(%error, "cannot mark the home as started");
+        }
     }
 
     /// Makes the folder and a new key in it.

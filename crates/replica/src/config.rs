@@ -23,6 +23,11 @@ pub struct Config {
     pub advertise: Option<Endpoint>,
     /// The operator's choices.
     pub settings: Settings,
+    /// Whether the operator vouches for the disk where too few other producers can.
+    pub trust_disk: bool,
+    /// Whether this node is known, from outside its disk, to have started before. A vote record
+    /// that has never been started on is then a copy.
+    pub has_started: bool,
     /// Whether votes carry real signatures. Only a simulator that checks none turns this off.
     pub sign_votes: bool,
     /// The size at which a file of state is full. Only a simulator lowers it, to fill many.
@@ -40,6 +45,8 @@ impl Config {
             seeds: vec![],
             advertise: None,
             settings,
+            trust_disk: false,
+            has_started: false,
             sign_votes: true,
             pack_bytes,
         }
@@ -65,6 +72,9 @@ pub struct Settings {
     pub max_followers: u16,
     /// A node that is further behind than this fetches the state instead of the blocks.
     pub sync_gap_blocks: u64,
+    /// Whether a producer takes a vote record in a new file for a copy. Only a volume that gives
+    /// its files new inodes or birth times at every mount needs this off.
+    pub recognise_copies: bool,
 }
 
 impl Default for Settings {
@@ -77,6 +87,7 @@ impl Default for Settings {
             pool_bytes: 128 << 20,
             max_followers: 8,
             sync_gap_blocks: 1_000,
+            recognise_copies: true,
         }
     }
 }

@@ -38,8 +38,8 @@ pub enum Halt {
     CertifiedInvalid { height: Height, reason: &'static str },
     #[error(
         "block {hash} at height {height} is certified as final but conflicts with this node's \
-         final block: a third of the producers have lied, and the operators must settle which \
-         branch stands"
+         final blocks: too many producers have lied or have been restored from old disks. The \
+         operators must settle which branch stands, and empty the data folders that hold the other"
     )]
     ConflictingFinal { height: Height, hash: BlockHash },
     #[error(transparent)]

@@ -52,6 +52,7 @@ pub use inbox::Pool;
 pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES};
 pub use log::{BlockLog, LogError, LoggedBlock, Summary};
+pub use marrowgate_consensus::Hindrance;
 pub use message::{
     Header, Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status,
 };

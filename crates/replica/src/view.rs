@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockRef, Certificate, Height, ProducerId, Round, Vote};
 
@@ -30,8 +31,10 @@ pub struct View {
     pub as_of: AsOf,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
-    /// Whether it may vote.
+    /// Whether its votes are reaching the latest blocks, and count in full.
     pub voting: bool,
+    /// What doubts about the producers' disks are holding up, as far as a producer knows.
+    pub hindrance: Option<Hindrance>,
     /// A producer's round, or the round of a follower's last block.
     pub round: Round,
     /// The last confirmed block.

@@ -78,8 +78,11 @@ impl Run {
         if producers >= 4 && random.random() {
             run.limits.suspects = (0..producers).sample(&mut random, (producers - 1) / 3);
             faults.extend([Fault::Lie, pick(&mut random, &[Fault::Fork, Fault::OldDisk])]);
+        } else if producers >= 2 && random.random_ratio(1, 3) {
+            run.limits.rolled_back = Some(random.random_range(0..producers));
+            faults.push(Fault::Restore);
         }
-        tracing::info!(suspects = ?run.limits.suspects);
+        tracing::info!(suspects = ?run.limits.suspects, rolled_back = run.limits.rolled_back);
         let long = producers < 20 && random.random_ratio(1, 40);
         let slots = if long { random.random_range(60..=150) } else { random.random_range(10..=24) };
         let end_ms = run.cluster.now_ms() + slots * slot_ms;
@@ -184,6 +187,7 @@ impl Run {
         let (start_ms, size) = (self.cluster.now_ms(), self.size());
         self.traffic_ms = None;
         self.repairs.clear();
+        self.repair(Repair::OwnDisks)?;
         let machines = (0..self.cluster.nodes.len()).map(Repair::Machine);
         let repairs = machines.chain((0..size).map(Repair::Restart));
         repairs.chain([Repair::Weather, Repair::Network]).try_for_each(|it| self.repair(it))?;

@@ -24,6 +24,10 @@ pub(crate) struct Args {
     #[arg(long, env = "MARROWGATE_LOG", value_name = "FILTER")]
     #[arg(default_value = "warn,marrowgate=info")]
     log: String,
+    /// Let a restored producer go on where too few others can vouch for the chain. Blocks that no
+    /// running producer holds are lost, even final ones. Use it for one start only
+    #[arg(long)]
+    trust_disk: bool,
     /// Stop when standard input ends
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -53,7 +57,8 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         );
         std::process::exit(PANICKED);
     }));
-    let options = Options { stop_with_stdin: args.stop_with_stdin, crash_at: args.crash_at };
+    let Args { trust_disk, stop_with_stdin, crash_at, .. } = args;
+    let options = Options { trust_disk, stop_with_stdin, crash_at };
     let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else { return Ok(()) };
     let status = if error.needs_operator() { NEEDS_OPERATOR } else { FAILED };
     tracing::error!("stopping: {:#}", anyhow::Error::new(error));

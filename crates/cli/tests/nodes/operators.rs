@@ -49,11 +49,11 @@ fn operators_who_share_only_cards_make_a_chain_and_one_can_move() {
     let friend = json(dir, "key new friend.json");
     let friend = text(&friend["address"]);
     let api = format!("http://127.0.0.1:{}", apis[2]);
-    let pay = || {
+    let pay = |level: &str| {
         block_on(client(&api).status()).unwrap();
-        json(dir, &format!("transfer {friend} 1 --key bank.json --api {api}"))
+        json(dir, &format!("transfer {friend} 1 --key bank.json --api {api} --wait {level}"))
     };
-    pay();
+    pay("final");
 
     // With the only seed gone, the other two make a block only if they find each other again.
     let saved = || fs::read_to_string(dir.join("home2/data/addresses.json")).unwrap_or_default();
@@ -65,9 +65,12 @@ fn operators_who_share_only_cards_make_a_chain_and_one_can_move() {
     fs::write(&settings, old.replace(&format!(":{}\"", peers[2]), &format!(":{new_port}\"")))
         .unwrap();
     let _moved = start(2);
-    pay();
+    pay("confirmed");
+    // Of three producers, one that has restarted needs both others before a block is final.
+    let _seed = start(0);
+    pay("final");
     let account = block_on(client(&api).account(friend.parse().unwrap())).unwrap();
-    assert_eq!(account.balance.0, 2_000_000);
+    assert_eq!(account.balance.0, 3_000_000);
 }
 
 #[test]

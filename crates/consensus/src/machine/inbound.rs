@@ -78,7 +78,10 @@ impl Consensus {
     }
 
     /// Takes a certificate that a producer names as an anchor.
-    pub(super) fn add_anchor<'a>(&mut self, anchor: impl IntoIterator<Item = &'a Arc<Certificate>>) {
+    pub(super) fn add_anchor<'a>(
+        &mut self,
+        anchor: impl IntoIterator<Item = &'a Arc<Certificate>>,
+    ) {
         for anchor in anchor {
             self.add_certificates([anchor]);
             self.certified.add(&self.committee, anchor, true);

@@ -21,6 +21,11 @@ impl Consensus {
         self.standing() == Standing::Voting && self.restart.is_sure()
     }
 
+    /// Whether its disk is known to be empty or old, and it has yet to recover.
+    pub fn is_behind(&self) -> bool {
+        self.record.behind
+    }
+
     /// What doubts about the producers' disks are holding up, if anything.
     pub fn hindrance(&self) -> Option<Hindrance> {
         let restored = self.peers.count(|it| !it.silent && it.readiness == Readiness::Forgetful);

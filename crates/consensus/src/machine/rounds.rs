@@ -82,6 +82,8 @@ impl Consensus {
         let informed = self.peers.count(|peer| !peer.silent) >= self.committee.majority();
         let stride = match self.pacing.stage {
             _ if self.standing() == Standing::Halted => return None,
+            // Without witnesses no round is of any use, and these asks may be forgotten in turn.
+            _ if self.standing() == Standing::Challenging && self.record.behind => return None,
             Stage::TimedOut if !informed => return Some(round.next()),
             Stage::TimedOut => self.pacing.stride(self.committee.size()),
             _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,

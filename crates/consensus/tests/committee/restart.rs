@@ -1,9 +1,9 @@
 //! Producers come back on good, old and empty disks without voting twice or stalling the chain.
 
-use marrowgate_consensus::Standing;
+use marrowgate_consensus::{Hindrance, Standing};
 use marrowgate_types::{Height, ProducerId};
 
-use crate::sim::Sim;
+use crate::sim::{Disk, Sim};
 
 const SLOT_MS: u64 = 2_000;
 
@@ -137,5 +137,80 @@ fn one_of_two_nodes_with_the_same_key_stops_voting() {
         });
         confirm_more(&mut sim, 5, 7 * SLOT_MS);
         sim.heal_and_demand_progress();
+    }
+}
+
+fn copy_of(sim: &Sim, index: usize) -> Disk {
+    let mut disk = sim.nodes[index].disk.clone();
+    disk.record = disk.record.map(|record| record.copied());
+    disk
+}
+
+fn hindrance(sim: &Sim, index: usize) -> Option<Hindrance> {
+    sim.nodes[index].machine.as_ref().unwrap().hindrance()
+}
+
+#[test]
+fn a_majority_of_copies_waits_for_the_operator_and_then_keeps_what_any_producer_holds() {
+    for (producers, restored) in [(1, 1), (2, 2), (3, 2), (4, 3), (7, 5), (7, 7)] {
+        let mut sim = Sim::running(producers, SLOT_MS, 9);
+        let copies: Vec<_> = (0..restored).map(|index| copy_of(&sim, index)).collect();
+        if restored < producers {
+            confirm_more(&mut sim, 3, 4 * SLOT_MS);
+        }
+        copies.into_iter().enumerate().for_each(|(index, copy)| sim.restart_on(index, copy));
+        sim.run(SLOT_MS);
+        let confirmed = sim.watch.confirmed;
+        sim.run(20 * SLOT_MS);
+        assert_eq!(sim.watch.confirmed, confirmed);
+        for index in 0..producers {
+            let stranded = Hindrance::TooManyRestored { restored, producers };
+            assert_eq!(hindrance(&sim, index), Some(stranded));
+        }
+        for index in 0..restored {
+            sim.nodes[index].trust_disk = true;
+            sim.restart(index);
+        }
+        sim.heal_and_demand_progress();
+    }
+}
+
+#[test]
+fn the_operators_word_gives_no_minority_a_vote() {
+    let mut sim = Sim::running(5, SLOT_MS, 10);
+    for index in 0..2 {
+        (sim.nodes[index].side, sim.nodes[index].trust_disk) = (1, true);
+        sim.restart_on(index, copy_of(&sim, index));
+    }
+    sim.run(20 * SLOT_MS);
+    assert_eq!(sim.standing(0), Some(Standing::Challenging));
+    sim.heal_and_demand_progress();
+}
+
+#[test]
+fn two_of_three_restart_and_make_blocks_but_finality_waits_for_the_third_or_the_operator() {
+    for trusted in [false, true] {
+        let mut sim = Sim::running(3, SLOT_MS, 11);
+        sim.run(SLOT_MS / 2);
+        sim.stop(2);
+        sim.nodes[1].trust_disk = trusted;
+        sim.restart(1);
+        let finalized = sim.nodes[0].finalized;
+        confirm_more(&mut sim, 10, 11 * SLOT_MS);
+        assert_eq!(sim.nodes[0].finalized > finalized, trusted);
+        let unsure = Hindrance::Unsure { answered: 1, needed: 2 };
+        assert_eq!(hindrance(&sim, 1), (!trusted).then_some(unsure));
+        sim.heal_and_demand_progress();
+    }
+}
+
+#[test]
+fn three_that_restart_together_have_final_blocks_again_by_their_second_block() {
+    for seed in 0..20 {
+        let mut sim = Sim::running(3, SLOT_MS, seed);
+        sim.run(SLOT_MS / 2);
+        (0..3).for_each(|index| sim.restart(index));
+        let goal = sim.watch.confirmed.height.next();
+        sim.run_until(2 * SLOT_MS, |sim| sim.nodes.iter().all(|node| node.finalized >= goal));
     }
 }

@@ -95,7 +95,8 @@ impl Adversary {
         let certified = self.certificates.iter().cloned().map(Entry::Certified);
         let entries: Vec<_> = self.asked.values().cloned().chain(certified).collect();
 
-        let show = |anchor: &Arc<Certificate>| Input::Receive(other, Message::Anchor(anchor.clone()));
+        let show =
+            |anchor: &Arc<Certificate>| Input::Receive(other, Message::Anchor(anchor.clone()));
         let anchors = self.anchors(world).filter(|_| committee.is_thin());
         let mut steps: Vec<_> = anchors.map(|anchor| vec![show(&anchor)]).collect();
         let mut proposals = self.proposals.clone();
@@ -145,7 +146,8 @@ impl Adversary {
         let earlier = |proofs: &mut dyn Iterator<Item = Arc<Certificate>>| -> Vec<Proof> {
             proofs.filter(|proof| proof.block.round < round).map(Some).chain([None]).collect()
         };
-        let mut prepared = self.certificates.iter().filter(|it| it.phase == Phase::Prepare).cloned();
+        let mut prepared =
+            self.certificates.iter().filter(|it| it.phase == Phase::Prepare).cloned();
         let parents = earlier(&mut prepared);
         let round_of = |proof: &Proof| proof.as_ref().map(|proof| proof.block.round);
         (earlier(&mut self.anchors(world)).into_iter())

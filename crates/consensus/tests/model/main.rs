@@ -77,6 +77,13 @@ fn a_wiped_producer_never_votes_twice() {
 
 #[test]
 fn of_three_an_old_disk_with_no_sign_undoes_no_final_block() {
+    let bounds = Bounds { restarts: &[Disk::Old], rounds: &[1], late_answers: true, ..THREE };
+    search::check(bounds, &["final", "confirmed fork"]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_an_old_disk_with_no_sign_undoes_no_final_block_in_a_later_round() {
     search::check(Bounds { restarts: &[Disk::Old], ..THREE }, &["final", "confirmed fork"]);
 }
 
@@ -107,7 +114,7 @@ fn large_an_old_disk_from_any_moment_of_a_round_undoes_no_final_block() {
 #[test]
 #[ignore = "a larger search"]
 fn large_an_old_disk_that_has_become_sure_undoes_no_final_block() {
-    let bounds = Bounds { restarts: &[Disk::Old], rounds: &[1, 3], late_answers: true, ..THREE };
+    let bounds = Bounds { restarts: &[Disk::Old], rounds: &[3], late_answers: true, ..PACED };
     search::check(bounds, &["final", "confirmed fork", "recovery"]);
 }
 

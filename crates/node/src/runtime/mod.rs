@@ -62,6 +62,8 @@ const API_GRACE: Duration = Duration::from_secs(3);
 /// What the command line can ask of a node besides its settings.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Options {
+    /// Go on from this disk where too few other producers can vouch for the chain.
+    pub trust_disk: bool,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.
     pub stop_with_stdin: bool,
     /// Crash at this moment. Only a node of a devnet agrees to.
@@ -116,6 +118,7 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
         });
         let Some(replica) = stop.run_until_cancelled(replica).await else { return Ok(()) };
         let replica = replica.map_err(io::Error::from)??;
+        home.note_start();
         serve(Parts { home, options, config, settings }, replica, stop).await
     });
     main.shutdown_background();
@@ -153,6 +156,7 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
     config.settings = settings.chain.clone();
+    (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started());
     Ok((config, settings))
 }
 

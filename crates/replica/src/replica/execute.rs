@@ -89,6 +89,7 @@ fn execute(
 
 impl Replica {
     pub(super) fn certify(&mut self, certificate: &Arc<Certificate>) {
+        self.compare_final(certificate);
         let result = self.tree.certify(certificate);
         self.check(result);
     }
@@ -107,11 +108,10 @@ impl Replica {
     }
 
     fn sweep(&mut self) -> Result<(), Halt> {
-        let Self { tree, counters, batches, me, .. } = self;
+        let Self { tree, counters, batches, .. } = self;
         let mut switched = false;
         tree.sweep(|passed| {
             switched |= passed.executed().is_some();
-            counters.missed_turns += u64::from(me.producer() == Some(passed.block.producer));
             passed.fetched.iter().for_each(|&author| batches.suspect(author));
         })?;
         counters.fork_switches += u64::from(switched);

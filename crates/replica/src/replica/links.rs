@@ -33,6 +33,7 @@ impl Replica {
             self.peers.links.insert(peer, link);
             self.send(vec![peer], &Message::Status(self.status()));
             if peer.producer().is_some() {
+                self.show_final(vec![peer]);
                 self.with_mempool(|_, around| Mempool::offer_batches(around, peer));
             }
         }

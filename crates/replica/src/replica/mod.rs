@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod commit;
+mod conflict;
 mod execute;
 mod feed;
 mod fetch;
@@ -18,11 +19,11 @@ mod readiness;
 mod serve;
 mod starvation;
 mod sync;
+mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use marrowgate_consensus::Standing;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
 use marrowgate_state::{Options, Store};
@@ -77,6 +78,8 @@ pub struct Replica {
     fetcher: fetch::Fetcher,
     sync: Option<sync::Sync>,
     readiness: readiness::Readiness,
+    conflict: conflict::Conflict,
+    turns: turns::Turns,
     pulses: pulse::Pulses,
     heartbeat: links::Heartbeat,
 }
@@ -99,6 +102,8 @@ impl Replica {
         let height = tree.chain.confirmed().block.height;
         let mut replica = Self {
             producer: producer.transpose()?,
+            conflict: conflict::Conflict::default(),
+            turns: turns::Turns::new(&committee, tree.chain.confirmed().block, now),
             mempool: mempool::open(&config, me, &disk, &log, height.max(log_final))?,
             batches: Batches::new(params.clone(), committee.size(), me.producer(), height),
             verifier: Verifier {
@@ -193,7 +198,8 @@ impl Replica {
             activity: self.activity(),
             as_of: self.pulses.as_of,
             producer: self.me.producer(),
-            voting: consensus.is_some_and(|consensus| consensus.standing() == Standing::Voting),
+            voting: self.is_voting(),
+            hindrance: consensus.and_then(|consensus| consensus.hindrance()),
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
             finalized: self.tree.chain.finalized().clone(),
@@ -203,6 +209,7 @@ impl Replica {
                 held_batch_bytes: self.batches.bytes(),
                 pool_transactions: self.mempool.load().transactions,
                 pool_bytes: self.mempool.load().bytes,
+                missed_turns: self.me.producer().map_or(0, |me| self.turns.missed_by(me)),
                 ..self.counters
             },
         }
@@ -230,6 +237,9 @@ impl Replica {
 
     fn pass(&mut self) -> Result<(), Halt> {
         self.wake_ms = self.uptime_ms + heartbeat_ms(&self.params);
+        if self.is_lingering() {
+            return Ok(());
+        }
         self.with_mempool(Mempool::send_transactions);
         loop {
             if std::mem::take(&mut self.tree.changed) {
@@ -261,8 +271,8 @@ impl Replica {
         let from_upstream = link.gets == crate::Place::Fed || self.follower.awaits_feed_from(from);
         match message {
             Message::Consensus(message) => {
-                if let (Some(producer), Some(from)) = (&mut self.producer, from.producer()) {
-                    producer.consensus.receive(self.now, from, message);
+                if let Some(from) = from.producer() {
+                    self.hear_producer(from, message);
                 }
             }
             Message::Status(status) => link.status = status,
@@ -290,9 +300,13 @@ impl Replica {
     }
 
     fn check(&mut self, result: Result<(), Halt>) {
-        if let Err(halt) = result
-            && !std::mem::replace(&mut self.halted, true)
-        {
+        if let Some(halt) = result.err().and_then(|halt| self.put_off(halt)) {
+            self.halt(halt);
+        }
+    }
+
+    fn halt(&mut self, halt: Halt) {
+        if !std::mem::replace(&mut self.halted, true) {
             self.actions.clear();
             self.actions.push_back(Action::Halt(halt));
         }
@@ -311,6 +325,9 @@ impl Replica {
     }
 
     fn publish(&mut self, update: Update) {
+        if let Update::Confirmed(logged) = &update {
+            self.turns.count(&self.verifier.committee, &logged.block, logged.reference);
+        }
         self.act(Action::Publish(update));
     }
 

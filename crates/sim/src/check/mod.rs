@@ -174,13 +174,24 @@ impl Audit {
         self.nodes[at].votes_twice = true;
     }
 
+    /// Notes that an honest producer has forgotten votes with no sign of it. That excuses its own
+    /// votes, and with an odd number of producers a confirmed block that is undone, but no more.
+    pub fn rolled_back(&mut self, at: usize) {
+        self.nodes[at].rolled_back = true;
+    }
+
+    /// The producers that lie or are rolled back.
+    fn unreliable(&self) -> usize {
+        self.nodes[..self.producers].iter().filter(|it| it.votes_twice || it.rolled_back).count()
+    }
+
     fn liars(&self) -> usize {
         self.nodes[..self.producers].iter().filter(|node| node.votes_twice).count()
     }
 
-    /// Whether there are as many liars as two majorities have in common.
+    /// Whether there are as many of those as two majorities have in common.
     fn may_fork(&self) -> bool {
-        self.liars() >= 2 * (self.producers / 2 + 1) - self.producers
+        self.unreliable() >= 2 * (self.producers / 2 + 1) - self.producers
     }
 
     pub(crate) fn forged(&mut self, block: BlockHash) {
@@ -191,10 +202,10 @@ impl Audit {
         let Message::Consensus(message) = message else { return Ok(()) };
         self.votes.note(message);
         self.nodes[from].has_voted |= matches!(message, marrowgate_consensus::Message::Vote(_));
-        if self.nodes[from].votes_twice {
+        if self.nodes[from].votes_twice || self.nodes[from].rolled_back {
             return Ok(());
         }
-        self.votes.check(from, message, self.liars() == 0)
+        self.votes.check(from, message, self.unreliable() == 0)
     }
 
     /// Counts the fork switches. Call it once, at the end, when it is known which branch stood.

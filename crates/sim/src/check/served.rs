@@ -25,6 +25,8 @@ pub(super) struct Served {
     final_at_start: Height,
     acknowledged: Vec<TxId>,
     pub(super) votes_twice: bool,
+    /// Whether it is honest, but has had an old disk that showed no sign.
+    pub(super) rolled_back: bool,
     /// Whether it has voted with its present disk.
     pub(super) has_voted: bool,
     damaged: bool,
@@ -115,7 +117,7 @@ impl Audit {
             node.confirmed
         );
         // Whatever its disk holds, a producer has heard from somebody who voted for that block.
-        let informed = view.producer.is_some() && liars == 0;
+        let informed = view.producer.is_some() && liars == 0 && !may_fork;
         demand!(
             confirmed >= node.final_at_start || !informed,
             Served,

@@ -9,10 +9,14 @@ use crate::{Run, Seen};
 
 impl Run {
     /// Whether a node may lose its disk now. If so, it counts as having lost it.
-    fn may_lose_disk(&mut self, at: usize) -> bool {
-        let (cluster, Limits { suspects, lost, .. }) = (&self.cluster, &mut self.limits);
-        if at >= cluster.setup.producers || !suspects.is_empty() {
-            return at >= cluster.setup.producers || suspects.contains(&at);
+    pub(super) fn may_lose_disk(&mut self, at: usize) -> bool {
+        let Limits { suspects, rolled_back, lost, own_disks, .. } = &mut self.limits;
+        let cluster = &self.cluster;
+        if at >= cluster.setup.producers || suspects.contains(&at) || *rolled_back == Some(at) {
+            return true;
+        }
+        if !suspects.is_empty() || rolled_back.is_some() || !own_disks.is_empty() {
+            return false;
         }
         lost.retain(|&at| cluster.audit.is_damaged(at) || !cluster.audit.has_voted_again(at));
         let may = lost.contains(&at) || lost.len() + 1 < cluster.committee().majority();
@@ -24,24 +28,24 @@ impl Run {
     pub(super) fn spoil_disk(&mut self, fault: Fault, at: usize) -> Option<usize> {
         let suspect = self.limits.suspects.choose(&mut self.cluster.random).copied();
         let is_follower = at >= self.cluster.setup.producers;
-        let at = if is_follower { at } else { suspect.unwrap_or(at) };
+        let at = if is_follower { at } else { suspect.or(self.limits.rolled_back).unwrap_or(at) };
         let may_forget = is_follower || suspect.is_some();
-        if fault == Fault::OldDisk && !may_forget || !self.may_lose_disk(at) {
+        if fault == Fault::OldDisk && !may_forget {
+            let backup = self.back_up(at)?;
+            return self.restore(at, &backup).map(|_| at);
+        }
+        if !self.may_lose_disk(at) {
             return None;
         }
-        let cluster = &mut self.cluster;
         let (disk, seen) = match fault {
             Fault::EmptyDisk => (MemDisk::new(), Seen::EmptyDisk),
-            Fault::OldDisk => {
-                let backup = cluster.nodes[at].disk.snapshot();
-                (self.limits.backups.insert(at, backup)?, Seen::OldDisk)
-            }
+            Fault::OldDisk => (self.back_up(at)?, Seen::OldDisk),
             _ => return self.damage(at, may_forget),
         };
         if fault == Fault::OldDisk {
-            cluster.audit.may_vote_twice(at);
+            self.cluster.audit.may_vote_twice(at);
         }
-        cluster.replace_disk(at, disk);
+        self.cluster.replace_disk(at, disk);
         self.count(seen);
         Some(at)
     }

@@ -1,11 +1,13 @@
 //! The faults, and the limits within which they are drawn.
 //!
 //! A run has a fixed set of *suspects*, fewer than a third of the producers, who may lie, have twins
-//! or get old disks back. While there are any, no other producer loses its disk. In a run without
-//! suspects any producer may, as long as enough others are left to be its witnesses.
+//! or get old disks back. While there are any, no other producer loses its disk. Other runs have
+//! one honest producer whose disk is rolled back with no sign, and again no other loses its disk.
+//! In the rest any producer may lose its disk or get a copy back, and that excuses nothing.
 
 mod disks;
 mod forks;
+mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,13 +40,15 @@ pub(crate) enum Fault {
     FullDisk,
     EmptyDisk,
     OldDisk,
+    Restore,
+    TooManyCopies,
     DamagedDisk,
     Lie,
     Fork,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 19] = [
+    pub(crate) const ALL: [Self; 21] = [
         Self::Weather,
         Self::LostVotes,
         Self::Partition,
@@ -61,6 +65,8 @@ impl Fault {
         Self::FullDisk,
         Self::EmptyDisk,
         Self::OldDisk,
+        Self::Restore,
+        Self::TooManyCopies,
         Self::DamagedDisk,
         Self::Lie,
         Self::Fork,
@@ -75,15 +81,21 @@ pub(crate) enum Repair {
     Machine(usize),
     /// Starts the node if it is down, on a disk that works.
     Restart(usize),
+    /// Gives the majority that runs on copies its own disks back.
+    OwnDisks,
 }
 
 /// Who may do or suffer what.
 #[derive(Debug, Default)]
 pub(crate) struct Limits {
     pub(crate) suspects: Vec<usize>,
+    /// The one honest producer whose old disks show no sign.
+    pub(crate) rolled_back: Option<usize>,
     /// The producers that have lost a disk and not been seen to recover.
     lost: BTreeSet<usize>,
     backups: BTreeMap<usize, MemDisk>,
+    /// The disks that were taken out of a majority of producers.
+    own_disks: BTreeMap<usize, MemDisk>,
 }
 
 impl Run {
@@ -109,6 +121,9 @@ impl Run {
                     None => return Ok(()),
                 }
             }
+            Fault::Restore => return self.restore_among_strangers(lasts_ms),
+            Fault::TooManyCopies if self.restore_majority() => Repair::OwnDisks,
+            Fault::TooManyCopies => return Ok(()),
             Fault::ClockSkew => {
                 self.skew_clocks();
                 return Ok(());
@@ -139,6 +154,7 @@ impl Run {
         match repair {
             Repair::Weather => cluster.weather = Weather::default(),
             Repair::Network => cluster.partition([]),
+            Repair::OwnDisks => self.return_own_disks(),
             Repair::Machine(at) => {
                 cluster.resume(at);
                 let skew_ms = cluster.random.random_range(-GOOD_CLOCK_MS..=GOOD_CLOCK_MS);
