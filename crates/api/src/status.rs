@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Height, Nonce, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Height, Nonce, Transaction, TxId, Units};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -86,6 +86,11 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// That of a transaction that no block has charged.
+    pub fn unpaid(id: TxId, status: TxStatus, r#final: bool) -> Self {
+        Self { id, status, r#final, units: Units::ZERO, fee: Amount::ZERO }
+    }
+
     /// Whether it has ended in a block that has reached `level`.
     pub fn has_ended_at(&self, level: Level) -> bool {
         self.status.has_ended() && (self.r#final || level == Level::Confirmed)
@@ -168,6 +173,43 @@ pub struct TransactionInfo {
 }
 
 impl TransactionInfo {
+    /// A status at `height` that tells no more than `outcome`.
+    pub fn bare(outcome: Outcome, sender: Address, nonce: Nonce, height: Height) -> Self {
+        let Outcome { id, status, r#final, units, fee } = outcome;
+        Self {
+            id,
+            height,
+            status,
+            r#final,
+            sender,
+            nonce,
+            units,
+            fee,
+            refund: Amount::ZERO,
+            started_height: None,
+            ended_height: None,
+            waiting: None,
+            progress: None,
+            failure: None,
+            contract: None,
+            output: None,
+            result: None,
+            events: Vec::new(),
+        }
+    }
+
+    /// That of a transaction that a node has, and that no block up to `height` holds.
+    pub fn pending(transaction: &Transaction, height: Height) -> Self {
+        let body = transaction.body();
+        let contract = match &body.action {
+            Action::Deploy { .. } => Some(Address::of_contract(body.sender, body.nonce)),
+            Action::Call(call) => Some(call.contract),
+            _ => None,
+        };
+        let outcome = Outcome::unpaid(transaction.id(), TxStatus::Pending, false);
+        Self { contract, ..Self::bare(outcome, body.sender, body.nonce, height) }
+    }
+
     /// The short form.
     pub fn outcome(&self) -> Outcome {
         let Self { id, status, r#final, units, fee, .. } = *self;

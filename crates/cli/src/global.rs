@@ -3,20 +3,30 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::Context;
+use marrowgate_client::Client;
 use marrowgate_types::SecretKey;
 use serde::Serialize;
+
+use crate::show;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub(crate) struct Global {
-    /// The node to talk to [default: http://127.0.0.1:7400]
-    #[arg(long, global = true, env = "MARROWGATE_API", value_name = "URL")]
+    /// The node to talk to, or several with commas between [default: http://127.0.0.1:7400]
+    #[arg(long, global = true, env = "MARROWGATE_API", hide_env_values = true, value_name = "URL")]
     pub(crate) api: Option<String>,
     /// Whether `api` comes from the command line, and not from the environment.
     #[arg(skip)]
     pub(crate) api_is_typed: bool,
+    /// The certificates that HTTPS trusts, in PEM [default: the system's]
+    #[arg(long, global = true, env = "MARROWGATE_CA", value_name = "FILE")]
+    pub(crate) ca: Option<PathBuf>,
+    /// The client from which this command shows things, if that accepts stale answers.
+    #[arg(skip)]
+    pub(crate) may_be_stale: OnceLock<Client>,
     /// The key file that signs
     #[arg(long, global = true, env = "MARROWGATE_KEY", value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
@@ -26,7 +36,7 @@ pub(crate) struct Global {
 }
 
 impl Global {
-    /// The node that `--api` names, or the one on this machine.
+    /// The nodes that `--api` names, or the one on this machine.
     pub(crate) fn url(&self) -> &str {
         self.api.as_deref().unwrap_or("http://127.0.0.1:7400")
     }
@@ -39,9 +49,27 @@ impl Global {
         Ok(marrowgate_keyfile::read(path)?)
     }
 
+    /// How old the answers are that this command shows, if they are stale.
+    pub(crate) fn stale_age_ms(&self) -> Option<u64> {
+        Some(self.may_be_stale.get()?.stale_age()?.as_millis() as u64)
+    }
+
     /// Prints a command's result: `value` with `--json`, and `text` without.
     pub(crate) fn print(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        let output = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        let output = match (self.stale_age_ms(), self.json) {
+            (None, true) => serde_json::to_string(value)?,
+            (None, false) => text.to_string(),
+            (Some(age_ms), true) => {
+                let mut value = serde_json::to_value(value)?;
+                (value["stale"], value["age_ms"]) = (true.into(), age_ms.into());
+                value.to_string()
+            }
+            (Some(age_ms), false) => format!(
+                "STALE: this is {} old. The chain has stopped, or the node is cut off and behind.\n\
+                 {text}",
+                show::duration(age_ms)
+            ),
+        };
         match writeln!(io::stdout(), "{output}") {
             // A reader such as `head` has had all that it wants.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),

@@ -3,6 +3,11 @@
 //! A transaction's id is on standard error before the node has it, so whatever interrupts a
 //! command, its user can look the outcome up instead of paying twice.
 
+mod connect;
+mod payment;
+mod unresolved;
+
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -13,6 +18,8 @@ use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
+pub(crate) use self::connect::{connect, connect_to_show};
+pub(crate) use self::unresolved::Record;
 use crate::progress::Progress;
 use crate::{Global, show};
 
@@ -66,6 +73,8 @@ pub(crate) struct Session<'a> {
     pub(crate) params: Params,
     global: &'a Global,
     args: WaitArgs,
+    /// The payments whose outcome this command has seen.
+    resolved: Mutex<Vec<Record>>,
 }
 
 /// Reads an amount that a person typed in coins.
@@ -74,20 +83,16 @@ pub(crate) fn parse_coins(coins: &str, params: &Params) -> anyhow::Result<Amount
         .with_context(|| format!("`{coins}` is not an amount"))
 }
 
-/// A client of the node that `--api` names. It reports a wrong address at once, and afterwards is
-/// patient enough to sit out a restart.
-pub(crate) async fn connect(global: &Global) -> anyhow::Result<Client> {
-    let client = Client::new(global.url())?;
-    client.clone().with_patience(Duration::from_secs(1)).status().await?;
-    Ok(client)
-}
-
 impl<'a> Session<'a> {
     pub(crate) async fn open(global: &'a Global, args: &WaitArgs) -> anyhow::Result<Self> {
         let key = global.secret_key()?;
-        let client = connect(global).await?;
+        let mut client = connect(global).await?;
+        if let Some(timeout) = args.timeout.filter(|&timeout| timeout < client.patience()) {
+            client = client.with_patience(timeout);
+        }
         let params = client.genesis().await?.params.clone();
-        Ok(Self { signer: client.signer(key).await?, client, params, global, args: *args })
+        let (signer, resolved) = (client.signer(key).await?, Mutex::default());
+        Ok(Self { signer, client, params, global, args: *args, resolved })
     }
 
     pub(crate) fn amount(&self, coins: &str) -> anyhow::Result<Amount> {
@@ -157,9 +162,17 @@ impl<'a> Session<'a> {
         match self.follow(id, Some(&transaction), until).await {
             Err(error) if error.code() == Some(ErrorCode::CannotPay) => {
                 let address = self.signer.address();
-                let coins =
-                    self.client.account(address).await?.balance.to_coins(self.params.decimals);
-                Err(error).context(format!("{address} has too few coins ({coins}) to pay"))
+                let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
+                let coins = balance.to_coins(self.params.decimals);
+                Err(error).context(format!(
+                    "{address} has too few coins to pay for this beside what it has pending: its \
+                     balance is {coins}"
+                ))
+            }
+            Err(error @ Error::OutcomeUnknown { .. }) => {
+                let nonce = transaction.body().nonce;
+                eprintln!("to make sure of it through any node: marrowgate cancel --nonce {nonce}");
+                Err(error.into())
             }
             followed => Ok(followed?),
         }
@@ -179,10 +192,16 @@ impl<'a> Session<'a> {
         if until != Until::None {
             return self.wait_for(id, unsent, until).await;
         }
-        self.client.submit(unsent.map_or(&[], std::slice::from_ref)).await?;
-        let unknown = |cause| Error::OutcomeUnknown { id, cause };
-        let info = self.client.transaction(id).await.map_err(|error| unknown(error.to_string()))?;
-        info.ok_or_else(|| unknown("the node no longer knows it".into()))
+        let Some(transaction) = unsent else {
+            let unknown = |cause| Error::OutcomeUnknown { id, cause };
+            let info = self.client.transaction(id).await.map_err(|it| unknown(it.to_string()))?;
+            return info.ok_or_else(|| unknown("the node no longer knows it".into()));
+        };
+        self.client.submit(std::slice::from_ref(transaction)).await?;
+        // A node has it on disk. Behind a balancer, the one that is asked now may be another.
+        let info = self.client.allow_stale().with_patience(Duration::ZERO).transaction(id).await;
+        let pending = || TransactionInfo::pending(transaction, self.client.height());
+        Ok(info.ok().flatten().unwrap_or_else(pending))
     }
 
     async fn wait_for(
@@ -214,7 +233,12 @@ impl<'a> Session<'a> {
             info = held.wait(), if until == Until::Held => return Ok(info.clone()),
             () = self.stall(&moved) => {}
         }
-        let last_seen = standing.map(|standing| format!(" ({standing})")).unwrap_or_default();
+        let last_seen = self
+            .client
+            .trouble()
+            .or(standing)
+            .map(|standing| format!(" ({standing})"))
+            .unwrap_or_default();
         let cause = format!("it has stopped making progress{last_seen}");
         Err(Error::OutcomeUnknown { id, cause })
     }

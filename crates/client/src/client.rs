@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use marrowgate_api::{ErrorCode, Level};
-use marrowgate_types::Genesis;
+use marrowgate_types::{Genesis, Height};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -94,6 +94,16 @@ impl Client {
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, halt_patience: patience, ..self }
+    }
+
+    /// How long a request is retried.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// The highest confirmed block that any reply has named.
+    pub fn height(&self) -> Height {
+        self.nodes.seen.height()
     }
 
     /// A client whose reads describe the latest block at `level`. The default is final.

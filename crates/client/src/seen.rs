@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use marrowgate_api::header;
+use marrowgate_types::Height;
 use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderValue};
 
@@ -38,6 +39,10 @@ impl Seen {
     /// Whether a reply names no chain, or the first that this client met.
     pub(crate) fn is_our_chain(&self, headers: &HeaderMap) -> bool {
         headers.get(header::CHAIN).is_none_or(|it| it == self.chain.get_or_init(|| it.clone()))
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        Height(self.height.load(Relaxed))
     }
 
     pub(crate) fn note_heights(&self, headers: &HeaderMap) {

@@ -7,7 +7,7 @@ use marrowgate_client::api::Level;
 use marrowgate_types::{Address, Amount, Height};
 
 use crate::Global;
-use crate::send::connect;
+use crate::send::connect_to_show;
 use crate::show::Fields;
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let genesis_file = args.genesis.filter(|_| args.at == Level::Final);
     let trusted = genesis_file.as_deref().map(marrowgate_node::read_genesis).transpose()?;
-    let client = connect(global).await?.at(args.at);
+    let client = connect_to_show(global).await?.at(args.at);
     let (height, balance, genesis) = match &trusted {
         Some(genesis) => {
             let (ours, theirs) = (genesis.chain(), client.status().await?.chain);
@@ -56,6 +56,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     };
     let verified = trusted.is_some();
     let proof = match args.at {
+        _ if verified && global.stale_age_ms().is_some() => "it holds only for that old block",
         _ if verified => "valid",
         Level::Final => "not checked (give --genesis FILE)",
         Level::Confirmed => "not checked: only a final balance can be proven",

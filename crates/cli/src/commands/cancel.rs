@@ -1,36 +1,109 @@
 //! `marrowgate cancel`.
+//!
+//! A cancel names a nonce, so it works through a node that has never seen the transaction. Until a
+//! block holds one of the two, either may win.
 
-use anyhow::{bail, ensure};
-use marrowgate_types::{Action, TxId};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use marrowgate_client::api::TransactionInfo;
+use marrowgate_client::{Client, NonceUse};
+use marrowgate_types::{Action, Address, Nonce, TxId};
+use serde_json::json;
 
 use crate::commands::status::look_up;
-use crate::send::{Session, WaitArgs};
+use crate::send::{Record, Session, WaitArgs};
 use crate::{Global, show};
+
+/// A node that cannot tell what became of a nonce still takes its cancel.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The id of your computation, waiting call or pending transaction
-    id: TxId,
+    #[arg(required_unless_present = "nonce", conflicts_with = "nonce")]
+    id: Option<TxId>,
+    /// Cancel whatever of yours has this nonce, whether or not the node knows it
+    #[arg(long, value_name = "N")]
+    nonce: Option<Nonce>,
     #[command(flatten)]
     wait: WaitArgs,
 }
 
-pub(crate) async fn run(Args { id, wait }: Args, global: &Global) -> anyhow::Result<()> {
+pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, &wait).await?;
-    let target = look_up(&session.client, id).await?;
-    // A cancel names a nonce of its own sender, so another key would cancel something else.
-    ensure!(
-        target.sender == session.signer.address(),
-        "only its sender can cancel a transaction: use the key of {}",
-        target.sender
-    );
-    if let Some(winner) = target.failure.as_ref().and_then(|failure| failure.winner) {
-        let standing = show::standing(&look_up(&session.client, winner).await?);
-        bail!("nothing was cancelled: transaction {winner} took its place ({standing})");
+    let client = session.client.allow_stale().with_patience(LOOK_PATIENCE);
+    let nonce = match (id, nonce) {
+        (Some(id), _) => nonce_of(&client, global, id, session.signer.address()).await?,
+        (None, nonce) => nonce.context("name a transaction, or give --nonce")?,
+    };
+    match client.nonce_use(session.signer.address(), nonce).await {
+        Ok(NonceUse::By(user)) if user.nonce != nonce && id.is_none() => {
+            eprintln!("nonce {nonce} was cancelled before");
+            return report(&session, nonce, &session.join(user.id).await?);
+        }
+        Ok(NonceUse::By(user)) => refuse_if_ended(nonce, &user)?,
+        Ok(NonceUse::Forgotten) => bail!(
+            "it is too late to cancel: nonce {nonce} was used before this node's history begins"
+        ),
+        Ok(NonceUse::Unused) | Err(_) => {}
     }
-    ensure!(!target.status.has_ended(), "it is too late to cancel: it {}", show::standing(&target));
-    if let Some(waiting) = target.progress.map(|live| live.waiting).filter(|&calls| calls > 0) {
+    let cancel = session.send(Action::Cancel { nonce }).await?;
+    let reported = report(&session, nonce, &cancel);
+    if cancel.failure.is_some()
+        && let Ok(NonceUse::By(user)) = client.nonce_use(cancel.sender, nonce).await
+    {
+        refuse_if_ended(nonce, &user)?;
+    }
+    reported
+}
+
+/// The nonce of a transaction of `sender`'s, by the node's word or by this machine's own note.
+async fn nonce_of(
+    client: &Client,
+    global: &Global,
+    id: TxId,
+    sender: Address,
+) -> anyhow::Result<Nonce> {
+    let (owner, nonce) = match (look_up(client, id).await, Record::of(global, id)?) {
+        (Ok(target), _) => {
+            if let Some(winner) = target.failure.as_ref().and_then(|failure| failure.winner) {
+                let standing = show::standing(&look_up(client, winner).await?);
+                bail!("nothing was cancelled: transaction {winner} took its place ({standing})");
+            }
+            (target.sender, target.nonce)
+        }
+        (Err(_), Some(record)) => (record.payment.sender, record.payment.nonce),
+        (Err(error), None) => bail!("{error:#}. Any node takes `cancel --nonce N`"),
+    };
+    // A cancel names a nonce of its own sender, so another key would cancel something else.
+    ensure!(owner == sender, "only its sender can cancel a transaction: use the key of {owner}");
+    Ok(nonce)
+}
+
+fn refuse_if_ended(nonce: Nonce, user: &TransactionInfo) -> anyhow::Result<()> {
+    let (id, standing) = (user.id, show::standing(user));
+    ensure!(user.nonce == nonce, "transaction {id} has already cancelled it ({standing})");
+    ensure!(!user.status.has_ended(), "it is too late to cancel: transaction {id} {standing}");
+    if let Some(waiting) = user.progress.as_ref().map(|it| it.waiting).filter(|&calls| calls > 0) {
         eprintln!("the calls that wait behind it ({waiting}) will go ahead");
     }
-    session.send_and_report(Action::Cancel { nonce: target.nonce }).await
+    Ok(())
+}
+
+fn report(session: &Session<'_>, nonce: Nonce, cancel: &TransactionInfo) -> anyhow::Result<()> {
+    let cancelled = cancel.status.has_ended().then(|| cancel.failure.is_none());
+    let mut text = show::transaction(cancel, session.params.decimals);
+    text.add(
+        "cancel",
+        match cancelled {
+            Some(true) => format!("nothing with nonce {nonce} can take effect any more"),
+            Some(false) => "nothing was cancelled".into(),
+            None => format!(
+                "it may still lose to the transaction: `marrowgate status {}` will tell",
+                cancel.id
+            ),
+        },
+    );
+    session.report_as(cancel, json!({ "cancelled": cancelled }), text)
 }

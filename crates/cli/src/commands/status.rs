@@ -6,7 +6,7 @@ use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_types::TxId;
 
 use crate::Global;
-use crate::send::connect;
+use crate::send::{Record, connect_to_show};
 use crate::show::{self, Fields};
 
 /// More confirmed blocks than this above the final one mean that finality has stalled.
@@ -20,10 +20,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let client = connect(global).await?;
+    let client = connect_to_show(global).await?;
     let Some(id) = args.id else { return chain(&client, global).await };
     let info = look_up(&client, id).await?;
-    global.print(&info, show::transaction(&info, client.genesis().await?.params.decimals))
+    global.print(&info, show::transaction(&info, client.genesis().await?.params.decimals))?;
+    if info.r#final {
+        Record::of(global, id)?.into_iter().for_each(Record::resolve);
+    }
+    Ok(())
 }
 
 /// The status of a transaction that the node must know.
@@ -40,7 +44,7 @@ pub(super) async fn look_up(client: &Client, id: TxId) -> anyhow::Result<Transac
 async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
     let status = client.status().await?;
     let role = status.producer.map_or("follower".into(), |id| format!("producer {id}"));
-    let readiness = if status.ready { "ready" } else { "not ready: it is catching up" };
+    let readiness = if status.ready { "ready" } else { "not ready" };
     let lag = status.confirmed_height.0 - status.final_height.0;
     let stalled = (status.ready && lag > USUAL_LAG_BLOCKS)
         .then(|| format!("the last {lag} blocks are not saved yet: too few producers are voting"));
@@ -50,7 +54,7 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
         .add("node", format_args!("{role}, {readiness}, {} peers", status.peers))
         .add("confirmed", format_args!("block {}", status.confirmed_height))
         .add("final", format_args!("block {}", status.final_height))
-        .add_each("warning", stalled)
+        .add_each("warning", status.reason.iter().chain(&stalled))
         .add("pending", format_args!("{} transactions at this node", status.pending));
     if status.ready && !global.json {
         let live = client.at(Level::Confirmed).computations().await?.computations;

@@ -1,6 +1,12 @@
 //! `marrowgate transfer`.
 
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use marrowgate_client::api::ErrorCode;
+use marrowgate_treasury::{check_label, strands};
 use marrowgate_types::{Action, Address};
+use serde_json::{Value, json};
 
 use crate::Global;
 use crate::send::{Session, WaitArgs};
@@ -11,12 +17,53 @@ pub(crate) struct Args {
     address: Address,
     /// How much, in coins, such as 12.50
     amount: String,
+    /// A name for the payment. This key pays each name at most once, from any machine
+    #[arg(long, value_name = "NAME")]
+    id: Option<String>,
     #[command(flatten)]
     wait: WaitArgs,
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    if let Some(name) = &args.id {
+        check_label(name).with_context(|| format!("{name:?} cannot be a payment's id"))?;
+    }
     let session = Session::open(global, &args.wait).await?;
-    let amount = session.amount(&args.amount)?;
-    session.send_and_report(Action::Transfer { to: args.address, amount }).await
+    let (to, amount) = (args.address, session.amount(&args.amount)?);
+    refuse_stranding(&session, to).await?;
+    let action = Action::Transfer { to, amount };
+    match &args.id {
+        Some(name) => {
+            let (info, sent_before) = session.send_named(name, action).await?;
+            session.report(&info, json!({ "sent_before": sent_before }))
+        }
+        None => {
+            let intent = format!("transfer {} to {to}", amount.to_coins(session.params.decimals));
+            session.report(&session.send_payment(&intent, action).await?, Value::Null)
+        }
+    }
+}
+
+async fn refuse_stranding(session: &Session<'_>, to: Address) -> anyhow::Result<()> {
+    let mut found = strands(&session.client.clone().with_patience(Duration::ZERO), to).await;
+    if found.is_err() {
+        found = match session.client.status().await? {
+            // A node takes transfers in a halt, and a contract that it knows stays what it is.
+            status if status.stale && status.r#final.is_some() => {
+                match strands(&session.client.allow_stale().with_patience(Duration::ZERO), to).await
+                {
+                    Err(error) if error.code() == Some(ErrorCode::NotReady) => Ok(None),
+                    found => found,
+                }
+            }
+            _ => strands(&session.client, to).await,
+        };
+    }
+    match found? {
+        Some(what) => bail!(
+            "nothing was sent, because {to} is {what}, where money would be stranded. To pay a \
+             treasury, use the address that its commands take"
+        ),
+        None => Ok(()),
+    }
 }

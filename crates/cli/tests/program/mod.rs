@@ -15,7 +15,7 @@ pub(crate) fn command(dir: &Path, words: &str) -> Command {
     for name in ["MARROWGATE_API", "MARROWGATE_KEY", "MARROWGATE_GENESIS"] {
         command.env_remove(name);
     }
-    command.env("MARROWGATE_LOG", "warn");
+    command.env("MARROWGATE_LOG", "warn").env("XDG_STATE_HOME", dir.join("state"));
     command
 }
 

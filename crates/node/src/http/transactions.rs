@@ -11,7 +11,7 @@ use marrowgate_api::{
     TxStatus, Waiting, schema,
 };
 use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
-use marrowgate_types::{Action, Address, Amount, Height, Nonce, Transaction, TxId, Units};
+use marrowgate_types::{Address, Height, Nonce, TxId};
 
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{Path, Payload};
@@ -28,7 +28,9 @@ pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
     let pooled = api.node.pool().get(id);
     api.read_from(api.current_snapshot().await?, move |api, snapshot| {
         match (snapshot.find(id)?, pooled) {
-            (Found::Nothing, Some(transaction)) => Ok(json(&pending(snapshot, &transaction))),
+            (Found::Nothing, Some(transaction)) => {
+                Ok(json(&TransactionInfo::pending(&transaction, snapshot.height(Level::Confirmed))))
+            }
             (found, _) => show(api, snapshot, found, &format!("transaction {id}")),
         }
     })
@@ -88,15 +90,12 @@ fn outcome(snapshot: &Snapshot, id: TxId, pooled: bool) -> Reply<Option<Outcome>
         Found::Ended { receipt, height } => {
             Some(describe::outcome(&receipt, snapshot.is_final(height)))
         }
-        Found::Lost { height, .. } => Some(unpaid(id, TxStatus::Failed, snapshot.is_final(height))),
-        Found::Nothing if pooled => Some(unpaid(id, TxStatus::Pending, false)),
+        Found::Lost { height, .. } => {
+            Some(Outcome::unpaid(id, TxStatus::Failed, snapshot.is_final(height)))
+        }
+        Found::Nothing if pooled => Some(Outcome::unpaid(id, TxStatus::Pending, false)),
         Found::Nothing | Found::Forgotten => None,
     })
-}
-
-/// The outcome of a transaction that no block has charged.
-fn unpaid(id: TxId, status: TxStatus, r#final: bool) -> Outcome {
-    Outcome { id, status, r#final, units: Units::ZERO, fee: Amount::ZERO }
 }
 
 fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
@@ -109,7 +108,7 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
         Found::Lost { repeat, height, winner } => {
             let message = format!("transaction {winner} used its nonce first, so it had no effect");
             let (code, winner, stack) = ("nonce_used".into(), Some(winner), Vec::new());
-            let outcome = unpaid(repeat.id, TxStatus::Failed, snapshot.is_final(height));
+            let outcome = Outcome::unpaid(repeat.id, TxStatus::Failed, snapshot.is_final(height));
             TransactionInfo {
                 ended_height: Some(height),
                 failure: Some(Failure { code, message, winner, step: None, stack }),
@@ -125,38 +124,7 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
 }
 
 fn bare(snapshot: &Snapshot, outcome: Outcome, sender: Address, nonce: Nonce) -> TransactionInfo {
-    let Outcome { id, status, r#final, units, fee } = outcome;
-    TransactionInfo {
-        id,
-        height: snapshot.height(Level::Confirmed),
-        status,
-        r#final,
-        sender,
-        nonce,
-        units,
-        fee,
-        refund: Amount::ZERO,
-        started_height: None,
-        ended_height: None,
-        waiting: None,
-        progress: None,
-        failure: None,
-        contract: None,
-        output: None,
-        result: None,
-        events: Vec::new(),
-    }
-}
-
-fn pending(snapshot: &Snapshot, transaction: &Transaction) -> TransactionInfo {
-    let body = transaction.body();
-    let contract = match &body.action {
-        Action::Deploy { .. } => Some(Address::of_contract(body.sender, body.nonce)),
-        Action::Call(call) => Some(call.contract),
-        _ => None,
-    };
-    let outcome = unpaid(transaction.id(), TxStatus::Pending, false);
-    TransactionInfo { contract, ..bare(snapshot, outcome, body.sender, body.nonce) }
+    TransactionInfo::bare(outcome, sender, nonce, snapshot.height(Level::Confirmed))
 }
 
 fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionInfo> {

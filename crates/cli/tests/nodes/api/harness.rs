@@ -89,11 +89,24 @@ impl Network {
     }
 
     /// A command against node 0 with the devnet's key.
-    fn command(&self, words: &str) -> Command {
+    pub(crate) fn command(&self, words: &str) -> Command {
         let mut command = command(self.dir.path(), words);
         command.env("MARROWGATE_API", self.devnet.node(0).api());
         command.env("MARROWGATE_KEY", self.devnet.key_file());
         command
+    }
+
+    /// The value of `--api` that names these nodes.
+    pub(crate) fn apis(&self, nodes: &[usize]) -> String {
+        nodes.iter().map(|&node| self.devnet.node(node).api()).collect::<Vec<_>>().join(",")
+    }
+
+    /// Waits until `node` serves reads as stale.
+    pub(crate) async fn until_cut_off(&self, node: usize) {
+        until(async || {
+            (self.http_at(node, "/v1/lines", None).await.1["stale"] == true).then_some(())
+        })
+        .await;
     }
 
     pub(crate) fn run(&self, words: &str) -> Ran {
@@ -108,7 +121,17 @@ impl Network {
 
     /// A GET, or a POST if there is a body, as `curl` would make it.
     pub(crate) async fn http(&self, path: &str, body: Option<String>) -> (u16, Value) {
-        let (http, url) = (http_client(), format!("{}{path}", self.client.url()));
+        self.http_at(0, path, body).await
+    }
+
+    /// The same, to any node.
+    pub(crate) async fn http_at(
+        &self,
+        node: usize,
+        path: &str,
+        body: Option<String>,
+    ) -> (u16, Value) {
+        let (http, url) = (http_client(), format!("{}{path}", self.devnet.node(node).api()));
         let request = body.map_or_else(|| http.get(&url), |body| http.post(&url).body(body));
         let response = request.send().await.unwrap();
         let status = response.status().as_u16();

@@ -3,6 +3,8 @@
 mod client;
 mod commands;
 mod finality;
+mod freshness;
 mod harness;
 mod openapi;
+mod payments;
 mod refusals;

@@ -1,0 +1,49 @@
+//! Reaching the nodes that `--api` names.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use marrowgate_client::Client;
+use marrowgate_client::api::Status;
+
+use crate::Global;
+
+/// A wrong address is reported after this long.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// A node that has just woken is current again within this time.
+const STALE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A client that answers only from a current node. It reports a wrong address at once, and
+/// afterwards is patient enough to sit out a restart.
+pub(crate) async fn connect(global: &Global) -> anyhow::Result<Client> {
+    let (client, status) = greet(global).await?;
+    if let Some(reason) = status.reason {
+        eprintln!("note: {reason}");
+    }
+    Ok(client)
+}
+
+/// A client for a command that only shows things. If no node is current it shows what is final,
+/// and [`Global::print`] says how old that is.
+pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
+    let (client, status) = greet(global).await?;
+    if !status.stale || status.r#final.is_none() {
+        return Ok(client);
+    }
+    Ok(global
+        .may_be_stale
+        .get_or_init(|| client.allow_stale().with_patience(STALE_PATIENCE))
+        .clone())
+}
+
+async fn greet(global: &Global) -> anyhow::Result<(Client, Status)> {
+    let read = |file| std::fs::read(file).with_context(|| format!("cannot read {file:?}"));
+    let roots = global.ca.as_ref().map(read).transpose()?;
+    let client = Client::trusting(global.url(), roots.as_deref())?;
+    let status = match client.clone().with_patience(FIRST_PATIENCE).status().await {
+        // A gateway that limits the rate of requests is no wrong address.
+        Err(marrowgate_client::Error::Gateway { status: 429 | 503, .. }) => client.status().await,
+        status => status,
+    }?;
+    Ok((client, status))
+}

@@ -1,0 +1,107 @@
+//! The record of payments whose outcome their sender has not seen.
+//!
+//! Each is a file, which is on disk before the payment is sent. The command that sends it holds a
+//! lock on that file. So a file that nobody holds was left by a command that gave up or was killed,
+//! and commands that run side by side are still separate payments.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use marrowgate_types::{Address, ChainId, Nonce, Transaction, TxId};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::Global;
+
+/// A payment that was about to be sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Payment {
+    pub(crate) id: TxId,
+    pub(crate) chain: ChainId,
+    pub(crate) sender: Address,
+    pub(crate) nonce: Nonce,
+    /// What its sender asked for, in words that are the same whenever they ask for it.
+    pub(crate) intent: String,
+}
+
+/// A payment's file, and a lock on it.
+pub(crate) struct Record {
+    pub(crate) payment: Payment,
+    path: PathBuf,
+    _lock: File,
+}
+
+/// Where records are kept: with the user's other state, or beside the key for one who has no home.
+fn folders(global: &Global) -> impl Iterator<Item = PathBuf> {
+    let named = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    let state = named.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    let beside_key = global.key.as_ref().map(|key| key.with_added_extension("unresolved"));
+    state.map(|state| state.join("marrowgate/unresolved")).into_iter().chain(beside_key)
+}
+
+impl Record {
+    /// Saves the record of `transaction`, which is yet to be sent.
+    pub(crate) fn keep(
+        global: &Global,
+        transaction: &Transaction,
+        intent: &str,
+    ) -> anyhow::Result<Self> {
+        let (id, body) = (transaction.id(), transaction.body());
+        let (chain, sender, nonce, intent) = (body.chain, body.sender, body.nonce, intent.into());
+        let payment = Payment { id, chain, sender, nonce, intent };
+        let text = serde_json::to_vec(&payment)?;
+        let mut written = Err(io::ErrorKind::NotFound.into());
+        for folder in folders(global) {
+            written = written.or_else(|_| write(&folder, id, &text));
+        }
+        let (path, _lock) = written.context(
+            "nothing was sent, because there is nowhere to note the payment until its outcome is \
+             known: set XDG_STATE_HOME to a folder that you can write to, or give --id",
+        )?;
+        Ok(Self { payment, path, _lock })
+    }
+
+    /// The records that no running command holds.
+    pub(crate) fn abandoned(global: &Global) -> anyhow::Result<Vec<Self>> {
+        let entries = folders(global).flat_map(fs::read_dir).flatten().flatten();
+        let paths = entries.map(|entry| entry.path());
+        let mut records = Vec::new();
+        for path in paths.filter(|path| path.extension().is_some_and(|it| it == "json")) {
+            let unreadable = || format!("cannot read the note of an unresolved payment, {path:?}");
+            let file = match File::open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                opened => opened.with_context(unreadable)?,
+            };
+            // Its command removes the file before it lets go of it.
+            if file.try_lock_shared().is_ok() && path.exists() {
+                let payment = serde_json::from_reader(&file).with_context(unreadable)?;
+                records.push(Self { payment, path, _lock: file });
+            }
+        }
+        Ok(records)
+    }
+
+    /// The record of the payment `id`, if its command has left one.
+    pub(crate) fn of(global: &Global, id: TxId) -> anyhow::Result<Option<Self>> {
+        Ok(Self::abandoned(global)?.into_iter().find(|record| record.payment.id == id))
+    }
+
+    /// Removes the record, once its sender has been told the outcome. If that fails, they are told
+    /// once more.
+    pub(crate) fn resolve(self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn write(folder: &Path, id: TxId, text: &[u8]) -> io::Result<(PathBuf, File)> {
+    fs::create_dir_all(folder)?;
+    let (mut draft, path) = (NamedTempFile::new_in(folder)?, folder.join(format!("{id}.json")));
+    draft.as_file().lock()?;
+    draft.write_all(text)?;
+    draft.as_file().sync_all()?;
+    let file = draft.persist(&path)?;
+    File::open(folder)?.sync_all()?;
+    Ok((path, file))
+}

@@ -1,0 +1,137 @@
+//! Running a command again pays no second time, and any node can make an outcome certain.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use marrowgate_testkit::devnet::Plan;
+use marrowgate_types::{Address, Amount, TxId};
+use serde_json::json;
+
+use super::harness::{FINAL, plan, user};
+use crate::program::Ran;
+use crate::support::{Network, Running, block_on};
+
+impl Network {
+    fn coins(&self, address: Address) -> u128 {
+        let Amount(units) = block_on(self.client(0).account(address)).unwrap().balance;
+        units / 1_000_000
+    }
+}
+
+fn word_after<'a>(ran: &'a Ran, words: &str) -> &'a str {
+    let rest = ran.err.split_once(words).unwrap_or_else(|| panic!("{}", ran.err)).1;
+    rest.split_whitespace().next().unwrap()
+}
+
+/// A producer, and a follower that has just been cut off from it.
+fn cut_off_follower() -> Network {
+    let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
+    net.devnet.partition(&[&[0], &[1]]);
+    net
+}
+
+#[test]
+fn a_transfer_whose_outcome_is_unknown_is_not_made_again() {
+    let (net, shop) = (cut_off_follower(), user(1).address());
+    let pay = format!("transfer {shop} 10");
+    let first = net.run(&format!("{pay} --timeout 2s --api {}", net.apis(&[1])));
+    first.assert_error("is unknown");
+    let id: TxId = word_after(&first, "sending transaction").parse().unwrap();
+    for again in [pay.clone(), format!("transfer {shop} 10.00 --api {}", net.apis(&[1]))] {
+        net.run(&again).assert_error(&format!("unresolved: transaction {id}"));
+    }
+    net.json(&format!("transfer {shop} 1"));
+
+    net.devnet.heal();
+    block_on(net.client(0).wait(id, FINAL, |_| {})).unwrap();
+    assert_eq!(net.json(&pay)["id"], id.to_string());
+    assert_eq!(net.coins(shop), 11);
+    assert_ne!(net.json(&pay)["id"], id.to_string());
+    assert_eq!(net.coins(shop), 21);
+}
+
+#[test]
+fn a_transfer_that_a_dead_node_holds_is_cancelled_through_another() {
+    let (net, shop) = (cut_off_follower(), user(1).address());
+    let pay = format!("transfer {shop} 10");
+    let mut command = net.command(&format!("{pay} --api {}", net.apis(&[1])));
+    let mut killed = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(killed.0.stderr.take().unwrap()).lines();
+    let id: TxId = lines
+        .find_map(|it| it.unwrap().strip_prefix("sending transaction ")?.parse().ok())
+        .unwrap();
+    let pending = || (net.devnet.node(1).status()?.pending == 1).then_some(());
+    crate::support::until("the follower to hold it", pending);
+    drop(killed);
+    net.devnet.node(1).kill().unwrap();
+    net.devnet.heal();
+
+    let refused = net.run(&pay);
+    let nonce = word_after(&refused, "cancel --nonce").trim_end_matches(['`', ':']).to_owned();
+    assert_eq!(net.json(&format!("cancel {id}"))["cancelled"], true);
+    assert_eq!(net.json(&format!("cancel --nonce {nonce}"))["cancelled"], true);
+    let made = net.json(&pay);
+    net.devnet.node(1).start().unwrap();
+    let late = block_on(net.client(1).wait(id, FINAL, |_| {})).unwrap();
+    assert_eq!((late.failure.unwrap().code.as_str(), net.coins(shop)), ("nonce_used", 10));
+    net.run(&format!("cancel --nonce {}", made["nonce"])).assert_error("too late");
+}
+
+#[test]
+fn a_cancel_in_a_halt_says_that_it_may_lose_and_is_paid_from_what_it_frees() {
+    let (net, shop) = (Network::start(&plan(3, 0)), user(1).address());
+    let payer = net.json("key new payer.json")["address"].take();
+    net.json(&format!("transfer {} 100", payer.as_str().unwrap()));
+    [1, 2].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
+    block_on(net.until_cut_off(0));
+    let sent = net.json(&format!("transfer {shop} 99.999945 --key payer.json --wait none"));
+    let id = sent["id"].as_str().unwrap();
+    let cancel = net.run(&format!("cancel {id} --key payer.json --wait none"));
+    assert!(cancel.succeeded && cancel.out.contains("may still lose"), "{}", cancel.err);
+    net.devnet.start_all().unwrap();
+    let cancel = word_after(&cancel, "sending transaction").parse().unwrap();
+    let won = block_on(net.client(0).wait(cancel, FINAL, |_| {})).unwrap().failure.is_none();
+    assert_eq!(net.coins(shop), if won { 0 } else { 99 });
+}
+
+#[test]
+fn a_named_transfer_pays_once_from_any_machine() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let pay = format!("transfer {shop} 10 --id Rent-1");
+    let ids = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(|| net.json(&pay)["id"].take())).map(|it| it.join().unwrap())
+    });
+    let again = net.json(&format!("transfer {shop} 10 --id rent-1"));
+    assert!(ids.iter().all(|id| *id == again["id"]) && again["sent_before"] == json!(true));
+    net.run(&format!("transfer {shop} 11 --id Rent-1")).assert_error("belongs to another");
+    assert!(!Ran::of(net.command(&format!("transfer {shop} 10 --id")).arg("Rent-1 ")).succeeded);
+    assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+fn a_named_transfer_that_was_cancelled_can_be_made_once_more() {
+    let (net, shop) = (Network::start(&Plan { relays: true, ..plan(1, 1) }), user(1).address());
+    let pay = format!("transfer {shop} 10 --id rent");
+    let through_follower = net.command(&format!("{pay} --timeout 2s --api {}", net.apis(&[1])));
+    net.devnet.partition(&[&[0], &[1]]);
+    let first = Ran::of(&mut { through_follower });
+    net.json(&format!("cancel --nonce {}", word_after(&first, "cancel --nonce")));
+    assert_eq!(net.json(&pay)["sent_before"], false);
+    net.devnet.heal();
+    let id = word_after(&first, "sending transaction").parse().unwrap();
+    assert!(block_on(net.client(1).wait(id, FINAL, |_| {})).unwrap().failure.is_some());
+    assert_eq!((net.json(&pay)["sent_before"].take(), net.coins(shop)), (json!(true), 10));
+}
+
+#[test]
+fn a_transfer_to_where_money_would_be_stranded_is_refused() {
+    let net = Network::start(&plan(1, 0));
+    let sheet = format!("member,address,shares\na,{},1\n", user(1).address());
+    std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
+    let made = net.json("treasury create sheet.csv");
+    let to = |part: &str| format!("transfer {} 1", made[part].as_str().unwrap());
+    net.run(&to("register")).assert_error("register");
+    net.run(&to("ballots")).assert_error("ballots");
+    net.run(&format!("transfer {} 1", Address([0; 32]))).assert_error("zero address");
+    net.json(&to("treasury"));
+}
