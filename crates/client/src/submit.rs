@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use borsh::BorshSerialize;
 use marrowgate_api::{ErrorCode, Verdict};
-use marrowgate_types::Transaction;
+use marrowgate_types::{Action, Transaction};
 use tokio::time::sleep;
 
 use crate::transport::{Request, Tried};
@@ -71,7 +71,14 @@ impl Client {
             else {
                 return Ok(());
             };
+            // A node may keep a call that it cannot acknowledge until a second node holds it too.
+            let is_call =
+                |&index: &usize| matches!(transactions[index].body().action, Action::Call(_));
+            let may_be_kept = matches!(error, Error::Rejected { .. })
+                && error.code() == Some(ErrorCode::NotReady)
+                && indexes.iter().any(is_call);
             in_doubt |= left_a_node
+                || may_be_kept
                 || error.code().is_none_or(|code| {
                     matches!(code, ErrorCode::HistoryUnavailable | ErrorCode::Internal)
                 });

@@ -9,6 +9,8 @@ use marrowgate_replica::MAX_ENDPOINT_BYTES;
 use marrowgate_types::Units;
 use serde::{Deserialize, Serialize};
 
+use crate::http::cors::Origin;
+
 /// Where the HTTP API listens by default. Peers use the next port.
 pub const DEFAULT_API_PORT: u16 = 7400;
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -33,8 +35,10 @@ pub struct Settings {
 pub struct ApiSettings {
     /// Where clients connect.
     pub listen: SocketAddr,
-    /// How many clients may be connected at once.
+    /// How many clients may keep a connection.
     pub max_connections: usize,
+    /// The origins whose pages may use the API, besides the node's own.
+    pub allow_origins: Vec<Origin>,
     /// The units for which a view may run.
     pub max_view_units: Units,
     /// The units for which a simulation may run.
@@ -45,7 +49,8 @@ impl Default for ApiSettings {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
-            max_connections: 4_096,
+            max_connections: 20_000,
+            allow_origins: Vec::new(),
             max_view_units: Units(2_000_000),
             max_simulation_units: Units(40_000_000),
         }

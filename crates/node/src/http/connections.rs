@@ -1,98 +1,232 @@
 //! Accepting clients, within a bound on their number and on how slow they may be.
 //!
-//! At the bound, a newcomer asks the oldest connections to close once they are between requests, so
-//! idle ones never keep it out.
+//! A *resident* keeps its connection. Past their bound a newcomer is a *visitor*, which is served one
+//! request and then closed, unless a resident has left meanwhile. So a crowd takes no connection from
+//! anyone who uses theirs, and a scrape of the metrics still gets through. Past the bound on visitors,
+//! a newcomer is told to try again. All these bounds fit in the files that the process may open.
 
+use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use marrowgate_api::{ErrorCode, Problem};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
 const SILENCE: Duration = Duration::from_secs(30);
+/// While there are visitors, residents that have been idle for this long are closed, every so often.
+const CROWDED_SILENCE: Duration = Duration::from_secs(5);
+const SWEEP_GAP: Duration = Duration::from_secs(1);
 const HEADER_BYTES: usize = 64 * 1024;
-/// How many connections past the limit are told so at a time, and for how long each may listen.
-const TURNED_AWAY: usize = 256;
+/// A visitor that has sent nothing for this long gives way to a newcomer.
+const YOUTH: Duration = Duration::from_millis(200);
+/// How long a newcomer waits to become a visitor, and then how long it may listen to its refusal.
+const WAITING: Duration = Duration::from_millis(250);
 const TURNING_AWAY: Duration = Duration::from_secs(1);
-/// A newcomer asks this many connections for their place, and waits this long for each.
-const EVICTIONS: usize = 4;
-const EVICTION_TIME: Duration = Duration::from_millis(50);
-/// A younger connection is not asked, since its first request may be on its way.
-const YOUTH: Duration = Duration::from_secs(1);
 /// Accepting fails when the process is out of files, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// Half of the files, up to this many, are kept for the node's links and disk.
+const NODE_FILES: usize = 2_048;
 
-/// Serves `router` for ever.
-pub(super) async fn accept<Never>(listener: TcpListener, router: Router, limit: usize) -> Never {
-    let places = Arc::new(Semaphore::new(limit.min(Semaphore::MAX_PERMITS)));
-    let refusals = Arc::new(Semaphore::new(TURNED_AWAY));
-    let crowded = Arc::new(Notify::new());
-    loop {
+/// Marks the request of a visitor, which must not stay.
+#[derive(Clone, Copy)]
+pub(super) struct Visitor;
+
+/// How many connections of each kind there may be.
+#[derive(Debug, PartialEq, Eq)]
+struct Bounds {
+    residents: usize,
+    visitors: usize,
+    newcomers: usize,
+}
+
+impl Bounds {
+    fn new(max_connections: usize, open_files: usize) -> Self {
+        let files = open_files - NODE_FILES.min(open_files / 2);
+        let newcomers = (files / 16).clamp(1, 256);
+        let visitors = (max_connections.min(files) / 4).clamp(16, 1_024);
+        let residents = max_connections.min(files.saturating_sub(newcomers + visitors));
+        Self { residents, visitors, newcomers }
+    }
+}
+
+/// What all connections share.
+struct House {
+    router: TowerToHyperService<Router>,
+    limit: usize,
+    residents: Arc<Semaphore>,
+    visitors: Arc<Semaphore>,
+    /// Tells all residents that there are visitors.
+    crowded: Notify,
+    /// Tells one visitor that has sent nothing to leave.
+    jostled: Notify,
+    stop: CancellationToken,
+}
+
+/// One connection's standing in the house.
+#[derive(Default)]
+struct Seat {
+    residence: OnceLock<OwnedSemaphorePermit>,
+    visit: Mutex<Option<OwnedSemaphorePermit>>,
+    last_request: Mutex<Option<Instant>>,
+}
+
+impl Seat {
+    /// Becomes a resident if there is room. Returns whether it is one.
+    fn settle(&self, house: &House) -> bool {
+        if self.residence.get().is_none()
+            && let Ok(place) = house.residents.clone().try_acquire_owned()
+        {
+            self.residence.get_or_init(|| place);
+            self.visit.lock().take();
+        }
+        self.residence.get().is_some()
+    }
+
+    /// Returns when this connection is the one that should make room.
+    async fn unwanted(&self, house: &House) {
+        let opened = Instant::now();
+        if self.residence.get().is_none() {
+            sleep(YOUTH).await;
+            while self.last_request.lock().is_none() {
+                house.jostled.notified().await;
+                if self.last_request.lock().is_none() {
+                    return;
+                }
+                house.jostled.notify_one();
+            }
+        }
+        loop {
+            house.crowded.notified().await;
+            if self.last_request.lock().unwrap_or(opened).elapsed() >= CROWDED_SILENCE {
+                return;
+            }
+        }
+    }
+}
+
+/// Serves `router` until `stop`, and then until the requests under way are answered.
+pub(super) async fn serve(
+    listener: TcpListener,
+    router: Router,
+    max_connections: usize,
+    stop: CancellationToken,
+) {
+    let open_files =
+        getrlimit(Resource::Nofile).current.map_or(u32::MAX.into(), |it| it.min(u32::MAX.into()));
+    let bounds = Bounds::new(max_connections, open_files as usize);
+    if bounds.residents < max_connections {
+        let connections = bounds.residents;
+        tracing::info!(open_files, connections, "the limit on open files bounds the clients");
+    }
+    let house = Arc::new(House {
+        router: TowerToHyperService::new(router),
+        limit: bounds.residents,
+        residents: Arc::new(Semaphore::new(bounds.residents)),
+        visitors: Arc::new(Semaphore::new(bounds.visitors)),
+        crowded: Notify::new(),
+        jostled: Notify::new(),
+        stop: stop.clone(),
+    });
+    let tasks = TaskTracker::new();
+    stop.run_until_cancelled(accept(listener, house, bounds.newcomers, &tasks)).await;
+    tasks.close();
+    tasks.wait().await;
+}
+
+async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize, tasks: &TaskTracker) {
+    let (newcomers, mut swept) = (Arc::new(Semaphore::new(newcomers)), Instant::now());
+    // While the newcomers are too many, the rest wait in the system's queue.
+    while let Ok(waiting) = newcomers.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (router, crowded) = (router.clone(), crowded.clone());
-        if let Ok(place) = places.clone().try_acquire_owned() {
-            tokio::spawn(async move { (converse(stream, router, &crowded).await, place) });
-        } else if let Ok(waiting) = refusals.clone().try_acquire_owned() {
-            let places = places.clone();
-            tokio::spawn(async move {
-                let Some(_place) = make_room(places, &crowded).await else {
-                    return timeout(TURNING_AWAY, turn_away(stream, limit)).await.ok()?.ok();
+        let (house, seat) = (house.clone(), Seat::default());
+        if !seat.settle(&house) && swept.elapsed() >= SWEEP_GAP {
+            swept = Instant::now();
+            house.crowded.notify_waiters();
+        }
+        tasks.spawn(async move {
+            if seat.residence.get().is_none() {
+                if house.visitors.available_permits() == 0 {
+                    house.jostled.notify_one();
+                }
+                let Ok(visit) = timeout(WAITING, house.visitors.clone().acquire_owned()).await
+                else {
+                    return timeout(TURNING_AWAY, turn_away(stream, house.limit)).await.ok()?.ok();
                 };
-                drop(waiting);
-                converse(stream, router, &crowded).await
-            });
-        }
+                *seat.visit.lock() = visit.ok();
+            }
+            drop(waiting);
+            converse(stream, &house, &seat).await
+        });
     }
 }
 
-async fn make_room(places: Arc<Semaphore>, crowded: &Notify) -> Option<OwnedSemaphorePermit> {
-    let mut place = pin!(places.acquire_owned());
-    for _ in 0..EVICTIONS {
-        crowded.notify_one();
-        if let Ok(place) = timeout(EVICTION_TIME, &mut place).await {
-            return place.ok();
-        }
-    }
-    None
-}
-
-async fn converse(stream: TcpStream, router: Router, crowded: &Notify) -> Option<()> {
+async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(SILENCE));
+    let answer = |mut request: Request<Incoming>| {
+        *seat.last_request.lock() = Some(Instant::now());
+        let stays = seat.settle(house);
+        if !stays {
+            request.extensions_mut().insert(Visitor);
+        }
+        let reply = house.router.call(request);
+        async move {
+            let mut response = reply.await?;
+            if !stays {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        }
+    };
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(SILENCE)
         .max_buf_size(HEADER_BYTES)
+        .half_close(true)
         // Otherwise a reply would be copied, and leave its budget before the client has read it.
         .writev(true)
-        .serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(router));
-    let mut connection = pin!(connection);
+        .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(answer));
+    let (mut connection, stop) = (pin!(connection), house.stop.child_token());
     tokio::select! {
+        biased;
         ended = &mut connection => return ended.ok(),
-        () = async { sleep(YOUTH).await; crowded.notified().await } => {}
+        () = seat.unwanted(house) => {}
+        () = stop.cancelled() => {}
     }
     connection.as_mut().graceful_shutdown();
     connection.await.ok()
 }
 
+/// The refusal of a client for whom there is no connection to spare.
+pub(super) fn crowded(connections: impl std::fmt::Display) -> Problem {
+    let message = format!("the node has its {connections}: try again, or use another node");
+    Problem::new(ErrorCode::Busy, message).retry_after_ms(1_000)
+}
+
 async fn turn_away(mut stream: TcpStream, limit: usize) -> std::io::Result<()> {
-    let message = format!("the node has its {limit} connections: try again, or use another node");
-    let problem = Problem::new(ErrorCode::Busy, message).retry_after_ms(1_000);
-    let body = serde_json::to_string(&problem)?;
+    let body = serde_json::to_string(&crowded(format_args!("{limit} connections")))?;
     let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1\r\n\
                 content-type: application/json";
     // A client may take a reply that precedes its request for a broken connection.
@@ -101,4 +235,19 @@ async fn turn_away(mut stream: TcpStream, limit: usize) -> std::io::Result<()> {
     stream.write_all(reply.as_bytes()).await?;
     // Closing with the request unread would reset the connection, and the reply with it.
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_leave_the_node_its_files() {
+        for (open_files, residents) in [(1_024, 352), (20_000, 16_672), (1 << 20, 20_000)] {
+            let bounds = Bounds::new(20_000, open_files);
+            assert_eq!(bounds.residents, residents);
+            let left = open_files - bounds.residents - bounds.visitors - bounds.newcomers;
+            assert!(left >= NODE_FILES.min(open_files / 2));
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use utoipa::{IntoParams, ToSchema};
 
+use super::connections::{Visitor, crowded};
 use super::feed::{Piece, message};
 use super::reply::{Refused, Reply};
 use super::request::Query;
@@ -72,7 +74,15 @@ impl Selection {
 /// A stream of confirmed blocks, final blocks and their outcomes.
 #[utoipa::path(get, path = "/v1/events", params(Selection),
     responses((status = OK, body = Event, content_type = "text/event-stream")))]
-pub(super) async fn events(api: App, headers: HeaderMap, Query(query): Query<Selection>) -> Reply {
+pub(super) async fn events(
+    api: App,
+    visitor: Option<Extension<Visitor>>,
+    headers: HeaderMap,
+    Query(query): Query<Selection>,
+) -> Reply {
+    if visitor.is_some() {
+        return Err(crowded("fill of streams and other connections").into());
+    }
     let resumed = headers.get("last-event-id").map(|id| {
         let height = id.to_str().ok().and_then(|id| id.parse().ok());
         height.ok_or_else(|| Refused::bad_request("Last-Event-ID must be a block's height"))

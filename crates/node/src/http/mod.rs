@@ -9,6 +9,7 @@ mod blocks;
 mod connections;
 mod console;
 mod contracts;
+pub(crate) mod cors;
 pub(crate) mod describe;
 mod events;
 mod feed;
@@ -164,11 +165,10 @@ pub(crate) async fn serve(
     let blocks = Arc::new(api.node.blocks().clone());
     tokio::select! {
         ended = api.history.follow(disk, chain, blocks, api.node.watch()) => ended,
-        never = connections::accept(listener, router(&api), api.settings.max_connections) => never,
+        () = connections::serve(listener, router(&api), api.settings.max_connections, stop) => Ok(()),
         never = freshness::track(&api) => never,
         never = api.pins.expire() => never,
         never = activity::record(&api) => never,
-        () = stop.cancelled() => Ok(()),
     }
 }
 
@@ -207,11 +207,12 @@ fn router(api: &Arc<Api>) -> Router {
         let remedy = "there is no such route, or it takes another method: see /openapi.json";
         Refused::from(Problem::new(ErrorCode::NotFound, remedy))
     };
-    router
+    let router = router
         .route("/openapi.json", get(Json(reply::with_refusals(document))))
         .merge(console::routes())
         .fallback(no_route)
         .method_not_allowed_fallback(no_route)
         .layer(middleware::from_fn_with_state(api.clone(), reply::finish))
-        .with_state(api.clone())
+        .with_state(api.clone());
+    cors::layer(&api.settings.allow_origins).into_iter().fold(router, Router::layer)
 }

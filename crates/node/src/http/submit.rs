@@ -117,10 +117,18 @@ pub(super) async fn submit(
         checked.refuse_calls(doubt);
     }
     let Checked { mut verdicts, valid } = checked;
-    let answers = hand_over(&api, valid, doubt.or(unmet)).await?;
+    let doubt = doubt.or(unmet);
+    let answers = hand_over(&api, valid, doubt.clone()).await?;
     let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
     provisional.zip(answers).for_each(|(one, answer)| one.verdict = answer);
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
+    // Only the refusal of a whole request tells its sender for certain that no call was kept.
+    if let Some(doubt) = doubt
+        && !verdicts.is_empty()
+        && verdicts.iter().all(|it| matches!(&it.verdict, Verdict::Refused(why) if *why == doubt))
+    {
+        return Err(doubt.into());
+    }
     match (&verdicts[..], encoding) {
         ([SubmittedTransaction { verdict: Verdict::Refused(problem), .. }], _) if is_lone => {
             Err(problem.clone().into())

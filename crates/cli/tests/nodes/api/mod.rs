@@ -2,8 +2,11 @@
 
 mod client;
 mod commands;
+mod crowds;
+mod failover;
 mod finality;
 mod freshness;
+mod gateways;
 mod harness;
 mod openapi;
 mod payments;
