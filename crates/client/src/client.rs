@@ -146,6 +146,11 @@ impl Client {
         self.nodes.left(node).await;
     }
 
+    /// Goes back to the first node if that is healthy again. A client never does so by itself.
+    pub async fn return_to_first(&self) {
+        self.nodes.return_to_first().await;
+    }
+
     pub(crate) fn backoff(&self) -> Backoff {
         let Self { patience, halt_patience, .. } = *self;
         Backoff { patience, halt_patience, failing_since: None, pause: FIRST_PAUSE }

@@ -116,6 +116,13 @@ impl Nodes {
         fitness
     }
 
+    pub(crate) async fn return_to_first(&self) {
+        if self.chosen() != 0 && self.probe(0).await == Fitness::Well {
+            let _searching = self.searched.lock().await;
+            self.chosen.send_replace(0);
+        }
+    }
+
     /// Moves from `node` if another is better than `fitness`. Returns whether the client has left it.
     pub(crate) async fn reconsider(&self, node: usize, fitness: Fitness) -> bool {
         if fitness == Fitness::Well || self.endpoints.len() == 1 {

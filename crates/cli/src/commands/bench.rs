@@ -23,6 +23,9 @@ pub(crate) struct Args {
     /// Send this many transactions a second instead
     #[arg(long, value_name = "N")]
     rate: Option<u32>,
+    /// Send all the load through these nodes, counting from 0. The others are fallbacks
+    #[arg(long, value_name = "N,N", value_delimiter = ',')]
+    through: Option<Vec<usize>>,
     /// End the load after this long, such as 90s, cancelling a payout that has not landed
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
@@ -59,6 +62,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let mut scenario: Scenario = text.parse().with_context(|| path.to_string())?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.load.rate = args.rate.unwrap_or(scenario.load.rate);
+    scenario.load.through = args.through.unwrap_or(scenario.load.through);
     scenario.duration = args.duration.or(scenario.duration);
     scenario.network.producers = args.producers.unwrap_or(scenario.network.producers);
     scenario.network.set.extend(args.set);

@@ -1,9 +1,10 @@
-//! Gets transactions acknowledged, as a careful sender would: the same bytes go to one node after
-//! another until one has them on disk.
+//! Gets transactions acknowledged, as a careful sender would: the same bytes go to whichever node
+//! the sender's client uses, until one has them on disk.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use marrowgate_client::Error;
 use marrowgate_client::api::{ErrorCode, Outcome, Verdict};
 use marrowgate_types::{Action, Amount, Height, Nonce, Transaction};
@@ -11,10 +12,11 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::record::{Effect, Ms, Progress};
-use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
+use super::run::{RETRY_PAUSE, Run};
+use super::senders::Senders;
 
-/// How often a sender that resends looks whether its node is still there.
-const WATCH_PAUSE: Duration = Duration::from_millis(200);
+/// How often a sender that resends looks whether it still has anything to watch.
+const WATCH_PAUSE: Duration = Duration::from_secs(3);
 /// A node that lags may not yet know of a sender's money, so "cannot pay" is believed only after
 /// this many answers.
 const MAX_CANNOT_PAY: u32 = 200;
@@ -27,20 +29,25 @@ pub(super) struct Outgoing {
 
 /// Enters `request` in the record and sends it in the background.
 pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
-    let node = run.next_node();
+    let senders = run.next_senders();
     let mut record = run.record.lock();
     let lag = request.last().map_or(0, |last| run.now().saturating_sub(last.due));
     record.generator_lag = record.generator_lag.max(lag);
     let mut transactions = Vec::with_capacity(request.len());
     for Outgoing { due, transaction, effect } in request {
-        record.send(transaction.id(), due, node, effect);
+        record.send(transaction.id(), due, senders, effect);
         transactions.push(transaction);
     }
-    tokio::spawn(Delivery { run: run.clone(), node, cannot_pay: 0 }.finish(transactions));
+    tokio::spawn(
+        Delivery { run: run.clone(), senders, node: 0, cannot_pay: 0 }.finish(transactions),
+    );
 }
 
+#[derive(Clone)]
 struct Delivery {
     run: Arc<Run>,
+    senders: usize,
+    /// Which of their client's nodes was in use when the last attempt began.
     node: usize,
     cannot_pay: u32,
 }
@@ -48,13 +55,22 @@ struct Delivery {
 impl Delivery {
     async fn finish(mut self, mut transactions: Vec<Transaction>) {
         while !transactions.is_empty() {
-            let (acknowledged, mut again, pause) = self.attempt(transactions).await;
-            if again.is_empty() && self.run.scenario.load.resend {
-                again = self.orphans(acknowledged).await;
+            let (acknowledged, again, pause) = self.attempt(transactions).await;
+            if self.run.scenario.load.resend && !acknowledged.is_empty() {
+                tokio::spawn(self.clone().resend_if_moved(acknowledged));
             }
-            sleep(pause).await;
-            (transactions, self.node) = (again, self.run.next_node());
+            if !again.is_empty() {
+                sleep(pause).await;
+            }
+            transactions = again;
         }
+    }
+
+    fn resend_if_moved(self, acknowledged: Vec<Transaction>) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let orphans = self.orphans(acknowledged).await;
+            self.finish(orphans).await;
+        })
     }
 
     /// Sends once. Returns what was acknowledged, what to send again, and after what pause.
@@ -62,21 +78,19 @@ impl Delivery {
         &mut self,
         sent: Vec<Transaction>,
     ) -> (Vec<Transaction>, Vec<Transaction>, Duration) {
-        let verdicts =
-            match timeout(REQUEST_TIMEOUT, self.run.nodes[self.node].try_submit(&sent)).await {
-                Ok(Ok(verdicts)) => verdicts,
-                Ok(Err(Error::Refused(problem))) => vec![Verdict::Refused(problem); sent.len()],
-                Ok(Err(_)) | Err(_) => {
-                    self.run.avoid(self.node);
-                    return (Vec::new(), sent, RETRY_PAUSE);
-                }
-            };
+        let Senders { client, nodes } = &self.run.senders[self.senders];
+        self.node = client.node();
+        let verdicts = match client.try_submit(&sent).await {
+            Ok(verdicts) => verdicts,
+            Err(Error::Refused(problem)) => vec![Verdict::Refused(problem); sent.len()],
+            Err(_) => return (Vec::new(), sent, RETRY_PAUSE),
+        };
         let (mut acknowledged, mut again, mut pause) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut record = self.run.record.lock();
         for (transaction, verdict) in sent.into_iter().zip(verdicts) {
             let id = transaction.id();
             let Some(in_flight) = record.in_flight.get_mut(&id) else { continue };
-            in_flight.node = self.node;
+            in_flight.node = nodes[client.node()];
             let Verdict::Refused(problem) = verdict else {
                 in_flight.acknowledged = true;
                 acknowledged.push(transaction);
@@ -111,14 +125,16 @@ impl Delivery {
         (acknowledged, again, pause)
     }
 
-    /// Waits until final blocks hold all of `transactions` or their node is down, and returns the rest.
+    /// Waits until final blocks hold all of `transactions` or the client has left their node, and
+    /// returns the rest.
     async fn orphans(&self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
+        let client = &self.run.senders[self.senders].client;
         loop {
-            sleep(WATCH_PAUSE).await;
+            let has_moved = timeout(WATCH_PAUSE, client.until_moved_from(self.node)).await.is_ok();
             let record = self.run.record.lock();
             transactions
                 .retain(|sent| record.in_flight.get(&sent.id()).is_some_and(|sent| !sent.held));
-            if transactions.is_empty() || record.is_down(self.node) {
+            if transactions.is_empty() || has_moved {
                 return transactions;
             }
         }

@@ -18,6 +18,7 @@ mod roster;
 mod run;
 mod scenario;
 mod script;
+mod senders;
 mod setup;
 mod tally;
 mod target;
@@ -47,6 +48,7 @@ use self::run::Run;
 pub use self::scenario::{
     Computations, Fault, Harm, Load, Loss, Moment, Network, Payout, Scenario, Waiting, When,
 };
+use self::senders::Senders;
 use self::setup::Setup;
 pub use self::tally::TallyFigures;
 use self::target::Nodes;
@@ -80,7 +82,9 @@ pub async fn run(
     raise_open_file_limit();
     let Nodes { devnet, urls, key } = block_in_place(|| target.open(&scenario, &*news))?;
     let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
-    let client = clients.first().context("the bench needs at least one node")?;
+    let senders = Senders::all(&scenario.load, &urls)?;
+    let first = senders.first().context("the bench needs at least one node")?;
+    let client = &first.client.clone().with_patience(clients[0].patience());
     Roster::call(&clients, Height::ZERO, &scenario, &*news).await?;
     let genesis = client.genesis().await?.clone();
     let population = block_in_place(|| Population::new(&scenario, genesis.chain()));
@@ -97,13 +101,22 @@ pub async fn run(
     let streams = watch::connect(&nodes, prepared).await;
     let height = client.status().await?.final_height;
     let run = Arc::new(Run {
-        record: Record::new(&genesis.params, book, clients.len(), scenario.load.crowded).into(),
+        record: Record::new(
+            &genesis.params,
+            book,
+            clients.len(),
+            senders.len(),
+            scenario.load.crowded,
+        )
+        .into(),
         start: Instant::now(),
         moments: tokio::sync::watch::Sender::new([Moment::Start].into()),
         announced: tokio::sync::watch::Sender::new((height, 0)),
         entered: tokio::sync::watch::Sender::new(height),
         load_over: Default::default(),
         turn: Default::default(),
+        senders_turn: Default::default(),
+        senders,
         scenario,
         nodes,
         roster,

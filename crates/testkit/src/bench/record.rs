@@ -65,6 +65,7 @@ pub(super) struct Progress {
 
 pub(super) struct InFlight {
     pub(super) due: Ms,
+    senders: usize,
     /// The node that its sender is talking to.
     pub(super) node: usize,
     pub(super) acknowledged: bool,
@@ -79,7 +80,7 @@ pub(super) struct InFlight {
 /// An ordinary transaction that became final.
 pub(super) struct Sample {
     pub(super) due: Ms,
-    pub(super) node: u32,
+    pub(super) senders: u32,
     pub(super) height: Height,
     /// Whether, as it was sent, its sender had sent a waiting call that had not yet run.
     pub(super) sender_waits: bool,
@@ -116,9 +117,11 @@ pub(super) struct Record {
     pub(super) finals: BTreeMap<Height, Seen>,
     /// When each height was first announced, as confirmed or final, and by which node.
     pub(super) confirmed: BTreeMap<Height, (Ms, usize)>,
+    /// For the senders of each node, when they heard that a height was final.
+    pub(super) heard: Vec<BTreeMap<Height, Ms>>,
     /// For each node, the times from losing it to hearing from it again.
     pub(super) outages: Vec<Vec<(Ms, Option<Ms>)>>,
-    /// For each node, until when senders avoid it because a request to it got no answer.
+    /// For each node, until when readers avoid it because a request to it got no answer.
     pub(super) avoided_until: Vec<Ms>,
     pub(super) violations: Violations,
     pub(super) steps: Steps,
@@ -141,13 +144,20 @@ pub(super) struct Record {
 }
 
 impl Record {
-    pub(super) fn new(params: &Params, book: Book, nodes: usize, crowded: bool) -> Self {
+    pub(super) fn new(
+        params: &Params,
+        book: Book,
+        nodes: usize,
+        senders: usize,
+        crowded: bool,
+    ) -> Self {
         Self {
             in_flight: HashMap::new(),
             book,
             samples: Vec::new(),
             finals: BTreeMap::new(),
             confirmed: BTreeMap::new(),
+            heard: vec![BTreeMap::new(); senders],
             outages: vec![Vec::new(); nodes],
             avoided_until: vec![0; nodes],
             violations: Violations::default(),
@@ -165,15 +175,16 @@ impl Record {
         }
     }
 
-    /// Notes that a transaction is on its way to `node`.
-    pub(super) fn send(&mut self, id: TxId, due: Ms, node: usize, effect: Effect) {
+    /// Notes that a transaction is on its way from one of `senders`.
+    pub(super) fn send(&mut self, id: TxId, due: Ms, senders: usize, effect: Effect) {
         if let Some((from, true)) = effect.sender() {
             *self.waiting_calls.entry(from).or_default() += 1;
         }
         let waiting = effect.sender().and_then(|(from, _)| self.waiting_calls.get(&from));
         let sender_waits = waiting.is_some_and(|&calls| calls > 0);
-        let (acknowledged, held, charged) = (false, false, Amount::ZERO);
-        let sent = InFlight { due, node, acknowledged, held, effect, charged, sender_waits };
+        let (node, acknowledged, held, charged) = (0, false, false, Amount::ZERO);
+        let sent =
+            InFlight { due, senders, node, acknowledged, held, effect, charged, sender_waits };
         self.in_flight.insert(id, sent);
     }
 
@@ -252,8 +263,8 @@ impl Record {
         outcome: &Outcome,
         sent: &mut InFlight,
     ) -> Result<(), &'static str> {
-        let InFlight { due, node, sender_waits, .. } = *sent;
-        let sample = Sample { due, node: node as u32, height, sender_waits };
+        let InFlight { due, senders, sender_waits, .. } = *sent;
+        let sample = Sample { due, senders: senders as u32, height, sender_waits };
         let succeeded = outcome.status == TxStatus::Succeeded;
         match sent.effect {
             Effect::Operation { ref progress, ref pays } => {

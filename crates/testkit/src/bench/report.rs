@@ -98,15 +98,10 @@ pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
     rank.checked_sub(1).map_or(0, |index| *values.select_nth_unstable(index).1)
 }
 
-/// When the sender saw its transaction final: at its own node, or at any if its own was lost first.
-fn seen(record: &Record, sample: &Sample) -> Ms {
-    let (block, node) = (&record.finals[&sample.height], sample.node as usize);
-    let outages = record.outages[node].iter();
-    let lost = outages
-        .filter(|(_, end)| end.is_none_or(|end| end >= sample.due))
-        .map(|&(start, _)| start)
-        .next();
-    block.announced[node].into_iter().chain(lost).min().unwrap_or(0).max(block.fetched)
+/// When the sender saw its transaction final. One who has yet to hear waits at least until the `end`.
+fn seen(record: &Record, sample: &Sample, end: Ms) -> Ms {
+    let heard = record.heard[sample.senders as usize].range(sample.height..).next();
+    heard.map_or(end, |(_, &at)| at).max(record.finals[&sample.height].fetched)
 }
 
 impl Report {
@@ -114,9 +109,10 @@ impl Report {
     pub(super) fn new(record: &Record, duration: Ms) -> Self {
         let mut by_second = vec![Vec::new(); (duration as usize).div_ceil(1_000).max(1)];
         let (mut last_seen, mut of_waiting_senders) = (duration, Vec::new());
+        let end = record.confirmed.values().map(|&(at, _)| at).max().unwrap_or(duration);
         for sample in &record.samples {
             let (seen, second) =
-                (seen(record, sample), (sample.due as usize / 1_000).min(by_second.len() - 1));
+                (seen(record, sample, end), (sample.due as usize / 1_000).min(by_second.len() - 1));
             last_seen = last_seen.max(seen);
             let wait = seen.saturating_sub(sample.due);
             by_second[second].push(wait);

@@ -16,9 +16,10 @@ use super::population::Population;
 use super::record::{Ms, Record};
 use super::roster::Roster;
 use super::scenario::{Moment, When};
+use super::senders::Senders;
 use super::{News, Scenario};
 
-/// How long a sender waits for an answer before it asks another node.
+/// How long a reader waits for an answer before it asks another node.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before a failed request is made again.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -28,8 +29,9 @@ const AVOID_MS: Ms = 1_000;
 pub(super) struct Run {
     pub(super) scenario: Scenario,
     pub(super) genesis: Genesis,
-    /// These clients never retry, so that the bench sees each failure.
+    /// One for each node, for reads and checks. They never retry, so the bench sees each failure.
     pub(super) nodes: Vec<Client>,
+    pub(super) senders: Vec<Senders>,
     pub(super) roster: Roster,
     pub(super) population: Population,
     /// Holds the money, and is the treasury's officer.
@@ -45,6 +47,7 @@ pub(super) struct Run {
     pub(super) load_over: CancellationToken,
     pub(super) news: Arc<dyn Fn(News) + Send + Sync>,
     pub(super) turn: AtomicUsize,
+    pub(super) senders_turn: AtomicUsize,
 }
 
 impl Run {
@@ -85,7 +88,12 @@ impl Run {
         self.load_over.run_until_cancelled(wait).await.is_some()
     }
 
-    /// The nodes take turns, except those that are down or have just failed to answer.
+    /// Senders take turns whatever has become of their node.
+    pub(super) fn next_senders(&self) -> usize {
+        self.senders_turn.fetch_add(1, Ordering::Relaxed) % self.senders.len()
+    }
+
+    /// For reads, the nodes take turns, except those that are down or have just failed to answer.
     pub(super) fn next_node(&self) -> usize {
         let (record, now) = (self.record.lock(), self.now());
         let usable = |&node: &usize| !record.is_down(node) && record.avoided_until[node] <= now;
@@ -100,7 +108,7 @@ impl Run {
     }
 
     /// Keeps new requests away from `node` for a while.
-    pub(super) fn avoid(&self, node: usize) {
+    fn avoid(&self, node: usize) {
         self.record.lock().avoided_until[node] = self.now() + AVOID_MS;
     }
 

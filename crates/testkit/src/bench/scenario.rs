@@ -74,7 +74,11 @@ pub struct Load {
     pub reads: u32,
     /// How many transactions share an HTTP request, which is sent when the last is due.
     pub request_size: usize,
-    /// Whether a sender whose node dies sends its acknowledged transactions to another.
+    /// The nodes through which it enters, counting from 0. By default, all.
+    pub through: Vec<usize>,
+    /// How many other nodes each sender knows.
+    pub fallbacks: usize,
+    /// Whether a sender who leaves a node sends what that had acknowledged to the next.
     pub resend: bool,
     /// Whether a sender that is told "full" tries again, or gives up.
     pub retry_when_full: bool,
@@ -93,6 +97,8 @@ impl Default for Load {
             burst: 1.0,
             reads: 20,
             request_size: 1,
+            through: Vec::new(),
+            fallbacks: 5,
             resend: false,
             retry_when_full: true,
             crowded: false,

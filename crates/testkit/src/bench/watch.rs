@@ -1,7 +1,7 @@
 //! Listens to every node, and enters each final block in the record.
 //!
 //! A block's outcomes are fetched once, from the first node to announce it. A sender counts as
-//! having seen its transaction final when that is done and its own node has announced the block too.
+//! having seen its transaction final when that is done and its own client has heard of the block too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::roster::AT_ONCE;
 use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
+use super::senders;
 
 /// A node that has been down for a while is asked for its status this often.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -41,6 +42,9 @@ pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     tasks.spawn(follow(run.clone()));
     for (node, events) in streams.into_iter().enumerate() {
         tasks.spawn(listen(run.clone(), node, events, height));
+    }
+    for senders in 0..run.senders.len() {
+        tasks.spawn(senders::listen(run.clone(), senders, height));
     }
     tasks
 }

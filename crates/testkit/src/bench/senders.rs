@@ -1,0 +1,82 @@
+//! The clients through which the load enters, which are the ones that users have.
+//!
+//! Each stands for all the senders who use one node, and knows a few others to fall back on. It has
+//! its own stream of events, so a sender's wait includes noticing a failed node and leaving it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use marrowgate_client::Client;
+use marrowgate_client::api::Event;
+use marrowgate_types::Height;
+use tokio::time::sleep;
+
+use super::Load;
+use super::run::{RETRY_PAUSE, Run};
+
+/// Unless the scenario names them, the load enters through at most this many nodes.
+const MAX_ENTRANCES: usize = 256;
+/// How often senders who have left their node try it again, as those who come later would.
+const RETURN_GAP: Duration = Duration::from_secs(5);
+
+/// The senders who use one node.
+pub(super) struct Senders {
+    /// It makes one try at a time, so that the bench sees each refusal.
+    pub(super) client: Client,
+    /// The nodes that the client was given, its own first.
+    pub(super) nodes: Vec<usize>,
+}
+
+impl Senders {
+    /// Those of each node through which `load` enters.
+    pub(super) fn all(load: &Load, urls: &[String]) -> anyhow::Result<Vec<Self>> {
+        let count = urls.len();
+        ensure!(
+            load.through.iter().all(|&node| node < count),
+            "`through` names a node that does not exist: they are numbered from 0, below {count}"
+        );
+        let spaced = |first: usize, most: usize| {
+            let taken = most.min(count);
+            (0..taken).map(move |place| (first + place * count / taken) % count)
+        };
+        let of = |node| {
+            let nodes: Vec<_> = spaced(node, load.fallbacks.saturating_add(1)).collect();
+            let urls: Vec<_> = nodes.iter().map(|&node| urls[node].as_str()).collect();
+            Ok(Self { client: Client::new(&urls.join(","))?.with_patience(Duration::ZERO), nodes })
+        };
+        match &load.through[..] {
+            [] => spaced(0, MAX_ENTRANCES).map(of).collect(),
+            named => named.iter().copied().map(of).collect(),
+        }
+    }
+}
+
+/// Notes when these senders hear that each block above `after` is final. It never returns.
+pub(super) async fn listen(run: Arc<Run>, senders: usize, mut after: Height) {
+    let client = &run.senders[senders].client;
+    let hear = async {
+        let mut events = client.block_events(after);
+        loop {
+            match events.next().await {
+                Ok(Event::Final(block)) => after = block.height,
+                Ok(_) => continue,
+                Err(_) => {
+                    sleep(RETRY_PAUSE).await;
+                    // A node that has fetched the state has no events from before it.
+                    let Ok(status) = client.status().await else { continue };
+                    after = after.max(Height(status.first_height.0.saturating_sub(1)));
+                    events = client.block_events(after);
+                }
+            }
+            run.record.lock().heard[senders].entry(after).or_insert(run.now());
+        }
+    };
+    let come_back = async {
+        loop {
+            sleep(RETURN_GAP).await;
+            client.return_to_first().await;
+        }
+    };
+    tokio::join!(hear, come_back);
+}
