@@ -165,10 +165,8 @@ impl<'a> Session<'a> {
                 let address = self.signer.address();
                 let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
                 let coins = balance.to_coins(self.params.decimals);
-                Err(error).context(format!(
-                    "{address} has too few coins to pay for this beside what it has pending: its \
-                     balance is {coins}"
-                ))
+                let beside = "for this and whatever it has pending";
+                Err(error).context(format!("{address} has too few coins ({coins}) to pay {beside}"))
             }
             Err(error @ Error::OutcomeUnknown { .. }) => {
                 let nonce = transaction.body().nonce;

@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn a_names_nonce_never_changes_and_is_shared_by_names_that_look_alike() {
-        assert_eq!(named_nonce("Rent 2027-01", 0), Nonce(0));
+        assert_eq!(named_nonce("Rent 2027-01", 0), Nonce(6_114_912_935_147_477));
         assert_eq!(named_nonce("rent  2027\u{2010}01\r", 0), named_nonce("Rent 2027-01", 0));
         assert_ne!(named_nonce("Rent 2027-01", 1), named_nonce("Rent 2027-01", 0));
     }

@@ -64,13 +64,13 @@ fn a_transfer_that_a_dead_node_holds_is_cancelled_through_another() {
     crate::support::until("the follower to hold it", pending);
     drop(killed);
     net.devnet.node(1).kill().unwrap();
-    net.devnet.heal();
 
     let refused = net.run(&pay);
     let nonce = word_after(&refused, "cancel --nonce").trim_end_matches(['`', ':']).to_owned();
     assert_eq!(net.json(&format!("cancel {id}"))["cancelled"], true);
     assert_eq!(net.json(&format!("cancel --nonce {nonce}"))["cancelled"], true);
     let made = net.json(&pay);
+    net.devnet.heal();
     net.devnet.node(1).start().unwrap();
     let late = block_on(net.client(1).wait(id, FINAL, |_| {})).unwrap();
     assert_eq!((late.failure.unwrap().code.as_str(), net.coins(shop)), ("nonce_used", 10));
