@@ -32,17 +32,18 @@ plant() {
     fi
 }
 
-plant skipped-step P5Steps ledger/src/calls.rs 's/(live.progress.steps + 1,/(live.progress.steps + 2,/'
-plant repeated-step P5Steps ledger/src/calls.rs 's/(live.progress.steps + 1,/(live.progress.steps,/'
+plant skipped-step P5Steps ledger/src/steps.rs 's/= (live.progress.steps + 1,/= (live.progress.steps + 2,/'
+plant repeated-step P5Steps ledger/src/steps.rs 's/= (live.progress.steps + 1,/= (live.progress.steps,/'
 plant early-write P2Landing ledger/src/calls.rs \
     's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(\&Vec::from_iter(std::mem::take(\&mut execution.host.effects.credits)))?;/'
-plant dropped-waiting-call WaitingCalls ledger/src/release.rs \
-    's/FirstRun::Discarded => {/& if !granted { self.world.lines.remove(contract, ticket)?; return Ok(Units(1)); }/'
-plant forgotten-contract-lock P3Lock ledger/src/calls.rs \
-    's/match self.world.turn(call.contract)? {/match None {/'
-plant starved-computation P4Pace ledger/src/schedule.rs 's/if live.group == due {/if false {/'
-plant free-work P6OnePiece ledger/src/calls.rs \
-    's/self.end(&live.call, Entry::Updated, progress,/self.end(\&live.call, Entry::Updated, Progress { fuel: taken, ..progress },/'
+plant dropped-waiting-call WaitingCalls ledger/src/rules2/release.rs '/block.park(parked, Lane::Long/d'
+plant newest-line-first WaitingCalls ledger/src/lines.rs 's/(self.arrival.0.0.to_be_bytes(), self.arrival.1.to_be_bytes())/((!self.arrival.0.0).to_be_bytes(), (!self.arrival.1).to_be_bytes())/'
+plant unkept-place WaitingCalls ledger/src/rules2/places.rs 's/^    Ok(has_own_place(world, call.contract, call.sender)?/    Ok(granted/'
+plant outbid-reservation P4Pace ledger/src/rules2/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'
+plant forgotten-contract-lock P3Lock ledger/src/world.rs 's/Ok(!is_clear || self.lock(contract)?.is_some())/Ok(!is_clear)/'
+plant starved-computation P4Pace ledger/src/steps.rs 's/if live.group == due {/if false {/'
+plant free-work P6OnePiece ledger/src/steps.rs \
+    's/self.end(&live.call, Entry::Updated, progress,/self.end(\&live.call, Entry::Updated, Progress { fuel: live.progress.fuel, ..progress },/'
 plant reused-nonce P7Money ledger/src/transactions.rs '/accounts.use_nonce(sender, nonce)?;/d'
 plant unsynced-inbox Acknowledged replica/src/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
 plant unsynced-vote DoubleVote replica/src/votes.rs 's/self.writer.sync()?/self.writer.flush()?/'

@@ -33,7 +33,7 @@ pub struct Clients {
 fn signed(body: Body) -> Transaction {
     static KEYS: LazyLock<BTreeMap<Address, SecretKey>> = LazyLock::new(|| {
         let users = (0..USERS).map(|index| key("user", index));
-        let keys = users.chain([key("officer", 0), key("deployer", 0)]);
+        let keys = users.chain([key("officer", 0), key("deployer", 0), key("fees", 0)]);
         keys.map(|key| (key.address(), key)).collect()
     });
     let key = &KEYS[&body.sender];
@@ -53,7 +53,11 @@ impl Clients {
 
     /// The next transaction of a user who can pay for anything.
     pub fn next(&mut self, action: Action) -> Transaction {
-        signed(self.body(address("user", 0), action))
+        self.next_of(address("user", 0), action)
+    }
+
+    pub(crate) fn next_of(&mut self, sender: Address, action: Action) -> Transaction {
+        signed(self.body(sender, action))
     }
 
     /// The officer's call for a dividend. One id is paid once.

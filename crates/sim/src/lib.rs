@@ -8,7 +8,7 @@
 //! | `cluster` | drives the nodes: their clocks, jobs, disks and links |
 //! | `check` | the checkers, which watch what the nodes say |
 //! | `clients`, `worker` | the traffic, and the contract that most of it calls |
-//! | `faults`, `lies` | what goes wrong, within the fault model |
+//! | `faults`, `lies`, `strangers` | what goes wrong, within the fault model |
 //! | `run`, `sweep` | one seed from its start to its healing, and many seeds |
 
 mod check;
@@ -19,6 +19,7 @@ mod faults;
 mod lies;
 mod run;
 mod setup;
+mod strangers;
 mod sweep;
 mod worker;
 
@@ -29,5 +30,6 @@ pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{Report, Run};
 pub use setup::{FUNDS, Setup, key};
+pub use strangers::Stranger;
 pub use sweep::{Sweep, simulate};
 pub use worker::Work;

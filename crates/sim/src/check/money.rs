@@ -28,6 +28,8 @@ pub(super) struct Money {
     payees: BTreeMap<Address, i128>,
     nonces: BTreeSet<(Address, Nonce)>,
     open: BTreeMap<TxId, Call>,
+    /// The calls that were ever open, by sender and nonce.
+    calls: BTreeMap<(Address, Nonce), TxId>,
     digests: BTreeMap<Address, Option<u64>>,
     pub(super) dividends: BTreeSet<String>,
 }
@@ -43,6 +45,7 @@ impl Money {
             payees: BTreeMap::new(),
             nonces: BTreeSet::new(),
             open: BTreeMap::new(),
+            calls: BTreeMap::new(),
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
             dividends: BTreeSet::new(),
         }
@@ -105,12 +108,24 @@ impl Money {
             (_, &Kind::Cancel { nonce, .. }) if succeeded => {
                 _ = self.nonces.insert((body.sender, nonce))
             }
+            (&Action::TopUp { nonce, max_units, tip }, _) if succeeded => {
+                let id = self.calls[&(body.sender, nonce)];
+                let old = self.open[&id].clone();
+                let new = Call {
+                    max_units: max_units.max(old.max_units),
+                    tip: tip.max(old.tip),
+                    ..old.clone()
+                };
+                self.add(body.sender, self.reserve(&new) - self.reserve(&old), -1);
+                self.open.insert(id, new);
+            }
             (Action::Call(call), Kind::Call(details))
                 if details.started.is_some() || !receipt.ended() =>
             {
                 fee = details.prepaid - self.reserve(call);
                 self.add(body.sender, self.reserve(call) + call.value, -1);
                 self.open.insert(receipt.id, call.clone());
+                self.calls.insert((body.sender, body.nonce), receipt.id);
                 for (payee, _) in self.credits(call) {
                     self.payees.entry(payee).or_default();
                 }
@@ -153,7 +168,9 @@ impl Money {
 
     fn check_result(&mut self, call: &Call, receipt: &Receipt, details: &CallReceipt) -> Checked {
         let (id, cause) = (receipt.id, receipt.failure().map(|failure| &failure.cause));
-        if matches!(cause, Some(Cause::Cancelled { .. } | Cause::NoSuchContract { .. })) {
+        if cause
+            .is_some_and(|it| it.is_interruption() || matches!(it, Cause::NoSuchContract { .. }))
+        {
             return Ok(());
         }
         demand!(

@@ -16,7 +16,7 @@ use marrowgate_types::Phase;
 use rand::RngExt;
 
 use crate::setup::{draw_storage, pick};
-use crate::{Checked, Lie, Position, Run, Seen, Weather};
+use crate::{Checked, Lie, Position, Run, Seen, Stranger, Weather};
 
 /// How wrong a repaired clock may still be.
 const GOOD_CLOCK_MS: i64 = 10;
@@ -45,10 +45,11 @@ pub(crate) enum Fault {
     DamagedDisk,
     Lie,
     Fork,
+    Stranger,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 21] = [
+    pub(crate) const ALL: [Self; 22] = [
         Self::Weather,
         Self::LostVotes,
         Self::Partition,
@@ -70,6 +71,7 @@ impl Fault {
         Self::DamagedDisk,
         Self::Lie,
         Self::Fork,
+        Self::Stranger,
     ];
 }
 
@@ -130,6 +132,11 @@ impl Run {
             }
             Fault::FailedStart => self.fail_start(at)?,
             Fault::Blackout => return self.black_out(),
+            Fault::Stranger => {
+                let stranger = pick(&mut self.cluster.random, &Stranger::ALL);
+                self.meet(stranger);
+                return Ok(());
+            }
             Fault::Lie => {
                 self.start_lying();
                 return Ok(());

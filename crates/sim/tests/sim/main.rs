@@ -3,4 +3,5 @@
 mod forks;
 mod seeds;
 mod sixty;
+mod strangers;
 mod waiting;

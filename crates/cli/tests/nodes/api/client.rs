@@ -168,8 +168,8 @@ async fn a_released_call_that_finds_no_place_does_not_become_waiting_again() {
     let net = Network::start(&plan);
     let (one, other) = (net.deploy_load().await, net.deploy_load().await);
     let running = net.begin(endless(one), TxStatus::Running).await;
-    let behind = net.begin(endless(one), TxStatus::Waiting).await;
     net.begin(endless(other), TxStatus::Waiting).await;
+    let behind = net.begin(endless(one), TxStatus::Waiting).await;
     net.send(Action::Cancel { nonce: running.nonce }).await;
     until(async || {
         let waiting = net.client.transaction(behind.id).await.unwrap()?.waiting?;
