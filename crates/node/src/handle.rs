@@ -84,6 +84,13 @@ impl Handle {
         self.views.borrow().clone()
     }
 
+    /// Has other nodes keep the transactions that this one holds, and says whether they all do.
+    pub(crate) async fn hand_over(&self) -> bool {
+        let (reply, verdicts) = oneshot::channel();
+        let _ = self.inputs.send(Input::HandOver(reply));
+        verdicts.await.is_ok_and(|verdicts| verdicts == [Ok(())])
+    }
+
     /// Hands over transactions that have passed the verifier, and gives a verdict for each. `Ok`
     /// means that it is on disk.
     pub(crate) async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), Refusal>> {

@@ -52,7 +52,7 @@ impl From<DiskError> for Halt {
     }
 }
 
-/// Why a node does not take a transaction. Nothing was stored or charged.
+/// Why a node does not take a transaction. Nothing was stored or charged, unless it says so.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
@@ -60,6 +60,11 @@ pub enum Refusal {
     NotReady { retry_after_ms: u64 },
     #[error("this node has no room for more transactions: try again in {retry_after_ms} ms")]
     Full { retry_after_ms: u64 },
+    #[error(
+        "this node holds the call, but no second node does yet, so it may or may not run: send the \
+         same bytes again in {retry_after_ms} ms, or to another node"
+    )]
+    Unshared { retry_after_ms: u64 },
     #[error("the signature is not the sender's: sign with the sender's key")]
     BadSignature,
     #[error(transparent)]

@@ -81,6 +81,12 @@ pub enum Event {
         /// The transactions.
         transactions: Vec<Transaction>,
     },
+    /// The node is about to stop. It takes no more transactions, and hands those that it holds to
+    /// other nodes.
+    HandOver {
+        /// Returns in an [`Action::Answer`], whose one verdict is `Ok` if others now keep them all.
+        ticket: u64,
+    },
     /// A job has run.
     Done(Done),
 }
@@ -117,7 +123,8 @@ pub enum Action {
     Answer {
         /// As submitted.
         ticket: u64,
-        /// One for each transaction. `Ok` means that it is on this node's disk.
+        /// One for each transaction. `Ok` means that it is on this node's disk, and for a call to a
+        /// locked contract on a second node's too.
         verdicts: Vec<Result<(), Refusal>>,
     },
     /// The view has changed.

@@ -11,6 +11,8 @@ use crate::{Action, Message, Peer};
 pub(crate) struct Io<'a> {
     pub(crate) params: &'a Params,
     pub(crate) me: Peer,
+    /// How many producers there are.
+    pub(crate) producers: usize,
     /// The wall clock, which decides slots.
     pub(crate) now: Timestamp,
     /// The clock for time-outs.

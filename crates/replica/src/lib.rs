@@ -53,6 +53,7 @@ pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES};
 pub use log::{BlockLog, LogError, LoggedBlock, Summary};
 pub use marrowgate_consensus::Hindrance;
+pub use mempool::Exchange;
 pub use message::{
     Header, Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status,
 };

@@ -6,6 +6,8 @@ use marrowgate_types::{Params, Units};
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// A message of many items takes no further item once it has this many bytes.
 pub(crate) const FULL_MESSAGE_BYTES: usize = 2 << 20;
+/// The same for a message of transactions, which a follower may send too.
+pub(crate) const FORWARD_BYTES: usize = 128 << 10;
 /// A block that names more batches is invalid.
 pub(crate) const MAX_BLOCK_BATCHES: usize = 4_096;
 /// The most chunks of state in one request.
@@ -43,10 +45,19 @@ pub(crate) fn fill_message<T>(
     items: impl IntoIterator<Item = T>,
     size_bytes: impl Fn(&T) -> usize,
 ) -> Vec<T> {
+    fill(FULL_MESSAGE_BYTES, items, size_bytes)
+}
+
+/// The items at the front of `items` that fit `most_bytes`, and the first whatever its size.
+pub(crate) fn fill<T>(
+    most_bytes: usize,
+    items: impl IntoIterator<Item = T>,
+    size_bytes: impl Fn(&T) -> usize,
+) -> Vec<T> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for item in items {
         bytes += size_bytes(&item);
-        if bytes > FULL_MESSAGE_BYTES && !taken.is_empty() {
+        if bytes > most_bytes && !taken.is_empty() {
             break;
         }
         taken.push(item);

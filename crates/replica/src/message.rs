@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_types::{Block, BlockHash, Certificate, Hash, Height, Transaction, encode};
 
-use crate::{BadMessage, Endpoint, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse};
+use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse};
 
 /// Nodes talk only if this is equal.
 pub const PROTOCOL_VERSION: u16 = 1;
@@ -79,6 +79,8 @@ pub enum Message {
         /// What was found.
         response: Response,
     },
+    /// Between mempools.
+    Mempool(Exchange),
     /// Between producers, and both ways along a feed: what dates a node's knowledge.
     Pulse(Pulse),
 }
@@ -182,6 +184,7 @@ impl Message {
                 Lane::Batches
             }
             Self::Reply { .. } => Lane::CatchUp,
+            Self::Mempool(exchange) => exchange.lane(),
         }
     }
 
@@ -199,6 +202,7 @@ impl Message {
             Self::Placed { .. } => "placed",
             Self::Ask { .. } => "ask",
             Self::Reply { .. } => "reply",
+            Self::Mempool(exchange) => exchange.name(),
         }
     }
 }

@@ -2,7 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use marrowgate_types::Params;
+
+use crate::limits::heartbeat_ms;
 use crate::{Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
+
+/// A node is quiet once it has missed this many heartbeats.
+const QUIET_BEATS: u64 = 3;
 
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
@@ -24,6 +30,17 @@ pub(crate) struct Link {
     pub(crate) joins: u32,
     /// What the driver was last told, if anything.
     pub(crate) pace: Option<Option<Pace>>,
+}
+
+impl Link {
+    /// The uptime from which the peer counts as quiet, unless it is heard again.
+    pub(crate) fn quiet_ms(&self, params: &Params) -> u64 {
+        self.heard_ms + QUIET_BEATS * heartbeat_ms(params)
+    }
+
+    pub(crate) fn is_quiet(&self, params: &Params, uptime_ms: u64) -> bool {
+        self.quiet_ms(params) <= uptime_ms
+    }
 }
 
 #[derive(Debug, Default)]

@@ -9,10 +9,13 @@ use std::sync::Arc;
 use marrowgate_ledger::check_chain;
 use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Transaction};
 
+use crate::batches::Checked;
 use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_REFERRALS, batch_weight,
 };
-use crate::{BadMessage, Endpoint, HeldBatch, Message, Peer, Refusal, Request, Response};
+use crate::{
+    BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
+};
 
 /// Checks messages and transactions before they reach the replica, on any thread.
 #[derive(Debug, Clone)]
@@ -20,6 +23,9 @@ pub struct Verifier {
     pub(crate) committee: Arc<Committee>,
     pub(crate) params: Params,
     pub(crate) is_producer: bool,
+    /// What has been checked before, and is not checked again.
+    pub(crate) pool: Pool,
+    pub(crate) checked: Checked,
 }
 
 type Claims = Result<Vec<Claim>, BadMessage>;
@@ -68,7 +74,10 @@ impl Verifier {
                 require(own || !self.is_producer, "producers take batches only from the author")?;
                 return self.batches(batches, self.is_producer);
             }
-            Message::Transactions(transactions) => return self.transactions(transactions),
+            Message::Transactions(transactions)
+            | Message::Mempool(Exchange::Keep { transactions, .. }) => {
+                return self.transactions(transactions);
+            }
             Message::Certified { certificate, block } => {
                 require(!self.is_producer, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
@@ -84,6 +93,7 @@ impl Verifier {
             Message::Ask { request: Request::Chunks { hashes, .. }, .. } => {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
             }
+            Message::Mempool(Exchange::Kept { .. }) => {}
             Message::Ask { .. } | Message::UpToDate | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
                 let asked = !self.is_producer || from.producer().is_some();
@@ -123,19 +133,26 @@ impl Verifier {
             match batch.transactions() {
                 [] => Err(BadMessage::Malformed("a batch is empty")),
                 [_, _, ..] if !light => Err(BadMessage::Malformed("a batch is too heavy")),
-                transactions if check_signatures => self.transactions(transactions),
+                transactions if check_signatures && !self.checked.contains(batch.hash()) => {
+                    self.claims_of(transactions.iter())
+                }
                 _ => Ok(Vec::new()),
             }
         }))
     }
 
     /// Checks the chain id of transactions, and returns their signatures for the caller to check.
+    /// Those that the pool holds are left out.
     pub fn transactions(&self, transactions: &[Transaction]) -> Claims {
-        let ours = transactions
-            .iter()
-            .all(|transaction| check_chain(self.committee.chain(), transaction).is_ok());
-        require(ours, "a transaction is for another chain")?;
-        Ok(transactions.iter().map(Transaction::claim).collect())
+        self.claims_of(transactions.iter().filter(|transaction| !self.pool.holds(transaction)))
+    }
+
+    fn claims_of<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) -> Claims {
+        let claim = |transaction: &Transaction| {
+            let ours = check_chain(self.committee.chain(), transaction).is_ok();
+            require(ours, "a transaction is for another chain").map(|()| transaction.claim())
+        };
+        transactions.map(claim).collect()
     }
 
     /// Checks the chain id and signature of each of a client's transactions.

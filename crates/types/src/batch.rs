@@ -13,6 +13,13 @@ pub enum BatchKind {
     Ordinary,
     /// Calls to contracts that were locked when the batch was made.
     Waiting,
+    /// Transactions that must not queue behind others, such as a cancel, which races its target.
+    Urgent,
+}
+
+impl BatchKind {
+    /// Every kind, in the order in which a node sends them.
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Ordinary, Self::Waiting];
 }
 
 /// Transactions that one producer gathered. It needs no signature, because a block names it by

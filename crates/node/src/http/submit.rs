@@ -285,7 +285,9 @@ fn review(
 
 fn problem(refusal: &Refusal) -> Problem {
     let (code, retry_after_ms) = match *refusal {
-        Refusal::NotReady { retry_after_ms } => (ErrorCode::NotReady, Some(retry_after_ms)),
+        Refusal::NotReady { retry_after_ms } | Refusal::Unshared { retry_after_ms } => {
+            (ErrorCode::NotReady, Some(retry_after_ms))
+        }
         Refusal::Full { retry_after_ms } => (ErrorCode::Busy, Some(retry_after_ms)),
         Refusal::BadSignature => (ErrorCode::BadSignature, None),
         Refusal::Ledger(ref refusal) => (ledger_code(refusal), None),

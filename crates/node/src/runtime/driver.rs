@@ -36,6 +36,7 @@ pub(crate) enum Input {
     Event(Event),
     Message { event: Event, _room: Room },
     Submit { transactions: Vec<Transaction>, reply: Reply, place: OwnedSemaphorePermit },
+    HandOver(Reply),
 }
 
 impl Input {
@@ -120,7 +121,15 @@ pub(super) struct Driver {
 #[derive(Default)]
 pub(super) struct Tickets {
     last: u64,
-    open: BTreeMap<u64, (Reply, OwnedSemaphorePermit)>,
+    open: BTreeMap<u64, (Reply, Option<OwnedSemaphorePermit>)>,
+}
+
+impl Tickets {
+    fn issue(&mut self, reply: Reply, place: Option<OwnedSemaphorePermit>) -> u64 {
+        self.last += 1;
+        self.open.insert(self.last, (reply, place));
+        self.last
+    }
 }
 
 impl Driver {
@@ -168,10 +177,12 @@ impl Driver {
                     self.replica.handle(now(), event)
                 }
                 Input::Submit { transactions, reply, place } => {
-                    self.tickets.last += 1;
-                    let ticket = self.tickets.last;
-                    self.tickets.open.insert(ticket, (reply, place));
+                    let ticket = self.tickets.issue(reply, Some(place));
                     self.replica.handle(now(), Event::Submit { ticket, transactions });
+                }
+                Input::HandOver(reply) => {
+                    let ticket = self.tickets.issue(reply, None);
+                    self.replica.handle(now(), Event::HandOver { ticket });
                 }
             }
         }

@@ -15,7 +15,7 @@
 //! | `client-checks` | the signatures of clients' transactions | low |
 //!
 //! A node keeps nothing in memory that it has promised to anyone, so stopping is just ending the
-//! process, and the same recovery follows a signal, a failed write and a power cut.
+//! process, after other nodes have been given its transactions in case it never returns. The same recovery follows a signal, a failed write and a power cut.
 
 mod driver;
 mod jobs;
@@ -58,6 +58,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 const CLIENT_GATHER: Duration = Duration::from_millis(20);
 /// How long requests that are under way get to finish after a signal.
 const API_GRACE: Duration = Duration::from_secs(3);
+/// How long other nodes then get to take the transactions that this one holds.
+const PARTING_TIME: Duration = Duration::from_secs(6);
 
 /// What the command line can ask of a node besides its settings.
 #[derive(Debug, Clone, Copy, Default)]
@@ -208,7 +210,7 @@ async fn serve(
     let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
     let api = clients.spawn(http::serve(
-        handle,
+        handle.clone(),
         checker,
         api_listener,
         history,
@@ -228,6 +230,11 @@ async fn serve(
     // The API also ends when the replica does, and may be first to say so.
     if !stop.is_cancelled() {
         return Err(NodeError::Halt(halted.await.map_err(io::Error::other)?));
+    }
+    if tokio::time::timeout(PARTING_TIME, handle.hand_over()).await != Ok(true) {
+        tracing::warn!(
+            "no other node took this one's pending transactions: some may wait for its return"
+        );
     }
     tracing::info!("stopped");
     Ok(())

@@ -4,11 +4,16 @@
 //! a block, the author with the most yields. Room that others leave is anyone's to use, so a single
 //! busy producer can fill a block.
 
+mod checked;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
-use marrowgate_types::{BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units};
+use marrowgate_types::{
+    BYTES_PER_UNIT, BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units,
+};
 
+pub(crate) use self::checked::Checked;
 use crate::HeldBatch;
 use crate::limits::{MAX_BLOCK_BATCHES, blocks_in};
 
@@ -21,8 +26,15 @@ const HOLD_BLOCKS: u64 = 6;
 /// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
 /// is spread over many blocks.
 const WAITING_SHARE: u64 = 8;
+/// Urgent batches go first, up to one part in this many of a block.
+const URGENT_SHARE: u64 = 8;
 /// For this many blocks a confirmed batch is remembered, so that a late copy is not proposed again.
 const REMEMBERED_BLOCKS: usize = 8;
+
+/// The size of the calls to locked contracts that one block takes at most.
+pub(crate) fn waiting_bytes_per_block(params: &Params) -> u64 {
+    params.ordinary_units.0 / WAITING_SHARE * BYTES_PER_UNIT as u64
+}
 
 #[derive(Debug)]
 struct Entry {
@@ -56,6 +68,7 @@ pub(crate) struct Batches {
     confirmed: VecDeque<BTreeSet<BatchHash>>,
     /// Authors whose batches were missing in a failed round, with the height of their release.
     withholding: BTreeMap<ProducerId, Height>,
+    checked: Checked,
 }
 
 impl Batches {
@@ -76,11 +89,17 @@ impl Batches {
             height,
             confirmed: VecDeque::new(),
             withholding: BTreeMap::new(),
+            checked: Checked::default(),
         }
     }
 
     pub(crate) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.entries.get(&hash).map(|entry| entry.batch.clone())
+    }
+
+    /// The batches that this store has lately held or seen confirmed.
+    pub(crate) fn checked(&self) -> Checked {
+        self.checked.clone()
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -119,12 +138,13 @@ impl Batches {
         }
         let weight = batch.weight(&self.params);
         let bulk = match kind {
-            BatchKind::Ordinary => weight,
+            BatchKind::Ordinary | BatchKind::Urgent => weight,
             BatchKind::Waiting => {
                 let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
                 weight.max(Units(WAITING_SHARE * size.0)).min(self.params.ordinary_units)
             }
         };
+        self.checked.add(&[hash]);
         self.arrivals += 1;
         self.bytes += batch.size_bytes() as u64;
         let backlog = self.backlogs.entry((kind, author)).or_default();
@@ -156,6 +176,7 @@ impl Batches {
     /// Drops the batches of the block just confirmed at `height`, and other authors' stale ones.
     pub(crate) fn confirm(&mut self, height: Height, hashes: &[BatchHash]) {
         hashes.iter().for_each(|&hash| self.remove(hash));
+        self.checked.add(hashes);
         self.confirmed.push_back(hashes.iter().copied().collect());
         self.confirmed.drain(..self.confirmed.len().saturating_sub(REMEMBERED_BLOCKS));
         self.advance(height, blocks_in(&self.params, 60_000, 30));
@@ -176,11 +197,12 @@ impl Batches {
         }
     }
 
-    /// This producer's batches that it last sent at least `blocks` ago, the oldest first.
+    /// This producer's batches that it last sent at least `blocks` ago: by kind, the oldest first.
     pub(crate) fn own(&self, blocks: u64) -> impl Iterator<Item = HeldBatch> {
-        let own = self.backlogs.iter().filter(|((_, author), _)| Some(*author) == self.me);
+        let own =
+            BatchKind::ALL.into_iter().filter_map(|kind| self.backlogs.get(&(kind, self.me?)));
         let entries =
-            own.flat_map(|(_, backlog)| backlog.hashes.values()).map(|hash| &self.entries[hash]);
+            own.flat_map(|backlog| backlog.hashes.values()).map(|hash| &self.entries[hash]);
         entries.filter(move |it| it.since.0 + blocks <= self.height.0).map(|it| it.batch.clone())
     }
 
@@ -209,9 +231,15 @@ impl Batches {
     ) -> Vec<BatchHash> {
         let (chosen, weight, waiting_bulk) = Default::default();
         let mut choice = Choice { batches: self, taken, turn, chosen, weight, waiting_bulk };
-        choice.fill(BatchKind::Waiting, Units(budget.0 / WAITING_SHARE), MAX_BLOCK_BATCHES / 8);
-        choice.fill(BatchKind::Ordinary, budget, MAX_BLOCK_BATCHES);
-        choice.fill(BatchKind::Waiting, budget, MAX_BLOCK_BATCHES);
+        for (kind, share) in
+            [(BatchKind::Urgent, URGENT_SHARE), (BatchKind::Waiting, WAITING_SHARE)]
+        {
+            let most = choice.chosen.len() + MAX_BLOCK_BATCHES / share as usize;
+            choice.fill(kind, budget.min(choice.weight + Units(budget.0 / share)), most);
+        }
+        for kind in [BatchKind::Ordinary, BatchKind::Urgent, BatchKind::Waiting] {
+            choice.fill(kind, budget, MAX_BLOCK_BATCHES);
+        }
         choice.chosen.into_values().collect()
     }
 }
@@ -246,7 +274,7 @@ impl Choice<'_> {
             let Some(&hash) = hashes.find(|hash| !self.taken.contains(hash)) else { continue };
             let Entry { weight, bulk, arrival, .. } = entries[&hash];
             let waiting_bulk = match kind {
-                BatchKind::Ordinary => self.waiting_bulk,
+                BatchKind::Ordinary | BatchKind::Urgent => self.waiting_bulk,
                 BatchKind::Waiting => self.waiting_bulk + bulk,
             };
             let room =

@@ -1,4 +1,4 @@
-//! The inbox on disk: what this node has acknowledged, until a final block holds it.
+//! The inbox on disk: what this node has acknowledged or keeps, until a final block holds it.
 //!
 //! A *mark* says that every transaction before some location is held by a given block or its
 //! ancestors. It counts only while that block is on the confirmed chain. Whatever lies after the
@@ -32,10 +32,20 @@ struct Mark {
 enum Record {
     Acknowledged(Vec<Arc<Transaction>>),
     Mark(Mark),
+    Kept(Vec<Arc<Transaction>>),
+}
+
+/// Why transactions are on this node's disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Held {
+    /// It took them from a client.
+    Acknowledged,
+    /// Another node asked it to keep them, or an undone block held them.
+    Kept,
 }
 
 /// The transactions of one record.
-pub(super) type Acknowledged = (Location, Vec<Arc<Transaction>>);
+pub(super) type Stored = (Location, Held, Vec<Arc<Transaction>>);
 
 #[derive(Debug)]
 pub(super) struct Journal {
@@ -48,7 +58,7 @@ pub(super) struct Journal {
     marks: VecDeque<Mark>,
     /// The records that are yet to be read back.
     unread: Option<(Location, Location)>,
-    /// A location after the last acknowledged transaction.
+    /// A location after the last transaction that is synced.
     acknowledged: Location,
 }
 
@@ -94,9 +104,22 @@ impl Journal {
         Ok(self.appender.end())
     }
 
-    /// Makes transactions durable.
-    pub(super) fn write(&mut self, list: Vec<Arc<Transaction>>) -> Result<(), LogError> {
-        self.appender.append(&Record::Acknowledged(list))?;
+    /// Adds transactions, which count from the next [`Self::sync`].
+    pub(super) fn append(
+        &mut self,
+        held: Held,
+        list: Vec<Arc<Transaction>>,
+    ) -> Result<(), LogError> {
+        let record = match held {
+            _ if list.is_empty() => return Ok(()),
+            Held::Acknowledged => Record::Acknowledged(list),
+            Held::Kept => Record::Kept(list),
+        };
+        self.appender.append(&record).map(drop)
+    }
+
+    /// Makes what was added durable.
+    pub(super) fn sync(&mut self) -> Result<(), LogError> {
         self.appender.sync()?;
         self.acknowledged = self.appender.end();
         Ok(())
@@ -111,7 +134,7 @@ impl Journal {
     }
 
     /// The unread records of one segment, or `None` if all have been read.
-    pub(super) fn read_back(&mut self) -> Result<Option<Vec<Acknowledged>>, LogError> {
+    pub(super) fn read_back(&mut self) -> Result<Option<Vec<Stored>>, LogError> {
         let Some((from, to)) = self.unread else { return Ok(None) };
         let mut found = Vec::new();
         let (segment, mut unbroken) = (from.segment, true);
@@ -119,12 +142,14 @@ impl Journal {
         self.segments.scan(from, |scanned| match scanned {
             Scanned::Record(position, bytes) => {
                 let at = Location { segment, position };
-                if (from..to).contains(&at)
-                    && let Ok(Record::Acknowledged(mut transactions)) = borsh::from_slice(bytes)
-                {
-                    transactions.retain(|transaction| unbroken || genuine(transaction));
-                    found.push((at, transactions));
-                }
+                let (held, mut transactions) = match borsh::from_slice(bytes) {
+                    _ if !(from..to).contains(&at) => return,
+                    Ok(Record::Acknowledged(list)) => (Held::Acknowledged, list),
+                    Ok(Record::Kept(list)) => (Held::Kept, list),
+                    Ok(Record::Mark(_)) | Err(_) => return,
+                };
+                transactions.retain(|transaction| unbroken || genuine(transaction));
+                found.push((at, held, transactions));
             }
             Scanned::Lost(bytes) => {
                 unbroken = false;

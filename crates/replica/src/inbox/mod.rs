@@ -7,9 +7,13 @@
 //! What comes up the follower tree is judged at every step, as a client's is, but stays in memory.
 //! So repeats and transactions that cannot pay get no further than the first honest node.
 //!
+//! What another node asks this one to keep, and what undone blocks held, is on disk too. It *stands
+//! by* in the pool, and is sent on only if no block has taken it by the time that it is due.
+//!
 //! Only jobs of the inbox's queue touch an [`Inbox`], so the replica's thread never reads state or
 //! walks a block's transactions.
 
+mod admit;
 mod journal;
 mod pool;
 
@@ -18,37 +22,25 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
-use marrowgate_types::{
-    Action, Amount, BYTES_PER_UNIT, BatchKind, BlockRef, ChainId, Height, Params, Timestamp,
-    Transaction, TxId, Units,
-};
+use marrowgate_types::{Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units};
 
-use self::journal::Journal;
+pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
+use self::journal::{Held, Journal};
 pub use self::pool::Pool;
+use self::pool::Standing;
 pub(crate) use self::pool::{Load, Pending};
 use crate::limits::blocks_in;
 use crate::segments::Location;
-use crate::{Halt, LoggedBlock, Refusal};
+use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
 
-/// The pool takes ordinary transactions up to this many blocks' weight: the block that is being
-/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
-const POOL_BLOCKS: u64 = 2;
 /// The share of a block that a node gives to forwarded transactions which it would have refused
 /// a client. They pay nothing, and a follower's word that it once admitted them is unproven.
 const UNPAID_SHARE: u64 = 64;
 
-/// Transactions that arrived together.
-#[derive(Debug)]
-pub(crate) struct Submission {
-    /// A client's ticket, or `None` for what a follower forwarded.
-    pub(crate) ticket: Option<u64>,
-    pub(crate) transactions: Vec<Transaction>,
-}
-
 /// What the replica does after an inbox job.
 #[derive(Debug, Default)]
 pub(crate) struct Report {
-    pub(crate) answers: Vec<(u64, Vec<Result<(), Refusal>>)>,
+    pub(crate) answers: Vec<Answer>,
     /// Transactions to put into batches or to forward.
     pub(crate) send: Vec<Pending>,
     pub(crate) load: Load,
@@ -66,136 +58,50 @@ pub(crate) struct Inbox {
     /// A follower's transactions, by the height at which to forward them again or, if it only relays
     /// them, to forget them. A producer keeps none, since it holds its own batches until they are confirmed.
     overdue: Option<BTreeMap<Height, Vec<TxId>>>,
+    /// What stands by, by the height at which to send it on.
+    standby: BTreeMap<Height, Vec<TxId>>,
+    /// Every node holds the transactions of an undone block, so they take turns to send them on. This
+    /// one lets so many blocks pass.
+    turn: u64,
     unpaid_left: Units,
 }
 
 impl Inbox {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
-        chain: ChainId,
+        committee: &Committee,
+        me: Peer,
         params: Params,
         pool_bytes: u64,
-        is_producer: bool,
         confirmed: impl Fn(&BlockRef) -> bool,
     ) -> Result<Self, Halt> {
-        let journal = Journal::open(disk, chain, confirmed)?;
-        let (pool, overdue) = (Pool::default(), (!is_producer).then(BTreeMap::new));
-        let (admission, unpaid_left) = Default::default();
-        Ok(Self { params, pool_bytes, pool, journal, admission, overdue, unpaid_left })
+        Ok(Self {
+            params,
+            pool_bytes,
+            pool: Pool::default(),
+            journal: Journal::open(disk, committee.chain(), confirmed)?,
+            admission: None,
+            overdue: me.producer().is_none().then(BTreeMap::new),
+            standby: BTreeMap::new(),
+            turn: me.producer().map_or(committee.size(), |id| id.index()) as u64,
+            unpaid_left: Units::ZERO,
+        })
     }
 
     pub(crate) fn pool(&self) -> Pool {
         self.pool.clone()
     }
 
-    /// Judges submissions against `state`, and makes the clients' good ones durable with one sync.
-    /// While the node is `congested` it takes only calls that will wait anyway.
-    pub(crate) fn admit(
-        &mut self,
-        submissions: Vec<Submission>,
-        state: &State,
-        now: Timestamp,
-        congested: bool,
-    ) -> Result<Report, Halt> {
-        let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
-        let mut admission = kept.unwrap_or_else(|| Admission::new(state));
-        admission.expect(submissions.iter().flat_map(|it| &it.transactions))?;
-        let record = self.journal.next_record()?;
-        let (mut report, mut to_write) = (Report::default(), Vec::new());
-        for Submission { ticket, transactions } in submissions {
-            self.pool.lock().warm(&transactions);
-            let (record, mut verdicts) = (ticket.map(|_| record), Vec::new());
-            for transaction in transactions.into_iter().map(Arc::new) {
-                let id = transaction.id();
-                let on_disk = self.pool.lock().get(id).map(|it| it.record.is_some());
-                let verdict = match on_disk {
-                    Some(_) => Ok(()),
-                    None => self
-                        .judge(&transaction, &mut admission, now, congested, ticket.is_none())?
-                        .map(|it| self.take(Pending { record, ..it }, state, &mut report)),
-                };
-                if let (Some(false), Some(record)) = (on_disk, record) {
-                    self.pool.lock().stored_at(id, record);
-                }
-                if verdict.is_ok() && ticket.is_some() && on_disk != Some(true) {
-                    to_write.push(transaction);
-                }
-                verdicts.push(verdict);
-            }
-            report.answers.extend(ticket.map(|ticket| (ticket, verdicts)));
-        }
-        if !to_write.is_empty() {
-            self.journal.write(to_write)?;
-        }
-        self.admission = Some(admission);
-        Ok(self.finish(report))
-    }
-
-    fn judge(
-        &mut self,
-        transaction: &Arc<Transaction>,
-        admission: &mut Admission,
-        now: Timestamp,
-        congested: bool,
-        forwarded: bool,
-    ) -> Result<Result<Pending, Refusal>, Halt> {
-        let mut pending = self.describe(transaction, admission)?;
-        let load = self.pool.lock().load;
-        let most = (POOL_BLOCKS * self.params.ordinary_units.0)
-            .min(self.pool_bytes / BYTES_PER_UNIT as u64);
-        // The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
-        let full = match pending.kind {
-            BatchKind::Ordinary => congested || load.ordinary.0 >= most,
-            BatchKind::Waiting => load.bytes >= self.pool_bytes,
-        };
-        if full {
-            return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
-        }
-        match self.price(transaction, admission, now)? {
-            Ok(reserved) => pending.reserved = reserved,
-            Err(_) if forwarded && self.unpaid_left > Units::ZERO => {
-                self.unpaid_left = self.unpaid_left.saturating_sub(pending.weight);
-            }
-            Err(refusal) => return Ok(Err(refusal)),
-        }
-        Ok(Ok(pending))
-    }
-
-    fn describe(
-        &self,
-        transaction: &Arc<Transaction>,
-        admission: &mut Admission,
-    ) -> Result<Pending, Halt> {
-        let kind = match &transaction.body().action {
-            Action::Call(call) if admission.would_wait(call.contract)? => BatchKind::Waiting,
-            _ => BatchKind::Ordinary,
-        };
-        let (transaction, weight) = (transaction.clone(), transaction.weight(&self.params));
-        Ok(Pending {
-            transaction,
-            kind,
-            weight,
-            reserved: Amount::ZERO,
-            record: None,
-            written_off: false,
-        })
-    }
-
-    /// The most that a transaction can take, if its sender has that beside their pending ones.
-    fn price(
-        &self,
-        transaction: &Transaction,
-        admission: &mut Admission,
-        now: Timestamp,
-    ) -> Result<Result<Amount, Refusal>, Halt> {
-        let reserved = self.pool.lock().reserved(transaction.body().sender);
-        Ok(admission.admit(transaction, now, reserved)?.map_err(Refusal::Ledger))
-    }
-
-    fn take(&mut self, pending: Pending, state: &State, report: &mut Report) {
-        self.remind(&pending, state.height());
-        self.pool.lock().insert(pending.clone());
+    /// Has the outbox send a transaction that is in the pool, or about to be.
+    fn send(&mut self, pending: Pending, height: Height, report: &mut Report) {
+        self.remind(&pending, height);
         report.send.push(pending);
+    }
+
+    /// Leaves a transaction to others for `blocks` more than it takes them when all is well.
+    fn stand_by(&mut self, id: TxId, height: Height, blocks: u64) {
+        let due = Height(height.0 + blocks_in(&self.params, 4_000, 3) + blocks);
+        self.standby.entry(due).or_default().push(id);
     }
 
     fn remind(&mut self, pending: &Pending, height: Height) {
@@ -210,6 +116,21 @@ impl Inbox {
     fn finish(&self, report: Report) -> Report {
         let pool = self.pool.lock();
         Report { load: pool.load, oldest: pool.first_record(), ..report }
+    }
+
+    /// Stores the transactions of blocks that are about to be undone, for [`Self::rewind`] to find.
+    pub(crate) fn store_undone(
+        &mut self,
+        blocks: impl Iterator<Item = Result<LoggedBlock, LogError>>,
+    ) -> Result<(), Halt> {
+        for block in blocks {
+            for batch in block?.batches {
+                self.journal.next_record()?;
+                let transactions = batch.transactions().iter().cloned().map(Arc::new).collect();
+                self.journal.append(Held::Kept, transactions)?;
+            }
+        }
+        Ok(self.journal.sync()?)
     }
 
     /// Puts back what the blocks above `height` held, because they no longer count.
@@ -246,37 +167,73 @@ impl Inbox {
             && let Some(records) = self.journal.read_back()?
         {
             let admission = &mut Admission::new(state);
-            for (record, transactions) in records {
+            for (record, held, transactions) in records {
                 for transaction in &transactions {
-                    self.take_back(transaction, record, admission, &mut report)?;
+                    self.take_back(transaction, (record, held), admission, &mut report)?;
                 }
             }
         }
+        self.send_due(state.height(), &mut report);
         Ok(self.finish(report))
     }
 
-    /// Returns an acknowledged transaction from disk to the pool, unless it is still there.
+    /// Sends on what has stood by for long enough.
+    fn send_due(&mut self, height: Height, report: &mut Report) {
+        let later = self.standby.split_off(&height.next());
+        for id in std::mem::replace(&mut self.standby, later).into_values().flatten() {
+            self.activate(id, height, report);
+        }
+    }
+
+    fn activate(&mut self, id: TxId, height: Height, report: &mut Report) {
+        let mut pool = self.pool.lock();
+        if pool.get(id).is_some_and(|pending| pending.standing == Standing::Standby)
+            && let Some(pending) = pool.update(id, |pending| pending.standing = Standing::Active)
+        {
+            drop(pool);
+            self.send(pending, height, report);
+        }
+    }
+
+    /// Returns a transaction from disk to the pool, unless it is still there.
     fn take_back(
         &mut self,
         transaction: &Arc<Transaction>,
-        record: Location,
+        (record, held): (Location, Held),
         admission: &mut Admission,
         report: &mut Report,
     ) -> Result<(), Halt> {
         let (id, state) = (transaction.id(), admission.state().clone());
         let price = self.price(transaction, admission, state.time())?;
         let nonce_used = matches!(price, Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })));
-        if !self.pool.contains(id) {
-            let (reserved, record) = (price.unwrap_or_default(), Some(record));
-            let pending = Pending { reserved, record, ..self.describe(transaction, admission)? };
-            self.take(pending, &state, report);
+        if held == Held::Kept && nonce_used {
+            let mut pool = self.pool.lock();
+            if pool.get(id).is_some_and(|pending| {
+                pending.standing == Standing::Standby && !pending.acknowledged
+            }) {
+                pool.remove(std::slice::from_ref(transaction));
+            }
+            return Ok(());
         }
-        let mut pool = self.pool.lock();
-        pool.stored_at(id, record);
+        if !self.pool.contains(id) {
+            let reserved = price.unwrap_or_default();
+            let pending = Pending { reserved, ..self.describe(transaction, admission)? };
+            self.pool.lock().insert(pending);
+        }
+        self.pool.lock().update(id, |pending| {
+            pending.record = pending.record.or(Some(record));
+            pending.acknowledged |= held == Held::Acknowledged;
+        });
+        match held {
+            Held::Acknowledged => self.activate(id, state.height(), report),
+            Held::Kept => self.stand_by(id, state.height(), self.turn),
+        }
         // A state sync has probably passed over its block. Nothing shows that, so it goes into
         // another, but only as fast as the unpaid share allows. Clients must not wait for that.
         if nonce_used {
-            pool.write_off(id);
+            self.pool.lock().update(id, |pending| {
+                (pending.reserved, pending.standing) = (Amount::ZERO, Standing::WrittenOff);
+            });
         }
         Ok(())
     }

@@ -19,12 +19,26 @@ pub(crate) struct Pending {
     pub(crate) transaction: Arc<Transaction>,
     pub(crate) kind: BatchKind,
     pub(crate) weight: Units,
+    /// Whether it is a call to a contract that was locked when it came.
+    pub(crate) waits: bool,
     /// The most that it can take from its sender.
     pub(super) reserved: Amount,
     /// Where it is on disk. One that a follower forwarded is on that follower's disk instead.
     pub(super) record: Option<Location>,
-    /// Whether it is known to have lost its nonce, so that it leaves its room to others.
-    pub(super) written_off: bool,
+    /// Whether this node has it on disk as one that it took from a client.
+    pub(super) acknowledged: bool,
+    pub(super) standing: Standing,
+}
+
+/// What this node does about a transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It leaves it to another node for now.
+    Standby,
+    /// It sees it into a block.
+    Active,
+    /// The same, but its nonce is known to be used, so it leaves its room to others.
+    WrittenOff,
 }
 
 /// The pool, for looking transactions up from any thread.
@@ -48,6 +62,16 @@ impl Pool {
         self.0.read().senders.get(&sender).map_or(Nonce::ZERO, |sender| sender.next_nonce)
     }
 
+    /// Whether this very transaction, signature and all, awaits a block here.
+    pub(crate) fn holds(&self, transaction: &Transaction) -> bool {
+        self.0.read().get(transaction.id()).is_some_and(|it| *it.transaction == *transaction)
+    }
+
+    /// All that awaits a block, in no order.
+    pub(crate) fn all(&self) -> Vec<Pending> {
+        self.0.read().by_id.values().cloned().collect()
+    }
+
     pub(super) fn lock(&self) -> RwLockWriteGuard<'_, Contents> {
         self.0.write()
     }
@@ -58,7 +82,14 @@ impl Pool {
 pub(crate) struct Load {
     pub(crate) transactions: u64,
     pub(crate) bytes: u64,
-    pub(crate) ordinary: Units,
+    /// Of the active ones, by kind.
+    weights: [Units; BatchKind::ALL.len()],
+}
+
+impl Load {
+    pub(super) fn weight(&self, kind: BatchKind) -> Units {
+        self.weights[kind as usize]
+    }
 }
 
 /// What is kept of a sender for as long as any of their transactions is pending.
@@ -124,16 +155,6 @@ impl Contents {
         Some(after)
     }
 
-    /// Notes that a pending transaction is on disk at `record`, unless it already is elsewhere.
-    pub(super) fn stored_at(&mut self, id: TxId, record: Location) {
-        self.update(id, |pending| pending.record = pending.record.or(Some(record)));
-    }
-
-    /// Stops counting a pending transaction against its sender's money and the ordinary weight.
-    pub(super) fn write_off(&mut self, id: TxId) {
-        self.update(id, |pending| (pending.reserved, pending.written_off) = (Amount::ZERO, true));
-    }
-
     /// Drops those of `transactions` that are in the pool.
     pub(super) fn remove(&mut self, transactions: &[Transaction]) {
         // Short loops, for the reason given at `warm`.
@@ -146,8 +167,8 @@ impl Contents {
         let (transaction, body) = (&pending.transaction, pending.transaction.body());
         self.load.transactions += 1;
         self.load.bytes += transaction.size_bytes() as u64;
-        if pending.kind == BatchKind::Ordinary && !pending.written_off {
-            self.load.ordinary += pending.weight;
+        if pending.standing == Standing::Active {
+            self.load.weights[pending.kind as usize] += pending.weight;
         }
         if let Some(record) = pending.record {
             *self.records.entry(record).or_default() += 1;
@@ -173,8 +194,8 @@ impl Contents {
         }
         self.load.transactions -= 1;
         self.load.bytes -= transaction.size_bytes() as u64;
-        if pending.kind == BatchKind::Ordinary && !pending.written_off {
-            self.load.ordinary -= pending.weight;
+        if pending.standing == Standing::Active {
+            self.load.weights[pending.kind as usize] -= pending.weight;
         }
         if let Some(Entry::Occupied(mut count)) = pending.record.map(|at| self.records.entry(at)) {
             *count.get_mut() -= 1;

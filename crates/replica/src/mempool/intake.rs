@@ -1,14 +1,19 @@
 //! The way to the inbox. Whatever is submitted while one sync runs shares the next.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use marrowgate_types::{Height, Transaction, Units};
+use marrowgate_types::{BlockHash, Height, Transaction, Units};
 use parking_lot::Mutex;
 
-use super::{Around, Mempool};
-use crate::inbox::{Inbox, Load, Report, Submission};
+use super::custody::Withheld;
+use super::{Around, Exchange, Mempool};
+use crate::batches::waiting_bytes_per_block;
+use crate::inbox::{Answer, Inbox, Load, Report, Source, Submission, Verdict};
+use crate::io::Io;
+use crate::log::intact;
 use crate::segments::Location;
-use crate::{Action, JobKind, LoggedBlock, Pool, Refusal};
+use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal};
 
 /// The most that may await admission. What arrives beyond it is refused at once.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -21,46 +26,63 @@ pub(super) struct Intake {
     queued: Vec<Submission>,
     queued_bytes: usize,
     admitting: bool,
+    undoing: Undoing,
     pub(super) load: Load,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
 }
 
+/// How far the inbox is with storing the transactions of blocks that are about to be undone.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Undoing {
+    #[default]
+    No,
+    Storing,
+    /// Those from this height up to this block.
+    Stored(Height, BlockHash),
+}
+
 impl Intake {
     pub(super) fn new(inbox: Inbox) -> Self {
         let (pool, inbox) = (inbox.pool(), Arc::new(Mutex::new(inbox)));
-        let (queued, queued_bytes, admitting, load, oldest) = Default::default();
-        Self { inbox, pool, queued, queued_bytes, admitting, load, oldest }
+        let (queued, queued_bytes, admitting, undoing, load, oldest) = Default::default();
+        Self { inbox, pool, queued, queued_bytes, admitting, undoing, load, oldest }
+    }
+}
+
+fn answer(io: &mut Io<'_>, source: Source, verdicts: Vec<Verdict>) {
+    match source {
+        Source::Client(ticket) => io.act(Action::Answer { ticket, verdicts }),
+        // The follower that acknowledged a forwarded transaction sends it again.
+        Source::Follower => {}
+        Source::Keep { peer, id, .. } => {
+            let all = verdicts.iter().all(Result::is_ok);
+            io.send(vec![peer], &Message::Mempool(Exchange::Kept { id, all }));
+        }
     }
 }
 
 impl Mempool {
-    /// Takes in a client's transactions, or with no `ticket` those that a follower has sent up the tree.
     pub(crate) fn submit(
         &mut self,
         around: &mut Around<'_>,
-        ticket: Option<u64>,
+        source: Source,
         transactions: Vec<Transaction>,
     ) {
         let retry_after_ms = around.io.params.block_time_ms;
-        let refusal = if !around.ready {
+        let refusal = if !around.ready || self.stopping {
             Refusal::NotReady { retry_after_ms }
         } else if self.intake.queued_bytes >= MAX_QUEUED_BYTES {
             Refusal::Full { retry_after_ms }
         } else {
             self.intake.queued_bytes +=
                 transactions.iter().map(Transaction::size_bytes).sum::<usize>();
-            return self.intake.queued.push(Submission { ticket, transactions });
+            return self.intake.queued.push(Submission { source, transactions });
         };
-        // The follower that acknowledged a forwarded transaction sends it again.
-        if let Some(ticket) = ticket {
-            around
-                .io
-                .act(Action::Answer { ticket, verdicts: vec![Err(refusal); transactions.len()] });
-        }
+        answer(&mut around.io, source, vec![Err(refusal); transactions.len()]);
     }
 
-    pub(crate) fn admit(&mut self, around: &mut Around<'_>) {
+    pub(super) fn admit(&mut self, around: &mut Around<'_>) {
         if self.intake.admitting || self.intake.queued.is_empty() {
             return;
         }
@@ -76,6 +98,47 @@ impl Mempool {
         });
     }
 
+    /// Takes nothing more, finds keepers for all that the pool holds, and answers `ticket` with one
+    /// verdict on whether it did.
+    pub(crate) fn hand_over(&mut self, around: &mut Around<'_>, ticket: u64) {
+        self.stopping = true;
+        self.seal_batches(around, true);
+        // The job follows any that is still admitting.
+        let pool = self.pool();
+        around.run(
+            JobKind::Settle,
+            move || Ok(pool.all()),
+            move |mempool, _, pending| {
+                mempool.custody.hand_over(ticket, pending);
+            },
+        );
+    }
+
+    /// Whether the confirmed blocks at `heights`, which are the last, may leave the log. They may
+    /// once the inbox has stored their transactions, which this starts.
+    pub(crate) fn may_undo(
+        &mut self,
+        around: &mut Around<'_>,
+        log: &BlockLog,
+        heights: Range<u64>,
+    ) -> bool {
+        let stored = Undoing::Stored(Height(heights.start), around.chain.confirmed().block.hash);
+        if heights.is_empty() || self.intake.undoing == stored {
+            return true;
+        }
+        if std::mem::replace(&mut self.intake.undoing, Undoing::Storing) != Undoing::Storing {
+            let (inbox, log) = (self.intake.inbox.clone(), log.clone());
+            let blocks = heights.filter_map(move |height| {
+                intact(log.block(Height(height))).map(Option::flatten).transpose()
+            });
+            let store = move || inbox.lock().store_undone(blocks);
+            around.run(JobKind::Settle, store, move |mempool, around, ()| {
+                (mempool.intake.undoing, around.may_undo) = (stored, true);
+            });
+        }
+        false
+    }
+
     /// Tells the inbox that the blocks above `fork` are undone, and that `blocks` are confirmed.
     pub(crate) fn settle(
         &mut self,
@@ -83,6 +146,10 @@ impl Mempool {
         fork: Option<Height>,
         blocks: Vec<Arc<LoggedBlock>>,
     ) {
+        // A lock may bring the same blocks back, and they may be undone again.
+        if matches!(self.intake.undoing, Undoing::Stored(..)) {
+            self.intake.undoing = Undoing::No;
+        }
         let (inbox, state) = (self.intake.inbox.clone(), around.chain.confirmed().state.clone());
         let finalized = around.chain.finalized().block.height;
         let resending = around.ready && !self.is_backed_up(around);
@@ -99,9 +166,24 @@ impl Mempool {
 
     fn act_on(&mut self, around: &mut Around<'_>, Report { answers, send, load, oldest }: Report) {
         (self.intake.load, self.intake.oldest) = (load, oldest);
-        for (ticket, verdicts) in answers {
-            around.io.act(Action::Answer { ticket, verdicts });
-        }
         self.outbox.extend(send, around.io.uptime_ms);
+        // No other node could see a lone producer's calls into a block.
+        let alone = around.io.producers == 1 && around.io.me.producer().is_some();
+        let (mut calls, mut withheld) = (Vec::new(), Vec::new());
+        for Answer { source, verdicts, waiting } in answers {
+            match source {
+                Source::Client(ticket) if !waiting.is_empty() && !alone => {
+                    let provisional = waiting.iter().map(|(at, _)| *at).collect();
+                    calls.extend(waiting.into_iter().map(|(_, call)| call));
+                    withheld.push(Withheld { ticket, verdicts, provisional });
+                }
+                _ => answer(&mut around.io, source, verdicts),
+            }
+        }
+        if !calls.is_empty() {
+            let blocks = load.bytes / waiting_bytes_per_block(around.io.params);
+            let blocks = blocks.try_into().unwrap_or(u16::MAX);
+            self.custody.share(calls, blocks, withheld, around.io.uptime_ms);
+        }
     }
 }

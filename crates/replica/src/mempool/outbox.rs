@@ -25,12 +25,10 @@ const CONGESTED_SLOTS: u64 = 2;
 /// A follower forwards at most one message of each kind in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
-const KINDS: [BatchKind; 2] = [BatchKind::Ordinary, BatchKind::Waiting];
-
 #[derive(Default)]
 pub(super) struct Outbox {
     /// By kind.
-    backlogs: [Backlog; 2],
+    backlogs: [Backlog; BatchKind::ALL.len()],
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
     forward_at_ms: u64,
@@ -116,7 +114,7 @@ impl Mempool {
             && oldest.is_some_and(|(at, _)| at + patience_ms < around.io.uptime_ms)
     }
 
-    pub(crate) fn send_transactions(&mut self, around: &mut Around<'_>) {
+    pub(super) fn send_transactions(&mut self, around: &mut Around<'_>) {
         if self.outbox.is_empty() || !around.ready {
             self.outbox.seal_at = None;
         } else if around.io.me.producer().is_some() {
@@ -135,7 +133,7 @@ impl Mempool {
     pub(crate) fn seal_batches(&mut self, around: &mut Around<'_>, all: bool) {
         let Some(author) = around.io.me.producer().filter(|_| around.ready) else { return };
         let limit = batch_weight(around.io.params);
-        for kind in KINDS {
+        for kind in BatchKind::ALL {
             while let backlog = &mut self.outbox.backlogs[kind as usize]
                 && (backlog.weight >= limit || all && !backlog.queued.is_empty())
                 && around.batches.may_send(kind)
@@ -150,7 +148,7 @@ impl Mempool {
     fn forward(&mut self, around: &mut Around<'_>) {
         let Some(upstream) = around.upstream else { return };
         if around.io.reached(self.outbox.forward_at_ms) {
-            for kind in KINDS {
+            for kind in BatchKind::ALL {
                 let transactions =
                     self.outbox.backlogs[kind as usize].take(batch_weight(around.io.params));
                 if !transactions.is_empty() {

@@ -54,6 +54,9 @@ impl Replica {
         let Some(commit) = self.finality_due().or_else(|| self.path_to(self.best_held()?)) else {
             return;
         };
+        if !self.may_undo(commit.abandoned.clone()) {
+            return;
+        }
         self.committing = true;
         let log = self.log.clone();
         let write = move || Ok((commit.write(&log)?, commit));

@@ -27,8 +27,6 @@ const ENOUGH_SPARES: usize = 2;
 const MAX_LEADS: usize = 64;
 /// A follower with fewer seeds than this makes up the number from its upstream's referrals.
 const LEAST_SEEDS: usize = 4;
-/// A node is quiet once it has missed this many heartbeats.
-const QUIET_BEATS: u64 = 3;
 /// The next lead is tried when a dial or a request for a place has taken this long.
 const PATIENCE_MS: u64 = 1_000;
 /// The search for a spare slows down to this pace while it fails, and to the second for the
@@ -95,7 +93,7 @@ impl Follower {
 
 impl Replica {
     pub(super) fn is_quiet(&self, link: &Link) -> bool {
-        link.heard_ms + QUIET_BEATS * heartbeat_ms(&self.params) <= self.uptime_ms
+        link.is_quiet(&self.params, self.uptime_ms)
     }
 
     /// Whether blocks reach a peer from a producer by a way that does not depend on this node.
@@ -180,7 +178,7 @@ impl Replica {
             return self.follower.faltering_ms = None;
         };
         let (quiet, rooted) = (self.is_quiet(link), self.can_feed(link));
-        let quiet_ms = link.heard_ms + QUIET_BEATS * heartbeat_ms(&self.params);
+        let quiet_ms = link.quiet_ms(&self.params);
         let mut spares = self.peers.links.values().filter(|link| link.gets == Place::Spare);
         let lagging = spares.any(|spare| self.is_ahead(spare) && self.can_feed(spare));
         self.reached(quiet_ms);

@@ -1,9 +1,10 @@
 //! Where the mempool meets the rest of the node.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_types::{BlockRef, Committee, Height};
 
 use super::Replica;
 use crate::inbox::Inbox;
@@ -15,7 +16,7 @@ use crate::{BlockLog, Config, Halt, HeldBatch, LoggedBlock, Peer};
 /// The mempool of a node whose log is confirmed up to `confirmed`.
 pub(super) fn open(
     config: &Config,
-    me: Peer,
+    committee: &Committee,
     disk: &Arc<dyn Disk>,
     log: &BlockLog,
     confirmed: Height,
@@ -25,8 +26,8 @@ pub(super) fn open(
         block.height <= confirmed
             && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
     };
-    let (chain, is_producer) = (config.genesis.chain(), me.producer().is_some());
-    Inbox::open(disk.clone(), chain, params, pool_bytes, is_producer, logged).map(Mempool::new)
+    let me = Peer::of(committee, config.key.address());
+    Inbox::open(disk.clone(), committee, me, params, pool_bytes, logged).map(Mempool::new)
 }
 
 impl Replica {
@@ -41,6 +42,7 @@ impl Replica {
             io: Io {
                 params: &self.params,
                 me: self.me,
+                producers: self.verifier.committee.size(),
                 now: self.now,
                 uptime_ms: self.uptime_ms,
                 wake_ms: &mut self.wake_ms,
@@ -52,9 +54,12 @@ impl Replica {
             ready: self.readiness.ready,
             upstream,
             arrived: Vec::new(),
+            may_undo: false,
         };
         let result = work(&mut self.mempool, &mut around);
-        for (batch, new) in around.arrived {
+        let Around { arrived, may_undo, .. } = around;
+        self.tree.changed |= may_undo;
+        for (batch, new) in arrived {
             self.offer_to_candidates(&batch);
             if new {
                 self.relay(batch);
@@ -73,6 +78,13 @@ impl Replica {
                 self.tree.changed = changed;
             }
         }
+    }
+
+    /// Whether the confirmed blocks at `heights`, which are the last, may leave the log. Until they
+    /// may, their transactions are being stored, and there will be a pass when that is done.
+    pub(super) fn may_undo(&mut self, heights: Range<u64>) -> bool {
+        let log = self.log.clone();
+        self.with_mempool(|mempool, around| mempool.may_undo(around, &log, heights))
     }
 
     /// Tells the mempool that the blocks above `fork` are undone, and that `blocks` are confirmed.

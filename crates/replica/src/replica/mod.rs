@@ -32,6 +32,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::batches::Batches;
+use crate::inbox::Source;
 use crate::limits::heartbeat_ms;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
@@ -100,17 +101,21 @@ impl Replica {
             produce::Producer::open(&config, &committee, id, &disk, manifest.genesis, &tree, now)
         });
         let height = tree.chain.confirmed().block.height;
+        let mempool = mempool::open(&config, &committee, &disk, &log, height.max(log_final))?;
+        let batches = Batches::new(params.clone(), committee.size(), me.producer(), height);
         let mut replica = Self {
             producer: producer.transpose()?,
             conflict: conflict::Conflict::default(),
             turns: turns::Turns::new(&committee, tree.chain.confirmed().block, now),
-            mempool: mempool::open(&config, me, &disk, &log, height.max(log_final))?,
-            batches: Batches::new(params.clone(), committee.size(), me.producer(), height),
             verifier: Verifier {
                 committee,
                 params: params.clone(),
                 is_producer: me.producer().is_some(),
+                pool: mempool.pool(),
+                checked: batches.checked(),
             },
+            mempool,
+            batches,
             checkpoints: checkpoint::Checkpoints::new(
                 manifest,
                 log_final,
@@ -163,8 +168,11 @@ impl Replica {
             Event::Disconnected { peer } => self.disconnected(peer),
             Event::Received { from, message } => self.receive(from, message),
             Event::Submit { ticket, transactions } => self.with_mempool(|mempool, around| {
-                mempool.submit(around, Some(ticket), transactions);
+                mempool.submit(around, Source::Client(ticket), transactions);
             }),
+            Event::HandOver { ticket } => {
+                self.with_mempool(|mempool, around| mempool.hand_over(around, ticket))
+            }
             Event::Done(done) => {
                 let result = done.apply(self);
                 self.check(result);
@@ -240,7 +248,7 @@ impl Replica {
         if self.is_lingering() {
             return Ok(());
         }
-        self.with_mempool(Mempool::send_transactions);
+        self.with_mempool(Mempool::pass);
         loop {
             if std::mem::take(&mut self.tree.changed) {
                 self.work_on_tree()?;
@@ -254,7 +262,6 @@ impl Replica {
         self.feed_downstream();
         self.judge_readiness();
         self.pulse();
-        self.with_mempool(Mempool::admit);
         self.checkpoint();
         self.follow();
         self.sync_state();
@@ -280,17 +287,22 @@ impl Replica {
             Message::UpToDate if from_upstream => self.follower.up_to_date = true,
             Message::UpToDate => {}
             Message::Batches(batches) if from_upstream || self.producer.is_some() => {
-                self.with_mempool(|_, around| batches.into_iter().for_each(|it| around.hold(it)));
+                self.with_mempool(|mempool, around| mempool.take_batches(around, from, batches));
             }
             // A former upstream's last batches are still on their way.
             Message::Batches(_) => {}
             Message::Transactions(_) if link.gives == crate::Place::None => {}
             Message::Transactions(transactions) => {
-                self.with_mempool(|mempool, around| mempool.submit(around, None, transactions));
+                self.with_mempool(|mempool, around| {
+                    mempool.take_forwarded(around, from, transactions)
+                });
             }
             Message::Certified { certificate, block } => {
                 block.into_iter().for_each(|block| self.tree.add_certified(block));
                 self.certify(&certificate);
+            }
+            Message::Mempool(message) => {
+                self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
             Message::Join(place) => self.join(from, place),
             Message::Placed { place, referrals } => self.placed(from, place, referrals),

@@ -140,6 +140,7 @@ impl Replica {
         let chain = &self.tree.chain;
         // A commit that was under way when the sync began may have reached the target by itself.
         let reached = chain.find(hash).is_some() || height <= chain.finalized().block.height;
+        let unfinal = chain.finalized().block.height.0 + 1..chain.confirmed().block.height.0 + 1;
         if reached && sync.is_idle() {
             (self.sync, self.tree.changed, self.pass_due) = (None, true, true);
         } else if let Some(import) = sync.import() {
@@ -147,7 +148,8 @@ impl Replica {
             self.run(JobKind::Import, move || import.run(&*disk), Self::imported);
         } else if !self.committing
             && !self.checkpoints.writing
-            && let Some(state) = sync.take_whole()
+            && self.may_undo(unfinal)
+            && let Some(state) = self.sync.as_mut().and_then(|sync| sync.take_whole())
         {
             self.finish_sync(state);
         }

@@ -10,7 +10,7 @@ use marrowgate_disk::MemDisk;
 use marrowgate_ledger::{Entry, Kind, Ledger, State, Status, Wait};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::{Options, Store};
-use marrowgate_types::{Block, BlockHash, BlockRef, Genesis, Height, TxId};
+use marrowgate_types::{Block, BlockHash, BlockRef, Genesis, Height, Transaction, TxId};
 
 use super::lines::Lines;
 use super::money::Money;
@@ -157,6 +157,12 @@ impl Chain {
             branch.apply(block, &known.state)?;
         }
         Ok(branch)
+    }
+
+    /// The transactions of the blocks from `tip` down to just above a height.
+    pub(super) fn held_above(&self, tip: BlockHash, above: Height) -> Vec<Transaction> {
+        let blocks = self.lineage(tip).take_while(|(it, _)| it.block.height > above);
+        blocks.flat_map(|(block, _)| block.transactions()).cloned().collect()
     }
 
     /// Notes that a node has undone its blocks above a height, and returns the one that stands.

@@ -10,7 +10,7 @@ use marrowgate_disk::DiskError;
 use marrowgate_ledger::{Fault, State};
 use marrowgate_replica::{Halt, LogError, Replica, Update, View};
 use marrowgate_state::StateError;
-use marrowgate_types::{BlockHash, Height, TxId};
+use marrowgate_types::{BlockHash, Height, Transaction, TxId};
 
 use super::{Audit, Checked, demand, violation};
 use crate::Seen;
@@ -24,6 +24,8 @@ pub(super) struct Served {
     /// What was final anywhere when it started.
     final_at_start: Height,
     acknowledged: Vec<TxId>,
+    /// What the blocks that it has undone held.
+    given_back: Vec<Transaction>,
     pub(super) votes_twice: bool,
     /// Whether it is honest, but has had an old disk that showed no sign.
     pub(super) rolled_back: bool,
@@ -77,6 +79,8 @@ impl Audit {
             Update::Final(block) => self.chain.finalize(*block, &mut self.counts)?,
             Update::Abandoned { above } => {
                 demand!(may_fork, Confirmed, "node {at} undid the blocks above {above}");
+                node.given_back
+                    .extend(node.tip.iter().flat_map(|&tip| self.chain.held_above(tip, *above)));
                 node.tip = node.tip.map(|tip| self.chain.undo(tip, *above));
             }
             Update::Synced(tip) => {
@@ -142,6 +146,7 @@ impl Audit {
         let node = &mut self.nodes[at];
         (node.confirmed, node.finalized) = (Height::ZERO, Height::ZERO);
         node.acknowledged.clear();
+        node.given_back.clear();
         node.has_voted = false;
         self.votes.forget_lock(at);
     }
@@ -199,10 +204,17 @@ impl Audit {
         Ok(())
     }
 
-    /// A transaction that a node has acknowledged, and that is not yet final.
+    /// A transaction that a node has acknowledged, and that is not yet final. Or one of a block that
+    /// it has undone, whose nonce no final block has used.
     pub(crate) fn owed(&mut self, at: usize) -> Option<TxId> {
         self.nodes[at].acknowledged.retain(|id| !self.chain.held.contains(id));
-        self.nodes[at].acknowledged.first().copied()
+        let state = &self.chain.get(self.finalized().hash).expect("it is known").state;
+        let is_open = |it: &Transaction| {
+            matches!(state.nonce_used(it.body().sender, it.body().nonce), Ok(false))
+        };
+        let Served { acknowledged, given_back, .. } = &mut self.nodes[at];
+        given_back.retain(is_open);
+        acknowledged.first().copied().or(given_back.first().map(Transaction::id))
     }
 
     /// The calls that are waiting or running after the last final block.

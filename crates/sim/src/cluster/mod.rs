@@ -172,6 +172,14 @@ impl Cluster {
         ticket
     }
 
+    /// Tells a node that it is about to stop, and returns the ticket of its answer.
+    pub fn hand_over(&mut self, at: usize) -> u64 {
+        self.serial += 1;
+        self.asked.insert(self.serial, Vec::new());
+        self.hand(at, Event::HandOver { ticket: self.serial });
+        self.serial
+    }
+
     /// The answer to a submission, once it has come.
     pub fn answer(&self, ticket: u64) -> Option<&[Result<(), Refusal>]> {
         self.answers.get(&ticket).map(Vec::as_slice)

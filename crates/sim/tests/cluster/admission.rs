@@ -1,5 +1,7 @@
 //! What a node takes, and what it then owes.
 
+mod custody;
+
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};
 use marrowgate_types::{Action, Amount, Body, Nonce, Units};

@@ -91,7 +91,8 @@ fn a_block_with_a_forged_continuation_gets_no_vote() {
 
 #[test]
 fn transactions_of_an_abandoned_block_are_sent_again_even_after_a_restart() {
-    for restart in [false, true] {
+    // The follower either acknowledged the transfer, or only saw it in the block.
+    for (door, restart) in [(4, false), (4, true), (0, false), (0, true)] {
         let mut net = Net::new(4, 1);
         net.pay(4, key("client", 1).address(), 1);
         net.until_paid(key("client", 1).address(), 1);
@@ -107,7 +108,7 @@ fn transactions_of_an_abandoned_block_are_sent_again_even_after_a_restart() {
             _ => Some(message),
         }));
         let transfer = net.transfers(ALICE, 1).remove(0);
-        assert_eq!(net.submit(4, vec![transfer.clone()]), [Ok(())]);
+        assert_eq!(net.submit(door, vec![transfer.clone()]), [Ok(())]);
         net.run_slots(10);
         assert!(!net.replica(4).pool().contains(transfer.id()));
         net.partition([4]);

@@ -20,7 +20,7 @@ fn fifty_thousand_waiting_calls_survive_power_cuts_and_an_empty_disk_and_run_onc
         let call = |salt| Action::Call(Work { salt, ..Work::of(1) }.call(contract));
         let calls = (0..CALLS / 4).map(|salt| run.clients.next(call(salt))).collect();
         let ticket = run.cluster.submit(at, calls);
-        run.pass_ms(10).unwrap();
+        assert!(run.cluster.run_until(100, |cluster| cluster.answer(ticket).is_some()).unwrap());
         assert!(run.cluster.answer(ticket).unwrap().iter().all(Result::is_ok));
     }
     let black_out = |run: &mut Run| {

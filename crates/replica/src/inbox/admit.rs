@@ -1,0 +1,238 @@
+//! Judging what arrives, and storing what this node then answers for.
+
+use std::sync::Arc;
+
+use marrowgate_ledger::{self as ledger, Admission, State};
+use marrowgate_types::{
+    Action, Amount, BYTES_PER_UNIT, BatchKind, Height, Timestamp, Transaction, Units,
+};
+
+use super::journal::Held;
+use super::pool::Standing;
+use super::{Inbox, Pending, Report};
+use crate::segments::Location;
+use crate::{Halt, Peer, Refusal};
+
+/// The pool takes ordinary transactions up to this many blocks' weight: the block that is being
+/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
+const POOL_BLOCKS: u64 = 2;
+/// Urgent transactions beyond this share of a block are treated as any others.
+const URGENT_SHARE: u64 = 4;
+/// A keeper gives the asker at most this many blocks more than it gives anyone.
+const MAX_ASKED_BLOCKS: u16 = 256;
+
+/// Whether a transaction was taken.
+pub(crate) type Verdict = Result<(), Refusal>;
+
+/// Where transactions come from.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Source {
+    /// With its ticket.
+    Client(u64),
+    /// Up the follower tree.
+    Follower,
+    /// From a node that wants them kept, and expects to place them within so many `blocks`.
+    Keep { peer: Peer, id: u64, blocks: u16 },
+}
+
+/// Transactions that arrived together.
+#[derive(Debug)]
+pub(crate) struct Submission {
+    pub(crate) source: Source,
+    pub(crate) transactions: Vec<Transaction>,
+}
+
+/// What became of a submission.
+#[derive(Debug)]
+pub(crate) struct Answer {
+    pub(crate) source: Source,
+    pub(crate) verdicts: Vec<Verdict>,
+    /// The calls to locked contracts that were taken, each with its position.
+    pub(crate) waiting: Vec<(usize, Arc<Transaction>)>,
+}
+
+/// One job's judging.
+struct Sitting {
+    admission: Admission,
+    now: Timestamp,
+    congested: bool,
+    /// Where what it takes will be on disk.
+    record: Location,
+    acknowledged: Vec<Arc<Transaction>>,
+    kept: Vec<Arc<Transaction>>,
+    report: Report,
+}
+
+impl Sitting {
+    fn height(&self) -> Height {
+        self.admission.state().height()
+    }
+}
+
+impl Inbox {
+    /// Judges submissions against `state`, and makes the good ones durable with one sync, unless a
+    /// follower has them on its disk. While the node is `congested` it takes no ordinary ones.
+    pub(crate) fn admit(
+        &mut self,
+        submissions: Vec<Submission>,
+        state: &State,
+        now: Timestamp,
+        congested: bool,
+    ) -> Result<Report, Halt> {
+        let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
+        let mut admission = kept.unwrap_or_else(|| Admission::new(state));
+        admission.expect(submissions.iter().flat_map(|it| &it.transactions))?;
+        let record = self.journal.next_record()?;
+        let (acknowledged, kept, report) = Default::default();
+        let mut sitting = Sitting { admission, now, congested, record, acknowledged, kept, report };
+        for Submission { source, transactions } in submissions {
+            self.pool.lock().warm(&transactions);
+            let mut answer = Answer { source, verdicts: Vec::new(), waiting: Vec::new() };
+            for (at, transaction) in transactions.into_iter().map(Arc::new).enumerate() {
+                let waits = self.consider(&transaction, source, &mut sitting)?;
+                answer.waiting.extend((waits == Ok(true)).then_some((at, transaction)));
+                answer.verdicts.push(waits.map(drop));
+            }
+            sitting.report.answers.push(answer);
+        }
+        let Sitting { admission, acknowledged, kept, report, .. } = sitting;
+        if !acknowledged.is_empty() || !kept.is_empty() {
+            self.journal.append(Held::Acknowledged, acknowledged)?;
+            self.journal.append(Held::Kept, kept)?;
+            self.journal.sync()?;
+        }
+        self.admission = Some(admission);
+        Ok(self.finish(report))
+    }
+
+    /// Takes a transaction, and says whether it is a call that will wait; or refuses it.
+    fn consider(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        source: Source,
+        sitting: &mut Sitting,
+    ) -> Result<Result<bool, Refusal>, Halt> {
+        let (id, height) = (transaction.id(), sitting.height());
+        let known = self.pool.lock().get(id).cloned();
+        let before = match &known {
+            Some(pending) => pending.clone(),
+            None => match (self.judge(transaction, source, sitting)?, source) {
+                (Ok(pending), _) => pending,
+                (Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })), Source::Keep { .. }) => {
+                    return Ok(Ok(false));
+                }
+                (Err(refusal), _) => return Ok(Err(refusal)),
+            },
+        };
+        let mut after = before.clone();
+        match source {
+            Source::Client(_) if !before.acknowledged => {
+                sitting.acknowledged.push(transaction.clone());
+                (after.record, after.acknowledged) = (before.record.or(Some(sitting.record)), true);
+            }
+            Source::Keep { .. } if before.record.is_none() => {
+                sitting.kept.push(transaction.clone());
+                after.record = Some(sitting.record);
+            }
+            _ => {}
+        }
+        if before.standing == Standing::Standby {
+            match source {
+                Source::Keep { blocks, .. } => {
+                    self.stand_by(id, height, blocks.min(MAX_ASKED_BLOCKS).into());
+                }
+                // It is safe here either way, and goes out when it is overdue.
+                _ if known.is_some() && self.is_full(before.kind, sitting.congested) => {}
+                _ => {
+                    after.standing = Standing::Active;
+                    self.send(after.clone(), height, &mut sitting.report);
+                }
+            }
+        }
+        match known {
+            Some(_) => drop(self.pool.lock().update(id, |pending| *pending = after)),
+            None => self.pool.lock().insert(after),
+        }
+        Ok(Ok(before.waits))
+    }
+
+    /// The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
+    fn is_full(&self, kind: BatchKind, congested: bool) -> bool {
+        let load = self.pool.lock().load;
+        let most = (POOL_BLOCKS * self.params.ordinary_units.0)
+            .min(self.pool_bytes / BYTES_PER_UNIT as u64);
+        match kind {
+            BatchKind::Ordinary => congested || load.weight(kind).0 >= most,
+            BatchKind::Waiting => load.bytes >= self.pool_bytes,
+            BatchKind::Urgent => false,
+        }
+    }
+
+    fn judge(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        source: Source,
+        sitting: &mut Sitting,
+    ) -> Result<Result<Pending, Refusal>, Halt> {
+        let mut pending = self.describe(transaction, &mut sitting.admission)?;
+        // What is only kept takes memory, and no room in a block.
+        let is_kept = matches!(source, Source::Keep { .. });
+        if self.is_full(if is_kept { BatchKind::Waiting } else { pending.kind }, sitting.congested)
+        {
+            return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
+        }
+        match self.price(transaction, &mut sitting.admission, sitting.now)? {
+            Ok(reserved) => pending.reserved = reserved,
+            Err(used @ Refusal::Ledger(ledger::Refusal::NonceUsed { .. })) if is_kept => {
+                return Ok(Err(used));
+            }
+            Err(_) if !matches!(source, Source::Client(_)) && self.unpaid_left > Units::ZERO => {
+                self.unpaid_left = self.unpaid_left.saturating_sub(pending.weight);
+            }
+            Err(refusal) => return Ok(Err(refusal)),
+        }
+        Ok(Ok(pending))
+    }
+
+    /// A transaction as it would stand by in the pool, before it is priced or stored.
+    pub(super) fn describe(
+        &self,
+        transaction: &Arc<Transaction>,
+        admission: &mut Admission,
+    ) -> Result<Pending, Halt> {
+        let (waits, urgent) = match &transaction.body().action {
+            Action::Call(call) => (admission.would_wait(call.contract)?, false),
+            action => (false, matches!(action, Action::Cancel { .. })),
+        };
+        let has_room = || {
+            let taken = self.pool.lock().load.weight(BatchKind::Urgent);
+            taken.0 < self.params.ordinary_units.0 / URGENT_SHARE
+        };
+        let kind = match waits {
+            _ if urgent && has_room() => BatchKind::Urgent,
+            true => BatchKind::Waiting,
+            false => BatchKind::Ordinary,
+        };
+        Ok(Pending {
+            transaction: transaction.clone(),
+            kind,
+            weight: transaction.weight(&self.params),
+            waits,
+            reserved: Amount::ZERO,
+            record: None,
+            acknowledged: false,
+            standing: Standing::Standby,
+        })
+    }
+
+    /// The most that a transaction can take, if its sender has that beside their pending ones.
+    pub(super) fn price(
+        &self,
+        transaction: &Transaction,
+        admission: &mut Admission,
+        now: Timestamp,
+    ) -> Result<Result<Amount, Refusal>, Halt> {
+        let reserved = self.pool.lock().reserved(transaction.body().sender);
+        Ok(admission.admit(transaction, now, reserved)?.map_err(Refusal::Ledger))
+    }
+}

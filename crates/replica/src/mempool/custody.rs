@@ -1,0 +1,173 @@
+//! Finding a second node to hold transactions: a *keeper*.
+//!
+//! A call to a locked contract may wait many blocks for room, long after its sender has gone. So it
+//! is acknowledged only once a keeper has it on disk too. A node that is stopping does the same with
+//! all that it holds. A keeper sends nothing on unless it is overdue, so a copy costs no room in a
+//! block while this node lives.
+
+use std::sync::Arc;
+
+use marrowgate_types::Transaction;
+
+use super::{Around, Exchange};
+use crate::inbox::{Pending, Verdict};
+use crate::limits::{FORWARD_BYTES, fill};
+use crate::{Action, Message, Peer, Refusal};
+
+/// The next node is asked when one has been silent for this long. Its answer still counts.
+const PATIENCE_MS: u64 = 700;
+/// Clients are told within this time whether a keeper was found.
+const ANSWER_MS: u64 = 4_000;
+/// About this much awaits an answer at once. The rest awaits its turn.
+const MAX_ASKED_BYTES: usize = 2 << 20;
+/// No more nodes than this are asked to keep the same transactions.
+const MAX_TRIES: usize = 5;
+
+#[derive(Default)]
+pub(super) struct Custody {
+    consignments: Vec<Consignment>,
+    last_id: u64,
+}
+
+/// An answer that waits for a keeper.
+pub(super) struct Withheld {
+    pub(super) ticket: u64,
+    pub(super) verdicts: Vec<Verdict>,
+    /// The positions of the verdicts that stand only if a keeper is found.
+    pub(super) provisional: Vec<usize>,
+}
+
+/// Transactions that need a keeper, and the answers that wait for all of them.
+struct Consignment {
+    answers: Vec<Withheld>,
+    /// The requests that no keeper has granted yet.
+    requests: Vec<Request>,
+    blocks: u16,
+    until_ms: u64,
+    failed: bool,
+}
+
+struct Request {
+    id: u64,
+    transactions: Vec<Arc<Transaction>>,
+    bytes: usize,
+    asked: Vec<Peer>,
+    /// How many of those have said no.
+    refusals: usize,
+    /// When to ask another.
+    next_ms: u64,
+}
+
+impl Custody {
+    /// Looks for keepers of calls that will take about `blocks` to be placed, and then gives `answers`.
+    pub(super) fn share(
+        &mut self,
+        calls: Vec<Arc<Transaction>>,
+        blocks: u16,
+        answers: Vec<Withheld>,
+        uptime_ms: u64,
+    ) {
+        self.consign(calls, blocks, answers, uptime_ms + ANSWER_MS);
+    }
+
+    /// Looks for keepers of all that a stopping node holds, for as long as it is given. What no other
+    /// node has a copy of goes first.
+    pub(super) fn hand_over(&mut self, ticket: u64, mut pending: Vec<Pending>) {
+        pending.sort_by_key(|pending| {
+            (pending.waits, pending.transaction.body().nonce, pending.transaction.id())
+        });
+        let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
+        let answer = Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
+        self.consign(transactions, 0, vec![answer], u64::MAX);
+    }
+
+    fn consign(
+        &mut self,
+        transactions: Vec<Arc<Transaction>>,
+        blocks: u16,
+        answers: Vec<Withheld>,
+        until_ms: u64,
+    ) {
+        let (mut requests, mut left) = (Vec::new(), &transactions[..]);
+        while !left.is_empty() {
+            let transactions = fill(FORWARD_BYTES, left.iter().cloned(), |it| it.size_bytes());
+            left = &left[transactions.len()..];
+            self.last_id += 1;
+            let bytes = transactions.iter().map(|it| it.size_bytes()).sum();
+            let (asked, refusals, next_ms) = Default::default();
+            requests.push(Request {
+                id: self.last_id,
+                transactions,
+                bytes,
+                asked,
+                refusals,
+                next_ms,
+            });
+        }
+        self.consignments.push(Consignment { answers, requests, blocks, until_ms, failed: false });
+    }
+
+    /// Takes in a keeper's answer.
+    pub(super) fn answered(&mut self, from: Peer, id: u64, kept: bool) {
+        for Consignment { requests, .. } in &mut self.consignments {
+            match requests.iter().position(|it| it.id == id && it.asked.contains(&from)) {
+                Some(at) if kept => drop(requests.remove(at)),
+                Some(at) => {
+                    let request = &mut requests[at];
+                    (request.refusals, request.next_ms) = (request.refusals + 1, 0);
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Sends the requests that are due, and gives the answers that need wait no longer.
+    pub(super) fn pursue(&mut self, around: &mut Around<'_>) {
+        if self.consignments.is_empty() {
+            return;
+        }
+        let (keepers, mut asked_bytes) = (around.keepers(), 0);
+        for consignment in &mut self.consignments {
+            for request in &mut consignment.requests {
+                if asked_bytes >= MAX_ASKED_BYTES {
+                    break;
+                }
+                asked_bytes += request.bytes;
+                consignment.failed |= !request.pursue(around, &keepers, consignment.blocks);
+            }
+            consignment.failed |= around.io.reached(consignment.until_ms);
+        }
+        let retry_after_ms = around.io.params.block_time_ms.min(PATIENCE_MS);
+        for ended in self.consignments.extract_if(.., |it| it.failed || it.requests.is_empty()) {
+            for Withheld { ticket, mut verdicts, provisional } in ended.answers {
+                for at in provisional.into_iter().filter(|_| !ended.requests.is_empty()) {
+                    verdicts[at] = Err(Refusal::Unshared { retry_after_ms });
+                }
+                around.io.act(Action::Answer { ticket, verdicts });
+            }
+        }
+    }
+}
+
+impl Request {
+    /// Asks the next of `keepers` if that is due, and says whether there is still hope.
+    fn pursue(&mut self, around: &mut Around<'_>, keepers: &[Peer], blocks: u16) -> bool {
+        // A producer's requests go round its peers, since one lossy connection carries little.
+        let first = if around.io.me.producer().is_some() { self.id as usize } else { 0 };
+        let in_turn = keepers.iter().cycle().skip(first % keepers.len().max(1)).take(keepers.len());
+        let mut unasked = in_turn.filter(|keeper| !self.asked.contains(keeper));
+        let Some(&keeper) = unasked.next().filter(|_| self.asked.len() < MAX_TRIES) else {
+            return self.refusals < self.asked.len()
+                && self.asked.iter().any(|it| keepers.contains(it));
+        };
+        if around.io.reached(self.next_ms) {
+            let transactions = self.transactions.iter().map(|it| Transaction::clone(it)).collect();
+            let keep = Exchange::Keep { id: self.id, blocks, transactions };
+            around.io.send(vec![keeper], &Message::Mempool(keep));
+            self.asked.push(keeper);
+            self.next_ms = around.io.uptime_ms + PATIENCE_MS * self.asked.len() as u64;
+            around.io.reached(self.next_ms);
+        }
+        true
+    }
+}

@@ -1,0 +1,43 @@
+//! What one node's mempool tells another's.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::Transaction;
+
+use crate::Lane;
+
+/// A message between mempools.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Exchange {
+    /// Asks a node to keep transactions on its disk, and to see them into a block if nobody else does.
+    Keep {
+        /// Returns in the answer.
+        id: u64,
+        /// How many blocks the asker expects to need for them.
+        blocks: u16,
+        /// What to keep.
+        transactions: Vec<Transaction>,
+    },
+    /// The answer to [`Exchange::Keep`].
+    Kept {
+        /// As asked.
+        id: u64,
+        /// Whether every one is now on the sender's disk, or can no longer take effect.
+        all: bool,
+    },
+}
+
+impl Exchange {
+    pub(crate) fn lane(&self) -> Lane {
+        match self {
+            Self::Keep { .. } => Lane::Batches,
+            Self::Kept { .. } => Lane::Votes,
+        }
+    }
+
+    pub(crate) fn name(&self) -> &'static str {
+        match self {
+            Self::Keep { .. } => "keep",
+            Self::Kept { .. } => "kept",
+        }
+    }
+}

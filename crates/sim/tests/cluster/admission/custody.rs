@@ -1,0 +1,149 @@
+//! Transactions that outlive the node which took them.
+
+use marrowgate_replica::{Exchange, Message, Refusal, Update};
+use marrowgate_sim::Cluster;
+use marrowgate_types::{Action, Amount, Transaction, Units};
+
+use crate::ALICE;
+use crate::net::{FUNDS, Net, SLOT_MS, key};
+
+/// More than several blocks take.
+const CROWD: usize = 1_500;
+
+/// A network with small blocks and a locked contract, and a crowd of calls to it.
+fn locked(producers: usize, followers: usize) -> (Net, Vec<Transaction>) {
+    let mut net =
+        Net::with(producers, followers, |params, _| params.ordinary_units = Units(70_000));
+    let call = net.deploy_loop(Units(10_000_000));
+    let first = net.sign(call.clone());
+    assert_eq!(net.submit(0, vec![first]), [Ok(())]);
+    net.run_slots(3);
+    let calls = (0..CROWD).map(|_| net.sign(call.clone())).collect();
+    (net, calls)
+}
+
+fn until_parked(net: &mut Net) {
+    let parked = |net: &Net| {
+        net.view(0).finalized.state.lines(None, 1).unwrap().pop().map(|line| line.length)
+    };
+    net.until("all are parked", 60 * SLOT_MS, |net| parked(net) == Some(CROWD as u64));
+}
+
+fn repeats(net: &Net) -> usize {
+    let count = |update: &Update| match update {
+        Update::Confirmed(block) => block.outcome.repeats.len(),
+        _ => 0,
+    };
+    net.updates(0).iter().map(count).sum()
+}
+
+#[test]
+fn acknowledged_calls_to_a_locked_contract_outlive_a_producer_or_a_follower() {
+    for (node, restart) in [(3, false), (3, true), (4, false), (4, true)] {
+        let (mut net, calls) = locked(4, 1);
+        // Nothing gets on by the usual way.
+        net.tamper = Some(Box::new(move |from, _, message| {
+            let usual = matches!(message, Message::Batches(_) | Message::Transactions(_));
+            (from != node || !usual).then_some(message)
+        }));
+        assert_eq!(net.submit(node, calls), vec![Ok(()); CROWD]);
+        net.crash(node);
+        for keeper in (0..4).filter(|&keeper| restart && keeper != node) {
+            net.crash(keeper);
+            net.start(keeper);
+        }
+        until_parked(&mut net);
+    }
+}
+
+#[test]
+fn a_keeper_sends_nothing_while_the_first_holder_does() {
+    let (mut net, calls) = locked(4, 0);
+    assert_eq!(net.submit(3, calls), vec![Ok(()); CROWD]);
+    until_parked(&mut net);
+    net.run_slots(30);
+    assert_eq!(repeats(&net), 0);
+    assert!(net.views().all(|view| view.counters.pool_transactions == 0));
+}
+
+#[test]
+fn a_call_that_no_second_node_holds_is_not_acknowledged_until_one_does() {
+    let (mut net, mut calls) = locked(4, 0);
+    let both = vec![calls.remove(0), net.transfers(ALICE, 1).remove(0)];
+    net.partition([3]);
+    let ticket = Cluster::submit(&mut net, 3, both.clone());
+    net.until("it is answered", 5_000, |net| net.answer(ticket).is_some());
+    assert!(matches!(net.answer(ticket), Some([Err(Refusal::Unshared { .. }), Ok(())])));
+    net.partition([]);
+    net.run_slots(1);
+    assert_eq!(net.submit(3, calls), vec![Ok(()); CROWD - 1]);
+    until_parked(&mut net);
+}
+
+#[test]
+fn a_keeper_that_does_not_answer_is_passed_over() {
+    let (mut net, calls) = locked(4, 0);
+    net.tamper = Some(Box::new(|from, _, message| {
+        (from == 2 || !matches!(message, Message::Mempool(Exchange::Kept { .. })))
+            .then_some(message)
+    }));
+    let ticket = Cluster::submit(&mut net, 3, calls);
+    net.until("it is answered", 5_000, |net| net.answer(ticket).is_some());
+    assert_eq!(net.answer(ticket).unwrap(), vec![Ok(()); CROWD]);
+}
+
+#[test]
+fn a_lone_producer_needs_no_keeper() {
+    let (mut net, calls) = locked(1, 0);
+    assert_eq!(net.submit(0, calls), vec![Ok(()); CROWD]);
+}
+
+#[test]
+fn a_node_that_stops_hands_over_its_ordinary_transactions() {
+    for node in [3, 4] {
+        let mut net = Net::new(4, 1);
+        net.tamper = Some(Box::new(move |from, _, message| {
+            let usual = matches!(message, Message::Batches(_) | Message::Transactions(_));
+            (from != node || !usual).then_some(message)
+        }));
+        net.mid_slot();
+        net.pay(node, ALICE, 2_000);
+        let ticket = net.hand_over(node);
+        net.until("it has handed over", 100, |net| net.answer(ticket).is_some());
+        assert_eq!(net.answer(ticket).unwrap(), [Ok(())]);
+        let late = net.transfers(ALICE, 1);
+        assert!(matches!(net.submit(node, late)[..], [Err(Refusal::NotReady { .. })]));
+        net.crash(node);
+        net.until_paid(ALICE, 2_000);
+    }
+}
+
+#[test]
+fn nodes_that_all_stop_at_once_do_not_wait_for_each_other() {
+    let mut net = Net::new(4, 1);
+    net.mid_slot();
+    (0..5).for_each(|node| net.pay(node, ALICE, 1));
+    let tickets: Vec<_> = (0..5).map(|node| net.hand_over(node)).collect();
+    net.until("all are answered", 100, |net| tickets.iter().all(|&it| net.answer(it).is_some()));
+}
+
+#[test]
+fn a_cancel_passes_a_backlog_to_beat_its_target_and_is_paid_from_what_that_would_take() {
+    for node in [0, 4] {
+        let mut net = Net::with(4, 1, |params, _| params.ordinary_units = Units(70_000));
+        (2..4).for_each(|producer| net.kill(producer));
+        net.run_slots(2);
+        let nearly_all = Amount(FUNDS.0 - 1_000_000);
+        let target =
+            net.sign(Action::Transfer { to: key("payee", 0).address(), amount: nearly_all });
+        let cancel = net.sign(Action::Cancel { nonce: target.body().nonce });
+        assert_eq!(net.submit(node, vec![target]), [Ok(())]);
+        net.pay(node, ALICE, 2_500);
+        net.run_ms(100);
+        assert_eq!(net.submit(node, vec![cancel]), [Ok(())]);
+        net.run_slots(10);
+        (2..4).for_each(|producer| net.start(producer));
+        net.until_paid(ALICE, 2_500);
+        assert_eq!(net.view(0).finalized.state.balance(key("payee", 0).address()).unwrap().0, 0);
+    }
+}
