@@ -1,26 +1,36 @@
 //! The ballots: questions put to a treasury's members, and their weighted tallies.
 //!
 //! Opening a ballot keeps a snapshot of the register, its *roll*. A vote is stored under the
-//! member's address in the roll and weighs their shares there, so shares that move afterwards
-//! cannot be counted twice, and a member who is moved to a new key still has one vote.
+//! member's row in the roll and weighs their shares there, so shares that move afterwards cannot be
+//! counted twice, and a member has one vote whatever becomes of their id and their key.
 //!
 //! Deadlines go by the time at which a block first held a call. Calls wait in that same order, so
 //! a vote cast in time runs before any tally that is allowed to.
 
 #![no_std]
 
+mod votes;
+
+use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Ballot, BallotAction, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, Member, Proposal, ProposalId, Question, Standing, Tally, Who,
+    Ballot, BallotAction, Basis, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
+    MAX_QUESTION_BYTES, Proposal, ProposalId, Question, Standing, Tally, Who, check_text, likeness,
 };
 use treasury_core::approvals::Approvals;
-use treasury_core::check_id;
-use treasury_core::layout::Register;
+use treasury_core::labels::{self, UNPAID_BACKLOG};
+use treasury_core::layout::{RECOVER_TO, Register};
+
+use crate::votes::Roll;
+
+// The officers' calls keep their places in line, so that a tally never passes a vote.
+marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
 
 const BALLOTS_PER_PAGE: usize = 100;
-/// The length of an id, the id and a choice. Anyone may send a vote, so it must be short to decode.
-const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1;
+/// Room for the longest question and its basis.
+const MAX_INPUT_BYTES: usize = 3_400;
+/// The length of an id, the id, a choice and a time. Anyone may send a vote, so it must be short to decode.
+const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 8;
 
 const REGISTER: Register = Register::NAMED;
 const APPROVALS: Approvals<BallotAction> = Approvals::new(b'p', REGISTER);
@@ -28,7 +38,8 @@ const APPROVALS: Approvals<BallotAction> = Approvals::new(b'p', REGISTER);
 const BALLOTS: Map<u32, Ballot> = Map::new(b'b');
 const BALLOT_COUNT: Value<u32> = Value::new(b'n');
 const POLLS: Map<String, Poll> = Map::new(b'i');
-const VOTES: Map<(u32, Address), u8> = Map::new(b'v');
+/// The deadlines that halts had moved when their ballots were tallied. The ledger forgets old halts.
+const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
 
 /// The little that a vote needs to know of a ballot.
 #[data]
@@ -49,7 +60,14 @@ impl Poll {
     }
 
     fn takes_votes(&self) -> bool {
-        !self.closed && self.closes_ms.is_none_or(|closes_ms| context().held_ms <= closes_ms)
+        let held_ms = context().held_ms;
+        !self.closed
+            && self.closes_ms.is_none_or(|ms| held_ms <= ms || held_ms <= moved_deadline(ms))
+    }
+
+    fn roll(&self, id: &String) -> Roll {
+        let register = Register(Snapshot::kept(id).expect("every poll has its roll"));
+        Roll { ballot: self.number, register }
     }
 }
 
@@ -63,54 +81,52 @@ mod methods {
         tally: Tally,
     }
 
-    #[call(guard = officers_only)]
+    /// Comes with the tally of a ballot whose deadline fell in a halt.
+    #[event]
+    struct DeadlineMoved {
+        id: String,
+        closed_ms: u64,
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: BallotAction) -> Decision<Ballot> {
-        match &action {
-            BallotAction::Open { id, question } => {
-                if let Some(ballot) = POLLS.get(id).map(|poll| poll.ballot()) {
-                    require!(
-                        ballot.question == *question,
-                        "{id} asks another question: use a new id"
-                    );
-                    return Decision::AlreadyDone(ballot);
-                }
-                check_id(id);
-                check_question(question);
-            }
-            BallotAction::Close { id } => {
-                let poll = Poll::of(id);
-                if !poll.takes_votes() {
-                    return Decision::AlreadyDone(poll.ballot());
-                }
-                require!(poll.closes_ms.is_none(), "the ballot stays open until its deadline");
-            }
-        }
-        APPROVALS.decide(action, take)
+        decide(action, None)
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn propose_on(action: BallotAction, basis: Basis) -> Decision<Ballot> {
+        decide(action, Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Ballot> {
-        propose(APPROVALS.action(proposal))
+        decide(APPROVALS.action(proposal), None)
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Ballot> {
+        decide(APPROVALS.action(proposal), Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn revoke(proposal: ProposalId) {
         APPROVALS.revoke(proposal);
     }
 
-    /// A later vote replaces the member's earlier one.
+    /// A vote that replaces the member's earlier one, unless that has a later `cast_ms`.
+    #[call(max_input = MAX_VOTE_BYTES)]
+    fn cast(ballot: String, choice: u8, cast_ms: u64) {
+        take_vote(&ballot, choice, Some(cast_ms));
+    }
+
+    /// A vote that counts as cast when a block first held it.
     #[call(max_input = MAX_VOTE_BYTES)]
     fn vote(ballot: String, choice: u8) {
-        let poll = Poll::of(&ballot);
-        require!(poll.takes_votes(), "the ballot is closed");
-        require!(choice < poll.choices, "the choices are numbered 0 to {}", poll.choices - 1);
-        let voter = voter(roll(&ballot), context().caller)
-            .or_fail("this key belongs to nobody who was a member when the ballot was opened");
-        VOTES.insert(&(poll.number, voter), &choice);
+        take_vote(&ballot, choice, None);
     }
 
     /// The result is fixed once the ballot is closed, so one officer is enough.
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn tally(id: String) -> Tally {
         let poll = Poll::of(&id);
         let ballot = poll.ballot();
@@ -118,11 +134,38 @@ mod methods {
             return tally;
         }
         require!(!poll.takes_votes(), "the ballot is still open");
-        let tally = count(&poll, roll(&id));
+        let tally = poll.roll(&id).count(poll.choices);
         save(poll.number, &Ballot { closed: true, tally: Some(tally.clone()), ..ballot });
         let tallied = Tallied { id, tally };
         emit(&tallied);
+        if let Some(closed_ms) =
+            poll.closes_ms.map(moved_deadline).filter(|&ms| Some(ms) != poll.closes_ms)
+        {
+            MOVED_DEADLINES.insert(&poll.number, &closed_ms);
+            emit(&DeadlineMoved { id: tallied.id, closed_ms });
+        }
         tallied.tally
+    }
+
+    /// Pays out money that was sent here, to where the officers have agreed in the register.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn recover() -> Amount {
+        let to = RECOVER_TO.at(REGISTER.0).get().or_fail("the officers have approved no recovery");
+        transfer(&to, context().balance);
+        context().balance
+    }
+
+    #[view]
+    fn basis() -> Basis {
+        APPROVALS.basis()
+    }
+
+    /// The last moment for a vote, moved by the length of each halt in which it fell.
+    #[view]
+    fn deadline(id: String) -> Option<u64> {
+        let poll = Poll::of(&id);
+        let (closes_ms, moved) = (poll.closes_ms?, MOVED_DEADLINES.get(&poll.number));
+        Some(if poll.closed { moved.unwrap_or(closes_ms) } else { moved_deadline(closes_ms) })
     }
 
     #[view]
@@ -139,12 +182,16 @@ mod methods {
     /// A member's weight and vote, if they may vote.
     #[view]
     fn standing(ballot: String, who: Who) -> Option<Standing> {
-        let (poll, roll) = (Poll::of(&ballot), roll(&ballot));
-        let member: Member = match who {
-            Who::Address(key) => roll.member(&Who::Address(voter(roll, key)?))?,
-            Who::Id(_) => roll.member(&who)?,
-        };
-        Some(Standing { choice: VOTES.get(&(poll.number, member.address)), member })
+        let roll = Poll::of(&ballot).roll(&ballot);
+        let member = roll.voter(&who)?;
+        Some(Standing { choice: roll.vote_of(&member).map(|vote| vote.choice), member })
+    }
+
+    /// When the member's vote was cast. The next one's `cast_ms` should be later.
+    #[view]
+    fn last_cast_ms(ballot: String, who: Who) -> Option<u64> {
+        let roll = Poll::of(&ballot).roll(&ballot);
+        Some(roll.vote_of(&roll.voter(&who)?)?.cast.0?.time_ms)
     }
 
     #[view]
@@ -157,41 +204,49 @@ fn officers_only() {
     REGISTER.require_officer();
 }
 
-fn roll(id: &String) -> Register {
-    Register(Snapshot::kept(id).expect("every poll has its roll"))
+fn take_vote(ballot: &String, choice: u8, cast_ms: Option<u64>) {
+    let poll = Poll::of(ballot);
+    require!(poll.takes_votes(), "the ballot is closed");
+    require!(choice < poll.choices, "the choices are numbered 0 to {}", poll.choices - 1);
+    poll.roll(ballot).record(choice, cast_ms);
 }
 
-/// The address in the roll of the member for whom `key` votes today.
-fn voter(roll: Register, key: Address) -> Option<Address> {
-    let key_holder = Who::Address(key);
-    let present = REGISTER.member(&key_holder).and_then(|member| roll.address_of(&member.id));
-    // Someone who has left since keeps their vote, but a key that was replaced does not.
-    present.or_else(|| {
-        let former = roll.member(&key_holder)?;
-        REGISTER.address_of(&former.id).is_none().then_some(key)
-    })
-}
-
-/// This loop may span hundreds of blocks.
-fn count(poll: &Poll, roll: Register) -> Tally {
-    let choices = usize::from(poll.choices);
-    let mut tally = Tally { shares: vec![0; choices], voters: vec![0; choices] };
-    for (address, shares) in roll.shares() {
-        if let Some(choice) = VOTES.get(&(poll.number, address)) {
-            tally.shares[usize::from(choice)] += u128::from(shares);
-            tally.voters[usize::from(choice)] += 1;
+fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
+    match &action {
+        BallotAction::Open { id, question } => {
+            if let Some(ballot) = POLLS.get(id).map(|poll| poll.ballot()) {
+                require!(ballot.question == *question, "{id} asks another question: use a new id");
+                return Decision::AlreadyDone(ballot);
+            }
+            labels::check(id, &POLLS.heads(), UNPAID_BACKLOG);
+            check_question(question);
+        }
+        BallotAction::Close { id } => {
+            let poll = Poll::of(id);
+            if !poll.takes_votes() {
+                return Decision::AlreadyDone(poll.ballot());
+            }
+            require!(poll.closes_ms.is_none(), "the ballot stays open until its deadline");
         }
     }
-    tally
+    APPROVALS.decide(action, basis, take)
 }
 
 fn check_question(Question { text, choices, closes_ms }: &Question) {
-    let fits = |text: &String, most: usize| (1..=most).contains(&text.len());
-    require!(fits(text, MAX_QUESTION_BYTES), "a question takes 1 to {MAX_QUESTION_BYTES} bytes");
+    let fits = (1..=MAX_QUESTION_BYTES).contains(&text.len());
+    require!(fits, "a question takes 1 to {MAX_QUESTION_BYTES} bytes");
     require!((2..=MAX_CHOICES).contains(&choices.len()), "a ballot has 2 to {MAX_CHOICES} choices");
-    for (index, choice) in choices.iter().enumerate() {
-        require!(fits(choice, MAX_CHOICE_BYTES), "a choice takes 1 to {MAX_CHOICE_BYTES} bytes");
-        require!(!choices[..index].contains(choice), "the choice {choice} is listed twice");
+    let mut seen = Vec::new();
+    for choice in choices {
+        if let Err(why) = check_text(choice, MAX_CHOICE_BYTES) {
+            fail!("a choice {why}");
+        }
+        let likeness = hash(likeness(choice).as_bytes());
+        require!(
+            !seen.contains(&likeness),
+            "the choice {choice} is listed twice, or looks like another"
+        );
+        seen.push(likeness);
     }
     require!(closes_ms.is_none_or(|ms| ms > context().time_ms), "the deadline has already passed");
 }
@@ -201,6 +256,7 @@ fn take(action: BallotAction) -> Ballot {
         BallotAction::Open { id, question } => {
             let summary = REGISTER.weighable();
             REGISTER.0.keep(&id);
+            labels::enter(&id);
             let number = BALLOT_COUNT.get().unwrap_or(0);
             BALLOT_COUNT.set(&(number + 1));
             let ballot = Ballot {

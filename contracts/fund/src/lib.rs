@@ -7,13 +7,17 @@
 
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Decision, FundAction, Member, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Row,
-    StatementLine, Who, share_of,
+    Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
+    ProposalId, Row, StatementLine, Who, share_of,
 };
 use treasury_core::approvals::Approvals;
-use treasury_core::check_id;
+use treasury_core::labels::{self, UNPAID_BACKLOG};
 use treasury_core::layout::Register;
 
+marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
+
+/// Room for the longest order and its basis.
+const MAX_INPUT_BYTES: usize = 256;
 /// Each line of a statement opens a kept snapshot, and a call may open 16.
 const DIVIDENDS_PER_PAGE: usize = 16;
 
@@ -38,40 +42,64 @@ mod methods {
         BALLOTS.set(&ballots);
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(order: Order) -> Decision<Payment> {
+        decide(order, None)
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn propose_on(order: Order, basis: Basis) -> Decision<Payment> {
+        decide(order, Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn approve(proposal: ProposalId) -> Decision<Payment> {
+        decide(APPROVALS.action(proposal).order, None)
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Payment> {
+        decide(APPROVALS.action(proposal).order, Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn revoke(proposal: ProposalId) {
+        APPROVALS.revoke(proposal);
+    }
+
+    fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
         if let Some(payment) = PAYMENTS.get(&order.id) {
             let id = &order.id;
             require!(payment.order == order, "{id} was already paid, on other terms: use a new id");
             return Decision::AlreadyDone(payment);
         }
-        check_id(&order.id);
+        // A client that names a basis has also read `backlog`, and prepaid for it.
+        labels::check(&order.id, &PAYMENTS.heads(), basis.map_or(UNPAID_BACKLOG, |_| usize::MAX));
         require!(order.amount > Amount::ZERO, "the amount is zero");
         let revision = match order.kind {
             PaymentKind::Dividend => Some(REGISTER.weighable().revision),
             PaymentKind::Grant => Some(REGISTER.settled().revision),
-            PaymentKind::Withdrawal { .. } => None,
+            PaymentKind::Withdrawal { to } => {
+                check_payee(&to);
+                None
+            }
         };
-        APPROVALS.decide(FundAction { order, revision }, |action| {
+        APPROVALS.decide(FundAction { order, revision }, basis, |action| {
             let paid = Paid(pay(action.order));
             emit(&paid);
             paid.0
         })
     }
 
-    #[call(guard = officers_only)]
-    fn approve(proposal: ProposalId) -> Decision<Payment> {
-        let FundAction { order, revision } = APPROVALS.action(proposal);
-        require!(
-            revision.is_none_or(|revision| revision == REGISTER.summary().revision),
-            "the register has changed since this payment was proposed: propose it again"
-        );
-        propose(order)
+    #[view]
+    fn basis() -> Basis {
+        APPROVALS.basis()
     }
 
-    #[call(guard = officers_only)]
-    fn revoke(proposal: ProposalId) {
-        APPROVALS.revoke(proposal);
+    /// How many of the first release's ids the next order must index, to tell look-alikes.
+    #[view]
+    fn backlog() -> u64 {
+        labels::unentered(&PAYMENTS.heads()).map_or(0, |ids| ids.count() as u64)
     }
 
     #[view]
@@ -109,10 +137,9 @@ mod methods {
     /// A member's part in each dividend of the same page of `dividends`.
     #[view]
     fn statement(who: Who, skip: u32) -> Vec<StatementLine> {
-        // Following the id finds what a member was paid at earlier addresses.
-        let who = REGISTER.member(&who).map_or(who, |member| Who::Id(member.id));
+        let names = REGISTER.person(&who).map(|person| REGISTER.names(person));
         let line = |dividend: Payment| {
-            let member = paid_from(&dividend).member(&who);
+            let member = names.as_ref().and_then(|names| paid_from(&dividend).find(names));
             let row = member.map(|it| row(it, dividend.order.amount, dividend.total_shares));
             StatementLine { dividend, row }
         };
@@ -129,6 +156,15 @@ const NO_SUCH_DIVIDEND: &str = "no dividend with this id has been paid";
 
 fn officers_only() {
     REGISTER.require_officer();
+}
+
+fn check_payee(to: &Address) {
+    require!(*to != context().contract, "the treasury cannot pay itself");
+    let strands = *to == NOBODY || BALLOTS.get() == Some(*to);
+    require!(!strands, "money could never leave the zero address or the ballots");
+    if let Some(last) = REGISTER.departure(to).filter(|last| last.cause.retires()) {
+        fail!("this address was retired when member {} got another: pay that one", last.id);
+    }
 }
 
 fn pay(order: Order) -> Payment {
@@ -162,6 +198,7 @@ fn pay(order: Order) -> Payment {
         time_ms: context.time_ms,
     };
     PAYMENTS.insert(&payment.order.id, &payment);
+    labels::enter(&payment.order.id);
     payment
 }
 

@@ -8,18 +8,31 @@
 
 mod members;
 
+use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Change, Chunk, Decision, Digest, Former, Import, LoadedChunk, MAX_AMENDMENTS, MAX_OFFICERS,
-    MAX_PAGE, Member, Officers, Page, Proposal, ProposalId, RegisterAction, Summary, Who,
+    Basis, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk, MAX_AMENDMENTS,
+    MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Proposal, ProposalId,
+    RegisterAction, Summary, Who,
 };
+use treasury_core::Added;
 use treasury_core::approvals::Approvals;
-use treasury_core::layout::{Register, SUMMARY, TERM, Term};
+use treasury_core::layout::{Departure, FORMER, RECOVER_TO, Register, TERM, Term};
+
+use crate::members::Edit;
+
+marrowgate_sdk::board!(store = 0, key = b"o", skip = 4, goes_first = true);
+
+/// Room for the longest amendment. An officer's junk must not be able to hold the register for long.
+const MAX_INPUT_BYTES: usize = 4_400;
+const PIECES_PER_PAGE: usize = 200;
 
 const REGISTER: Register = Register::OWN;
 const APPROVALS: Approvals<RegisterAction> = Approvals::new(b'p', REGISTER);
 /// By index: the import's revision and the chunk's leaf. Each import overwrites the last one's.
 const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
+/// By an import's root: what its proposer says that it holds. Only the officers' clients read it.
+const PUBLISHED: Map<(Digest, u32), Vec<u8>> = Map::new(b'u');
 
 #[contract]
 mod methods {
@@ -28,47 +41,39 @@ mod methods {
     #[init]
     fn init(officers: Officers) {
         check_officers(&officers);
-        TERM.set(&Term { number: 0, officers });
+        TERM.set(&Term { number: 0, officers, since_ms: Added(None) });
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: RegisterAction) -> Decision<Summary> {
-        match &action {
-            RegisterAction::Import { revision, root, chunks } => {
-                let summary = REGISTER.summary();
-                let begun = summary.import.as_ref().map(|it| (&it.revision, &it.root, &it.chunks));
-                if begun == Some((revision, root, chunks)) {
-                    return Decision::AlreadyDone(summary);
-                }
-                require!(
-                    *revision == summary.revision,
-                    "the register has changed since this import was planned: import the sheet again"
-                );
-            }
-            RegisterAction::Amend(changes) => {
-                let fits = (1..=MAX_AMENDMENTS).contains(&changes.len());
-                require!(fits, "an amendment has 1 to {MAX_AMENDMENTS} changes: import a sheet");
-            }
-            RegisterAction::SetOfficers(officers) => check_officers(officers),
-        }
-        APPROVALS.decide(action, take)
+        decide(action, None)
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn propose_on(action: RegisterAction, basis: Basis) -> Decision<Summary> {
+        decide(action, Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Summary> {
-        propose(APPROVALS.action(proposal))
+        decide(APPROVALS.action(proposal), None)
     }
 
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Summary> {
+        decide(APPROVALS.action(proposal), Some(basis))
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn revoke(proposal: ProposalId) {
         APPROVALS.revoke(proposal);
     }
 
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
-    #[call(guard = officers_only)]
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn load(chunk: Chunk) {
-        let mut summary = REGISTER.summary();
-        let import = summary.import.as_mut().or_fail("no import has been approved");
+        let mut edit = Edit::begin();
+        let import = edit.summary.import.as_mut().or_fail("no import has been approved");
         let leaf = chunk.leaf_in(import).or_fail("the chunk is not part of the approved import");
         let moves_back = chunk.changes.iter().any(|it| matches!(it, Change::MoveBack { .. }));
         require!(!moves_back, "an import cannot bring back an address that a move retired");
@@ -76,8 +81,31 @@ mod methods {
         if LOADED.get(&chunk.index) != Some(mark) {
             LOADED.insert(&chunk.index, &mark);
             import.loaded += 1;
-            members::apply(chunk.changes, summary);
+            edit.apply(chunk.changes);
         }
+    }
+
+    /// Shows the other officers a piece of the import with this root. An empty one is removed.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn publish(root: Digest, index: u32, piece: Vec<u8>) {
+        require!(piece.len() <= MAX_PIECE_BYTES, "a piece takes at most {MAX_PIECE_BYTES} bytes");
+        if piece.is_empty() {
+            PUBLISHED.remove(&(root, index));
+        } else {
+            PUBLISHED.insert(&(root, index), &piece);
+        }
+    }
+
+    /// A page of consecutive pieces, beginning with the index `from`. An empty page is the end.
+    #[view]
+    fn published(root: Digest, from: u32) -> Vec<Vec<u8>> {
+        let indexes = (from..=u32::MAX).take(PIECES_PER_PAGE);
+        indexes.map_while(|index| PUBLISHED.get(&(root, index))).collect()
+    }
+
+    #[view]
+    fn basis() -> Basis {
+        APPROVALS.basis()
     }
 
     #[view]
@@ -95,6 +123,12 @@ mod methods {
         REGISTER.member(&who)
     }
 
+    /// Whoever has this id or address, or else last had it.
+    #[view]
+    fn identity(who: Who) -> Option<Identity> {
+        REGISTER.identity(&who)
+    }
+
     #[view]
     fn members(from: Option<Address>, limit: Option<u32>) -> Page<Member> {
         REGISTER.page(from, limit, |member| member)
@@ -103,8 +137,9 @@ mod methods {
     /// The addresses that members have left, among them the retired ones.
     #[view]
     fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
-        let former = |address, (cause, id)| Former { address, id, cause };
-        REGISTER.page_of(members::FORMER, from, limit, former)
+        let former =
+            |address, it: Departure| Former { address, cause: REGISTER.cause(&it), id: it.id };
+        REGISTER.page_of(FORMER, from, limit, former)
     }
 
     /// The latest import's loaded chunks among the `MAX_PAGE` indexes that begin at `from`.
@@ -135,20 +170,55 @@ fn check_officers(Officers { addresses, threshold }: &Officers) {
     require!(reachable, "the threshold must be from 1 to the number of officers");
     for (index, address) in addresses.iter().enumerate() {
         require!(!addresses[..index].contains(address), "an officer is listed twice");
+        require!(*address != NOBODY, "the zero address cannot sign, so it cannot be an officer");
+        require!(!is_contract(address), "a contract cannot sign, so it cannot be an officer");
     }
+}
+
+fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
+    match &action {
+        RegisterAction::Import { revision, root, chunks } => {
+            let summary = REGISTER.summary();
+            let begun = summary.import.as_ref().map(|it| (&it.revision, &it.root, &it.chunks));
+            if begun == Some((revision, root, chunks)) {
+                return Decision::AlreadyDone(summary);
+            }
+            require!(
+                *revision == summary.revision,
+                "the register has changed since this import was planned: import the sheet again"
+            );
+        }
+        RegisterAction::Amend(changes) => {
+            let fits = (1..=MAX_AMENDMENTS).contains(&changes.len());
+            require!(fits, "an amendment has 1 to {MAX_AMENDMENTS} changes: import a sheet");
+        }
+        RegisterAction::SetOfficers(officers) => check_officers(officers),
+        RegisterAction::Recover { to } => {
+            require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
+        }
+    }
+    APPROVALS.decide(action, basis, take)
 }
 
 fn take(action: RegisterAction) -> Summary {
     match action {
         RegisterAction::Import { revision, root, chunks } => {
-            let import = Some(Import { revision, root, chunks, loaded: 0 });
-            let summary = Summary { revision: revision + 1, import, ..REGISTER.summary() };
-            SUMMARY.set(&summary);
-            summary
+            let mut edit = Edit::begin();
+            edit.summary.import = Some(Import { revision, root, chunks, loaded: 0 });
+            edit.apply(Vec::new())
         }
-        RegisterAction::Amend(changes) => members::apply(changes, REGISTER.settled()),
+        RegisterAction::Amend(changes) => {
+            REGISTER.settled();
+            Edit::begin().amend(changes)
+        }
         RegisterAction::SetOfficers(officers) => {
-            TERM.set(&Term { number: REGISTER.term().number + 1, officers });
+            let since_ms = Added(Some(context().time_ms));
+            TERM.set(&Term { number: REGISTER.term().number + 1, officers, since_ms });
+            REGISTER.summary()
+        }
+        RegisterAction::Recover { to } => {
+            transfer(&to, context().balance);
+            RECOVER_TO.set(&to);
             REGISTER.summary()
         }
     }

@@ -1,35 +1,84 @@
-//! The only code that writes members. It keeps ids and addresses unique and the summary exact.
+//! The only code that writes members. It keeps ids, addresses and numbers unique, and the summary exact.
 //!
 //! No member has a retired address, so no later payment can go to a key that was given up.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Change, Member, Summary};
-use treasury_core::check_id;
-use treasury_core::layout::{ADDRESSES, HOLDINGS, Holding, SUMMARY, key_of};
+use marrowgate_treasury_types::{Cause, Change, Member, NOBODY, Summary, check_name};
+use treasury_core::Added;
+use treasury_core::identity::Person;
+use treasury_core::layout::{
+    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HOLDINGS, Holding, IdKey, Register,
+    SUMMARY, TRACES, Trace, first_number, key_of,
+};
 
-/// The addresses that members have left, each with the cause and the member's id.
-pub(crate) const FORMER: Map<Address, (Cause, String)> = Map::new(b'r');
+const REGISTER: Register = Register::OWN;
 
-/// Makes the changes in order, as one new revision.
-pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
-    for change in changes {
-        match change {
-            Change::Add(member) => add(member, &mut summary),
-            Change::Remove { id } => {
-                let Member { id, address, .. } = remove(id, &mut summary);
-                FORMER.insert(&address, &(Cause::Removed, id));
+/// The register while one call changes it.
+pub(crate) struct Edit {
+    pub(crate) summary: Summary,
+    counts: Counts,
+    own_address: Address,
+    time_ms: u64,
+}
+
+impl Edit {
+    pub(crate) fn begin() -> Self {
+        let ((summary, counts), context) = (REGISTER.whole(), context());
+        Self { summary, counts, own_address: context.contract, time_ms: context.time_ms }
+    }
+
+    /// Makes an amendment's changes, where it is known who is not added again.
+    pub(crate) fn amend(self, mut changes: Vec<Change>) -> Summary {
+        for index in 0..changes.len() {
+            let Change::Remove { id } = &changes[index] else { continue };
+            if !changes[index..].iter().any(|it| matches!(it, Change::Add(new) if new.id == *id)) {
+                changes[index] = Change::Leave { id: id.clone() };
             }
+        }
+        self.apply(changes)
+    }
+
+    /// Makes the changes in order, as one new revision.
+    pub(crate) fn apply(mut self, changes: Vec<Change>) -> Summary {
+        changes.into_iter().for_each(|change| self.make(change));
+        self.summary.revision += 1;
+        self.counts.changed_ms = self.time_ms;
+        if self.summary.unfinished_import().is_none() {
+            let spell = self.counts.spell + 1;
+            self.counts = Counts { spell, awaits: false, inherited: false, ..self.counts };
+        }
+        let whole = (self.summary, Added(Some(self.counts)));
+        SUMMARY.set(&whole);
+        whole.0
+    }
+
+    fn make(&mut self, change: Change) {
+        match change {
+            Change::Add(member) => self.add(member),
+            Change::Remove { id } => {
+                self.counts.awaits = true;
+                self.take_out(&id, Cause::Removed, Some(self.counts.spell));
+            }
+            Change::Leave { id } => self.take_out(&id, Cause::Left, None),
             Change::SetShares { id, shares } => {
                 let (address, holding) = find(&id);
-                summary.total_shares -= u128::from(holding.shares);
-                summary.total_shares += u128::from(shares);
-                HOLDINGS.insert(&address, &Holding { shares, id });
+                self.summary.total_shares -= u128::from(holding.shares);
+                self.summary.total_shares += u128::from(shares);
+                HOLDINGS.insert(&address, &Holding { shares, ..holding });
             }
-            Change::Move { id, address } => relocate(id, address, &mut summary),
+            Change::Move { id, address } => self.relocate(&id, address),
             Change::MoveBack { id, from, address } => {
-                require!(find(&id).0 == from, "member {id} has moved since this was proposed");
-                FORMER.remove(&address);
-                relocate(id, address, &mut summary);
+                let (present, holding) = find(&id);
+                require!(present == from, "member {id} has moved since this was proposed");
+                if let Some(last) = FORMER.get(&address).filter(|it| it.cause.retires()) {
+                    let (owner, is_theirs) = (&last.id, last.number() == holding.number());
+                    require!(
+                        is_theirs,
+                        "member {id} cannot have a retired address of member {owner}"
+                    );
+                    FORMER.remove(&address);
+                }
+                self.relocate(&id, address);
             }
             Change::Retire { address } => {
                 require!(!HOLDINGS.contains(&address), "a member's address cannot be retired");
@@ -38,53 +87,124 @@ pub(crate) fn apply(changes: Vec<Change>, mut summary: Summary) -> Summary {
             Change::Restore { address } => mark(&address, Cause::Removed),
         }
     }
-    summary.revision += 1;
-    SUMMARY.set(&summary);
-    summary
+
+    fn add(&mut self, Member { id, address, shares }: Member) {
+        let key = key_of(&id);
+        require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
+        let last = self.vacancy(&id, &address);
+        let number = self.awaited(&key).unwrap_or_else(|| {
+            if let Err(why) = check_name(&id) {
+                fail!("a member's id {why}");
+            }
+            if self.counts.inherited {
+                return first_number(&id);
+            }
+            match last.filter(|last| REGISTER.cause(last) == Cause::Left) {
+                Some(leaver) => {
+                    let number = leaver.number();
+                    if leaver.id != id {
+                        add_aliases(
+                            number,
+                            [Person::departed(&leaver), Person { number, id: id.clone() }],
+                        );
+                    }
+                    number
+                }
+                None => {
+                    self.counts.numbers += 1;
+                    self.counts.numbers
+                }
+            }
+        });
+        self.summary.members += 1;
+        self.summary.total_shares += u128::from(shares);
+        ADDRESSES.insert(&key, &address);
+        HOLDINGS.insert(&address, &Holding { shares, id, number: Added(Some(number)) });
+    }
+
+    /// The member whom this spell took out under an id. They have then not left after all.
+    fn awaited(&self, key: &IdKey) -> Option<u64> {
+        let trace = self.counts.awaits.then(|| TRACES.get(key))??;
+        trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
+        if let Some(mut last) = FORMER.get(&trace.address)
+            && let Some(detail) = last.detail.0.as_mut().filter(|it| it.number == trace.number)
+        {
+            detail.awaited_in = None;
+            FORMER.insert(&trace.address, &last);
+        }
+        Some(trace.number)
+    }
+
+    /// Fails the call unless member `id` may have `address`. Returns who had it last.
+    fn vacancy(&self, id: &str, address: &Address) -> Option<Departure> {
+        let strands = *address == NOBODY || *address == self.own_address;
+        require!(!strands, "member {id} cannot have an address that money could never leave");
+        if let Some(Holding { id: owner, .. }) = HOLDINGS.get(address) {
+            fail!("member {id} cannot have the address of member {owner}");
+        }
+        let last = FORMER.get(address);
+        require!(
+            !last.as_ref().is_some_and(|last| last.cause.retires()),
+            "member {id} cannot have a retired address: give another, or undo what retired it"
+        );
+        last
+    }
+
+    fn take_out(&mut self, id: &str, cause: Cause, awaited_in: Option<u64>) {
+        let (address, holding) = find(id);
+        let (key, number) = (key_of(id), self.vacate(&address, &holding, cause, awaited_in));
+        ADDRESSES.remove(&key);
+        TRACES.insert(&key, &Trace { number, address, awaited_in });
+        self.summary.members -= 1;
+        self.summary.total_shares -= u128::from(holding.shares);
+    }
+
+    fn relocate(&mut self, id: &str, to: Address) {
+        let (from, holding) = find(id);
+        if from != to {
+            self.vacancy(id, &to);
+            let number = Added(Some(self.vacate(&from, &holding, Cause::Moved, None)));
+            ADDRESSES.insert(&key_of(id), &to);
+            HOLDINGS.insert(&to, &Holding { number, ..holding });
+        }
+    }
+
+    /// Returns the member's number.
+    fn vacate(
+        &self,
+        from: &Address,
+        holding: &Holding,
+        cause: Cause,
+        awaited_in: Option<u64>,
+    ) -> u64 {
+        let number = holding.number();
+        // The record that this replaces may be all that tells of an earlier id.
+        if let Some(earlier) = REGISTER.corrected_from(from, holding) {
+            add_aliases(number, [earlier, Person::holding(holding)]);
+        }
+        let detail = Added(Some(Detail { number, time_ms: self.time_ms, awaited_in }));
+        HOLDINGS.remove(from);
+        FORMER.insert(from, &Departure { cause, id: holding.id.clone(), detail });
+        number
+    }
+}
+
+fn add_aliases(number: u64, names: [Person; 2]) {
+    let mut aliases = ALIASES.get(&number).unwrap_or_default();
+    aliases.retain(|known| !names.contains(known));
+    aliases.extend(names);
+    ALIASES.insert(&number, &aliases);
 }
 
 fn mark(address: &Address, cause: Cause) {
-    let (before, id) = FORMER.get(address).or_fail("no member has left this address");
-    require!(before != Cause::Moved, "a move retired this address, and only a move brings it back");
-    FORMER.insert(address, &(cause, id));
-}
-
-fn relocate(id: String, address: Address, summary: &mut Summary) {
-    let member = remove(id, summary);
-    if member.address != address {
-        FORMER.insert(&member.address, &(Cause::Moved, member.id.clone()));
-    }
-    add(Member { address, ..member }, summary);
-}
-
-fn add(Member { id, address, shares }: Member, summary: &mut Summary) {
-    check_id(&id);
-    let key = key_of(&id);
-    require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
-    if let Some(Holding { id: owner, .. }) = HOLDINGS.get(&address) {
-        fail!("member {id} cannot have the address of member {owner}");
-    }
+    let last = FORMER.get(address).or_fail("no member has left this address");
     require!(
-        !FORMER.heads().get(&address).is_some_and(Cause::retires),
-        "member {id} cannot have a retired address: give another, or undo what retired it"
+        last.cause != Cause::Moved,
+        "a move retired this address, and only a move brings it back"
     );
-    ADDRESSES.insert(&key, &address);
-    HOLDINGS.insert(&address, &Holding { shares, id });
-    summary.members += 1;
-    summary.total_shares += u128::from(shares);
-}
-
-fn remove(id: String, summary: &mut Summary) -> Member {
-    let (address, Holding { shares, .. }) = find(&id);
-    ADDRESSES.remove(&key_of(&id));
-    HOLDINGS.remove(&address);
-    summary.members -= 1;
-    summary.total_shares -= u128::from(shares);
-    Member { id, address, shares }
+    FORMER.insert(address, &Departure { cause, ..last });
 }
 
 fn find(id: &str) -> (Address, Holding) {
-    let found =
-        ADDRESSES.get(&key_of(id)).and_then(|address| Some((address, HOLDINGS.get(&address)?)));
-    found.unwrap_or_else(|| fail!("member {id} is not in the register"))
+    REGISTER.holding_of(id).unwrap_or_else(|| fail!("member {id} is not in the register"))
 }

@@ -2,80 +2,233 @@
 //!
 //! A proposal is named by the hash of its action, so officers who ask for the same thing approve
 //! the same proposal, and nothing else counts towards it. Proposals have no order, so none can
-//! block another. If the action fails or is cancelled, the last approval is undone with it.
+//! block another.
+//!
+//! An approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
+//! leaves no write. So the ledger counts cancels, and the other approvals lapse by that count.
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Decision, MAX_PROPOSALS_PER_PAGE, Proposal, ProposalId};
+use marrowgate_treasury_types::{
+    BallotAction, Basis, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal, ProposalId,
+    RegisterAction, proposal_id,
+};
 
-use crate::layout::Register;
+use crate::Added;
+use crate::layout::{Register, Term};
+
+/// What officers approve.
+pub trait Action: BorshSerialize + BorshDeserialize {
+    /// Whether its call waits in another line than the register's changes, which can so pass it.
+    const WAITS_APART: bool = true;
+
+    /// Whether what it does depends on who the members are.
+    fn reads_members(&self) -> bool;
+
+    /// The revision that it names itself.
+    fn revision(&self) -> Option<u64> {
+        None
+    }
+
+    /// Whether it ends with a cancelled computation of its contract.
+    fn lapses_on_cancel(&self) -> bool {
+        true
+    }
+}
+
+impl Action for FundAction {
+    fn reads_members(&self) -> bool {
+        self.revision.is_some()
+    }
+
+    fn revision(&self) -> Option<u64> {
+        self.revision
+    }
+}
+
+impl Action for BallotAction {
+    fn reads_members(&self) -> bool {
+        matches!(self, Self::Open { .. })
+    }
+}
+
+impl Action for RegisterAction {
+    const WAITS_APART: bool = false;
+
+    fn reads_members(&self) -> bool {
+        matches!(self, Self::Import { .. } | Self::Amend(_))
+    }
+
+    fn revision(&self) -> Option<u64> {
+        if let Self::Import { revision, .. } = self { Some(*revision) } else { None }
+    }
+
+    /// Any one officer can cause a cancel, and must not be able to put off their own removal.
+    fn lapses_on_cancel(&self) -> bool {
+        matches!(self, Self::Amend(_))
+    }
+}
+
+/// What has changed under an approval.
+#[derive(Clone, Copy)]
+enum Lapse {
+    Officers,
+    Members,
+    Cancel,
+}
+
+impl Lapse {
+    fn fail(self) -> ! {
+        let cause = match self {
+            Self::Officers => "the officers have changed",
+            Self::Members => "the register has changed",
+            Self::Cancel => "a running call was cancelled or stopped",
+        };
+        fail!("the approval has lapsed, because {cause} since it was given: propose it again")
+    }
+}
+
+/// What approvals are held against.
+struct Present {
+    term: Term,
+    basis: Basis,
+    changed_ms: u64,
+}
+
+impl Present {
+    fn of(register: Register) -> Self {
+        let (term, (summary, counts)) = (register.term(), register.whole());
+        let basis =
+            Basis { revision: summary.revision, term: term.number, cancels: origin().cancels };
+        Self { term, basis, changed_ms: counts.changed_ms }
+    }
+
+    fn lapse<A: Action>(&self, action: &A, given: Basis) -> Option<Lapse> {
+        let (now, revision) =
+            (self.basis, action.revision().filter(|&it| it != self.basis.revision));
+        if given.term != now.term {
+            Some(Lapse::Officers)
+        } else if action.reads_members() && revision.unwrap_or(given.revision) != now.revision {
+            Some(Lapse::Members)
+        } else {
+            (action.lapses_on_cancel() && given.cancels != now.cancels).then_some(Lapse::Cancel)
+        }
+    }
+
+    /// The basis of an approval that names none: the one on which a block first held it.
+    fn when_held<A: Action>(&self) -> Basis {
+        let context = context();
+        let came_meanwhile = |ms: u64| context.held_ms < context.time_ms && context.held_ms <= ms;
+        let term = self.basis.term - u32::from(self.term.since_ms.0.is_some_and(came_meanwhile));
+        let register_has_changed = A::WAITS_APART && came_meanwhile(self.changed_ms);
+        Basis { term, ..self.earlier(register_has_changed, origin().cancels_when_held) }
+    }
+
+    /// The first release recorded no basis. Its approvals have the one that it ended with.
+    fn of_recorded(&self, Added(recorded): Added<Basis>) -> Basis {
+        recorded.unwrap_or_else(|| self.earlier(self.changed_ms > 0, 0))
+    }
+
+    fn earlier(&self, register_has_changed: bool, cancels: u64) -> Basis {
+        let revision = self.basis.revision - u64::from(register_has_changed);
+        Basis { revision, cancels, ..self.basis }
+    }
+}
+
+type Key = (u32, ProposalId);
 
 /// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
 pub struct Approvals<A> {
     register: Register,
     /// By term, so that a change of officers leaves the old proposals out of sight.
-    proposals: Map<(u32, ProposalId), Proposal<A>>,
+    proposals: Map<Key, (Proposal<A>, Added<Basis>)>,
 }
 
-impl<A: BorshSerialize + BorshDeserialize> Approvals<A> {
+impl<A: Action> Approvals<A> {
     /// The proposals stored under `prefix`, for the officers of `register`.
     #[track_caller]
     pub const fn new(prefix: u8, register: Register) -> Self {
         Self { register, proposals: Map::new(prefix) }
     }
 
-    /// Adds the caller's approval of `action`, and takes it if that makes enough.
-    pub fn decide<T>(&self, action: A, take: impl FnOnce(A) -> T) -> Decision<T> {
-        let (context, term) = (context(), self.register.term());
-        let id = hash_of(&(context.contract, term.number, &action));
-        let key = (term.number, id);
-        let mut approvers = self.proposals.get(&key).map_or(vec![], |known| known.approvers);
+    /// What an approval that is signed now should name.
+    pub fn basis(&self) -> Basis {
+        Present::of(self.register).basis
+    }
+
+    /// Adds the caller's approval of `action` on the basis `given`, and takes the action if that
+    /// makes enough.
+    pub fn decide<T>(
+        &self,
+        action: A,
+        given: Option<Basis>,
+        take: impl FnOnce(A) -> T,
+    ) -> Decision<T> {
+        let (context, present) = (context(), Present::of(self.register));
+        if let Some(lapse) =
+            present.lapse(&action, given.unwrap_or_else(|| present.when_held::<A>()))
+        {
+            lapse.fail();
+        }
+        let id = proposal_id(context.contract, present.term.number, &action);
+        let key = (present.term.number, id);
+        let known = self.proposals.get(&key);
+        let was_known = known.is_some();
+        let mut approvers = known
+            .filter(|(_, basis)| present.lapse(&action, present.of_recorded(*basis)).is_none())
+            .map_or(vec![], |(proposal, _)| proposal.approvers);
         if !approvers.contains(&context.caller) {
             approvers.push(context.caller);
         }
-        let (approvals, threshold) = (approvers.len() as u8, term.officers.threshold);
+        let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
         if approvals < threshold {
-            self.proposals.insert(&key, &Proposal { id, action, approvers });
+            let proposal = Proposal { id, action, approvers };
+            self.proposals.insert(&key, &(proposal, Added(Some(present.basis))));
             return Decision::Pending { proposal: id, approvals, threshold };
         }
-        if approvals > 1 {
+        if was_known {
             self.proposals.remove(&key);
         }
         Decision::Done(take(action))
     }
 
-    /// The action of a pending proposal.
+    /// The action of a proposal that has not lapsed.
     pub fn action(&self, id: ProposalId) -> A {
-        self.pending_proposal(id).1.action
+        let present = Present::of(self.register);
+        let (Proposal { action, .. }, basis) = self.recorded(&(present.term.number, id));
+        present.lapse(&action, present.of_recorded(basis)).map_or(action, |lapse| lapse.fail())
     }
 
     /// Takes back the caller's approval. A proposal that nobody approves is removed.
     pub fn revoke(&self, id: ProposalId) {
-        let (key, mut proposal) = self.pending_proposal(id);
-        let caller = context().caller;
+        let (key, caller) = ((self.register.term().number, id), context().caller);
+        let (mut proposal, basis) = self.recorded(&key);
         require!(proposal.approvers.contains(&caller), "you have not approved this proposal");
         proposal.approvers.retain(|approver| *approver != caller);
         if proposal.approvers.is_empty() {
             self.proposals.remove(&key);
         } else {
-            self.proposals.insert(&key, &proposal);
+            self.proposals.insert(&key, &(proposal, basis));
         }
     }
 
-    /// A page of the pending proposals, in the order of their ids.
+    /// A page of the proposals that have not lapsed, in the order of their ids.
     pub fn pending(&self, after: Option<ProposalId>) -> Vec<Proposal<A>> {
-        let term = self.register.term().number;
-        let entries = self.proposals.iter_from(&(term, after.unwrap_or_default()));
-        let proposals = entries.map(|(_, proposal)| proposal);
-        proposals
+        let present = Present::of(self.register);
+        let entries = self.proposals.iter_from(&(present.term.number, after.unwrap_or_default()));
+        entries
+            .filter(|(_, (it, basis))| {
+                present.lapse(&it.action, present.of_recorded(*basis)).is_none()
+            })
+            .map(|(_, (proposal, _))| proposal)
             .filter(|proposal| Some(proposal.id) != after)
             .take(MAX_PROPOSALS_PER_PAGE)
             .collect()
     }
 
-    fn pending_proposal(&self, id: ProposalId) -> ((u32, ProposalId), Proposal<A>) {
-        let key = (self.register.term().number, id);
+    fn recorded(&self, key: &Key) -> (Proposal<A>, Added<Basis>) {
         let gone = "no such proposal is pending: it may be done, or the officers may have changed";
-        (key, self.proposals.get(&key).or_fail(gone))
+        self.proposals.get(key).or_fail(gone)
     }
 }

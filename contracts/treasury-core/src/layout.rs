@@ -6,16 +6,30 @@
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{MAX_PAGE, Member, Officers, Page, Summary, Who};
+use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Summary, Who};
+
+use crate::Added;
+use crate::identity::Person;
 
 /// The members by address.
 pub const HOLDINGS: Map<Address, Holding> = Map::new(b'h');
-/// The members' addresses by the [`key_of`] their ids.
-pub const ADDRESSES: Map<[u8; 16], Address> = Map::new(b'a');
+/// The members' addresses by id.
+pub const ADDRESSES: Map<IdKey, Address> = Map::new(b'a');
+/// The last member to leave each address.
+pub const FORMER: Map<Address, Departure> = Map::new(b'r');
+/// The last member to be taken out under each id.
+pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
+/// By number: every id that a member has had, if theirs was ever corrected.
+pub const ALIASES: Map<u64, Vec<Person>> = Map::new(b'e');
 /// The register as a whole.
-pub const SUMMARY: Value<Summary> = Value::new(b's');
-/// The officers.
+pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
+/// The officers. The ledger reads them too, as the board of all three contracts.
 pub const TERM: Value<Term> = Value::new(b'o');
+/// Where the officers have agreed to send money that is stranded in the ballots.
+pub const RECOVER_TO: Value<Address> = Value::new(b'f');
+
+/// The [`key_of`] an id.
+pub type IdKey = [u8; 16];
 
 /// What an address holds.
 #[data]
@@ -24,6 +38,72 @@ pub struct Holding {
     pub shares: u64,
     /// The member's id.
     pub id: String,
+    /// The member's number, unless the first release wrote this.
+    pub number: Added<u64>,
+}
+
+impl Holding {
+    /// The member's number.
+    pub fn number(&self) -> u64 {
+        self.number.0.unwrap_or_else(|| first_number(&self.id))
+    }
+}
+
+/// How a member left an address.
+#[data]
+pub struct Departure {
+    /// Why. [`Register::cause`] says what has come of a removal.
+    pub cause: Cause,
+    /// Their id then.
+    pub id: String,
+    /// The rest, unless the first release wrote this.
+    pub detail: Added<Detail>,
+}
+
+/// What the first release did not record of a departure.
+#[data]
+#[derive(Copy)]
+pub struct Detail {
+    /// The member's number.
+    pub number: u64,
+    /// When they left.
+    pub time_ms: u64,
+    /// The spell in which they were taken out, unless they have been added again since.
+    pub awaited_in: Option<u64>,
+}
+
+impl Departure {
+    /// The member's number.
+    pub fn number(&self) -> u64 {
+        self.detail.0.map_or_else(|| first_number(&self.id), |detail| detail.number)
+    }
+}
+
+/// Who was taken out under an id.
+#[data]
+pub struct Trace {
+    /// Their number.
+    pub number: u64,
+    /// Their address then.
+    pub address: Address,
+    /// The spell in which adding the id brings them back.
+    pub awaited_in: Option<u64>,
+}
+
+/// What the register counts beside its summary.
+#[data]
+#[derive(Copy, Default)]
+pub struct Counts {
+    /// The last number that was given out.
+    pub numbers: u64,
+    /// When the revision last rose, or 0 if it has not since the first release.
+    pub changed_ms: u64,
+    /// A *spell* is one amendment, or the imports up to the first that is finished.
+    pub spell: u64,
+    /// Whether this spell has taken out anyone who may be added again.
+    pub awaits: bool,
+    /// Whether the first release began this spell, and left no traces of those it took out.
+    pub inherited: bool,
 }
 
 /// The officers, from one change of officers to the next.
@@ -33,6 +113,8 @@ pub struct Term {
     pub number: u32,
     /// The officers.
     pub officers: Officers,
+    /// When they took over, unless they are the first or the first release wrote this.
+    pub since_ms: Added<u64>,
 }
 
 /// The register at one moment.
@@ -58,7 +140,21 @@ impl Register {
 
     /// The register as a whole.
     pub fn summary(self) -> Summary {
-        SUMMARY.at(self.0).get().unwrap_or_default()
+        self.whole().0
+    }
+
+    /// What it counts beside that.
+    pub fn counts(self) -> Counts {
+        self.whole().1
+    }
+
+    /// Both, with one read.
+    pub fn whole(self) -> (Summary, Counts) {
+        let Some((summary, Added(counts))) = SUMMARY.at(self.0).get() else {
+            return Default::default();
+        };
+        let inherited = summary.unfinished_import().is_some();
+        (summary, counts.unwrap_or(Counts { inherited, ..Counts::default() }))
     }
 
     /// The summary, unless an import is unfinished, which fails the call.
@@ -85,16 +181,21 @@ impl Register {
 
     /// The member with this id or address.
     pub fn member(self, who: &Who) -> Option<Member> {
-        let address = match who {
-            Who::Id(id) => self.address_of(id)?,
-            Who::Address(address) => *address,
-        };
-        HOLDINGS.at(self.0).get(&address).map(|holding| member(address, holding))
+        self.holding(who).map(|(address, holding)| member(address, holding))
     }
 
-    /// The address of the member with this id.
-    pub fn address_of(self, id: &str) -> Option<Address> {
-        ADDRESSES.at(self.0).get(&key_of(id))
+    /// The same as it is stored.
+    pub fn holding(self, who: &Who) -> Option<(Address, Holding)> {
+        match who {
+            Who::Id(id) => self.holding_of(id),
+            Who::Address(address) => Some((*address, HOLDINGS.at(self.0).get(address)?)),
+        }
+    }
+
+    /// The same by id.
+    pub fn holding_of(self, id: &str) -> Option<(Address, Holding)> {
+        let address = ADDRESSES.at(self.0).get(&key_of(id))?;
+        Some((address, HOLDINGS.at(self.0).get(&address)?))
     }
 
     /// An item for each of up to `limit` members, beginning at the address `from`.
@@ -126,10 +227,16 @@ impl Register {
 
 /// Half of an id's hash. As keys themselves, ids that extend one another would lie so deep in the
 /// trie that a chunk of them no longer fitted a step, and an import would take a block for each.
-pub fn key_of(id: &str) -> [u8; 16] {
+pub fn key_of(id: &str) -> IdKey {
     hash(id.as_bytes()).as_chunks().0[0]
 }
 
-fn member(address: Address, Holding { shares, id }: Holding) -> Member {
+/// The number of the member whom the first release knew by `id`. It can be worked out for a kept
+/// snapshot too, and its top bit keeps it apart from those that are counted out.
+pub fn first_number(id: &str) -> u64 {
+    u64::from_le_bytes(key_of(id).as_chunks().0[0]) | 1 << 63
+}
+
+pub(crate) fn member(address: Address, Holding { shares, id, .. }: Holding) -> Member {
     Member { id, address, shares }
 }

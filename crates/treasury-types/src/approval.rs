@@ -1,5 +1,6 @@
 //! Officers, and the actions that wait for enough of them to agree.
 
+use marrowgate_sdk::borsh::BorshSerialize;
 use marrowgate_sdk::prelude::*;
 
 /// The most officers of a treasury.
@@ -9,6 +10,11 @@ pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 
 /// The hash of an action, of the contract that would take it, and of the officers' term.
 pub type ProposalId = [u8; 32];
+
+/// The id of the proposal that `contract` take `action`, in this term of the officers.
+pub fn proposal_id(contract: Address, term: u32, action: &impl BorshSerialize) -> ProposalId {
+    hash_of(&(contract, term, action))
+}
 
 /// Who may act for the treasury.
 #[data]
@@ -24,6 +30,19 @@ impl Officers {
     pub fn sole(address: Address) -> Self {
         Self { addresses: vec![address], threshold: 1 }
     }
+}
+
+/// All that an approval depends on, as its officer saw it. If a part that bears on the action has
+/// changed by the time that the approval runs, it lapses.
+#[data]
+#[derive(Copy)]
+pub struct Basis {
+    /// The register's revision.
+    pub revision: u64,
+    /// How often the officers have changed.
+    pub term: u32,
+    /// How many of the contract's computations have been cancelled or stopped.
+    pub cancels: u64,
 }
 
 /// An action that some officers have approved, but not yet enough.

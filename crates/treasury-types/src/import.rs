@@ -8,6 +8,9 @@ use marrowgate_sdk::prelude::*;
 
 use crate::Change;
 
+/// The longest piece of the rows that an import's proposer publishes for the other officers.
+pub const MAX_PIECE_BYTES: usize = 4_000;
+
 /// A node of the tree.
 pub type Digest = [u8; 32];
 

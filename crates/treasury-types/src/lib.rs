@@ -9,24 +9,33 @@
 mod approval;
 mod ballot;
 mod import;
+mod name;
 mod payment;
 mod register;
 
 pub use approval::{
-    Decision, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal, ProposalId,
+    Basis, Decision, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal, ProposalId,
+    proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, Question, Standing,
     Tally,
 };
-pub use import::{Chunk, Digest, Import, LoadedChunk, leaf_of, parent_of, proof_len};
+pub use import::{
+    Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,
+};
+pub use name::{BadName, check_label, check_name, check_text, likeness};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
-pub use register::{Cause, Change, Former, MAX_AMENDMENTS, Member, RegisterAction, Summary, Who};
+pub use register::{
+    Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, RegisterAction, Summary, Who,
+};
 
 use marrowgate_sdk::prelude::*;
 
 /// The longest id of a member, a payment or a ballot.
 pub const MAX_ID_BYTES: usize = 64;
+/// The address of 32 zeros. Nobody can sign for it, so money that it is paid never leaves.
+pub const NOBODY: Address = Address([0; 32]);
 /// The most members or rows that one view returns.
 pub const MAX_PAGE: u32 = 2_000;
 

@@ -10,7 +10,7 @@ pub const MAX_AMENDMENTS: usize = 32;
 /// A row of the register. No two members have the same id or the same address.
 #[data]
 pub struct Member {
-    /// What the organisation calls the member. It stays when the address changes.
+    /// What the organisation calls the member.
     pub id: String,
     /// Where dividends go, and the key that votes.
     pub address: Address,
@@ -18,12 +18,25 @@ pub struct Member {
     pub shares: u64,
 }
 
+/// Who someone is, whatever their id and address have been.
+#[data]
+pub struct Identity {
+    /// The register gives each number out once. Votes and statements belong to it.
+    pub number: u64,
+    /// The id that they had when they last answered to what was asked for.
+    pub id: String,
+    /// Their row, unless they have left.
+    pub member: Option<Member>,
+    /// Set if they were asked for by an address that they have left.
+    pub left: Option<Cause>,
+}
+
 /// A way to name a member.
 #[data]
 pub enum Who {
     /// By id.
     Id(String),
-    /// By present address.
+    /// By address.
     Address(Address),
 }
 
@@ -31,38 +44,47 @@ pub enum Who {
 #[data]
 #[allow(missing_docs, reason = "the fields are a member's")]
 pub enum Change {
-    /// Adds a member whose id and address are both new. The address must not be retired.
+    /// Adds a row whose id and address are both free. The address must not be retired.
+    ///
+    /// It is the member whom a [`Change::Remove`] has just taken out under this id, or else the one
+    /// who left the register from this address, or else a new member.
     Add(Member),
-    /// Removes a member. Their address is remembered, and stays free.
+    /// Takes a member out, and frees their address. They have left unless the same import or
+    /// amendment adds their id again.
     Remove { id: String },
     /// Gives a member a new number of shares.
     SetShares { id: String, shares: u64 },
     /// Gives a member an address that is neither a member's nor retired, and retires their old one.
     Move { id: String, address: Address },
-    /// Moves a member who is at `from` to a retired address. No import may hold this.
+    /// Moves a member who is at `from` to a retired address of their own. No import may hold this.
     MoveBack { id: String, from: Address, address: Address },
     /// Retires an address that a removal freed, because its member now has another.
     Retire { address: Address },
     /// Undoes a [`Change::Retire`]. It cannot undo a move.
     Restore { address: Address },
+    /// Takes a member out whose id will not be added again. The same import can then correct the
+    /// id, by adding another at their address.
+    Leave { id: String },
 }
 
 /// How a member came to leave an address.
 #[data]
 #[derive(Copy)]
 pub enum Cause {
-    /// They were removed. Anyone may have the address, and someone may by now.
+    /// They were taken out, and have another address or are about to. Anyone may have this one.
     Removed,
     /// An import gave them another, and retired this one.
     Replaced,
     /// A move gave them another, and retired this one.
     Moved,
+    /// They left the register. They come back if the address is added again.
+    Left,
 }
 
 impl Cause {
     /// Whether the address is retired: its key may be lost or stolen, so no member may have it.
     pub fn retires(self) -> bool {
-        self != Self::Removed
+        matches!(self, Self::Replaced | Self::Moved)
     }
 }
 
@@ -93,6 +115,11 @@ pub enum RegisterAction {
     Amend(Vec<Change>),
     /// Replaces the officers. Every pending proposal lapses.
     SetOfficers(Officers),
+    /// Pays out money that was sent to the register, and lets the ballots do likewise.
+    Recover {
+        /// Who gets it.
+        to: Address,
+    },
 }
 
 /// The register as a whole.

@@ -1,20 +1,24 @@
-//! Keeps a payment to as many live calls as it needs, so that cancelling one stops it.
+//! Keeps a payment to as many live calls as it needs.
 //!
-//! The fund pays an id once, but a cancelled call leaves it no trace, so a spare call would pay
-//! after all. An officer's *attempts* at an id therefore take their nonces from a sequence that
-//! the id fixes, and each is made only when the one before has ended. Two that are made at once
-//! share a nonce: the chain admits one, and a cancel of either names both.
+//! The fund pays an id once, and cancelling a payout that runs makes every other approval lapse. But
+//! a spare call holds its prepaid fee, and would pay if the one ahead were cancelled while it only
+//! waited. An officer's *attempts* at an id therefore take their nonces from a sequence that the id
+//! fixes, and each is made only when the one before has ended. Two that are made at once share a
+//! nonce: the chain admits one, and a cancel of either names both.
 //!
 //! Different officers share no nonce, and no node knows all that is pending. So an officer looks
 //! again once a block holds their call, and cancels it if the calls ahead make it a *spare*.
 
 use std::collections::BTreeSet;
 
-use marrowgate_client::api::{JsonAction, Level, TransactionInfo, TxStatus};
+use marrowgate_client::api::{Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse, Wait, start_of_word};
-use marrowgate_types::{Address, Hash, Nonce, TxId, encode};
+use marrowgate_treasury_types::proposal_id;
+use marrowgate_types::{Action, Address, Hash, Nonce, TxId, encode};
 
-use crate::{Error, FundAction, Order, Proposal, Reader, Treasury};
+use crate::{
+    Basis, Error, FundAction, Order, PaymentKind, Proposal, Reader, Treasury, without_basis,
+};
 
 /// What an officer who wants an order paid does next.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,7 +59,7 @@ pub async fn next_attempt(
             let payer = calls.payer(client, order, u64::MAX).await?;
             Ok(payer.map_or(Attempt::Send(*nonce), Attempt::Follow))
         }
-        Latest::Live(call) if approves(client, call.id, order, &calls.proposals).await? => {
+        Latest::Live(call) if calls.approves(client, call, order).await? => {
             Ok(Attempt::Follow(call.id))
         }
         Latest::Live(call) => Err(Error::UnderWay { id: order.id.clone(), call: call.id }),
@@ -91,10 +95,10 @@ struct Calls {
     own: Latest,
     /// The other officers' live calls for its id, in the order in which they run.
     others: Vec<TransactionInfo>,
-    proposals: Vec<Proposal<FundAction>>,
     /// Those whose approvals are recorded and have not lapsed.
     approvers: BTreeSet<Address>,
     threshold: usize,
+    basis: Basis,
 }
 
 impl Calls {
@@ -118,11 +122,35 @@ impl Calls {
         // Read after the calls, so that an approval which is recorded meanwhile is not missed.
         let mut proposals: Vec<Proposal<FundAction>> = reader.proposals_of(treasury.fund).await?;
         proposals.retain(|proposal| proposal.action.order == *order);
-        let revision = reader.summary().await?.revision;
-        let current =
-            proposals.iter().filter(|it| it.action.revision.is_none_or(|it| it == revision));
-        let approvers = current.flat_map(|it| it.approvers.clone()).collect();
-        Ok(Self { own, others, proposals, approvers, threshold: officers.threshold.into() })
+        let approvers = proposals.iter().flat_map(|it| it.approvers.clone()).collect();
+        let (threshold, basis) = (officers.threshold.into(), reader.basis(treasury.fund).await?);
+        Ok(Self { own, others, approvers, threshold, basis })
+    }
+
+    /// Whether `call` is an approval of `order` that has not lapsed. If the node lacks the block
+    /// that would tell, nothing is safe to send.
+    async fn approves(
+        &self,
+        client: &Client,
+        call: &TransactionInfo,
+        order: &Order,
+    ) -> Result<bool, Error> {
+        let signed = client.signed_transaction(call.id).await?;
+        let signed =
+            signed.ok_or_else(|| Error::UnderWay { id: order.id.clone(), call: call.id })?;
+        let Action::Call(sent) = signed.transaction.into_parts().0.action else { return Ok(false) };
+        let ((sent, given), now) = (without_basis(sent), self.basis);
+        let reads_members = !matches!(order.kind, PaymentKind::Withdrawal { .. });
+        let then = given.unwrap_or(now);
+        let revision = reads_members.then_some(then.revision);
+        let action = FundAction { order: order.clone(), revision };
+        let is_for_order = match sent.method.as_str() {
+            "propose" => sent.input == encode(order),
+            "approve" => sent.input == proposal_id(sent.contract, then.term, &action),
+            _ => false,
+        };
+        let stands = now == Basis { revision: revision.unwrap_or(now.revision), ..then };
+        Ok(is_for_order && (stands || call.status == TxStatus::Running))
     }
 
     /// The other officer's call that brings the last approval, if it is ahead of the place `before`.
@@ -134,7 +162,7 @@ impl Calls {
     ) -> Result<Option<TxId>, Error> {
         let mut approvers = self.approvers.clone();
         for call in self.others.iter().take_while(|call| place(call) < Some(before)) {
-            if approves(client, call.id, order, &self.proposals).await? {
+            if self.approves(client, call, order).await? {
                 approvers.insert(call.sender);
                 if call.status == TxStatus::Running || approvers.len() >= self.threshold {
                     return Ok(Some(call.id));
@@ -172,24 +200,4 @@ async fn latest(
         }
         nonce.0 += 1;
     }
-}
-
-/// Whether `call` proposes `order` or approves one of its `proposals`. If the node lacks the block
-/// that would tell, nothing is safe to send.
-async fn approves(
-    client: &Client,
-    call: TxId,
-    order: &Order,
-    proposals: &[Proposal<FundAction>],
-) -> Result<bool, Error> {
-    let signed = client.signed_transaction(call).await?;
-    let signed = signed.ok_or_else(|| Error::UnderWay { id: order.id.clone(), call })?;
-    let JsonAction::Call { method, input, .. } = signed.transaction.action else {
-        return Ok(false);
-    };
-    Ok(match method.as_str() {
-        "propose" => input.0 == encode(order),
-        "approve" => proposals.iter().any(|proposal| input.0 == proposal.id),
-        _ => false,
-    })
 }

@@ -5,8 +5,8 @@ use marrowgate_treasury_types::MAX_AMENDMENTS;
 use marrowgate_types::{Action, Address, Amount, Call, Units, encode};
 
 use crate::{
-    BallotAction, Change, Chunk, ImportPlan, Officers, Order, PaymentKind, ProposalId, Question,
-    RegisterAction, units,
+    BallotAction, Change, Chunk, Digest, ImportPlan, Officers, Order, PaymentKind, ProposalId,
+    Question, RegisterAction, units,
 };
 
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
@@ -77,6 +77,21 @@ impl Treasury {
         call(self.register, "load", chunk, units::CHUNK)
     }
 
+    /// Shows the other officers a piece of the import with this root, or removes it if it is empty.
+    pub fn publish(&self, root: Digest, index: u32, piece: &[u8]) -> Call {
+        call(self.register, "publish", &(root, index, piece), units::CHUNK)
+    }
+
+    /// Approves paying `to` whatever was sent to the register and the ballots.
+    pub fn recover(&self, to: Address) -> Call {
+        call(self.register, "propose", &RegisterAction::Recover { to }, units::PROPOSAL)
+    }
+
+    /// Pays out the ballots' part of a recovery that has been approved.
+    pub fn recover_from_ballots(&self) -> Call {
+        call(self.ballots, "recover", &(), units::SHORT)
+    }
+
     /// Approves a few changes to the members.
     pub fn amend(&self, changes: &[Change]) -> Call {
         let action = RegisterAction::Amend(changes.into());
@@ -116,10 +131,16 @@ impl Treasury {
     /// Approves the opening of a ballot.
     pub fn open_ballot(&self, id: &str, question: &Question) -> Call {
         let action = BallotAction::Open { id: id.into(), question: question.clone() };
-        call(self.ballots, "propose", &action, units::PROPOSAL)
+        call(self.ballots, "propose", &action, units::OPENING)
     }
 
-    /// A member's vote for the choice with this index.
+    /// A member's vote for the choice with this index, which no vote with an earlier `cast_ms` can
+    /// replace. That should be the present time, and past [`Reader::last_cast_ms`](crate::Reader).
+    pub fn cast(&self, ballot: &str, choice: u8, cast_ms: u64) -> Call {
+        call(self.ballots, "cast", &(ballot, choice, cast_ms), units::VOTE)
+    }
+
+    /// A vote that counts as cast when a block first holds it.
     pub fn vote(&self, ballot: &str, choice: u8) -> Call {
         call(self.ballots, "vote", &(ballot, choice), units::VOTE)
     }
@@ -139,7 +160,7 @@ impl Treasury {
         let max_units = match part {
             Part::Fund => units::payout(members),
             Part::Register => units::amendment(MAX_AMENDMENTS),
-            Part::Ballots => units::PROPOSAL,
+            Part::Ballots => units::OPENING,
         };
         call(self.address_of(part), "approve", &proposal, max_units)
     }
@@ -149,7 +170,8 @@ impl Treasury {
         call(self.address_of(part), "revoke", &proposal, units::PROPOSAL)
     }
 
-    fn address_of(&self, part: Part) -> Address {
+    /// One of the three addresses.
+    pub fn address_of(&self, part: Part) -> Address {
         match part {
             Part::Fund => self.fund,
             Part::Register => self.register,

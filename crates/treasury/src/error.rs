@@ -25,7 +25,7 @@ pub enum Error {
     #[error("the rows from this node do not add up to the dividend's record: try another node")]
     RowsDoNotAddUp,
     #[error(
-        "nothing was sent, because a call for {id:?} is under way, perhaps on other terms: \
+        "nothing was sent, because a call for {id:?} is under way, perhaps lapsed or on other terms: \
          see `marrowgate status {call}`, and wait for it or cancel it"
     )]
     UnderWay { id: String, call: TxId },

@@ -3,9 +3,10 @@
 //! [`Treasury`] builds every operation as a plain call and does no I/O. [`Reader`] reads a treasury
 //! through a node, and [`create`] and [`import`] send the many transactions that a sheet takes.
 //! Ask [`next_attempt`] before sending a payment that may have been sent before, and
-//! [`spare_attempt`] once a block holds it.
+//! [`spare_attempt`] once a block holds it. Bind an approval with [`on`] to what its officer saw.
 
 mod attempt;
+mod basis;
 mod calls;
 mod error;
 mod export;
@@ -15,18 +16,22 @@ mod plan;
 mod reader;
 mod retirement;
 pub mod sheet;
+mod stranding;
 pub mod units;
 
 pub use attempt::{Attempt, Spare, next_attempt, spare_attempt};
+pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::Dividend;
 pub use import::{Sender, create, deploy, import, plan_import};
 pub use marrowgate_treasury_types::{
-    Ballot, BallotAction, Cause, Change, Chunk, Decision, Former, FundAction, Import, LoadedChunk,
-    MAX_ID_BYTES, Member, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
-    Question, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who, share_of,
+    BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
+    FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member, NOBODY,
+    Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Question, RegisterAction,
+    Row, Standing, StatementLine, Summary, Tally, Who, check_label, check_name, likeness, share_of,
 };
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
+pub use stranding::{strands, strands_money};

@@ -7,9 +7,9 @@ use marrowgate_treasury_types::{MAX_PAGE, MAX_PROPOSALS_PER_PAGE};
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
-    Ballot, BallotAction, Dividend, Error, Former, FundAction, Import, LoadedChunk, Member,
-    Officers, Page, Payment, PaymentKind, Proposal, RegisterAction, Row, Standing, StatementLine,
-    Summary, Treasury, Who,
+    Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
+    LoadedChunk, Member, Officers, Page, Payment, PaymentKind, Proposal, RegisterAction, Row,
+    Standing, StatementLine, Summary, Treasury, Who,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -80,6 +80,26 @@ impl Reader {
         view(&self.client, self.treasury.register, "member", who).await
     }
 
+    /// Whoever has this id or address, or else last had it.
+    pub async fn identity(&self, who: &Who) -> Result<Option<Identity>> {
+        view(&self.client, self.treasury.register, "identity", who).await
+    }
+
+    /// What an approval that is sent to one of the three contracts should name.
+    pub async fn basis(&self, contract: Address) -> Result<Basis> {
+        view(&self.client, contract, "basis", &()).await
+    }
+
+    /// How many of the first release's payments the next order must index.
+    pub async fn backlog(&self) -> Result<u64> {
+        view(&self.client, self.treasury.fund, "backlog", &()).await
+    }
+
+    /// The pieces that an officer has published of the import with this root. They may be anything.
+    pub async fn published(&self, root: Digest) -> Result<Vec<Vec<u8>>> {
+        self.list(self.treasury.register, "published", &root).await
+    }
+
     /// Every member, in the order of their addresses.
     pub async fn members(&self) -> Result<Vec<Member>> {
         self.whole(self.treasury.register, "members", &()).await
@@ -145,6 +165,16 @@ impl Reader {
     /// A member's weight and vote in a ballot, if they may vote.
     pub async fn standing(&self, ballot: &str, who: &Who) -> Result<Option<Standing>> {
         view(&self.client, self.treasury.ballots, "standing", &(ballot, who)).await
+    }
+
+    /// The last moment for a vote, moved by the halts in which it fell.
+    pub async fn deadline(&self, ballot: &str) -> Result<Option<u64>> {
+        view(&self.client, self.treasury.ballots, "deadline", &ballot).await
+    }
+
+    /// When the vote that stands for a member was cast.
+    pub async fn last_cast_ms(&self, ballot: &str, who: &Who) -> Result<Option<u64>> {
+        view(&self.client, self.treasury.ballots, "last_cast_ms", &(ballot, who)).await
     }
 
     /// The pending proposals of all three contracts.

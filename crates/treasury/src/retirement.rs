@@ -1,14 +1,17 @@
 //! Which addresses an import retires, and which it may bring back.
 //!
-//! It retires each address that a member of the sheet has or has left, unless the sheet holds it.
-//! So members can trade addresses and one who leaves can come back, but a key that was replaced is
-//! not paid again, even if its member was out of the register in between.
+//! It retires each address that a member of the sheet gives up, unless the sheet holds it. So members
+//! can trade addresses, but a key that was replaced is not paid again.
+//!
+//! An id that comes back with another address is a new member's. The leaver's address is then not
+//! retired, since they may still vote with it. But it may be a lost key of the same person, so it is
+//! not given to that id again unasked.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use marrowgate_types::Address;
 
-use crate::{BadMembers, Cause, Member, Register};
+use crate::{BadMembers, Cause, Former, Member, Register};
 
 /// What becomes of a sheet that holds an address which an earlier import replaced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,16 +35,24 @@ impl Retirements {
         sheet: &[Member],
         replaced: Replaced,
     ) -> Result<Self, BadMembers> {
-        let listed: HashSet<_> = sheet.iter().map(|member| member.address).collect();
+        let listed: HashMap<_, _> =
+            sheet.iter().map(|member| (member.address, &member.id)).collect();
+        let (present, taken): (HashSet<_>, HashSet<_>) =
+            register.members.iter().map(|member| (&member.id, member.address)).unzip();
         let (mut refused, mut restored, mut unlisted) = (Vec::new(), Vec::new(), BTreeMap::new());
         for former in &register.former {
-            match (former.cause, listed.contains(&former.address)) {
-                (Cause::Removed, false) => _ = unlisted.insert(former.address, &former.id),
-                (Cause::Removed, true) | (_, false) => {}
-                (Cause::Replaced, true) if replaced == Replaced::Restore => {
-                    restored.push(former.address);
+            let Former { address, id, cause } = former;
+            let moves_back = || present.contains(id) && !taken.contains(address);
+            match (cause, listed.get(address)) {
+                (Cause::Removed, None) => _ = unlisted.insert(*address, id),
+                (Cause::Left, Some(&to))
+                    if to == id && replaced == Replaced::Refuse && moves_back() =>
+                {
+                    refused.push(Former { cause: Cause::Replaced, ..former.clone() });
                 }
-                (Cause::Replaced | Cause::Moved, true) => refused.push(former.clone()),
+                (Cause::Removed | Cause::Left, _) | (_, None) => {}
+                (Cause::Replaced, _) if replaced == Replaced::Restore => restored.push(*address),
+                (Cause::Replaced | Cause::Moved, _) => refused.push(former.clone()),
             }
         }
         if !refused.is_empty() {
@@ -49,7 +60,7 @@ impl Retirements {
         }
         restored.sort_unstable();
         // A present holder's record will replace an earlier one's, and a resumed plan must agree.
-        let held = register.members.iter().filter(|member| !listed.contains(&member.address));
+        let held = register.members.iter().filter(|member| !listed.contains_key(&member.address));
         unlisted.extend(held.map(|member| (member.address, &member.id)));
         let ids: HashSet<_> = sheet.iter().map(|member| &member.id).collect();
         unlisted.retain(|_, id| ids.contains(id));

@@ -10,9 +10,12 @@ use marrowgate_types::Units;
 pub(crate) const SHORT: Units = Units(250);
 /// Any proposal that has no loop, with the most officers and the longest texts.
 pub(crate) const PROPOSAL: Units = Units(2_000);
-pub(crate) const VOTE: Units = Units(150);
+/// Opening a ballot also compares its choices.
+pub(crate) const OPENING: Units = Units(4_000);
+pub(crate) const VOTE: Units = Units(250);
 /// A chunk fits a least step. The rest is for texts that are unusually costly to decode.
-pub(crate) const CHUNK: Units = Units(400);
+pub(crate) const CHUNK: Units = Units(600);
+const PER_OLD_ID: u64 = 30;
 const PER_CHANGE: u64 = 100;
 const PAYOUT_PER_HUNDRED: u64 = 770;
 const TALLY_PER_HUNDRED: u64 = 400;
@@ -20,6 +23,11 @@ const TALLY_PER_HUNDRED: u64 = 400;
 /// The most that a dividend or a grant to this many members takes.
 pub fn payout(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * PAYOUT_PER_HUNDRED)
+}
+
+/// What an order takes on top, where it must index this many of the first release's payments.
+pub fn backlog(ids: u64) -> Units {
+    Units(ids * PER_OLD_ID)
 }
 
 /// The most that a tally among this many members takes.

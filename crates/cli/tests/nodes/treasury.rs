@@ -232,10 +232,10 @@ fn repeating_a_running_or_waiting_dividend_follows_it_so_that_a_cancel_stops_it_
         call
     });
     office.refuses("ann", &format!("treasury dividend {treasury} 11 --id q2"), "under way");
-    for call in [first, second] {
-        office.until(call, "running");
-        office.run("ann", &format!("cancel {call}"));
-    }
+    office.run("ann", &format!("cancel {first}"));
+    office.until(second, "failed");
+    let lapsed = office.run("ann", &format!("status {second}"))["failure"]["message"].take();
+    assert!(lapsed.as_str().unwrap().contains("lapsed"), "{lapsed}");
     office.assert_nothing_is_paid(treasury);
 
     let again = office.start("ann", &dividend("q1"));
@@ -345,14 +345,16 @@ fn of_two_tallies_that_are_sent_at_once_the_second_is_cancelled() {
 #[test]
 fn a_dry_runs_max_fee_is_exactly_what_the_largest_call_for_the_dividend_needs() {
     let office = Office::open();
-    let (treasury, officer) = (office.create(&members(300)), office.address("member"));
-    office.run("ann", &format!("treasury officers {treasury} {officer} --threshold 1"));
+    let treasury = office.create(&members(300));
+    let [ann, officer] = ["ann", "member"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {officer} --threshold 1"));
     let dividend =
         format!("treasury dividend {treasury} 10 --tip 0.000003 --id {}", "q".repeat(64));
     let max_fee = office.run("ann", &format!("{dividend} --dry-run"))["max_fee"].take();
     let max_fee: Amount = serde_json::from_value(max_fee).unwrap();
     office.run("ann", &format!("transfer {officer} {}", (max_fee - Amount(1)).to_coins(6)));
     office.refuses("member", &dividend, "has too few coins");
+    office.refuses("member", &format!("{dividend} --dry-run"), "has too few coins");
     office.run("ann", &format!("transfer {officer} 0.000001"));
     assert_eq!(office.run("member", &dividend)["decision"], "done");
 }

@@ -2,8 +2,8 @@
 
 use borsh::BorshDeserialize;
 use marrowgate_treasury::{
-    Ballot, Change, Decision, FundAction, Member, Officers, Part, Payment, Proposal, ProposalId,
-    Question, Summary, Tally,
+    Ballot, Change, Decision, FundAction, Member, NOBODY, Officers, Part, Payment, Proposal,
+    ProposalId, Question, Summary, Tally,
 };
 use marrowgate_types::{Address, Amount, Call};
 
@@ -12,15 +12,12 @@ use crate::chain::*;
 const AMOUNT: Amount = Amount(1_000_000);
 
 fn two_of_three() -> Chain {
-    let mut chain = Chain::with(&members(10, 8));
-    let officers = Officers { addresses: vec![ANN, BOB, CAT], threshold: 2 };
-    chain.done::<Summary>(ANN, chain.treasury.set_officers(&officers));
-    chain
+    Chain::with(&members(10, 8)).with_officers(2)
 }
 
 /// Asserts that a call leaves its proposal with one approval.
 #[track_caller]
-fn first_approval<T: BorshDeserialize>(
+pub(crate) fn first_approval<T: BorshDeserialize>(
     chain: &mut Chain,
     officer: Address,
     call: Call,
@@ -117,7 +114,10 @@ fn officers_who_could_never_agree_are_refused() {
         (vec![ANN], 0, "the threshold must be"),
         (vec![ANN], 2, "the threshold must be"),
         (vec![ANN, BOB, ANN], 3, "listed twice"),
-        ((0..33).map(|byte| Address([byte; 32])).collect(), 1, "at most 32 officers"),
+        (vec![ANN, NOBODY], 1, "the zero address cannot sign"),
+        (vec![chain.treasury.fund], 1, "a contract cannot sign"),
+        (vec![ANN, chain.treasury.register], 2, "a contract cannot sign"),
+        ((1..=33).map(|byte| Address([byte; 32])).collect(), 1, "at most 32 officers"),
     ] {
         chain.refuses(ANN, chain.treasury.set_officers(&Officers { addresses, threshold }), words);
     }
@@ -128,7 +128,7 @@ fn the_largest_proposals_pass_all_32_officers_within_the_prepaid_units() {
     let members = members(132, 64);
     let mut chain = Chain::with(&members[..100]);
     let treasury = chain.treasury;
-    let addresses: Vec<_> = (0..32).map(|byte| Address([byte; 32])).collect();
+    let addresses: Vec<_> = (1..=32).map(|byte| Address([byte; 32])).collect();
     addresses.iter().for_each(|&officer| chain.sandbox.fund(officer, WEALTH));
     let officers = Officers { addresses, threshold: 32 };
     chain.done::<Summary>(ANN, treasury.set_officers(&officers));

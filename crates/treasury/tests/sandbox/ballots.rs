@@ -1,19 +1,13 @@
 //! Each share is counted at most once, and each vote cast in time is counted.
 
 use marrowgate_ledger::Status;
-use marrowgate_treasury::{
-    Ballot, Change, Decision, Member, Question, Standing, Summary, Tally, Who,
-};
+use marrowgate_treasury::{Ballot, Change, Decision, Question, Standing, Tally, Who};
 use marrowgate_types::Address;
 
 use crate::chain::*;
 
 const YES: u8 = 0;
 const NO: u8 = 1;
-
-fn member(id: &str, address: Address, shares: u64) -> Member {
-    Member { id: id.into(), address, shares }
-}
 
 /// Ann has 1 share and Bob 10, and the ballot `b` is open.
 fn open_ballot() -> Chain {
@@ -24,10 +18,6 @@ fn open_ballot() -> Chain {
 
 fn vote(chain: &mut Chain, key: Address, choice: u8) {
     chain.run::<()>(key, chain.treasury.vote("b", choice));
-}
-
-fn amend(chain: &mut Chain, changes: &[Change]) {
-    chain.done::<Summary>(ANN, chain.treasury.amend(changes));
 }
 
 fn close_and_tally(chain: &mut Chain) -> Tally {
@@ -64,7 +54,7 @@ fn shares_that_move_after_the_opening_are_counted_once() {
         Change::SetShares { id: "ann".into(), shares: 6 },
         Change::Add(member("cat", CAT, 5)),
     ];
-    amend(&mut chain, &sale);
+    chain.amend(&sale);
     vote(&mut chain, ANN, YES);
     chain.refuses(CAT, chain.treasury.vote("b", YES), "nobody who was a member");
     vote(&mut chain, BOB, NO);
@@ -75,8 +65,8 @@ fn shares_that_move_after_the_opening_are_counted_once() {
 fn a_moved_member_has_one_vote_and_the_lost_key_none() {
     let mut chain = open_ballot();
     vote(&mut chain, BOB, YES);
-    amend(&mut chain, &[Change::Move { id: "bob".into(), address: CAT }]);
-    chain.refuses(BOB, chain.treasury.vote("b", YES), "nobody who was a member");
+    chain.amend(&[Change::Move { id: "bob".into(), address: CAT }]);
+    chain.refuses(BOB, chain.treasury.vote("b", YES), "this key was retired");
     vote(&mut chain, CAT, NO);
     for who in [Who::Id("bob".into()), Who::Address(CAT)] {
         let standing = Standing { member: member("bob", BOB, 10), choice: Some(NO) };
@@ -126,9 +116,64 @@ fn a_question_that_cannot_be_answered_is_refused() {
         (with_choices(&["yes"]), "2 to 16 choices"),
         (with_choices(&["yes", ""]), "a choice takes 1 to"),
         (with_choices(&["yes", "yes"]), "listed twice"),
+        (with_choices(&["Yes", "Yes "]), "may not begin or end with a space"),
+        (with_choices(&["Yes", "yes"]), "looks like another"),
+        (with_choices(&["Yes", "Y\u{435}s"]), "looks like another"),
+        (with_choices(&["a b", "a\u{a0}b"]), "looks like another"),
+        (with_choices(&["s\u{ed}", "si\u{301}"]), "as one character"),
         (Question { text: "?".repeat(1_025), ..yes_or_no(None) }, "a question takes 1 to"),
         (yes_or_no(Some(1)), "already passed"),
     ] {
         chain.refuses(ANN, chain.treasury.open_ballot("c", &question), words);
     }
+}
+
+#[test]
+fn a_vote_that_arrives_late_does_not_replace_a_later_one() {
+    let mut chain = open_ballot();
+    let treasury = chain.treasury;
+    chain.run::<()>(BOB, treasury.cast("b", NO, 2_000));
+    chain.refuses(BOB, treasury.cast("b", YES, 1_999), "a later vote of this member stands");
+    let last: Option<u64> = chain.view(treasury.ballots, "last_cast_ms", ("b", Who::Address(BOB)));
+    assert_eq!(last, Some(2_000));
+    chain.run::<()>(ANN, treasury.cast("b", NO, 1));
+    chain.run::<()>(ANN, treasury.cast("b", YES, 2));
+    assert_eq!(close_and_tally(&mut chain).shares, [1, 10]);
+}
+
+#[test]
+fn a_stolen_key_cannot_cast_a_vote_that_the_new_key_cannot_replace() {
+    let mut chain = open_ballot();
+    chain.run::<()>(BOB, chain.treasury.cast("b", YES, u64::MAX));
+    chain.amend(&[Change::Move { id: "bob".into(), address: CAT }]);
+    chain.run::<()>(CAT, chain.treasury.cast("b", NO, 1));
+    assert_eq!(close_and_tally(&mut chain).shares, [0, 10]);
+}
+
+#[test]
+fn a_deadline_in_a_halt_moves_by_its_length_and_the_tally_says_so() {
+    let mut chain = open_ballot();
+    let (treasury, now) = (chain.treasury, chain.sandbox.state().time().0);
+    let (before, during, after) = (now + 6_000, now + 21_000, now + 90_000);
+    for (id, closes_ms) in [("before", before), ("during", during), ("after", after)] {
+        chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(Some(closes_ms))));
+    }
+    chain.run::<()>(ANN, treasury.vote("during", YES));
+    chain.sandbox.halt(58_000);
+    chain.run::<()>(BOB, treasury.vote("during", NO));
+    chain.refuses(BOB, treasury.vote("before", NO), "closed");
+    chain.refuses(ANN, treasury.tally("during", 2), "still open");
+    let deadlines = |chain: &Chain| {
+        ["before", "during", "after"]
+            .map(|id| chain.view::<Option<u64>>(treasury.ballots, "deadline", id))
+    };
+    let moved = [before, during + 60_000, after].map(Some);
+    assert_eq!(deadlines(&chain), moved);
+
+    chain.sandbox.advance_time(8_000);
+    chain.refuses(BOB, treasury.vote("during", YES), "closed");
+    let receipt = chain.sandbox.call(ANN, treasury.tally("during", 2));
+    assert_eq!(output::<Tally>(&receipt).shares, [1, 10]);
+    assert_eq!(receipt.call().unwrap().events[1].name, "DeadlineMoved");
+    assert_eq!(deadlines(&chain), moved);
 }

@@ -7,7 +7,8 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::{
-    Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced, Summary, Treasury,
+    Change, Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced,
+    StatementLine, Summary, Treasury, Who,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, TxId, encode};
 
@@ -27,6 +28,10 @@ pub(crate) fn members(count: u64, id_bytes: usize) -> Vec<Member> {
         Member { id: format!("m{index:0>0$}", id_bytes - 1), address: Sandbox::user(index), shares }
     };
     (0..count).map(member).collect()
+}
+
+pub(crate) fn member(id: &str, address: Address, shares: u64) -> Member {
+    Member { id: id.into(), address, shares }
 }
 
 #[derive(Clone)]
@@ -62,6 +67,39 @@ impl Chain {
         let mut chain = Self::empty();
         chain.import(&ImportPlan::first(members).unwrap());
         chain
+    }
+
+    /// Makes [`ANN`], [`BOB`] and [`CAT`] the officers.
+    pub(crate) fn with_officers(mut self, threshold: u8) -> Self {
+        let officers = Officers { addresses: vec![ANN, BOB, CAT], threshold };
+        self.done::<Summary>(ANN, self.treasury.set_officers(&officers));
+        self
+    }
+
+    /// An approval on the present basis, as the command line sends it.
+    pub(crate) fn bound(&self, approval: Call) -> Call {
+        let basis = self.view(approval.contract, "basis", ());
+        marrowgate_treasury::on(approval, basis)
+    }
+
+    #[track_caller]
+    pub(crate) fn amend(&mut self, changes: &[Change]) {
+        self.done::<Summary>(ANN, self.treasury.amend(changes));
+    }
+
+    /// Asserts that a call which has been sent fails, with a message that holds `words`.
+    #[track_caller]
+    pub(crate) fn fails(&mut self, id: TxId, words: &str) -> Receipt {
+        let receipt = self.sandbox.wait(id);
+        let message = receipt.failure().expect("the call should fail").to_string();
+        assert!(message.contains(words), "{message}");
+        receipt
+    }
+
+    /// The id and amount of each dividend in a member's statement.
+    pub(crate) fn statement(&self, who: Who) -> Vec<(String, u128)> {
+        let lines: Vec<StatementLine> = self.view(self.treasury.fund, "statement", (who, 0u32));
+        lines.into_iter().filter_map(|it| Some((it.dividend.order.id, it.row?.amount.0))).collect()
     }
 
     pub(crate) fn import(&mut self, plan: &ImportPlan) {
@@ -110,9 +148,8 @@ impl Chain {
     /// Asserts that a call fails within its first step, with a message that holds `words`.
     #[track_caller]
     pub(crate) fn refuses(&mut self, sender: Address, call: Call, words: &str) {
-        let receipt = self.sandbox.call(sender, call);
-        let message = receipt.failure().expect("the call should fail").to_string();
-        assert!(message.contains(words), "{message}");
+        let id = self.send(sender, call);
+        let receipt = self.fails(id, words);
         assert_eq!(receipt.call().unwrap().steps, 0, "it took the lock before it failed");
     }
 

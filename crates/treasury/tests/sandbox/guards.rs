@@ -2,8 +2,8 @@
 
 use marrowgate_abi::{Interface, Kind};
 use marrowgate_ledger::sandbox::call;
-use marrowgate_treasury::{Ballot, Officers};
-use marrowgate_types::{Amount, Call, MAX_INPUT_BYTES, encode};
+use marrowgate_treasury::{Ballot, Change, NOBODY, Officers, Payment, Summary};
+use marrowgate_types::{Address, Amount, Call, MAX_INPUT_BYTES, encode};
 
 use crate::chain::*;
 
@@ -21,7 +21,7 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
             let words = match (method.kind, method.name.as_str()) {
                 (Kind::View, _) => "is a view",
                 (Kind::Call, "init") => "only the deployer",
-                (Kind::Call, "vote") => "",
+                (Kind::Call, "vote" | "cast") => "",
                 (Kind::Call, _) => "only an officer",
             };
             for input in &inputs {
@@ -61,4 +61,63 @@ fn a_bad_order_or_attached_money_is_refused() {
     ] {
         chain.refuses(ANN, call, words);
     }
+}
+
+#[test]
+fn an_id_that_looks_like_a_taken_one_is_refused() {
+    let mut chain = Chain::with(&members(3, 8));
+    let treasury = chain.treasury;
+    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1 A", Amount(9), 3));
+    chain.done::<Ballot>(ANN, treasury.open_ballot("2027-Q1 A", &yes_or_no(None)));
+    for (id, words) in [
+        ("2027-Q1 A ", "may not begin or end with a space"),
+        ("2027-Q1 A\r", "control character"),
+        ("\u{feff}2027-Q1 A", "invisible"),
+        ("2027-q1 a", "looks like"),
+        ("2027\u{2013}Q1  A", "looks like"),
+        ("2027-Q\u{200b}1 \u{410}", "looks like"),
+    ] {
+        chain.refuses(ANN, treasury.dividend(id, Amount(9), 3), words);
+        chain.refuses(ANN, treasury.withdraw(id, BOB, Amount(9)), words);
+        chain.refuses(ANN, treasury.open_ballot(id, &yes_or_no(None)), words);
+    }
+    chain.refuses(ANN, treasury.amend(&[Change::Add(member("m ", BOB, 1))]), "end with a space");
+    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1 B", Amount(9), 3));
+}
+
+#[test]
+fn money_is_not_paid_where_it_could_never_leave() {
+    let (members, new) = (members(3, 8), Address([1; 32]));
+    let mut chain = Chain::with(&members);
+    let treasury = chain.treasury;
+    chain.amend(&[Change::Move { id: members[0].id.clone(), address: new }]);
+    for (to, words) in [
+        (NOBODY, "could never leave"),
+        (treasury.ballots, "could never leave"),
+        (treasury.fund, "cannot pay itself"),
+        (members[0].address, "was retired when member m0000000"),
+    ] {
+        chain.refuses(ANN, treasury.withdraw("w", to, Amount(1)), words);
+    }
+    for address in [NOBODY, treasury.register] {
+        let moving = Change::Move { id: members[1].id.clone(), address };
+        for change in [Change::Add(member("new", address, 1)), moving] {
+            chain.refuses(ANN, treasury.amend(&[change]), "could never leave");
+        }
+    }
+}
+
+#[test]
+fn enough_officers_recover_what_was_sent_to_the_register_and_the_ballots() {
+    let mut chain = Chain::with(&members(3, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    chain.sandbox.fund(treasury.register, Amount(5));
+    chain.sandbox.fund(treasury.ballots, Amount(70));
+    crate::approvals::first_approval::<Summary>(&mut chain, ANN, treasury.recover(treasury.fund));
+    chain.refuses(ANN, treasury.recover_from_ballots(), "approved no recovery");
+    chain.done::<Summary>(BOB, treasury.recover(treasury.fund));
+    assert_eq!(chain.run::<Amount>(CAT, treasury.recover_from_ballots()), Amount(70));
+    let balances =
+        [treasury.register, treasury.ballots, treasury.fund].map(|it| chain.sandbox.balance(it));
+    assert_eq!(balances, [Amount::ZERO, Amount::ZERO, WEALTH + Amount(75)]);
 }

@@ -18,7 +18,7 @@ pub(crate) fn sheets() -> impl Strategy<Value = Vec<Member>> {
     let rows = prop::collection::btree_map(0..60u8, (0..3u64, any::<bool>()), 0..50);
     (addresses, rows).prop_map(|(shuffled, rows)| {
         let member = |(id, (shares, stays)): (u8, (u64, bool))| {
-            let mut address = [u8::from(stays); 32];
+            let mut address = [1 + u8::from(stays); 32];
             address[0] = if stays { id } else { shuffled[usize::from(id)] };
             Member { id: format!("é{id}"), address: Address(address), shares }
         };
@@ -210,7 +210,7 @@ fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short
             let plan = chain.plan(&sheet);
             for Chunk { changes, .. } in plan.removals().chain(plan.additions()) {
                 let units = units_in_a_large_import(&mut chain, changes);
-                assert!(units <= Params::default().step_units, "{letters}: {units}");
+                assert!(units <= Params::default().first_run_units(), "{letters}: {units}");
             }
         }
     }

@@ -1,6 +1,6 @@
 //! An address that a move or an import retired comes back only by a change that says so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use marrowgate_treasury::{
     BadMembers, Cause, Change, Chunk, Former, ImportPlan, Member, Payment, Register,
@@ -20,13 +20,8 @@ const NEWER: Address = Address([2; 32]);
 fn after_a_move() -> (Chain, Vec<Member>) {
     let members = members(3, 8);
     let mut chain = Chain::with(&members);
-    amend(&mut chain, Change::Move { id: members[0].id.clone(), address: NEW });
+    chain.amend(&[Change::Move { id: members[0].id.clone(), address: NEW }]);
     (chain, members)
-}
-
-#[track_caller]
-fn amend(chain: &mut Chain, change: Change) {
-    chain.done::<Summary>(ANN, chain.treasury.amend(&[change]));
 }
 
 fn retired(chain: &Chain) -> Vec<Former> {
@@ -66,6 +61,7 @@ fn no_amendment_gives_a_retired_address_to_anyone() {
         vec![Change::Remove { id: id.clone() }, Change::Add(members[0].clone())],
         vec![Change::Add(Member { id: "newcomer".into(), address, shares: 1 })],
         vec![Change::Move { id: members[1].id.clone(), address }],
+        vec![Change::MoveBack { id: members[1].id.clone(), from: members[1].address, address }],
         vec![Change::Move { id, address }],
     ] {
         chain.refuses(ANN, chain.treasury.amend(&changes), "a retired address");
@@ -93,7 +89,7 @@ fn an_import_cannot_move_a_member_back() {
 fn moving_back_undoes_exactly_the_move_that_it_names() {
     let (mut chain, members) = after_a_move();
     let Member { id, address, .. } = members[0].clone();
-    amend(&mut chain, Change::Move { id: id.clone(), address: NEW });
+    chain.amend(&[Change::Move { id: id.clone(), address: NEW }]);
     assert_eq!(
         retired(&chain),
         [Former { address, id: id.clone(), cause: Cause::Moved }],
@@ -102,13 +98,13 @@ fn moving_back_undoes_exactly_the_move_that_it_names() {
 
     let back = |from| Change::MoveBack { id: id.clone(), from, address };
     chain.refuses(ANN, chain.treasury.amend(&[back(NEWER)]), "has moved since");
-    amend(&mut chain, back(NEW));
+    chain.amend(&[back(NEW)]);
     assert_holds(&chain, &members);
     assert_eq!(retired(&chain), [Former { address: NEW, id, cause: Cause::Moved }]);
 }
 
 #[test]
-fn an_address_that_an_import_replaced_is_refused_even_if_its_member_was_away_in_between() {
+fn an_older_sheet_cannot_bring_back_a_replaced_address_even_if_its_id_was_away_in_between() {
     let older = members(3, 8);
     let mut newer = older.clone();
     newer[0].address = NEW;
@@ -120,10 +116,14 @@ fn an_address_that_an_import_replaced_is_refused_even_if_its_member_was_away_in_
         let refused = ImportPlan::between(&chain.register(), &older, Replaced::Refuse);
         assert_eq!(refused.unwrap_err(), refusal);
 
-        let (treasury, blind) = (chain.treasury, blind_plan(&chain, &older));
-        chain.sandbox.call(ANN, treasury.begin_import(&blind));
-        chain.run_all(blind.removals().map(|chunk| (ANN, treasury.load(&chunk))));
-        chain.refuses(ANN, treasury.load(&blind.additions().next().unwrap()), "a retired address");
+        // A leaver's address is not retired, since they may vote with it and come back to it.
+        if sheets.len() == 1 {
+            let (treasury, blind) = (chain.treasury, blind_plan(&chain, &older));
+            chain.sandbox.call(ANN, treasury.begin_import(&blind));
+            chain.run_all(blind.removals().map(|chunk| (ANN, treasury.load(&chunk))));
+            let adding = treasury.load(&blind.additions().next().unwrap());
+            chain.refuses(ANN, adding, "a retired address");
+        }
         chain.import(&plan(&chain, &older));
         assert_holds(&chain, &older);
     }
@@ -133,21 +133,19 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
     #[test]
-    fn exactly_the_unused_addresses_whose_last_holder_was_listed_again_are_retired(
+    fn exactly_the_unused_addresses_that_a_staying_member_gave_up_are_retired(
         history in prop::collection::vec(sheets(), 2..5),
     ) {
-        let (mut chain, mut last_holders) = (Chain::empty(), BTreeMap::new());
+        let (mut chain, mut last) = (Chain::empty(), Vec::<Member>::new());
         let mut expected = BTreeSet::new();
         for sheet in history {
             chain.import(&chain.plan(&sheet));
-            let is_listed = |id: &String| sheet.iter().any(|member| member.id == *id);
-            expected.extend(last_holders.iter().filter(|it| is_listed(it.1)).map(|it| *it.0));
-            for Member { id, address, .. } in sheet {
-                expected.remove(&address);
-                last_holders.insert(address, id);
-            }
+            let stays = |old: &&Member| sheet.iter().any(|member| member.id == old.id);
+            expected.extend(last.iter().filter(stays).map(|old| old.address));
+            sheet.iter().for_each(|member| _ = expected.remove(&member.address));
             let found: BTreeSet<_> = retired(&chain).iter().map(|it| it.address).collect();
             prop_assert_eq!(&found, &expected);
+            last = sheet;
         }
     }
 }

@@ -29,7 +29,7 @@ const DECODED_KEYS: usize = 1 << 16;
 
 static KEYS: LazyLock<Cache<Address, EdwardsPoint>> = LazyLock::new(|| Cache::new(DECODED_KEYS));
 
-fn point_of(key: Address) -> Option<EdwardsPoint> {
+pub(super) fn point_of(key: Address) -> Option<EdwardsPoint> {
     let decode = || CompressedEdwardsY(key.0).decompress();
     KEYS.get(&key).or_else(|| decode().inspect(|&point| KEYS.insert(key, point)))
 }

@@ -108,6 +108,13 @@ impl Claim {
     }
 }
 
+impl Address {
+    /// Whether there is a key that signs for it. Half of all contracts' addresses pass too.
+    pub fn can_sign(self) -> bool {
+        !is_anyones(self) && equation::point_of(self).is_some()
+    }
+}
+
 /// Whether `key` is a point of small order, for which ZIP-215 lets anyone sign anything. The address
 /// of 32 zero bytes is one, and people use it to burn money or to mean that there is no owner.
 fn is_anyones(key: Address) -> bool {

@@ -1,5 +1,6 @@
 //! `marrowgate contract`.
 
+pub(super) mod authority;
 mod project;
 
 use std::path::PathBuf;
@@ -35,6 +36,14 @@ enum Command {
     Simulate(Simulate),
     /// Read from a contract, for free
     View(View),
+    /// End a contract's running call, as its authority or one of its board
+    Stop(authority::Stop),
+    /// Hand on the right to stop a contract's calls
+    Authority(authority::SetAuthority),
+    /// Keep a place for the long calls of some contracts, as the chain's steward
+    Reserve(authority::Reserve),
+    /// End a reservation, as the chain's steward
+    Unreserve(authority::Unreserve),
 }
 
 #[derive(clap::Args)]
@@ -112,6 +121,10 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Call(args) => call(args, global).await,
         Command::Simulate(args) => simulate(args, global).await,
         Command::View(args) => view(args, global).await,
+        Command::Stop(args) => authority::stop(args, global).await,
+        Command::Authority(args) => authority::set_authority(args, global).await,
+        Command::Reserve(args) => authority::reserve(args, global).await,
+        Command::Unreserve(args) => authority::unreserve(args, global).await,
     }
 }
 

@@ -3,13 +3,15 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use marrowgate_treasury::{Ballot, Question, Reader, Tally};
+use marrowgate_treasury::{Ballot, Question, Reader, Tally, Who};
 use serde_json::json;
 
-use super::books::ReadArgs;
+use super::books::{Books, ReadArgs};
 use super::desk::SendArgs;
 use super::notes::Notes;
-use crate::Global;
+use super::trial::DryRun;
+use crate::send::connect;
+use crate::{Global, show};
 
 /// The last moment that RFC 3339 can write.
 const LAST_MS: u64 = 253_402_300_799_000;
@@ -46,7 +48,13 @@ enum Command {
     /// Close a ballot that has no deadline
     Close(Target),
     /// Weigh the votes of a closed ballot
-    Tally(Target),
+    Tally {
+        #[command(flatten)]
+        target: Target,
+        /// Send nothing. Print the fee and time, and what would stop it
+        #[arg(long)]
+        dry_run: bool,
+    },
     /// Show a ballot, and its result if it is tallied
     Show {
         #[command(flatten)]
@@ -69,10 +77,7 @@ struct Target {
 pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.command {
         Command::Open { target: Target { send, id }, question, choices, closes } => {
-            let closes_ms = match closes {
-                Some(time) => Some(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?),
-                None => None,
-            };
+            let closes_ms = closes.map(in_ms).transpose()?;
             let (desk, question) =
                 (send.open(global).await?, Question { text: question, choices, closes_ms });
             desk.decide(desk.treasury.open_ballot(&id, &question), describe).await
@@ -83,51 +88,82 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
-            desk.send(desk.treasury.vote(&id, index.try_into()?), voted).await
+            // The last vote may have come from a machine whose clock is ahead.
+            let voter = Who::Address(desk.session.signer.address());
+            let last_ms = desk.books.reader.last_cast_ms(&id, &voter).await?.unwrap_or(0);
+            let cast_ms = in_ms(SystemTime::now())?.max(last_ms.saturating_add(1));
+            desk.send(desk.treasury.cast(&id, index.try_into()?, cast_ms), voted).await
         }
         Command::Close(Target { send, id }) => {
             let desk = send.open(global).await?;
             desk.decide(desk.treasury.close_ballot(&id), describe).await
         }
-        Command::Tally(Target { send, id }) => {
+        Command::Tally { target: Target { send, id }, dry_run: true } => {
+            let books = Books::confirmed(&connect(global).await?, send.treasury).await?;
+            let members = find(&books.reader, &id).await?.members;
+            let run =
+                DryRun::of(&books, books.reader.treasury().tally(&id, members), &send.call, global);
+            run.await?.report(|notes| notes.print(global))
+        }
+        Command::Tally { target: Target { send, id }, dry_run: false } => {
             let desk = send.open(global).await?;
             let ballot = find(&desk.books.reader, &id).await?;
-            let call = desk.treasury.tally(&id, ballot.members);
+            let (call, closes_ms) =
+                (desk.treasury.tally(&id, ballot.members), desk.books.reader.deadline(&id).await?);
             let tallied = |tally| Ballot { closed: true, tally: Some(tally), ..ballot };
-            desk.send(call, |tally, notes| describe(tallied(tally), notes)).await
+            desk.send(call, |tally, notes| describe_until(tallied(tally), closes_ms, notes)).await
         }
         Command::Show { read, id } => {
-            let mut notes = Notes::default();
-            describe(find(&read.open(global).await?.reader, &id).await?, &mut notes);
+            let (reader, mut notes) = (read.open(global).await?.reader, Notes::default());
+            describe_until(find(&reader, &id).await?, reader.deadline(&id).await?, &mut notes);
             notes.print(global)
         }
     }
+}
+
+fn in_ms(time: SystemTime) -> anyhow::Result<u64> {
+    Ok(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
 async fn find(reader: &Reader, id: &str) -> anyhow::Result<Ballot> {
     reader.ballot(id).await?.with_context(|| format!("the treasury has no ballot {id:?}"))
 }
 
-/// Until when a ballot with this question takes votes.
-pub(super) fn deadline(question: &Question) -> String {
-    question.closes_ms.map_or("the officers close it".into(), |ms| {
+/// Until when a ballot takes votes.
+pub(super) fn deadline(closes_ms: Option<u64>) -> String {
+    closes_ms.map_or("the officers close it".into(), |ms| {
         let time = UNIX_EPOCH + Duration::from_millis(ms.min(LAST_MS));
         humantime::format_rfc3339_seconds(time).to_string()
     })
 }
 
-/// How far a ballot has come, in a few words.
-pub(super) fn stage(ballot: &Ballot) -> String {
+/// How far a ballot has come, in a few words. Halts may have moved `closes_ms` from the question's.
+pub(super) fn stage(ballot: &Ballot, closes_ms: Option<u64>) -> String {
     match (&ballot.tally, ballot.closed) {
         (Some(_), _) => "tallied".into(),
         (None, true) => "closed, and not tallied yet".into(),
-        (None, false) => format!("takes votes until {}", deadline(&ballot.question)),
+        (None, false) => format!("takes votes until {}", deadline(closes_ms)),
     }
 }
 
 pub(super) fn describe(ballot: Ballot, notes: &mut Notes) {
+    let closes_ms = ballot.question.closes_ms;
+    describe_until(ballot, closes_ms, notes);
+}
+
+fn describe_until(ballot: Ballot, closes_ms: Option<u64>, notes: &mut Notes) {
     notes.add("ballot", &*ballot.id).add("question", &*ballot.question.text);
-    notes.add("stage", stage(&ballot)).add("members", ballot.members);
+    notes.add("stage", stage(&ballot, closes_ms));
+    let moved_ms = closes_ms.zip(ballot.question.closes_ms).map_or(0, |(now, set)| now - set);
+    if moved_ms > 0 {
+        let (set, now) = (deadline(ballot.question.closes_ms), deadline(closes_ms));
+        let by = show::duration(moved_ms);
+        let moved = format!("{set} fell in a halt of the chain, so it was moved by {by} to {now}");
+        notes.text.add("deadline", moved);
+    }
+    notes.json.insert("closes_ms".into(), json!(closes_ms));
+    notes.json.insert("deadline_moved_ms".into(), moved_ms.into());
+    notes.add("members", ballot.members);
     notes.add("total_shares", ballot.total_shares.to_string());
     let choices = &ballot.question.choices;
     notes.json.insert("choices".into(), json!(choices));

@@ -2,7 +2,7 @@
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
-use marrowgate_treasury::Reader;
+use marrowgate_treasury::{Reader, Treasury, without_basis};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId,
 };
@@ -39,6 +39,11 @@ impl Books {
         Ok(Self { reader: Reader::open(&client, treasury).await?, client, params })
     }
 
+    /// The state on which calls will run.
+    pub(super) async fn confirmed(client: &Client, treasury: Address) -> anyhow::Result<Self> {
+        Self::open(client.at(Level::Confirmed), treasury).await
+    }
+
     pub(super) fn coins(&self, amount: Amount) -> String {
         amount.to_coins(self.params.decimals)
     }
@@ -47,23 +52,19 @@ impl Books {
         Ok(self.client.account(address).await?.balance)
     }
 
-    /// The computation that locks `contract`, if one does.
-    pub(super) async fn running(&self, contract: Address) -> anyhow::Result<Option<Computation>> {
-        let live = self.client.computations().await?.computations;
-        Ok(live.into_iter().find(|it| it.contract == contract))
+    /// The computations that lock any of the three contracts.
+    pub(super) async fn all_running(&self) -> anyhow::Result<Vec<Computation>> {
+        let Treasury { fund, register, ballots } = self.reader.treasury();
+        let mut live = self.client.computations().await?.computations;
+        live.retain(|it| [fund, register, ballots].contains(&it.contract));
+        Ok(live)
     }
 
-    /// The computation that is running this very call, with whatever tip and units.
+    /// The computation that is known to be running this very call.
     pub(super) async fn running_as(&self, call: &Call) -> anyhow::Result<Option<TxId>> {
-        let Some(Computation { id, sender, max_units, tip, .. }) =
-            self.running(call.contract).await?
-        else {
-            return Ok(None);
-        };
-        let Some(info) = self.client.transaction(id).await? else { return Ok(None) };
-        // The node may lack the block that holds its input, but the id commits to that.
-        let same = self.unsigned(sender, info.nonce, Call { max_units, tip, ..call.clone() });
-        Ok((same.await?.id() == id).then_some(id))
+        let live = self.all_running().await?.into_iter().find(|it| it.contract == call.contract);
+        let Some(Computation { id, .. }) = live else { return Ok(None) };
+        Ok(self.is_like(id, call).await?.then_some(id))
     }
 
     /// A call's transaction without a signature, which has the id and the size of the signed one.
@@ -77,12 +78,13 @@ impl Books {
         Ok(Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)?)
     }
 
-    /// Whether the transaction `id` is known to make this very call, with whatever tip and units.
+    /// Whether the transaction `id` is known to make this very call, with whatever tip, units and basis.
     pub(super) async fn is_like(&self, id: TxId, call: &Call) -> anyhow::Result<bool> {
         let Some(signed) = self.client.signed_transaction(id).await? else { return Ok(false) };
         let Action::Call(other) = signed.transaction.into_parts().0.action else {
             return Ok(false);
         };
-        Ok(Call { max_units: call.max_units, tip: call.tip, ..other } == *call)
+        let ((other, _), (call, _)) = (without_basis(other), without_basis(call.clone()));
+        Ok(Call { max_units: call.max_units, tip: call.tip, ..other } == call)
     }
 }

@@ -10,6 +10,8 @@ use crate::show;
 
 /// The default tip is at most this many times the unit price.
 const TIP_CAP: Units = Units(10);
+/// Among calls with no tip the shortest leads, so later ones would pass a payout that offered none.
+const LEAST_TIP: Amount = Amount(1);
 
 pub(super) struct Cost {
     units: Units,
@@ -17,12 +19,13 @@ pub(super) struct Cost {
     cap: Amount,
     leading_tip: Amount,
     /// The most that the sender can pay: for the size, a new word of nonces and all the units.
-    fee: Amount,
+    pub(super) fee: Amount,
     blocks: u64,
 }
 
 impl Cost {
-    /// With no `tip` given, it offers the one that leads the queue, up to the cap.
+    /// With no `tip` given, it offers the one that leads the queue, up to the cap. A tally offers
+    /// less than its own treasury's running payout.
     pub(super) async fn now(
         books: &Books,
         call: &Call,
@@ -31,7 +34,12 @@ impl Cost {
         let (params, queue) = (&books.params, books.client.computations().await?);
         let cap =
             params.unit_price.checked_times(TIP_CAP).context("the unit price is too large")?;
-        let (tip, leading_tip) = (tip.unwrap_or(queue.leading_tip.min(cap)), queue.leading_tip);
+        let fund = books.reader.treasury().fund;
+        let payout =
+            queue.computations.iter().find(|it| it.contract == fund && call.contract != fund);
+        let most = payout.map_or(cap, |payout| cap.min(payout.tip.saturating_sub(LEAST_TIP)));
+        let leading_tip = queue.leading_tip;
+        let tip = tip.unwrap_or(leading_tip.max(LEAST_TIP).min(most));
         let units = call.max_units;
         let entry_units =
             books.unsigned(call.contract, Nonce::ZERO, call.clone()).await?.size_units()

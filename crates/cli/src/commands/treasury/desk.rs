@@ -2,11 +2,11 @@
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
+use marrowgate_client::api::TransactionInfo;
 use marrowgate_treasury::{
-    Attempt, Decision, Error, Order, Spare, Treasury, next_attempt, spare_attempt,
+    Attempt, Decision, Error, Order, Spare, Treasury, next_attempt, on, spare_attempt,
 };
-use marrowgate_types::{Action, Address, Call, Nonce, TxId, Units};
+use marrowgate_types::{Action, Address, Call, Nonce, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
 
@@ -14,11 +14,9 @@ use super::books::Books;
 use super::cost::Cost;
 use super::notes::Notes;
 use super::pay;
+use super::trial::Trial;
 use crate::send::{CallArgs, Session, Until, WaitArgs};
 use crate::{Global, show};
-
-/// Enough to get past every check in a method, and too few to wait for a payout.
-const TRIAL_UNITS: Units = Units(5_000);
 
 /// The arguments of a command that sends one call.
 #[derive(clap::Args)]
@@ -42,7 +40,7 @@ pub(super) struct Desk<'a> {
 impl SendArgs {
     pub(super) async fn open<'a>(&'a self, global: &'a Global) -> anyhow::Result<Desk<'a>> {
         let session = Session::open(global, &self.wait).await?;
-        let books = Books::open(session.client.at(Level::Confirmed), self.treasury).await?;
+        let books = Books::confirmed(&session.client, self.treasury).await?;
         Ok(Desk { treasury: books.reader.treasury(), session, books, args: &self.call })
     }
 }
@@ -62,6 +60,18 @@ impl Desk<'_> {
             None => self.start(call).await?,
         };
         self.report(&self.session.join(id).await?, describe)
+    }
+
+    /// Sends a short call that another depends on, and waits until it has ended in a confirmed block.
+    pub(super) async fn confirm(&self, call: Call) -> anyhow::Result<TransactionInfo> {
+        let transaction = self.session.signer.sign(Action::Call(self.prepare(call).await?))?;
+        self.session.send_until(transaction, Until::Confirmed).await
+    }
+
+    /// An approval that lapses if what it depends on changes from now on.
+    pub(super) async fn on_basis(&self, approval: Call) -> anyhow::Result<Call> {
+        let basis = self.books.reader.basis(approval.contract).await?;
+        Ok(on(approval, basis))
     }
 
     /// Sends `call`, and returns the transaction to follow: this one, or one like it that began first.
@@ -93,6 +103,11 @@ impl Desk<'_> {
         if let Some(Spare { nonce, payer }) = self.ask(spare).await? {
             id = self.give_way(nonce, payer).await?;
         }
+        self.follow_payment(id).await
+    }
+
+    /// Follows a call that approves an order, and says what came of it.
+    pub(super) async fn follow_payment(&self, id: TxId) -> anyhow::Result<()> {
         let (info, decimals) = (self.session.join(id).await?, self.books.params.decimals);
         self.report(&info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
     }
@@ -125,7 +140,7 @@ impl Desk<'_> {
         self.session.unless_stalled(&Notify::new(), question).await
     }
 
-    fn report<T: BorshDeserialize>(
+    pub(super) fn report<T: BorshDeserialize>(
         &self,
         info: &TransactionInfo,
         describe: impl FnOnce(T, &mut Notes),
@@ -142,26 +157,16 @@ impl Desk<'_> {
         self.session.report_as(info, notes.json.into(), notes.text)
     }
 
-    /// Tries the call with few units, and stops if it fails. If it does not end, it is long: it
-    /// offers a tip, and its cost is printed.
-    async fn prepare(&self, mut call: Call) -> anyhow::Result<Call> {
-        let request = CallRequest {
-            caller: Some(self.session.signer.address()),
-            max_units: Some(TRIAL_UNITS),
-            ..CallRequest::new(&call.method, call.input.clone())
-        };
-        let trial = self.books.client.simulate(call.contract, &request).await?;
-        let ran_out = trial.failure.as_ref().is_some_and(|failure| failure.code == "out_of_units");
-        match (self.args.max_units, &trial.failure) {
-            (Some(units), _) => call.max_units = units,
-            (None, Some(failure)) if !ran_out => {
-                bail!("nothing was sent: {}", show::printable(&failure.to_string()))
-            }
-            (None, _) => {}
+    /// Stops if the call cannot succeed. If it is long, it offers a tip, and its cost is printed.
+    async fn prepare(&self, call: Call) -> anyhow::Result<Call> {
+        let trial = Trial::of(&self.books, self.session.signer.address(), call, self.args);
+        let Trial { mut call, obstacle, is_long } = trial.await?;
+        if let Some(obstacle) = obstacle {
+            bail!("nothing was sent: {obstacle}");
         }
         let tip = self.args.tip(&self.books.params)?;
         call.tip = tip.unwrap_or_default();
-        if ran_out || trial.units > self.books.params.step_units {
+        if is_long {
             let cost = Cost::now(&self.books, &call, tip).await?;
             eprintln!("{}", cost.notes(&self.books).text);
             call.tip = cost.tip;
@@ -175,10 +180,16 @@ impl Desk<'_> {
         call: Call,
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
-        self.send(call, self.if_taken(describe)).await
+        self.send(self.on_basis(call).await?, self.if_taken(describe)).await
     }
 
-    fn if_taken<T>(
+    /// Whether this approval was the last, and took its action.
+    pub(super) fn is_taken<T: BorshDeserialize>(&self, approval: &TransactionInfo) -> bool {
+        let decision = approval.output.as_ref().and_then(|output| borsh::from_slice(output).ok());
+        approval.failure.is_none() && matches!(decision, Some(Decision::<T>::Done(_)))
+    }
+
+    pub(super) fn if_taken<T>(
         &self,
         describe: impl FnOnce(T, &mut Notes),
     ) -> impl FnOnce(Decision<T>, &mut Notes) {
@@ -190,7 +201,7 @@ impl Desk<'_> {
     }
 }
 
-fn under_way(id: TxId) -> TxId {
+pub(super) fn under_way(id: TxId) -> TxId {
     eprintln!("this is already under way: following transaction {id}");
     id
 }

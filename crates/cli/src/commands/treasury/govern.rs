@@ -1,17 +1,17 @@
 //! `proposals`, `approve`, `revoke`, `officers` and `move`.
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
-    BallotAction, Change, FundAction, Officers, Order, Part, Proposal, ProposalId, RegisterAction,
-    Who,
+    BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId,
+    RegisterAction, Who, strands,
 };
 use marrowgate_types::{Address, Hash};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
-use super::desk::SendArgs;
+use super::desk::{SendArgs, under_way};
 use super::notes::Notes;
-use super::{ballot, pay, sheet};
+use super::{ballot, pay, rescue, sheet};
 use crate::{Global, show};
 
 #[derive(clap::Args)]
@@ -57,9 +57,16 @@ struct Pending {
     part: Part,
     id: ProposalId,
     action: String,
-    /// What it would pay, if it is the fund's.
-    order: Option<Order>,
+    subject: Subject,
     approvers: Vec<Address>,
+}
+
+/// How the approval of a proposal is sent, and its result described.
+enum Subject {
+    Payment(Order),
+    Recovery,
+    Register,
+    Ballot,
 }
 
 pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Result<()> {
@@ -82,13 +89,21 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
-    let Pending { part, id, action, order, .. } = find(&desk.books, args.proposal).await?;
+    // A payout's proposal lapses if the register changes, though the payout that it began runs on.
+    let paying = desk.treasury.approve(Part::Fund, args.proposal.0, 0);
+    if let Some(running) = desk.books.running_as(&paying).await? {
+        return desk.follow_payment(under_way(running)).await;
+    }
+    let Pending { part, id, action, subject, .. } = find(&desk.books, args.proposal).await?;
     eprintln!("approving: {}", show::printable(&action));
-    let call = desk.treasury.approve(part, id, desk.books.reader.summary().await?.members);
-    match order {
-        Some(order) => desk.pay(&order, call).await,
-        None if part == Part::Register => desk.decide(call, sheet::describe).await,
-        None => desk.decide(call, ballot::describe).await,
+    let call = desk.treasury.approve(part, id, 0);
+    match subject {
+        Subject::Payment(order) => {
+            desk.pay(&order, pay::approval(&desk.books, &order, Some(id)).await?).await
+        }
+        Subject::Recovery => rescue::approve_recovery(&desk, call).await,
+        Subject::Register => desk.decide(call, sheet::describe).await,
+        Subject::Ballot => desk.decide(call, ballot::describe).await,
     }
 }
 
@@ -102,6 +117,9 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
     let SetOfficers { send, mut addresses, threshold } = args;
     // Officers who list the same people in another order approve the same proposal.
     addresses.sort_unstable();
+    for address in &addresses {
+        ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
+    }
     let desk = send.open(global).await?;
     desk.decide(desk.treasury.set_officers(&Officers { addresses, threshold }), sheet::describe)
         .await
@@ -110,14 +128,18 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
     let (reader, id, address) = (&desk.books.reader, args.member, args.address);
-    let retired =
-        reader.former().await?.into_iter().find(|it| it.address == address && it.cause.retires());
-    let change = match retired.zip(reader.member(&Who::Id(id.clone())).await?) {
-        Some((retired, member)) => {
-            eprintln!("this brings back an address that {:?} was moved away from", retired.id);
+    if let Some(what) = strands(&desk.books.client, address).await? {
+        bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
+    }
+    ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
+    let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
+    let change = match reader.member(&Who::Id(id.clone())).await? {
+        // The register refuses this unless the address was this member's own.
+        Some(member) if left.is_some_and(Cause::retires) => {
+            eprintln!("this address is retired: asking to bring it back");
             Change::MoveBack { id, from: member.address, address }
         }
-        None => Change::Move { id, address },
+        _ => Change::Move { id, address },
     };
     desk.decide(desk.treasury.amend(&[change]), sheet::describe).await?;
     eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
@@ -126,8 +148,9 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
 
 async fn find(books: &Books, id: Hash) -> anyhow::Result<Pending> {
     pending(books).await?.into_iter().find(|pending| pending.id == id.0).context(
-        "no such proposal is pending: it may be done, or the officers may have changed. \
-         `marrowgate treasury proposals` lists those that are",
+        "no such proposal is pending: it may be done, or have lapsed because the register or the \
+         officers have changed or a payout was cancelled. `marrowgate treasury proposals` lists \
+         those that are",
     )
 }
 
@@ -135,51 +158,51 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
     fn in_words<A>(
         part: Part,
         proposals: Vec<Proposal<A>>,
-        words: impl Fn(A) -> String,
-    ) -> Vec<Pending> {
-        let pending = |Proposal { id, action, approvers }| Pending {
-            part,
-            id,
-            action: words(action),
-            order: None,
-            approvers,
-        };
-        proposals.into_iter().map(pending).collect()
+        words: impl Fn(A) -> (String, Subject),
+    ) -> impl Iterator<Item = Pending> {
+        proposals.into_iter().map(move |Proposal { id, action, approvers }| {
+            let (action, subject) = words(action);
+            Pending { part, id, action, subject, approvers }
+        })
     }
 
-    let (all, present) = (books.reader.proposals().await?, books.reader.summary().await?.revision);
-    let lapse = |revision: Option<u64>| match revision {
-        Some(revision) if revision != present => " (lapsed: the register has changed since)",
-        _ => "",
-    };
-    let payment = |Proposal { id, action: FundAction { order, revision }, approvers }| {
-        let action = pay::summarise(&order, books.params.decimals) + lapse(revision);
-        Pending { part: Part::Fund, id, action, order: Some(order), approvers }
-    };
-    let mut pending: Vec<_> = all.fund.into_iter().map(payment).collect();
-    pending.extend(in_words(Part::Register, all.register, |action| match action {
-        RegisterAction::Import { revision, root, chunks } => format!(
-            "import of {chunks} chunks with the root {}{}. To check it, run `treasury import` with \
-             your own copy of the sheet: only the same members give the same proposal",
-            Hash(root),
-            lapse(Some(revision)),
-        ),
-        RegisterAction::Amend(changes) => {
-            changes.iter().map(change_in_words).collect::<Vec<_>>().join("; ")
-        }
-        RegisterAction::SetOfficers(Officers { addresses, threshold }) => {
-            format!("new officers: {threshold} of {addresses:?}")
-        }
-    }));
-    pending.extend(in_words(Part::Ballots, all.ballots, |action| match action {
-        BallotAction::Open { id, question } => {
-            let (text, choices, until) =
-                (&question.text, &question.choices, ballot::deadline(&question));
-            format!("open ballot {id:?}: {text:?} {choices:?}, until {until}")
-        }
-        BallotAction::Close { id } => format!("close ballot {id:?}"),
-    }));
-    Ok(pending)
+    let all = books.reader.proposals().await?;
+    let payments = in_words(Part::Fund, all.fund, |FundAction { order, .. }| {
+        (pay::summarise(&order, books.params.decimals), Subject::Payment(order))
+    });
+    let changes = in_words(Part::Register, all.register, |action| {
+        let words = match action {
+            RegisterAction::Import { root, chunks, .. } => format!(
+                "import of {chunks} chunks with the root {}. To check it, run `treasury import` \
+                 with your own copy of the sheet: only the same members give the same proposal",
+                Hash(root),
+            ),
+            RegisterAction::Amend(changes) => {
+                changes.iter().map(change_in_words).collect::<Vec<_>>().join("; ")
+            }
+            RegisterAction::SetOfficers(Officers { addresses, threshold }) => {
+                format!("new officers: {threshold} of {addresses:?}")
+            }
+            RegisterAction::Recover { to } => {
+                let whose = if to == books.reader.treasury().fund { "" } else { "NOT " };
+                let words = format!("recover stranded money to {to}, which is {whose}the treasury");
+                return (words, Subject::Recovery);
+            }
+        };
+        (words, Subject::Register)
+    });
+    let ballots = in_words(Part::Ballots, all.ballots, |action| {
+        let words = match action {
+            BallotAction::Open { id, question } => {
+                let (text, choices, until) =
+                    (&question.text, &question.choices, ballot::deadline(question.closes_ms));
+                format!("open ballot {id:?}: {text:?} {choices:?}, until {until}")
+            }
+            BallotAction::Close { id } => format!("close ballot {id:?}"),
+        };
+        (words, Subject::Ballot)
+    });
+    Ok(payments.chain(changes).chain(ballots).collect())
 }
 
 fn change_in_words(change: &Change) -> String {
@@ -187,7 +210,7 @@ fn change_in_words(change: &Change) -> String {
         Change::Add(new) => {
             format!("add {:?} at {} with {} shares", new.id, new.address, new.shares)
         }
-        Change::Remove { id } => format!("remove {id:?}"),
+        Change::Remove { id } | Change::Leave { id } => format!("remove {id:?}"),
         Change::SetShares { id, shares } => format!("give {id:?} {shares} shares in all"),
         Change::Move { id, address } => format!("move {id:?} to {address}"),
         Change::MoveBack { id, from, address } => {

@@ -8,8 +8,10 @@ mod govern;
 mod notes;
 mod pay;
 mod report;
+mod rescue;
 mod rows;
 mod sheet;
+mod trial;
 
 use crate::Global;
 
@@ -45,6 +47,10 @@ enum Command {
     Officers(govern::SetOfficers),
     /// Move a member who lost a key to a new address
     Move(govern::Move),
+    /// Stop a running payout or tally, whoever sent it. Enough officers must each run this
+    Stop(rescue::Stop),
+    /// Move money that was sent to the register or the ballots into the treasury
+    Recover(rescue::Recover),
     /// Show a treasury's money, register, officers, dividends and ballots
     Show(report::Show),
     /// Show a member's balance, shares, dividends and votes
@@ -65,6 +71,8 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Revoke(args) => govern::revoke(args, global).await,
         Command::Officers(args) => govern::set_officers(args, global).await,
         Command::Move(args) => govern::move_member(args, global).await,
+        Command::Stop(args) => rescue::stop(args, global).await,
+        Command::Recover(args) => rescue::recover(args, global).await,
         Command::Show(args) => report::show(args, global).await,
         Command::Statement(args) => report::statement(args, global).await,
     }

@@ -1,12 +1,18 @@
 //! `dividend`, `grant` and `withdraw`.
 
-use marrowgate_treasury::{Order, Payment, PaymentKind};
-use marrowgate_types::Address;
+use anyhow::bail;
+use marrowgate_treasury::{
+    MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands, units,
+};
+use marrowgate_types::{Address, Amount, Call};
 
+use super::books::Books;
 use super::desk::SendArgs;
 use super::notes::Notes;
 use super::rows;
+use super::trial::DryRun;
 use crate::Global;
+use crate::send::{connect, parse_coins};
 
 #[derive(clap::Args)]
 pub(super) struct Dividend {
@@ -17,7 +23,8 @@ pub(super) struct Dividend {
     /// A name for this dividend, such as 2027-Q1. No name is ever paid twice
     #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
     id: Option<String>,
-    /// Send nothing. Print each member's amount as CSV, and the remainder, fee and time
+    /// Send nothing. Print each member's amount as CSV, the remainder, fee and time, and
+    /// what would stop it
     #[arg(long)]
     dry_run: bool,
 }
@@ -29,8 +36,11 @@ pub(super) struct Grant {
     /// The coins that each member gets
     amount: String,
     /// A name for this grant. No name is ever paid twice
-    #[arg(long, value_name = "NAME")]
-    id: String,
+    #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
+    id: Option<String>,
+    /// Send nothing. Print the total, fee and time, and what would stop it
+    #[arg(long)]
+    dry_run: bool,
 }
 
 #[derive(clap::Args)]
@@ -47,14 +57,80 @@ pub(super) struct Withdraw {
 }
 
 pub(super) async fn dividend(args: Dividend, global: &Global) -> anyhow::Result<()> {
-    match args.id.filter(|_| !args.dry_run) {
-        Some(id) => pay(&args.send, id, PaymentKind::Dividend, &args.amount, global).await,
-        None => rows::dry_run(&args.send, &args.amount, global).await,
-    }
+    let Dividend { send, amount, id, dry_run } = args;
+    pay_all(&send, id, PaymentKind::Dividend, &amount, dry_run, global).await
 }
 
 pub(super) async fn grant(args: Grant, global: &Global) -> anyhow::Result<()> {
-    pay(&args.send, args.id, PaymentKind::Grant, &args.amount, global).await
+    let Grant { send, amount, id, dry_run } = args;
+    pay_all(&send, id, PaymentKind::Grant, &amount, dry_run, global).await
+}
+
+async fn pay_all(
+    send: &SendArgs,
+    id: Option<String>,
+    kind: PaymentKind,
+    coins: &str,
+    is_dry: bool,
+    global: &Global,
+) -> anyhow::Result<()> {
+    // No order, whatever its id, is larger than one with this.
+    let id = id.unwrap_or_else(|| "x".repeat(MAX_ID_BYTES));
+    if !is_dry {
+        return pay(send, id, kind, coins, global).await;
+    }
+    let books = Books::confirmed(&connect(global).await?, send.treasury).await?;
+    let order = Order { id, kind, amount: parse_coins(coins, &books.params)? };
+    dry_run(&books, &order, send, global).await
+}
+
+async fn dry_run(
+    books: &Books,
+    order: &Order,
+    send: &SendArgs,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let mut run =
+        DryRun::of(books, approval(books, order, None).await?, &send.call, global).await?;
+    let (members, decimals) = (books.reader.summary().await?.members, books.params.decimals);
+    let times = if order.kind == PaymentKind::Grant { members } else { 1 };
+    let (needed, balance) =
+        (Amount(order.amount.0.saturating_mul(times.into())), books.balance(send.treasury).await?);
+    run.notes.add_money("balance", balance, decimals);
+    if balance < needed {
+        run.notes.add_money("shortfall", needed - balance, decimals);
+        run.obstacles.push(format!("the treasury is {} short", books.coins(needed - balance)));
+    }
+    // The fund answers a repeat with the first result, and does not fail it.
+    if books.reader.payment(&order.id).await?.is_some_and(|paid| paid.order == *order) {
+        run.obstacles.push(format!("{:?} was already paid: use a new id to pay again", order.id));
+    }
+    if order.kind == PaymentKind::Dividend {
+        let dividend = books.reader.dry_run(order.amount).await?;
+        return run.report(|notes| rows::print(&dividend, notes, books, global));
+    }
+    run.notes.add("members", members).add_money("paid", needed, decimals);
+    run.report(|notes| notes.print(global))
+}
+
+/// The call that approves `order`, or a `proposal` of it. The basis is read first, so the call
+/// lapses at its start if the register has outgrown its units.
+pub(super) async fn approval(
+    books: &Books,
+    order: &Order,
+    proposal: Option<ProposalId>,
+) -> anyhow::Result<Call> {
+    if let PaymentKind::Withdrawal { to } = order.kind
+        && let Some(what) = strands(&books.client, to).await?
+    {
+        bail!("nothing was sent: {to} is {what}, and money that is paid to it is stranded");
+    }
+    let (reader, treasury) = (&books.reader, books.reader.treasury());
+    let basis = reader.basis(treasury.fund).await?;
+    let proposing = treasury.pay(order, reader.summary().await?.members);
+    let max_units = proposing.max_units + units::backlog(reader.backlog().await?);
+    let call = proposal.map_or(proposing, |id| treasury.approve(Part::Fund, id, 0));
+    Ok(on(Call { max_units, ..call }, basis))
 }
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
@@ -78,8 +154,7 @@ async fn pay(
 ) -> anyhow::Result<()> {
     let desk = send.open(global).await?;
     let order = Order { id, kind, amount: desk.session.amount(coins)? };
-    let call = desk.treasury.pay(&order, desk.books.reader.summary().await?.members);
-    desk.pay(&order, call).await
+    desk.pay(&order, approval(&desk.books, &order, None).await?).await
 }
 
 /// An order in a few words.

@@ -1,12 +1,13 @@
 //! `show` and `statement`: a treasury as an officer sees it, and as a member does.
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::{Payment, Row, Standing, StatementLine, Who};
+use marrowgate_treasury::{Cause, Identity, Payment, Row, Standing, StatementLine, Who};
+use marrowgate_types::Amount;
 use serde_json::{Value, json};
 
 use super::books::{Books, ReadArgs};
 use super::notes::Notes;
-use super::{ballot, sheet};
+use super::{ballot, rescue, sheet};
 use crate::{Global, show};
 
 #[derive(clap::Args)]
@@ -32,16 +33,24 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
     notes.add_money("balance", books.balance(treasury.fund).await?, books.params.decimals);
+    let stranded = rescue::stranded(&books).await?;
+    if stranded > Amount::ZERO {
+        notes.add_money("stranded", stranded, books.params.decimals);
+        notes.text.add("", "it was sent to the register or the ballots: run `treasury recover`");
+    }
     sheet::describe(reader.summary().await?, &mut notes);
     notes.add("threshold", officers.threshold).text.add_each("officer", &officers.addresses);
     notes.json.insert("officers".into(), json!(officers.addresses));
 
-    let mut running = Vec::new();
-    for (work, contract) in [("payout", treasury.fund), ("tally", treasury.ballots)] {
-        let Some(live) = books.running(contract).await? else { continue };
+    let running = books.all_running().await?;
+    for live in &running {
+        let work = match live.contract {
+            contract if contract == treasury.fund => "a payout",
+            contract if contract == treasury.ballots => "a tally",
+            _ => "an amendment",
+        };
         let (id, left) = (live.id, show::duration(live.estimate_ms));
-        notes.text.add("running", format_args!("a {work}, about {left} to go: transaction {id}"));
-        running.push(live);
+        notes.text.add("running", format_args!("{work}, about {left} to go: transaction {id}"));
     }
     notes.json.insert("running".into(), json!(running));
 
@@ -54,9 +63,10 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
     notes.json.insert("dividends".into(), dividends.iter().map(dividend_json).collect());
 
     let ballots = reader.ballots().await?;
-    notes
-        .text
-        .add_each("ballot", ballots.iter().map(|it| format!("{}: {}", it.id, ballot::stage(it))));
+    for it in &ballots {
+        let stage = ballot::stage(it, reader.deadline(&it.id).await?);
+        notes.text.add("ballot", format_args!("{}: {stage}", it.id));
+    }
     notes.json.insert("ballot_ids".into(), ballots.into_iter().map(|it| it.id).collect());
     notes.print(global)
 }
@@ -69,16 +79,29 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         }
     };
     let books = args.read.open(global).await?;
-    let (member, mut notes) = (books.reader.member(&who).await?, Notes::default());
-    if let Some(member) = &member {
-        notes.add("member", &*member.id).add("address", member.address.to_string());
+    let (identity, mut notes) = (books.reader.identity(&who).await?, Notes::default());
+    if let Some(Identity { number, id, member, left }) = &identity {
+        notes.add("member", &**member.as_ref().map_or(id, |member| &member.id));
+        notes.add("number", number.to_string());
+        if left.is_some_and(Cause::retires) {
+            notes.add("retired", "this address was retired: it can neither vote nor be paid");
+        }
+        if member.is_none() {
+            notes.add("left", "this member is not in the register now");
+        }
+    }
+    let member = identity.as_ref().and_then(|it| it.member.as_ref());
+    // A retired key votes for nobody, but its member's votes belong in the statement.
+    let who = member.map_or(who, |member| Who::Id(member.id.clone()));
+    if let Some(member) = member {
+        notes.add("address", member.address.to_string());
         notes.add_money("balance", books.balance(member.address).await?, books.params.decimals);
         notes.add("shares", member.shares.to_string());
         notes.add("total_shares", books.reader.summary().await?.total_shares.to_string());
     }
     let dividends = add_dividends(&books, &who, &mut notes).await?;
     let ballots = add_ballots(&books, &who, &mut notes).await?;
-    if member.is_none() && dividends + ballots == 0 {
+    if identity.is_none() && dividends + ballots == 0 {
         let loaded = books.reader.summary().await?.unfinished_import().is_none();
         ensure!(loaded, "the register is half loaded: try again when the import has finished");
         bail!(
@@ -125,8 +148,8 @@ async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Res
         };
         let choice = choice.and_then(|index| it.question.choices.get(usize::from(index)));
         let vote = choice.map_or("no vote".into(), |choice| format!("voted {choice:?}"));
-        let (id, weight, total, stage) =
-            (&it.id, member.shares, it.total_shares, ballot::stage(&it));
+        let stage = ballot::stage(&it, books.reader.deadline(&it.id).await?);
+        let (id, weight, total) = (&it.id, member.shares, it.total_shares);
         notes.text.add("ballot", format_args!("{id}: weight {weight} of {total}, {vote}; {stage}"));
         lines.push(json!({
             "ballot": id, "weight": weight.to_string(), "total_shares": total.to_string(),

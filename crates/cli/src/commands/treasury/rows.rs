@@ -5,18 +5,14 @@
 use std::io::{self, ErrorKind};
 
 use anyhow::Context;
-use marrowgate_client::api::Level;
-use marrowgate_treasury::{Dividend, MAX_ID_BYTES, Row};
+use marrowgate_treasury::{Dividend, Row};
 use marrowgate_types::{Address, Amount};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
 use super::books::{Books, ReadArgs};
-use super::cost::Cost;
-use super::desk::SendArgs;
 use super::notes::Notes;
 use crate::Global;
-use crate::send::{connect, parse_coins};
 
 #[derive(clap::Args)]
 pub(super) struct Export {
@@ -47,24 +43,7 @@ pub(super) async fn export(Export { read, id }: Export, global: &Global) -> anyh
     print(&books.reader.rows(&id).await?, Notes::default(), &books, global)
 }
 
-pub(super) async fn dry_run(send: &SendArgs, coins: &str, global: &Global) -> anyhow::Result<()> {
-    let books = Books::open(connect(global).await?.at(Level::Confirmed), send.treasury).await?;
-    let dividend = books.reader.dry_run(parse_coins(coins, &books.params)?).await?;
-    let tip = send.call.tip(&books.params)?;
-    // No call for this dividend, whatever its id, and no approval of it is larger than this.
-    let (id, members) = ("x".repeat(MAX_ID_BYTES), dividend.rows.len() as u64);
-    let mut call = books.reader.treasury().dividend(&id, dividend.amount, members);
-    call.max_units = send.call.max_units.unwrap_or(call.max_units);
-    let mut notes = Cost::now(&books, &call, tip).await?.notes(&books);
-    let balance = books.balance(send.treasury).await?;
-    notes.add_money("balance", balance, books.params.decimals);
-    if balance < dividend.amount {
-        notes.add_money("shortfall", dividend.amount - balance, books.params.decimals);
-    }
-    print(&dividend, notes, &books, global)
-}
-
-fn print(
+pub(super) fn print(
     dividend: &Dividend,
     mut notes: Notes,
     books: &Books,

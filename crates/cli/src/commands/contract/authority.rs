@@ -1,0 +1,109 @@
+//! `stop`, `authority`, `reserve` and `unreserve`: what only a contract's authority or the chain's
+//! steward may do. All work while the contract is locked.
+
+use anyhow::{Context, ensure};
+use marrowgate_client::api::Level;
+use marrowgate_types::{Action, Address, TxId};
+use serde_json::json;
+
+use crate::send::{Session, WaitArgs};
+use crate::{Global, show};
+
+#[derive(clap::Args)]
+pub(super) struct Stop {
+    /// The contract
+    address: Address,
+    /// The running call [default: whichever locks the contract now]
+    transaction: Option<TxId>,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct SetAuthority {
+    /// The contract
+    address: Address,
+    /// An account, or a contract whose board then decides
+    #[arg(required_unless_present = "nobody")]
+    authority: Option<Address>,
+    /// Give the authority up for good
+    #[arg(long, conflicts_with = "authority")]
+    nobody: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Reserve {
+    /// The contracts that share the place, such as a treasury's three
+    #[arg(value_name = "ADDRESS", required = true)]
+    addresses: Vec<Address>,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Unreserve {
+    /// Any of the reservation's contracts
+    address: Address,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+pub(super) async fn stop(args: Stop, global: &Global) -> anyhow::Result<()> {
+    let session = Session::open(global, &args.wait).await?;
+    let live = session.client.at(Level::Confirmed).contract(args.address).await?.computation;
+    let computation = live
+        .filter(|&live| args.transaction.is_none_or(|named| named == live))
+        .context("nothing was sent, because no such call is running in this contract")?;
+    stop_computation(&session, args.address, computation).await
+}
+
+/// Asks that a computation be ended, and says whether enough of its contract's authority have.
+pub(crate) async fn stop_computation(
+    session: &Session<'_>,
+    contract: Address,
+    computation: TxId,
+) -> anyhow::Result<()> {
+    let info = session.send(Action::Stop { contract, computation }).await?;
+    let mut text = show::transaction(&info, session.params.decimals);
+    let mut stopped = None;
+    if info.status.has_ended() && info.failure.is_none() {
+        let call = session.client.at(Level::Confirmed).transaction(computation).await?;
+        let call = call.context("the node no longer knows the call that was to be stopped")?;
+        stopped = Some(call.failure.as_ref().is_some_and(|failure| failure.code == "stopped"));
+        let outcome = if stopped == Some(true) {
+            "done: none of its writes or payments took effect".into()
+        } else if call.status.has_ended() {
+            format!("too late: it {}", show::standing(&call))
+        } else {
+            "NOT stopped yet: more of the board must run the same command".into()
+        };
+        text.add("stop", format_args!("{outcome} (transaction {computation})"));
+    }
+    session.report_as(&info, json!({ "computation": computation, "stopped": stopped }), text)
+}
+
+pub(super) async fn set_authority(args: SetAuthority, global: &Global) -> anyhow::Result<()> {
+    let (contract, authority) = (args.address, args.authority.filter(|_| !args.nobody));
+    let session = Session::open(global, &args.wait).await?;
+    session.send_and_report(Action::SetAuthority { contract, authority }).await
+}
+
+pub(super) async fn reserve(args: Reserve, global: &Global) -> anyhow::Result<()> {
+    as_steward(Action::Reserve { contracts: args.addresses }, &args.wait, global).await
+}
+
+pub(super) async fn unreserve(args: Unreserve, global: &Global) -> anyhow::Result<()> {
+    as_steward(Action::Unreserve { contract: args.address }, &args.wait, global).await
+}
+
+async fn as_steward(action: Action, wait: &WaitArgs, global: &Global) -> anyhow::Result<()> {
+    let session = Session::open(global, wait).await?;
+    let steward = session.client.genesis().await?.steward();
+    ensure!(
+        session.signer.address() == steward,
+        "nothing was sent, because only the chain's steward may do this: use the key of {steward}"
+    );
+    session.send_and_report(action).await
+}

@@ -1,0 +1,101 @@
+//! Trying a call before it is sent, and what a dry run says would stop it.
+
+use anyhow::bail;
+use marrowgate_client::api::{CallRequest, Simulation};
+use marrowgate_types::{Address, Call, Units};
+use serde_json::json;
+
+use super::books::Books;
+use super::cost::Cost;
+use super::notes::Notes;
+use crate::send::CallArgs;
+use crate::{Global, show};
+
+/// Enough to get past every check in a method, and too few to wait for a payout.
+const TRIAL_UNITS: Units = Units(5_000);
+
+/// A call with the units that it will prepay, run as far as shows whether it can succeed.
+pub(super) struct Trial {
+    pub(super) call: Call,
+    /// Why it cannot.
+    pub(super) obstacle: Option<String>,
+    pub(super) is_long: bool,
+}
+
+impl Trial {
+    /// `call` comes with units that are sure to be enough. Only a whole run shows whether fewer are.
+    pub(super) async fn of(
+        books: &Books,
+        caller: Address,
+        call: Call,
+        args: &CallArgs,
+    ) -> anyhow::Result<Self> {
+        let (enough, fewer) =
+            (call.max_units, args.max_units.filter(|&units| units < call.max_units));
+        let request = CallRequest {
+            caller: Some(caller),
+            max_units: Some(fewer.unwrap_or(TRIAL_UNITS)),
+            ..CallRequest::new(&call.method, call.input.clone())
+        };
+        let Simulation { failure, units, .. } =
+            books.client.simulate(call.contract, &request).await?;
+        let ran_out = failure.as_ref().is_some_and(|failure| failure.code == "out_of_units");
+        let obstacle = match (failure, fewer) {
+            (Some(_), Some(fewer)) if ran_out => Some(format!(
+                "--max-units {fewer} is too few, and the call would spend them all for nothing: \
+                 leave it out to prepay {enough}"
+            )),
+            (Some(failure), _) if !ran_out => Some(show::printable(&failure.to_string())),
+            _ => None,
+        };
+        let call = Call { max_units: args.max_units.unwrap_or(enough), ..call };
+        Ok(Self { call, obstacle, is_long: ran_out || units > books.params.step_units })
+    }
+}
+
+/// What a call would cost, and all that would stop it.
+pub(super) struct DryRun {
+    pub(super) notes: Notes,
+    pub(super) obstacles: Vec<String>,
+}
+
+impl DryRun {
+    /// Without a key, it is tried as the first officer's, whose coins are not looked at.
+    pub(super) async fn of(
+        books: &Books,
+        call: Call,
+        args: &CallArgs,
+        global: &Global,
+    ) -> anyhow::Result<Self> {
+        let sender = global.key.is_some().then(|| global.secret_key()).transpose()?;
+        let sender = sender.map(|key| key.address());
+        let caller = match sender {
+            Some(sender) => sender,
+            None => books.reader.officers().await?.addresses[0],
+        };
+        let Trial { call, obstacle, .. } = Trial::of(books, caller, call, args).await?;
+        let cost = Cost::now(books, &call, args.tip(&books.params)?).await?;
+        let mut obstacles = Vec::from_iter(obstacle);
+        if let Some(sender) = sender {
+            let coins = books.balance(sender).await?;
+            if coins < cost.fee {
+                let (coins, fee) = (books.coins(coins), books.coins(cost.fee));
+                obstacles.push(format!("{sender} has too few coins ({coins}) to prepay {fee}"));
+            }
+        }
+        Ok(Self { notes: cost.notes(books), obstacles })
+    }
+
+    /// Has `print` print the notes, and then fails if anything would stop the call.
+    pub(super) fn report(
+        mut self,
+        print: impl FnOnce(Notes) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.notes.json.insert("obstacles".into(), json!(self.obstacles));
+        print(self.notes)?;
+        if !self.obstacles.is_empty() {
+            bail!("it would not happen: {}", self.obstacles.join("; and "));
+        }
+        Ok(())
+    }
+}

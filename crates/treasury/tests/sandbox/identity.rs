@@ -1,0 +1,146 @@
+//! A member stays one member through changes of id and key, and two members never become one.
+
+use marrowgate_ledger::Status;
+use marrowgate_treasury::{Ballot, Cause, Change, Identity, Member, Payment, Tally, Who};
+use marrowgate_types::{Address, Amount};
+
+use crate::chain::*;
+use crate::imports::plan;
+
+const YES: u8 = 0;
+const NO: u8 = 1;
+const OLD: Address = Address([0x11; 32]);
+const NEW: Address = Address([0x12; 32]);
+const NEWER: Address = Address([0x13; 32]);
+
+/// Member 007 at [`OLD`] has 90 shares and Bob 10. They were paid `d`, and the ballot `b` is open.
+fn paid_and_asked() -> Chain {
+    let mut chain = Chain::with(&with_bob(&[member("007", OLD, 90)]));
+    [OLD, NEW, NEWER].into_iter().for_each(|key| chain.sandbox.fund(key, WEALTH));
+    chain.done::<Payment>(ANN, chain.treasury.dividend("d", Amount(100), 2));
+    chain.done::<Ballot>(ANN, chain.treasury.open_ballot("b", &yes_or_no(None)));
+    chain
+}
+
+fn with_bob(others: &[Member]) -> Vec<Member> {
+    [others, &[member("bob", BOB, 10)]].concat()
+}
+
+fn import(chain: &mut Chain, others: &[Member]) {
+    chain.import(&plan(chain, &with_bob(others)));
+}
+
+fn move_to(address: Address) -> Change {
+    Change::Move { id: "007".into(), address }
+}
+
+fn id(id: &str) -> Who {
+    Who::Id(id.into())
+}
+
+fn identity(chain: &Chain, who: Who) -> Identity {
+    chain.view::<Option<Identity>>(chain.treasury.register, "identity", who).unwrap()
+}
+
+fn tally(chain: &mut Chain) -> Vec<u128> {
+    chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
+    chain.run::<Tally>(ANN, chain.treasury.tally("b", 2)).shares
+}
+
+#[test]
+fn a_retired_key_stays_refused_whatever_becomes_of_its_member() {
+    for later in [vec![], vec![member("7", NEW, 90)], vec![member("007", NEWER, 90)]] {
+        let mut chain = paid_and_asked();
+        let treasury = chain.treasury;
+        chain.amend(&[move_to(NEW)]);
+        chain.run::<()>(NEW, treasury.vote("b", YES));
+        let plan = chain.plan(&with_bob(&later));
+        chain.sandbox.call(ANN, treasury.begin_import(&plan));
+        for chunk in treasury.chunks(&plan) {
+            chain.run::<()>(ANN, chunk);
+            chain.refuses(OLD, treasury.vote("b", NO), "this key was retired");
+        }
+        chain.run::<()>(later.first().map_or(NEW, |it| it.address), treasury.vote("b", YES));
+        assert_eq!(identity(&chain, Who::Address(OLD)).left, Some(Cause::Moved));
+        assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
+        assert_eq!(tally(&mut chain), [90, 0]);
+    }
+}
+
+#[test]
+fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
+    let corrected = member("7", OLD, 91);
+    let by_import = |chain: &mut Chain| import(chain, std::slice::from_ref(&corrected));
+    let by_amendment = |chain: &mut Chain| {
+        chain.amend(&[Change::Remove { id: "007".into() }, Change::Add(corrected.clone())]);
+    };
+    let after_a_leave = |chain: &mut Chain| {
+        import(chain, &[]);
+        by_import(chain);
+    };
+    for correct in [&by_amendment as &dyn Fn(&mut Chain), &after_a_leave] {
+        let mut chain = paid_and_asked();
+        let number = identity(&chain, id("007")).number;
+        chain.run::<()>(OLD, chain.treasury.vote("b", YES));
+        correct(&mut chain);
+        chain.done::<Payment>(ANN, chain.treasury.dividend("e", Amount(101), 2));
+        import(&mut chain, &[member("7", NEW, 91)]);
+        for who in [id("7"), id("007"), Who::Address(NEW)] {
+            assert_eq!(identity(&chain, who.clone()).number, number);
+            assert_eq!(chain.statement(who), [("d".into(), 90), ("e".into(), 91)]);
+        }
+        chain.run::<()>(NEW, chain.treasury.vote("b", NO));
+        assert_eq!(tally(&mut chain), [0, 90]);
+    }
+}
+
+#[test]
+fn a_reused_id_is_a_new_member_and_the_leaver_keeps_their_past() {
+    let mut chain = paid_and_asked();
+    let (treasury, leaver) = (chain.treasury, identity(&chain, id("007")).number);
+    import(&mut chain, &[]);
+    import(&mut chain, &[member("007", NEW, 1)]);
+    assert_ne!(identity(&chain, id("007")).number, leaver);
+    assert_eq!(chain.statement(id("007")), []);
+    assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
+    assert_eq!(identity(&chain, Who::Address(OLD)).left, Some(Cause::Left));
+    chain.run::<()>(OLD, treasury.vote("b", YES));
+    chain.refuses(NEW, treasury.vote("b", NO), "nobody who was a member");
+    assert_eq!(tally(&mut chain), [90, 0]);
+}
+
+#[test]
+fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
+    let mut chain = paid_and_asked();
+    let treasury = chain.treasury;
+    let abandoned = chain.plan(&[member("007", NEW, 90), member("bob", NEWER, 10)]);
+    chain.sandbox.call(ANN, treasury.begin_import(&abandoned));
+    chain.run_all(abandoned.removals().map(|chunk| (ANN, treasury.load(&chunk))));
+    chain.import(&plan(&chain, &[member("007", BOB, 90), member("bob", OLD, 10)]));
+    assert_eq!(chain.statement(Who::Address(BOB)), [("d".into(), 90)]);
+    chain.run::<()>(BOB, treasury.vote("b", YES));
+    chain.run::<()>(OLD, treasury.vote("b", NO));
+    assert_eq!(tally(&mut chain), [90, 10]);
+}
+
+#[test]
+fn a_waiting_vote_counts_if_its_key_was_the_members_when_a_block_held_it() {
+    let others = [vec![member("007", OLD, 90)], members(20_000, 8)].concat();
+    let mut chain = Chain::with(&others);
+    let treasury = chain.treasury;
+    chain.sandbox.fund(OLD, WEALTH);
+    for id in ["b", "other"] {
+        chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(None)));
+    }
+    chain.done::<Ballot>(ANN, treasury.close_ballot("other"));
+    chain.send(ANN, treasury.tally("other", 20_001));
+    let in_time = chain.send(OLD, treasury.vote("b", YES));
+    chain.sandbox.block();
+    chain.amend(&[move_to(NEW)]);
+    let too_late = chain.send(OLD, treasury.vote("b", NO));
+    chain.sandbox.block();
+    assert!(matches!(chain.sandbox.receipt(in_time).unwrap().status, Status::Waiting(_)));
+    chain.fails(too_late, "this key was retired");
+    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
+    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 20_001)).shares, [90, 0]);
+}

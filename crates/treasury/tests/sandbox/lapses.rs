@@ -1,0 +1,145 @@
+//! An approval holds only while what it was given on holds, and the officers can stop a payout.
+
+use marrowgate_ledger::Status;
+use marrowgate_treasury::{
+    Ballot, Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
+};
+use marrowgate_types::{Action, Address, Amount, Call, TxId};
+
+use crate::approvals::first_approval;
+use crate::chain::*;
+
+const COUNT: u64 = 10_000;
+const AMOUNT: Amount = Amount(1 << 80);
+
+/// Two of three officers, with a grant running that takes several blocks.
+fn busy() -> (Chain, TxId) {
+    let mut chain = Chain::with(&members(COUNT, 8)).with_officers(2);
+    let grant = chain.treasury.grant("g", Amount(1), COUNT);
+    first_approval::<Payment>(&mut chain, ANN, grant.clone());
+    let running = chain.send(BOB, grant);
+    chain.sandbox.block();
+    (chain, running)
+}
+
+/// With the basis that the officer saw, and as the first release sent it.
+fn both_forms(test: impl Fn(&dyn Fn(&Chain, Call) -> Call)) {
+    test(&|chain, call| chain.bound(call));
+    test(&|_, call| call);
+}
+
+fn amend_by_two(chain: &mut Chain, change: Change) {
+    let amendment = chain.treasury.amend(&[change]);
+    first_approval::<Summary>(chain, ANN, amendment.clone());
+    chain.done::<Summary>(BOB, amendment);
+}
+
+fn newcomer() -> Change {
+    Change::Add(member("new", STRANGER, 1 << 60))
+}
+
+#[test]
+fn a_waiting_dividend_lapses_at_its_start_if_the_register_changes_and_a_withdrawal_does_not() {
+    both_forms(|form| {
+        let (mut chain, _) = busy();
+        let dividend = form(&chain, chain.treasury.dividend("d", AMOUNT, COUNT));
+        let withdrawal = form(&chain, chain.treasury.withdraw("w", STRANGER, Amount(5)));
+        let approvals = [ANN, BOB, CAT].map(|officer| chain.send(officer, dividend.clone()));
+        let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
+        chain.sandbox.block();
+        amend_by_two(&mut chain, newcomer());
+        for id in approvals {
+            let receipt = chain.fails(id, "lapsed, because the register has changed");
+            assert!(receipt.call().unwrap().used.0 < 200);
+        }
+        chain.sandbox.wait(last);
+        assert_eq!(chain.sandbox.balance(STRANGER), WEALTH + Amount(5));
+    });
+}
+
+#[test]
+fn a_first_approval_does_not_pay_alone_because_the_threshold_fell_while_it_waited() {
+    both_forms(|form| {
+        let (mut chain, _) = busy();
+        let waiting = chain.send(ANN, form(&chain, chain.treasury.withdraw("w", ANN, AMOUNT)));
+        let alone = chain.treasury.set_officers(&Officers::sole(ANN));
+        first_approval::<Summary>(&mut chain, ANN, alone.clone());
+        chain.done::<Summary>(BOB, alone);
+        chain.fails(waiting, "lapsed, because the officers have changed");
+    });
+}
+
+#[test]
+fn an_approval_that_arrives_after_a_change_has_lapsed() {
+    let mut chain = Chain::with(&members(3, 8));
+    let treasury = chain.treasury;
+    let moving = Change::Move { id: "m0000000".into(), address: BOB };
+    let [dividend, opening, amendment, withdrawal] = [
+        treasury.dividend("d", AMOUNT, 3),
+        treasury.open_ballot("b", &yes_or_no(None)),
+        treasury.amend(&[moving]),
+        treasury.withdraw("w", BOB, AMOUNT),
+    ]
+    .map(|call| chain.bound(call));
+    chain.amend(&[newcomer()]);
+    for late in [dividend, opening, amendment] {
+        chain.refuses(ANN, late, "lapsed, because the register has changed");
+    }
+    chain.with_officers(1).refuses(ANN, withdrawal, "lapsed, because the officers have changed");
+}
+
+#[test]
+fn a_cancel_ends_the_recorded_approvals_and_the_spare_one() {
+    both_forms(|form| {
+        let (mut chain, running) = busy();
+        let (treasury, grant) = (chain.treasury, chain.treasury.grant("g", Amount(1), COUNT));
+        let pending = |chain: &Chain| -> Vec<Proposal<FundAction>> {
+            chain.view(treasury.fund, "proposals", None::<ProposalId>)
+        };
+        let proposal = pending(&chain)[0].id;
+        let spare = chain.send(CAT, form(&chain, grant.clone()));
+        let nonce = chain.sandbox.receipt(running).unwrap().nonce;
+        chain.sandbox.send(BOB, Action::Cancel { nonce });
+        chain.fails(spare, "lapsed, because a running call was cancelled");
+        assert_eq!(pending(&chain), []);
+        chain.refuses(CAT, form(&chain, treasury.approve(Part::Fund, proposal, COUNT)), "lapsed");
+
+        let again = form(&chain, grant);
+        first_approval::<Payment>(&mut chain, CAT, again.clone());
+        assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
+        chain.done::<Payment>(ANN, again);
+    });
+}
+
+#[test]
+fn an_abandoned_move_or_opening_does_not_outlive_a_later_change() {
+    let mut chain = Chain::with(&members(3, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let to = |byte| Change::Move { id: "m0000000".into(), address: Address([byte; 32]) };
+    let (abandoned, opening) =
+        (treasury.amend(&[to(1)]), treasury.open_ballot("b", &yes_or_no(None)));
+    let proposal = first_approval::<Summary>(&mut chain, ANN, abandoned.clone());
+    first_approval::<Ballot>(&mut chain, ANN, opening.clone());
+    amend_by_two(&mut chain, to(2));
+    chain.refuses(CAT, treasury.approve(Part::Register, proposal, 0), "lapsed");
+    first_approval::<Summary>(&mut chain, CAT, abandoned);
+    first_approval::<Ballot>(&mut chain, CAT, opening);
+}
+
+#[test]
+fn the_board_stops_the_payout_of_an_officer_whom_it_has_removed() {
+    let (mut chain, computation) = busy();
+    let treasury = chain.treasury;
+    let without_bob = treasury.set_officers(&Officers { addresses: vec![ANN, CAT], threshold: 2 });
+    chain.send(ANN, without_bob.clone());
+    assert!(matches!(chain.run(CAT, without_bob), Decision::<Summary>::Done(_)));
+    let stop = Action::Stop { contract: treasury.fund, computation };
+    for sender in [STRANGER, BOB, ANN, ANN] {
+        chain.sandbox.send(sender, stop.clone());
+    }
+    chain.sandbox.block();
+    assert_eq!(chain.sandbox.receipt(computation).unwrap().status, Status::Running);
+    chain.sandbox.send(CAT, stop);
+    assert_eq!(chain.sandbox.wait(computation).failure().unwrap().cause.code(), "stopped");
+    assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
+}

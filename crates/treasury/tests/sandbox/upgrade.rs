@@ -1,0 +1,163 @@
+//! A treasury that the first release's modules wrote carries on under the present ones.
+//!
+//! Never rebuild the modules in `released`: they are the ones that chains hold.
+
+use marrowgate_ledger::Status;
+use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_treasury::{
+    Ballot, Change, Chunk, ImportPlan, Member, Officers, Part, Payment, RegisterAction, Row,
+    Summary, Tally, Treasury, Who, units,
+};
+use marrowgate_treasury_types::{leaf_of, parent_of};
+use marrowgate_types::{Action, Address, Amount, Call, Params, encode};
+
+use crate::approvals::first_approval;
+use crate::chain::*;
+
+const OLD: Address = Address([0x11; 32]);
+const NEW: Address = Address([0x12; 32]);
+const NEWER: Address = Address([0x13; 32]);
+
+fn released(members: &[Member]) -> Chain {
+    let mut sandbox = Sandbox::under_first_rules(Params::default());
+    [ANN, BOB, CAT, OLD, NEW, NEWER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
+    let register = sandbox.deploy(ANN, include_bytes!("released/register.wasm"), &[]);
+    let fund = sandbox.deploy(ANN, include_bytes!("released/fund.wasm"), &[register]);
+    let ballots = sandbox.deploy(ANN, include_bytes!("released/ballots.wasm"), &[register]);
+    sandbox.fund(fund, WEALTH);
+    let mut chain = Chain { sandbox, treasury: Treasury { fund, register, ballots } };
+    for call in chain.treasury.init(&Officers::sole(ANN)) {
+        chain.run::<()>(ANN, call);
+    }
+    chain.import(&ImportPlan::first(members).unwrap());
+    chain
+}
+
+/// Member 007 at [`OLD`] has 90 shares and Bob 10. They were paid `d`, and both voted yes in `b`.
+fn paid_and_voted() -> Chain {
+    let mut chain = released(&[member("007", OLD, 90), member("bob", BOB, 10)]);
+    let treasury = chain.treasury;
+    chain.done::<Payment>(ANN, treasury.dividend("d", Amount(100), 2));
+    chain.done::<Ballot>(ANN, treasury.open_ballot("b", &yes_or_no(None)));
+    chain.run_all([OLD, BOB].map(|key| (key, treasury.vote("b", 0))));
+    chain
+}
+
+/// The member whom `key` is for was paid `d`, and can change their vote.
+#[track_caller]
+fn assert_is_007(chain: &mut Chain, key: Address) {
+    assert_eq!(chain.statement(Who::Address(key)), [("d".into(), 90)]);
+    chain.run::<()>(key, chain.treasury.cast("b", 1, 1));
+    chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
+    assert_eq!(chain.run::<Tally>(ANN, chain.treasury.tally("b", 2)).shares, [10, 90]);
+    let rows: Vec<Row> = chain.pages(chain.treasury.fund, "rows", "d");
+    assert_eq!(rows[0], Row { member: member("007", OLD, 90), amount: Amount(90) });
+}
+
+fn correction(address: Address) -> [Change; 2] {
+    [Change::Remove { id: "007".into() }, Change::Add(member("7", address, 90))]
+}
+
+#[test]
+fn an_old_member_keeps_their_past_through_a_move_and_a_corrected_id_on_either_side() {
+    let moving = |id: &str| [Change::Move { id: id.into(), address: NEW }];
+    let (move_first, correct_first) =
+        ([&moving("007")[..], &correction(NEW)], [&correction(OLD)[..], &moving("7")]);
+    for (steps, done_before) in
+        [(move_first, 0), (move_first, 1), (correct_first, 0), (correct_first, 1)]
+    {
+        let mut chain = paid_and_voted();
+        steps[..done_before].iter().for_each(|changes| chain.amend(changes));
+        chain.sandbox.upgrade();
+        steps[done_before..].iter().for_each(|changes| chain.amend(changes));
+        chain.refuses(OLD, chain.treasury.vote("b", 1), "this key was retired");
+        assert_is_007(&mut chain, NEW);
+    }
+}
+
+#[test]
+fn an_old_leaver_stays_apart_from_a_newcomer_with_their_id() {
+    let mut chain = paid_and_voted();
+    chain.amend(&[Change::Move { id: "007".into(), address: NEW }]);
+    chain.amend(&[Change::Remove { id: "007".into() }]);
+    chain.sandbox.upgrade();
+    chain.import(&chain.plan(&[member("007", NEWER, 1), member("bob", BOB, 10)]));
+    assert_eq!(chain.statement(Who::Id("007".into())), []);
+    chain.refuses(NEWER, chain.treasury.vote("b", 1), "nobody who was a member");
+    chain.refuses(OLD, chain.treasury.vote("b", 1), "this key was retired");
+    assert_is_007(&mut chain, NEW);
+}
+
+#[test]
+fn a_member_whom_a_half_loaded_import_had_taken_out_is_the_same_when_added() {
+    let mut chain = paid_and_voted();
+    let treasury = chain.treasury;
+    let changes = [Change::Remove { id: "007".into() }, Change::Add(member("007", NEW, 90))];
+    let leaves = [leaf_of(&changes[..1]), leaf_of(&changes[1..])];
+    let (revision, root) = (chain.summary().revision, parent_of(&leaves[0], &leaves[1]));
+    let input = encode(&RegisterAction::Import { revision, root, chunks: 2 });
+    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
+    for (index, change) in changes.into_iter().enumerate() {
+        let chunk =
+            Chunk { index: index as u32, changes: vec![change], proof: vec![leaves[1 - index]] };
+        chain.run::<()>(ANN, treasury.load(&chunk));
+        chain.sandbox.upgrade();
+    }
+    assert_is_007(&mut chain, NEW);
+}
+
+#[test]
+fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop() {
+    let mut chain = released(&members(10_000, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let [first, second] = ["d", "e"].map(|id| treasury.dividend(id, Amount(1 << 80), 10_000));
+    let moving = treasury.amend(&[Change::Move { id: "m0000000".into(), address: NEW }]);
+    let pending_move = first_approval::<Summary>(&mut chain, ANN, moving);
+    let pending =
+        first_approval::<Payment>(&mut chain, ANN, treasury.withdraw("w", NEW, Amount(5)));
+    first_approval::<Payment>(&mut chain, ANN, first.clone());
+    let computation = chain.send(BOB, first);
+    let waiting = [ANN, BOB].map(|officer| chain.send(officer, second.clone()));
+    chain.sandbox.block();
+    chain.sandbox.upgrade();
+
+    let mut stopped = chain.clone();
+    for officer in [ANN, CAT] {
+        stopped.sandbox.send(officer, Action::Stop { contract: treasury.fund, computation });
+    }
+    waiting.into_iter().for_each(|id| _ = stopped.fails(id, "lapsed"));
+    stopped.refuses(CAT, treasury.approve(Part::Fund, pending, 0), "lapsed");
+    assert_eq!(stopped.sandbox.balance(treasury.fund), WEALTH);
+
+    let mut changed = chain.clone();
+    changed.done::<Summary>(CAT, treasury.approve(Part::Register, pending_move, 0));
+    waiting.into_iter().for_each(|id| _ = changed.fails(id, "the register has changed"));
+
+    assert_eq!(chain.sandbox.wait(waiting[1]).status, Status::Succeeded);
+    assert_eq!(chain.view::<Vec<Payment>>(treasury.fund, "dividends", 0u32).len(), 2);
+    chain.done::<Payment>(CAT, chain.bound(treasury.approve(Part::Fund, pending, 0)));
+    assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
+}
+
+#[test]
+fn no_new_id_may_look_like_an_old_one_however_many_those_are() {
+    let mut chain = released(&members(1, 8));
+    let treasury = chain.treasury;
+    let withdraw = |id: &str| treasury.withdraw(id, NEW, Amount(1));
+    let ids = (0..300).map(|number| format!("{number:Ж>30} ")).chain(["Я-Q1 ".into()]);
+    chain.run_all(ids.map(|id| (ANN, withdraw(&id))));
+    chain.sandbox.upgrade();
+    // A call in the old form has prepaid for none of them.
+    chain.done::<Payment>(ANN, withdraw("plain"));
+
+    let backlog: u64 = chain.view(treasury.fund, "backlog", ());
+    let prepaid = |chain: &Chain, id| {
+        let call = chain.bound(withdraw(id));
+        Call { max_units: call.max_units + units::backlog(backlog), ..call }
+    };
+    let twin = chain.send(ANN, prepaid(&chain, "я-Q1"));
+    chain.fails(twin, "looks like");
+    chain.done::<Payment>(ANN, prepaid(&chain, "я-Q2"));
+    assert_eq!(chain.view::<u64>(treasury.fund, "backlog", ()), 0);
+    chain.refuses(ANN, withdraw("Я-Q1"), "looks like");
+}
