@@ -8,8 +8,12 @@ use std::{
     sync::Arc,
 };
 
+use rustix::io::Errno;
+
 use crate::path::{UNFINISHED, create_folder, identity, replace_file_with, sync_name, unfinished};
 use crate::{Disk, File, Identity};
+
+const PAGE_BYTES: u64 = 4_096;
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -89,7 +93,31 @@ impl Disk for FsDisk {
 #[derive(Debug)]
 struct FsFile(fs::File);
 
+fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
 impl FsFile {
+    /// Gives zeros for the pages that cannot be read, which their records' checks then report as
+    /// damage. A bad sector fails for good, and on ext4 so does a page whose write-back failed.
+    fn read_around_holes(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let mut lost_bytes = 0;
+        while !buffer.is_empty() {
+            let len = buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
+            let page = buffer.split_off_mut(..len).expect("it is no longer than the buffer");
+            match self.0.read_exact_at(page, offset) {
+                Err(error) if is_unreadable(&error) => {
+                    page.fill(0);
+                    lost_bytes += len;
+                }
+                read => read?,
+            }
+            offset += len as u64;
+        }
+        tracing::error!(file = ?self.0, lost_bytes, "a read has failed: check the disk's health");
+        Ok(())
+    }
+
     /// Linux marks the pages of a failed sync clean and keeps them. The next process would read
     /// them, sync without error, and rely on bytes that the disk never took.
     fn forget_cached_pages(&self) {
@@ -112,7 +140,10 @@ impl File for FsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        match self.0.read_exact_at(buffer, offset) {
+            Err(error) if is_unreadable(&error) => self.read_around_holes(offset, buffer),
+            read => read,
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -77,7 +77,8 @@ pub trait File: Debug + Send + Sync {
     /// Adds bytes at the end. On failure, some of them may have been added.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. What the
+    /// medium cannot give reads as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Makes everything appended so far durable.
@@ -91,7 +92,7 @@ pub trait File: Debug + Send + Sync {
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
     /// The operating system refused an operation.
-    #[error("cannot use `{name}`: {source}; check the disk's free space and health, then restart")]
+    #[error("cannot use `{name}`: {source}; {}", remedy(source))]
     Io {
         /// The file.
         name: String,
@@ -119,6 +120,19 @@ pub enum DiskError {
         /// This release's version.
         supported: u32,
     },
+}
+
+fn remedy(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            "check the disk's free space: make room, or lower what this node keeps with \
+             `chain.keep_blocks`, then restart"
+        }
+        _ => {
+            "check the disk's health, then restart. If that fails again, unmount the disk, check \
+             its file system with fsck and mount it again"
+        }
+    }
 }
 
 impl DiskError {
