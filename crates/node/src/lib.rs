@@ -1,6 +1,7 @@
 //! A node: the sockets, disks, clocks and threads around one replica, and the HTTP API.
 
 mod assign;
+mod backup;
 mod checker;
 mod crash;
 mod figures;
@@ -14,6 +15,7 @@ mod settings;
 mod transport;
 
 pub use assign::{BadAssignment, assign, genesis_params};
+pub use backup::{Backup, BackupError, backup};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};
 pub use http::describe::changes as describe_changes;

@@ -1,6 +1,7 @@
 //! The commands, one to a file.
 
 mod audit;
+mod backup;
 mod balance;
 mod bench;
 mod cancel;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Devnet(devnet::Args),
     /// Run one node
     Node(node::Args),
+    /// Copy a node's data, even while it runs
+    Backup(backup::Args),
     /// Make a home and a key for a new node
     Init(init::Args),
     /// Assemble, show or join the start of a chain
@@ -62,6 +65,7 @@ impl Command {
             Command::Key(args) => key::run(args, global),
             Command::Devnet(args) => block_on(devnet::run(args, global)),
             Command::Node(args) => node::run(args, global),
+            Command::Backup(args) => backup::run(args, global),
             Command::Init(args) => init::run(args, global),
             Command::Genesis(args) => genesis::run(args, global),
             Command::Balance(args) => block_on(balance::run(args, global)),

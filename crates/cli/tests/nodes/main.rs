@@ -3,6 +3,7 @@
 mod api;
 mod audit;
 mod author;
+mod backup;
 mod devnet_command;
 mod faults;
 mod key;

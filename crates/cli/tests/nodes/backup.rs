@@ -1,0 +1,49 @@
+//! `marrowgate backup`, and restoring what it makes.
+
+use std::fs;
+
+use marrowgate_client::Wait;
+
+use marrowgate_types::Height;
+
+use crate::support::{Network, block_on, json, refusal, until};
+
+#[test]
+fn a_backup_of_a_running_producer_is_whole_and_marked_and_restores() {
+    let mut network = Network::launch(4, 0, |plan| plan.settings.chain.checkpoint_blocks = 1);
+    let dir = network.dir.path().to_owned();
+    for round in 0..3 {
+        network.pay_through(3, Wait::FINAL);
+        let (finalized, copy) = (network.heights(3).1, dir.join(format!("copy{round}")));
+        let made = json(&dir, &format!("backup --home node3 copy{round}"));
+        assert!(made["bytes"].as_u64().unwrap() > 0);
+        assert!(copy.join("chain/COPY").exists());
+        assert!(!copy.join("BACKUP-UNFINISHED").exists() && !copy.join("key.json").exists());
+        network.pay_through(0, Wait::FINAL);
+
+        let node = network.devnet.node(3);
+        node.kill().unwrap();
+        fs::remove_dir_all(node.home().join("data")).unwrap();
+        fs::rename(copy, node.home().join("data")).unwrap();
+        node.start().unwrap();
+        assert!(until("a status", || node.status()).final_height >= finalized);
+        network.assert_agreement();
+        block_on(network.client(3).raw_block(Height(1))).unwrap();
+        assert!(
+            ["unusable", "damaged"].iter().all(|it| !node.log().contains(it)),
+            "{}",
+            node.log()
+        );
+    }
+}
+
+#[test]
+fn a_backup_never_overwrites_and_never_copies_itself() {
+    let network = Network::launch(1, 0, |_| ());
+    let dir = network.dir.path();
+    json(dir, "backup --home node0 copy");
+    assert!(refusal(dir, "backup --home node0 copy").contains("not an empty folder"));
+    assert!(refusal(dir, "backup --home node0 node0/data/a/b").contains("inside the data"));
+    assert!(refusal(dir, "backup --home nowhere other").contains("has no data"));
+    assert!(!dir.join("other").exists() && !dir.join("node0/data/a").exists());
+}

@@ -1,0 +1,149 @@
+//! Copying a node's data, whether or not the node is running.
+//!
+//! The node is not told. Its files only grow or are replaced whole, and a file that is open stays
+//! readable after it is deleted. So the copy opens a folder's files at a moment when the lists that
+//! name them stand still, and then takes its time.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind::NotFound, Read};
+use std::path::{Path, PathBuf};
+
+use marrowgate_disk::{COPY_MARK, create_folder, replace_file, sync_name};
+
+use crate::{Home, raise_open_file_limit};
+
+/// Exists in a copy until it is complete.
+const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
+/// The files that say which of the others are needed.
+const LISTS: [&str; 3] = ["checkpoints", "state-manifest", "catalog"];
+/// A copy's vote record must name no block that the copy lacks.
+const VOTES: &str = "votes";
+const ATTEMPTS: usize = 1_000;
+/// How much is written between syncs. The node's own syncs may queue behind the copy's.
+const SYNC_BYTES: u64 = 16 << 20;
+
+/// Why no backup was made.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BackupError {
+    #[error("{0} has no data: give the home of a node that has joined a chain")]
+    NoData(PathBuf),
+    #[error("{0} is not an empty folder: name a new one, so that no earlier backup is lost")]
+    Occupied(PathBuf),
+    #[error("{0} lies inside the data that is to be copied: name a folder outside it")]
+    Inside(PathBuf),
+    #[error("the files in {0} change faster than they can be opened: try again")]
+    Restless(PathBuf),
+    #[error("cannot use {path}, so the backup is incomplete")]
+    Io { path: PathBuf, source: io::Error },
+}
+
+/// What a backup holds.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Backup {
+    /// How many files were copied.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+}
+
+type Result<T> = std::result::Result<T, BackupError>;
+
+fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
+    move |source| BackupError::Io { path: path.into(), source }
+}
+
+/// Makes `folder` a copy of the home's `data`, which a node will know for a copy.
+pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
+    raise_open_file_limit();
+    let data = home.data();
+    if !data.join("chain").is_dir() {
+        return Err(BackupError::NoData(home.path().into()));
+    }
+    if folder.exists() && !folder.read_dir().is_ok_and(|mut files| files.next().is_none()) {
+        return Err(BackupError::Occupied(folder.into()));
+    }
+    let absolute = std::path::absolute(folder).map_err(at(folder))?;
+    let existing = absolute.ancestors().find_map(|path| path.canonicalize().ok());
+    if existing.unwrap_or_default().starts_with(data.canonicalize().map_err(at(&data))?) {
+        return Err(BackupError::Inside(folder.into()));
+    }
+    let (unfinished, chain) = (folder.join(UNFINISHED_MARK), folder.join("chain"));
+    create_folder(&chain).map_err(at(folder))?;
+    for mark in [&unfinished, &chain.join(COPY_MARK)] {
+        replace_file(mark, &[]).map_err(at(mark))?;
+    }
+    let mut copy = Backup::default();
+    // The receipt index must not be ahead of the blocks.
+    for part in ["", "history", "chain"] {
+        copy.folder(&data.join(part), &folder.join(part))?;
+    }
+    fs::remove_file(&unfinished).and_then(|()| sync_name(&unfinished)).map_err(at(&unfinished))?;
+    Ok(copy)
+}
+
+impl Backup {
+    fn folder(&mut self, from: &Path, to: &Path) -> Result<()> {
+        if !from.is_dir() {
+            return Ok(());
+        }
+        create_folder(to).map_err(at(to))?;
+        if let Some(votes) = open(&from.join(VOTES))? {
+            self.file(votes, &to.join(VOTES))?;
+        }
+        for (name, file) in open_all(from)? {
+            self.file(file, &to.join(name))?;
+        }
+        sync_name(&to.join(VOTES)).map_err(at(to))
+    }
+
+    /// Copies as much as the file holds by now.
+    fn file(&mut self, from: File, to: &Path) -> Result<()> {
+        let mut copy = || {
+            let (mut left, mut copy) = (from.metadata()?.len(), File::create(to)?);
+            loop {
+                let copied = io::copy(&mut (&from).take(left.min(SYNC_BYTES)), &mut copy)?;
+                copy.sync_all()?;
+                (left, self.bytes) = (left - copied, self.bytes + copied);
+                if left == 0 || copied == 0 {
+                    return Ok(());
+                }
+            }
+        };
+        copy().map_err(at(to))?;
+        self.files += 1;
+        Ok(())
+    }
+}
+
+fn open(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == NotFound => Ok(None),
+        opened => opened.map(Some).map_err(at(path)),
+    }
+}
+
+/// The folder's complete files, but for the vote record and any backup's own mark.
+fn names(folder: &Path) -> Result<Vec<String>> {
+    let entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let files = entries.map_err(at(folder))?.into_iter().filter(|entry| entry.path().is_file());
+    let names = files.filter_map(|entry| entry.file_name().into_string().ok());
+    let is_partial = |name: &str| [".unfinished", ".partial"].iter().any(|it| name.ends_with(it));
+    Ok(names.filter(|name| name != VOTES && name != UNFINISHED_MARK && !is_partial(name)).collect())
+}
+
+/// Opens the folder's files, among them all that its lists name.
+fn open_all(folder: &Path) -> Result<BTreeMap<String, File>> {
+    let lists = || LISTS.map(|name| fs::read(folder.join(name)).ok());
+    for _ in 0..ATTEMPTS {
+        let (before, mut files) = (lists(), BTreeMap::new());
+        for name in names(folder)? {
+            files.extend(open(&folder.join(&name))?.map(|file| (name, file)));
+        }
+        if lists() == before {
+            return Ok(files);
+        }
+    }
+    Err(BackupError::Restless(folder.into()))
+}
