@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, Format, load_record, save_record};
 use marrowgate_state::Store;
-use marrowgate_types::{BlockRef, Certificate, Height, encode};
+use marrowgate_types::{BlockRef, Certificate, Genesis, Height, encode};
 
 use crate::log::intact;
 use crate::{BlockLog, Halt, LogError, Tip};
@@ -41,15 +41,25 @@ impl Manifest {
         Self { genesis, finals: Vec::new(), confirmed: None }
     }
 
-    /// The saved manifest, unless there is none or it is damaged.
-    pub(crate) fn load(disk: &dyn Disk) -> Result<Option<Self>, Halt> {
+    /// The saved manifest, unless there is none or it is damaged. Another chain's is refused.
+    pub(crate) fn load(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<Self>, Halt> {
         let bytes = intact(load_record(disk, NAME, FORMAT).map_err(LogError::from))?.flatten();
-        Ok(bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()))
+        let expected = genesis.hash();
+        match bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()) {
+            Some(Self { genesis: BlockRef { hash: found, .. }, .. }) if found != expected => {
+                Err(Halt::OtherChain { expected, found })
+            }
+            manifest => Ok(manifest),
+        }
+    }
+
+    pub(crate) fn write(&self, disk: &dyn Disk) -> Result<(), Halt> {
+        Ok(save_record(disk, NAME, FORMAT, &encode(self))?)
     }
 
     /// Saves the manifest, and lets the store forget every state that it does not name.
     pub(crate) fn save(&self, disk: &dyn Disk, store: &Store) -> Result<(), Halt> {
-        save_record(disk, NAME, FORMAT, &encode(self))?;
+        self.write(disk)?;
         let roots: Vec<_> = self.all().map(|checkpoint| checkpoint.block.state_root).collect();
         store.retain(&roots);
         Ok(())
@@ -100,7 +110,7 @@ impl Plan {
         let Self { mut manifest, finalized, confirmed, side_segment, keep_from } = self;
         let tips = finalized.iter().chain(&confirmed);
         store.checkpoint(&tips.map(|tip| tip.state.tree()).collect::<Vec<_>>())?;
-        log.sync()?;
+        log.roll()?;
         // Should a fork switch have taken the block out of the index, any earlier segment will do.
         let earlier = manifest.finals.last().map_or(0, |checkpoint| checkpoint.segment);
         let describe = |Tip { block, certificate, .. }| -> Result<Checkpoint, Halt> {

@@ -4,15 +4,14 @@
 //! confirmed after it, checking each root. It stops at the first that it cannot read. Whatever is
 //! lost that way is fetched from peers, as by any node that is behind.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Ledger, State};
-use marrowgate_types::{Block, BlockRef, Certificate, Height};
+use marrowgate_types::{Block, BlockRef, Committee, Height};
 
 use crate::checkpoints::{Checkpoint, Manifest};
-use crate::log::{Confirmation, Entry, Found, intact};
+use crate::log::{Entry, intact};
 use crate::segments::Location;
 use crate::tree::{Candidate, Chain, ChainBlock, Stage, Stored, Tree, agree};
 use crate::{BlockLog, Halt, HeldBatch, Settings, Tip};
@@ -28,83 +27,60 @@ pub(crate) struct Recovered {
     pub(crate) replayed_bytes: u64,
 }
 
-/// What the log holds from the starting state onward.
-#[derive(Default)]
-struct Tail {
-    bodies: Vec<(Location, Arc<Block>)>,
-    /// The chain as it last stood, by height.
-    confirmed: BTreeMap<Height, (Location, Confirmation)>,
-    finals: BTreeMap<Height, Arc<Certificate>>,
-}
-
-impl Tail {
-    fn read(log: &BlockLog, first_segment: u64) -> Result<Self, Halt> {
-        let mut tail = Self::default();
-        log.scan(first_segment, |at, found| match found {
-            Found::Body(block) => tail.bodies.push((at, block)),
-            Found::Confirmation(confirmation) => {
-                tail.confirmed.split_off(&confirmation.block.height);
-                tail.confirmed.insert(confirmation.block.height, (at, confirmation));
-            }
-            Found::Final(certificate) => {
-                tail.bodies.retain(|(_, block)| block.round > certificate.block.round);
-                tail.finals.insert(certificate.block.height, certificate);
-            }
-        })?;
-        Ok(tail)
-    }
-}
-
 pub(crate) fn recover(
     disk: &Arc<dyn Disk>,
     ledger: &Ledger,
     settings: &Settings,
 ) -> Result<Recovered, Halt> {
-    let mut manifest = open_manifest(&**disk, ledger)?;
-    let log = BlockLog::open(disk, manifest.all().map(|it| it.segment).max().unwrap_or(0))?;
-    let log_final = manifest.final_height();
+    let saved = Manifest::load(&**disk, ledger.genesis())?;
+    let checkpoints = saved.iter().flat_map(Manifest::all);
+    let (log, bodies) = BlockLog::open(disk, checkpoints.map(|it| it.segment).max().unwrap_or(0))?;
+    let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
+    let log_final = manifest.final_height().max(log.finalized());
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
     // With every checkpoint lost, fetching the state is quicker than replaying a long log.
     let has_peers = ledger.genesis().producers.len() > 1;
-    let tail = match manifest.all().next_back() {
-        Some(checkpoint) => Tail::read(&log, checkpoint.segment)?,
-        None if has_peers && log_final.0 > settings.sync_gap_blocks => Tail::default(),
-        None => Tail::read(&log, 0)?,
-    };
-    let replayed_bytes = replay(&mut chain, &tail, ledger, &log, settings)?;
-    let head = chain.confirmed().block;
-    if head.height >= log_final {
-        log.continue_after(head.height)?;
-    }
+    let fetches =
+        manifest.height() == Height::ZERO && has_peers && log_final.0 > settings.sync_gap_blocks;
+    let replayed_bytes = if fetches { 0 } else { replay(&mut chain, ledger, &log, settings)? };
+    let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
+    let last_logged = log.entry(*log.heights().end())?;
+    let last_certificate = intact(last_logged.map(|it| log.certificate(it)).transpose())?;
+    log.continue_after(finalized, head);
 
     let mut tree = Tree::new(chain);
-    let finalized = tree.chain.finalized().block;
-    for (at, block) in tail.bodies.into_iter().rev() {
-        if block.round > finalized.round {
+    let needed = manifest.all().next_back().map_or(0, |checkpoint| checkpoint.segment);
+    for (at, round) in bodies.into_iter().rev() {
+        if round > finalized.round
+            && at.segment >= needed
+            && let Some(block) = intact(log.body(at))?
+        {
             tree.add(Candidate::new(block, Stage::Dormant, Stored::At(at)));
         }
     }
-    let last_confirmed = tail.confirmed.into_values().rev().find_map(|(_, it)| it.certificate);
-    for certificate in tail.finals.into_values().next_back().iter().chain(&last_confirmed) {
-        tree.certify(certificate)?;
+    let last_final = log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?;
+    for certificate in last_final.into_iter().chain(last_certificate.flatten()).flatten() {
+        tree.certify(&certificate)?;
     }
     Ok(Recovered { log, manifest, tree, log_final, replayed_bytes })
 }
 
-fn open_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<Manifest, Halt> {
-    let expected = ledger.genesis().hash();
-    match Manifest::load(disk)? {
-        Some(Manifest { genesis: BlockRef { hash: found, .. }, .. }) if found != expected => {
-            Err(Halt::OtherChain { expected, found })
-        }
-        Some(manifest) => Ok(manifest),
-        None => {
-            let manifest =
-                Manifest::new(ledger.genesis().reference(ledger.genesis_state()?.root()));
-            manifest.save(disk, ledger.store())?;
-            Ok(manifest)
-        }
-    }
+/// The store's states stay as they are, in case an earlier manifest named them and was lost.
+fn new_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<Manifest, Halt> {
+    let manifest = Manifest::new(ledger.genesis().reference(ledger.genesis_state()?.root()));
+    manifest.write(disk)?;
+    Ok(manifest)
+}
+
+/// A state that the store keeps and the log proves final. It stands in where the manifest is lost,
+/// or is older than the store, as in a copy of a running node's files.
+fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpoint>, Halt> {
+    let Some(entry) = log.final_with_root(&ledger.store().roots()) else { return Ok(None) };
+    let committee = Committee::new(ledger.genesis());
+    let certificate =
+        log.final_certificate(entry)?.filter(|it| it.verify_final(&committee).is_ok());
+    let (block, segment) = (entry.block, entry.body.segment);
+    Ok(certificate.is_some().then_some(Checkpoint { block, certificate, segment }))
 }
 
 /// The chain up to the latest state that can be used. Unusable states leave the manifest.
@@ -115,6 +91,9 @@ fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Resul
         Some(Tip { block: *block, state: state.ok()?, certificate: certificate.clone() })
     };
     manifest.finals.retain(|checkpoint| open(checkpoint).is_some());
+    if manifest.finals.is_empty() {
+        manifest.finals.extend(unlisted_checkpoint(ledger, log)?);
+    }
     let finalized = match manifest.finals.last().and_then(open) {
         Some(tip) => tip,
         None => Tip { block: manifest.genesis, state: ledger.genesis_state()?, certificate: None },
@@ -145,10 +124,9 @@ fn chain_blocks(
     (above.0 + 1..=last.0).map(read).collect()
 }
 
-/// Extends the chain by the confirmed blocks of `tail`, and gives the size of their batches.
+/// Extends the chain by the blocks that the log has confirmed, and gives the size of their batches.
 fn replay(
     chain: &mut Chain,
-    tail: &Tail,
     ledger: &Ledger,
     log: &BlockLog,
     settings: &Settings,
@@ -156,24 +134,23 @@ fn replay(
     let mut bytes = 0;
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
-        if let Some(certificate) = tail.finals.get(&parent.height).filter(|it| it.block == parent) {
-            chain.finalize(certificate.clone(), state.clone());
+        if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
+            && let Some(certificate) = log.final_certificate(entry)?
+        {
+            chain.finalize(certificate, state.clone());
         }
-        let Some((at, record)) = tail.confirmed.get(&parent.height.next()) else {
-            return Ok(bytes);
-        };
-        let Some((block, batches)) = load_child(log, record.body, parent)? else {
+        let Some(entry) = log.entry(parent.height.next())? else { return Ok(bytes) };
+        let Some((block, batches)) = load_child(log, entry.body, parent)? else {
             return Ok(bytes);
         };
         bytes += HeldBatch::total_bytes(&batches);
-        let state = run(ledger, &state, &block, &batches, record.block)?;
+        let state = run(ledger, &state, &block, &batches, entry.block)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().dirty_bytes() > 2 * settings.checkpoint_bytes {
             ledger.store().checkpoint(&[state.tree()])?;
         }
-        let Confirmation { block: reference, body, ref certificate, .. } = *record;
-        log.index(Entry { block: reference, time: block.time, body, confirmation: *at })?;
-        chain.extend([], Tip { block: reference, state, certificate: certificate.clone() });
+        let certificate = intact(log.certificate(entry))?.flatten();
+        chain.extend([], Tip { block: entry.block, state, certificate });
     }
 }
 

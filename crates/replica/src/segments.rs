@@ -65,6 +65,15 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
+    pub(crate) fn size(&self) -> Result<u64, LogError> {
+        Ok(self.reader.size()?)
+    }
+
+    /// Visits the records that cannot have been forged inside a damaged one.
+    pub(crate) fn scan_framed(&self, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
+        Ok(self.reader.scan_framed(visit).map(drop)?)
+    }
+
     pub(crate) fn read_bytes(&self, at: Position) -> Result<Vec<u8>, LogError> {
         Ok(self.reader.read(at)?)
     }
@@ -79,14 +88,20 @@ impl Segment {
 }
 
 impl Segments {
+    /// Opens a segment. One that is gone counts as damaged.
     pub(crate) fn open(&self, segment: u64) -> Result<Segment, LogError> {
         let name = self.files.name(segment);
-        Ok(Segment { reader: RecordReader::open(&*self.files.disk, &name, self.format)?, name })
+        match RecordReader::find(&*self.files.disk, &name, self.format)? {
+            Some(reader) => Ok(Segment { reader, name }),
+            None => Err(DiskError::Damaged { name, offset: 0 }.into()),
+        }
     }
 
     /// Visits a segment's intact records from `from` on, and the stretches that are lost.
     pub(crate) fn scan(&self, from: Location, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
-        self.open(from.segment)?.reader.scan_from(from.position.offset, visit)?;
+        let name = self.files.name(from.segment);
+        let reader = RecordReader::find(&*self.files.disk, &name, self.format)?;
+        reader.map(|reader| reader.scan_from(from.position.offset, visit)).transpose()?;
         Ok(())
     }
 
@@ -110,12 +125,22 @@ impl Segments {
     /// wrote the last of them may have died before its sync.
     pub(crate) fn resume(&self, at_least: u64) -> Result<Appender, LogError> {
         let last = self.files.list()?.last().copied();
-        if let Some(name) = last.map(|last| self.files.name(last)) {
-            let synced = self.files.disk.open(&name).and_then(|file| file.sync());
-            synced.map_err(LogError::io(&name))?;
-        }
+        last.into_iter().try_for_each(|last| self.sync(last))?;
         let segment = last.map_or(0, |last| last + 1).max(at_least);
         Ok(Appender { segments: self.clone(), segment, writer: None })
+    }
+
+    /// Creates a segment now, so that its first record need not wait for that.
+    pub(crate) fn begin(&self, segment: u64) -> Result<Appender, LogError> {
+        let name = self.files.name(segment);
+        let writer = Some(RecordWriter::open(&*self.files.disk, &name, self.format, |_| {})?);
+        Ok(Appender { segments: self.clone(), segment, writer })
+    }
+
+    /// Makes durable what has been written to a segment, by whichever process.
+    pub(crate) fn sync(&self, segment: u64) -> Result<(), LogError> {
+        let name = self.files.name(segment);
+        self.files.disk.open(&name).and_then(|file| file.sync()).map_err(LogError::io(&name))
     }
 }
 

@@ -1,7 +1,8 @@
 //! Bringing the index level with the confirmed chain.
 //!
 //! The indexer is told only the two tips. It finds fork switches, state syncs and dropped blocks by
-//! comparing hashes and heights with the block log, so no notice can be missed.
+//! comparing hashes and heights with the block log, so no notice can be missed. A final block that it
+//! cannot read is a gap, which it closes between new blocks once that block is here.
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use marrowgate_ledger::{Kind, Outcome, Receipt, State};
 use marrowgate_replica::{Summary, Tip};
 use marrowgate_types::{BlockRef, ChainId, Height, Nonce, TxId};
 
+use super::gaps::Gaps;
 use super::index::{Index, Key};
 use super::recent::Recent;
 use super::snapshot::{Shared, Snapshot, summarize};
@@ -19,6 +21,10 @@ use super::{Blocks, HistoryError};
 const RECENT_FINAL_BLOCKS: u64 = 256;
 /// The blocks read in one call, so that the node can stop during a long rebuild.
 const BLOCKS_PER_CALL: usize = 64;
+/// How many missing blocks are looked for in one call, and how many of their records are indexed.
+/// A new block waits for that much at most.
+const GAP_PROBES: usize = 4_096;
+const GAP_RECORDS: usize = 8_192;
 /// The open calls that can be found by id though their block is gone, in about 30 MB. Any others
 /// are found through their block, or by sender and nonce.
 const MAX_OPEN_CALLS: usize = 1 << 18;
@@ -38,11 +44,16 @@ pub(super) struct Indexer {
     top: Height,
     /// Every block up to here is final as well.
     settled: Height,
+    /// The exceptions, and the height from which to look for them next, downward.
+    gaps: Gaps,
+    next_probe: Height,
     /// Consecutive blocks that end at `top`, and include all those above `settled`.
     recent: Recent,
     /// Whether the open calls have followed every block since they were read from a state.
     open_calls_known: bool,
     pub(super) max_open_calls: usize,
+    /// Whether the last look for missing blocks found some, so that the next should follow at once.
+    pub(super) is_closing_gaps: bool,
     /// Calls that have ended, but are open in the last snapshot.
     ended: Vec<TxId>,
     pub(super) published: Option<(BlockRef, BlockRef)>,
@@ -54,15 +65,18 @@ impl Indexer {
         chain: ChainId,
         blocks: Arc<dyn Blocks>,
     ) -> Result<Self, HistoryError> {
-        let (index, settled) = Index::open(disk, chain)?;
+        let (index, settled, gaps) = Index::open(disk, chain)?;
         Ok(Self {
             index,
             shared: Arc::new(Shared::new(blocks)),
             top: settled,
             settled,
+            gaps,
+            next_probe: Height::ZERO,
             recent: Recent::default(),
             open_calls_known: false,
             max_open_calls: MAX_OPEN_CALLS,
+            is_closing_gaps: false,
             ended: Vec::new(),
             published: None,
         })
@@ -77,7 +91,8 @@ impl Indexer {
     ) -> Result<Progress, HistoryError> {
         let tips = (confirmed.block, finalized.block);
         self.published = self.published.filter(|_| ready);
-        if self.published == Some(tips) {
+        self.is_closing_gaps = false;
+        if self.published == Some(tips) && !self.close_gaps()? {
             return Ok(Progress::Idle);
         }
         self.forget_ended_calls();
@@ -96,6 +111,7 @@ impl Indexer {
             confirmed: confirmed.clone(),
             finalized: finalized.clone(),
             recent: self.recent.clone(),
+            gaps: self.gaps.clone(),
             hints: self.index.snapshot(),
             shared: self.shared.clone(),
         })))
@@ -127,7 +143,8 @@ impl Indexer {
                     self.retreat();
                     continue;
                 }
-                None if height < first && height <= last_final => {
+                None if height <= last_final => {
+                    self.gaps.insert(height.0..=height.0);
                     (self.top, self.settled, self.open_calls_known) = (height, height, false);
                     self.recent = Recent::default();
                     continue;
@@ -139,9 +156,44 @@ impl Indexer {
             if height <= last_final {
                 self.settle(height);
             }
-            self.index.maintain(self.settled, self.shared.blocks.oldest())?;
+            self.maintain()?;
         }
         Ok((self.top > self.settled && !self.may_lead_to(tip)).then_some(Progress::Idle))
+    }
+
+    /// Indexes some of the missing blocks that are here by now, and says whether there were any.
+    fn close_gaps(&mut self) -> Result<bool, HistoryError> {
+        let (blocks, oldest) = (self.shared.blocks.clone(), self.shared.blocks.oldest());
+        let from = if self.next_probe < oldest { self.settled } else { self.next_probe };
+        let missing = self.gaps.downward(from).take_while(|&height| height >= oldest);
+        let missing: Vec<_> = missing.take(GAP_PROBES).collect();
+        let (mut records, mut is_last) = (0, missing.len() < GAP_PROBES);
+        for height in missing {
+            if records >= GAP_RECORDS {
+                is_last = false;
+                break;
+            }
+            self.next_probe = Height(height.0 - 1);
+            if blocks.holds(height)
+                && let Some(block) = blocks.summary(height)?
+            {
+                records += block.outcome.receipts.len() + GAP_RECORDS / BLOCKS_PER_CALL;
+                self.gaps.remove(height);
+                self.index.add_block(height, keys(&block.outcome));
+                self.maintain()?;
+            }
+        }
+        if is_last {
+            self.next_probe = Height::ZERO;
+        }
+        self.is_closing_gaps = records > 0;
+        Ok(records > 0)
+    }
+
+    fn maintain(&mut self) -> Result<(), HistoryError> {
+        let oldest = self.shared.blocks.oldest();
+        self.gaps.insert(1..=self.settled.0.min(oldest.0 - 1));
+        Ok(self.index.maintain(self.settled, &self.gaps, oldest)?)
     }
 
     fn may_lead_to(&self, tip: BlockRef) -> bool {
@@ -162,6 +214,7 @@ impl Indexer {
     fn push(&mut self, block: Summary) {
         let summary = summarize(&block);
         self.top = summary.height;
+        self.gaps.remove(self.top);
         self.index.add_block(self.top, keys(&block.outcome));
         if self.open_calls_known {
             let mut open = self.shared.open_calls.write();

@@ -6,6 +6,7 @@
 //! any of this, and the index is rebuilt from the block log if it is lost or damaged.
 
 mod cache;
+mod gaps;
 mod index;
 mod indexer;
 mod pins;
@@ -38,6 +39,8 @@ pub(crate) enum HistoryError {
     Log(#[from] LogError),
     #[error(transparent)]
     State(#[from] Fault),
+    #[error("this node is fetching block {0} from its peers: try again, or use another node")]
+    Fetching(Height),
 }
 
 impl HistoryError {
@@ -53,7 +56,9 @@ pub(crate) trait Blocks: Send + Sync {
     fn heights(&self) -> RangeInclusive<Height>;
     /// No block below this height is kept.
     fn oldest(&self) -> Height;
-    /// A block in that stretch, or a final one from before it.
+    /// Whether a block is likely to be here, without reading it.
+    fn holds(&self, height: Height) -> bool;
+    /// A block in that stretch, or a final one from before it, if it is here and sound.
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError>;
 }
 
@@ -68,6 +73,11 @@ impl Blocks for BlockLog {
 
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
         BlockLog::summary(self, height)
+            .or_else(|it| if it.is_damage() { Ok(None) } else { Err(it) })
+    }
+
+    fn holds(&self, height: Height) -> bool {
+        BlockLog::holds(self, height)
     }
 }
 
@@ -141,6 +151,9 @@ impl History {
                 Progress::Behind => continue,
                 Progress::Reached(snapshot) => drop(self.latest.send_replace(Some(snapshot))),
                 Progress::Idle => {}
+            }
+            if indexer.is_closing_gaps {
+                continue;
             }
             tokio::select! {
                 () = &mut spoiled => return Ok(Ending::Spoiled),

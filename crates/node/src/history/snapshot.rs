@@ -14,6 +14,7 @@ use marrowgate_types::{Address, Height, Nonce, TxId};
 use parking_lot::RwLock;
 
 use super::cache::BlockCache;
+use super::gaps::Gaps;
 use super::index::{Hints, Key, Place};
 use super::indexer::nonces_used;
 use super::recent::Recent;
@@ -54,6 +55,7 @@ pub(crate) struct Snapshot {
     pub(crate) confirmed: Tip,
     pub(crate) finalized: Tip,
     pub(super) recent: Recent,
+    pub(super) gaps: Gaps,
     pub(super) hints: Hints,
     pub(super) shared: Arc<Shared>,
 }
@@ -79,6 +81,11 @@ impl Snapshot {
         height <= self.height(Level::Final)
     }
 
+    /// The first block from which the index lacks none.
+    pub(crate) fn first_height(&self) -> Height {
+        self.gaps.end().max(self.shared.blocks.oldest())
+    }
+
     /// A block that is not final yet or has just become so, without reading the disk.
     pub(crate) fn recent(&self, height: Height) -> Option<BlockSummary> {
         self.recent.get(height)
@@ -96,6 +103,11 @@ impl Snapshot {
         // The log may have switched forks since this snapshot was taken.
         let is_ours = |block: &Summary| hash.is_none_or(|hash| hash == block.reference.hash);
         let block = self.shared.blocks.summary(height)?.filter(is_ours).map(Arc::new);
+        // To pass over a block that has been damaged would deny what it did.
+        let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height);
+        if block.is_none() && self.is_final(height) && is_kept() {
+            return Err(HistoryError::Fetching(height));
+        }
         Ok(block.inspect(|block| self.shared.cache.insert((height, hash), block.clone())))
     }
 
@@ -153,16 +165,21 @@ impl Snapshot {
         key: Key,
         is_it: impl Fn(&Receipt) -> bool,
     ) -> Result<Option<(Receipt, Height)>> {
+        // A gap is closed out of order. Only a receipt that ends a transaction is sure to be its last.
+        let mut open = None;
         for place in self.hints.find(key) {
             let Place { height, ordinal } = place?;
             if let Some(block) = self.block(height)?
                 && let Some(receipt) = block.outcome.receipts.get(ordinal)
                 && is_it(receipt)
             {
-                return Ok(Some((receipt.clone(), height)));
+                if receipt.ended() {
+                    return Ok(Some((receipt.clone(), height)));
+                }
+                open.get_or_insert_with(|| (receipt.clone(), height));
             }
         }
-        Ok(None)
+        Ok(open)
     }
 
     /// The first, so that later copies move neither its height nor its finality.

@@ -36,6 +36,10 @@ impl Blocks for Log {
         blocks.keys().next().copied().unwrap_or(Height(*first))
     }
 
+    fn holds(&self, height: Height) -> bool {
+        self.0.lock().0.contains_key(&height)
+    }
+
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
         Ok(self.0.lock().0.get(&height).cloned())
     }
@@ -325,4 +329,30 @@ fn damage_to_the_index_is_reported_and_cured_by_rebuilding() {
     Index::discard(&world.disk).unwrap();
     let found = world.snapshot().unwrap().find(world.sent[0].id()).unwrap();
     assert!(matches!(found, Found::Ended { height: Height(1), .. }));
+}
+
+#[test]
+fn a_block_that_cannot_be_read_is_a_gap_until_it_is_mended() {
+    let mut world = World::new(0);
+    let (paid, to) = (Action::Transfer { to: FAUCET, amount: Amount(1) }, Height(2));
+    let paid = world.sign(Nonce(1), paid);
+    world.block(std::slice::from_ref(&paid));
+    (0..1_100).for_each(|_| world.block(&[]));
+    world.last_final = world.chain.len() - 1;
+    let damage = |world: &World| world.log.0.lock().0.remove(&to).unwrap();
+    let block = damage(&world);
+    world.log.0.lock().1 = 3;
+    for _restart in 0..2 {
+        world.indexer = None;
+        let snapshot = world.snapshot().unwrap();
+        assert_eq!(snapshot.first_height(), to.next());
+        assert_eq!(snapshot.find(paid.id()).unwrap(), Found::Nothing);
+    }
+    world.log.0.lock().0.insert(to, block);
+    let snapshot = world.snapshot().unwrap();
+    assert_eq!(snapshot.first_height(), Height(1));
+    damage(&world);
+    assert!(
+        matches!(snapshot.find(paid.id()), Err(HistoryError::Fetching(height)) if height == to)
+    );
 }

@@ -32,7 +32,9 @@ pub(super) async fn status(api: App) -> Reply {
         final_height: r#final.map_or(view.finalized.block.height, |block| block.height),
         confirmed,
         r#final,
-        first_height: *api.node.blocks().heights().start(),
+        first_height: snapshot
+            .as_ref()
+            .map_or_else(|| *api.node.blocks().heights().start(), |it| it.first_height()),
         peers: view.peers.len() as u64,
         pending: view.counters.pool_transactions,
     }))

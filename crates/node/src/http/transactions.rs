@@ -99,7 +99,7 @@ fn outcome(snapshot: &Snapshot, id: TxId, pooled: bool) -> Reply<Option<Outcome>
 }
 
 fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
-    let first = *api.node.blocks().heights().start();
+    let first = snapshot.first_height();
     let unknown =
         format!("{subject} is unknown at this node, whose history begins at block {first}");
     Ok(json(&match found {

@@ -1,148 +1,141 @@
 //! The block log's index: where each confirmed block is, by height.
 //!
-//! A *run* is a file of fixed-size entries for consecutive heights, named by the first. There is
-//! one run unless state sync has skipped blocks. The index is synced before each checkpoint, and
-//! recovery rebuilds whatever lies above the checkpoint from the log itself.
+//! It lives in memory, and follows from the log's marks alone, so no damage to anything else can make
+//! a node forget a block that it holds. Every entry up to the final height is of a final block. Heights
+//! are missing where a state sync skipped them or damage took them.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_disk::File;
-use marrowgate_types::{BlockRef, Hash, Height, Timestamp, encode};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Timestamp};
 
-use crate::LogError;
-use crate::segments::{Location, Numbered};
-
-const CHECK_BYTES: usize = 8;
-const ENTRY_BYTES: u64 = 128 + CHECK_BYTES as u64;
+use crate::segments::Location;
 
 /// One confirmed block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub(crate) block: BlockRef,
+    pub(super) parent: BlockHash,
     pub(crate) time: Timestamp,
     /// The record of the block itself.
     pub(crate) body: Location,
     /// The record of its confirmation.
-    pub(crate) confirmation: Location,
+    pub(super) confirmation: Location,
+    /// The record of its final certificate, unless it has none or only a descendant has.
+    #[borsh(skip)]
+    pub(super) finality: Option<Location>,
 }
 
 impl Entry {
-    fn to_bytes(self) -> Vec<u8> {
-        let bytes = encode(&self);
-        [&bytes[..], &Hash::of(&bytes).0[..CHECK_BYTES]].concat()
-    }
-
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let entry = Self::deserialize(&mut &bytes[..]).ok()?;
-        (entry.to_bytes() == bytes).then_some(entry)
+    pub(super) fn new(
+        block: &Block,
+        reference: BlockRef,
+        body: Location,
+        confirmation: Location,
+    ) -> Self {
+        let Block { parent, time, .. } = *block;
+        Self { block: reference, parent, time, body, confirmation, finality: None }
     }
 }
 
-#[derive(Debug)]
-struct Run {
-    file: Arc<dyn File>,
-    len: u64,
-}
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Index {
-    files: Numbered,
-    /// By first height.
-    runs: BTreeMap<u64, Run>,
+    entries: BTreeMap<Height, Entry>,
+    finalized: Height,
+    /// The confirmed block. Final entries lie above it only while a node that lost its state
+    /// catches up.
+    head: Height,
+    /// The last height up to `head` that has no entry.
+    gap: Height,
 }
 
 impl Index {
-    pub(super) fn open(files: Numbered) -> Result<Self, LogError> {
-        let mut index = Self { files, runs: BTreeMap::new() };
-        for first in index.files.list()? {
-            index.open_run(first)?;
-        }
-        Ok(index)
-    }
-
-    fn open_run(&mut self, first: u64) -> Result<(), LogError> {
-        let name = self.files.name(first);
-        let open = || {
-            let file = self.files.disk.open(&name)?;
-            let len = file.size()? / ENTRY_BYTES;
-            file.truncate(len * ENTRY_BYTES)?;
-            Ok(Run { file, len })
-        };
-        self.runs.insert(first, open().map_err(LogError::io(&name))?);
-        Ok(())
-    }
-
-    /// The heights of the last run.
     pub(super) fn heights(&self) -> RangeInclusive<Height> {
-        let (first, len) = self.runs.last_key_value().map_or((1, 0), |(&at, run)| (at, run.len));
-        Height(first)..=Height((first + len).saturating_sub(1))
+        self.gap.next()..=self.head
     }
 
-    /// The first height of the first run.
     pub(super) fn oldest(&self) -> Height {
-        Height(self.runs.keys().next().copied().unwrap_or(1))
+        self.entries.keys().next().map_or(self.head.next(), |&first| first.min(self.head.next()))
     }
 
-    pub(super) fn get(&self, height: Height) -> Result<Option<Entry>, LogError> {
-        let run = self.runs.range(..=height.0).next_back();
-        let Some((&first, run)) = run.filter(|(first, run)| height.0 - *first < run.len) else {
-            return Ok(None);
+    pub(super) fn finalized(&self) -> Height {
+        self.finalized
+    }
+
+    pub(super) fn get(&self, height: Height) -> Option<Entry> {
+        self.entries.get(&height).copied()
+    }
+
+    /// The entries from the highest down.
+    pub(super) fn downward(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().rev()
+    }
+
+    /// Makes `entry` the head, in place of any other branch.
+    pub(super) fn confirm(&mut self, mut entry: Entry) {
+        let height = entry.block.height;
+        match self.get(height).filter(|known| known.block == entry.block) {
+            Some(known) => entry.finality = known.finality,
+            None => self.forget_above(height),
+        }
+        self.entries.insert(height, entry);
+        // A fork switch stays within the unbroken range.
+        let unbroken = (self.gap.next()..=self.head.next()).contains(&height);
+        self.head = height;
+        if !unbroken {
+            self.find_gap();
+        }
+    }
+
+    /// Makes `block` final. Lower entries that it cannot be traced to may be of another branch.
+    pub(super) fn finalize(&mut self, block: BlockRef, certificate: Option<Location>) {
+        let Some(entry) = self.entries.get_mut(&block.height).filter(|it| it.block == block) else {
+            return;
         };
-        let mut bytes = [0; ENTRY_BYTES as usize];
-        let offset = (height.0 - first) * ENTRY_BYTES;
-        run.file.read_at(offset, &mut bytes).map_err(LogError::io(self.files.prefix))?;
-        let entry = Entry::from_bytes(&bytes).filter(|entry| entry.block.height == height);
-        entry.map(Some).ok_or(LogError::DamagedIndex(height))
-    }
-
-    /// Makes `entry` the last, in place of any at its height or above.
-    pub(super) fn put(&mut self, entry: Entry) -> Result<(), LogError> {
-        self.continue_at(entry.block.height)?;
-        let run = self.runs.values_mut().next_back().expect("`continue_at` leaves a run");
-        run.file.append(&entry.to_bytes()).map_err(LogError::io(self.files.prefix))?;
-        run.len += 1;
-        Ok(())
-    }
-
-    /// Durably removes the entries from `next` up, and leaves a last run that ends just below it.
-    pub(super) fn continue_at(&mut self, next: Height) -> Result<(), LogError> {
-        for &first in self.runs.split_off(&(next.0 + 1)).keys().rev() {
-            self.files.remove(first)?;
-        }
-        match self.runs.iter_mut().next_back() {
-            Some((&first, run)) if first + run.len == next.0 => Ok(()),
-            Some((&first, run)) if first + run.len > next.0 => {
-                run.len = next.0 - first;
-                let cut = run.file.truncate(run.len * ENTRY_BYTES).and_then(|()| run.file.sync());
-                cut.map_err(LogError::io(self.files.prefix))
+        entry.finality = certificate.or(entry.finality);
+        if block.height > self.finalized {
+            let mut next = block.hash;
+            let pending = self.entries.range(self.finalized.next()..=block.height).rev();
+            let mut untraced = pending
+                .skip_while(|(_, it)| it.block.hash == std::mem::replace(&mut next, it.parent));
+            if let Some((&last, _)) = untraced.next() {
+                self.forget_up_to(last);
             }
-            _ => self.open_run(next.0),
+            self.finalized = block.height;
         }
     }
 
-    /// The file that entries are being added to, to be synced without holding the index.
-    pub(super) fn last_file(&self) -> Option<Arc<dyn File>> {
-        self.runs.last_key_value().map(|(_, run)| run.file.clone())
+    /// Makes `head` the confirmed block, and keeps only the final blocks and the branch up to it.
+    pub(super) fn continue_after(&mut self, head: Height) {
+        self.forget_above(head);
+        self.head = head;
+        self.find_gap();
     }
 
-    /// Removes the entries below `keep`, which must be in the last run.
-    pub(super) fn drop_below(&mut self, keep: Height) -> Result<(), LogError> {
-        let Some((&first, run)) = self.runs.last_key_value() else { return Ok(()) };
-        if keep.0 > first {
-            let skipped = keep.0 - first;
-            let mut rest = vec![0; ((run.len - skipped) * ENTRY_BYTES) as usize];
-            let name = self.files.name(keep.0);
-            let read = run.file.read_at(skipped * ENTRY_BYTES, &mut rest);
-            read.and_then(|()| self.files.disk.replace(&name, &rest))
-                .map_err(LogError::io(&name))?;
-            self.open_run(keep.0)?;
+    /// Forgets the entries above `height` that are not final.
+    pub(super) fn forget_above(&mut self, height: Height) {
+        self.entries.split_off(&height.max(self.finalized).next());
+    }
+
+    /// Forgets the entries up to `height` that are not final.
+    pub(super) fn forget_up_to(&mut self, height: Height) {
+        if height > self.finalized {
+            self.entries.extract_if(self.finalized.next()..=height, |_, _| true).for_each(drop);
+            self.find_gap();
         }
-        while let Some(run) = self.runs.first_entry().filter(|run| *run.key() < keep.0) {
-            self.files.remove(run.remove_entry().0)?;
-        }
-        Ok(())
+    }
+
+    /// Forgets the blocks whose bodies lie before `segment`.
+    pub(super) fn forget_before(&mut self, segment: u64, up_to: Height) {
+        let gone = self.entries.extract_if(..=up_to, |_, entry| entry.body.segment < segment);
+        let last = gone.map(|(height, _)| height).filter(|&height| height <= self.head).last();
+        self.gap = self.gap.max(last.unwrap_or_default());
+    }
+
+    fn find_gap(&mut self) {
+        let held = self.entries.range(..=self.head).rev().map(|(height, _)| height.0);
+        let unbroken = held.zip((1..=self.head.0).rev()).take_while(|(held, next)| held == next);
+        self.gap = Height(self.head.0 - unbroken.count() as u64);
     }
 }

@@ -6,10 +6,14 @@
 //!
 //! A block's body comes after its parent's, so the segments from a block's body onward hold all
 //! that descends from it.
+//!
+//! The log is a window of recent blocks. What is older is kept behind it, by the archive.
 
 mod index;
+mod listing;
 mod write;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,11 +21,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, DiskError, Format, Position};
 use marrowgate_ledger::Outcome;
-use marrowgate_types::{Block, BlockRef, Certificate, Height, Timestamp, Transaction};
+use marrowgate_types::{Block, BlockRef, Certificate, Hash, Height, Round, Timestamp, Transaction};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::index::Entry;
 use self::index::Index;
+use self::listing::{Listing, Mark};
 use self::write::Writer;
 use crate::segments::{Location, Numbered, Segments};
 use crate::{Header, HeldBatch};
@@ -44,7 +49,7 @@ impl LogError {
     }
 
     /// Whether the disk works but holds something other than what was written.
-    pub(crate) fn is_damage(&self) -> bool {
+    pub fn is_damage(&self) -> bool {
         !matches!(self, Self::Disk(DiskError::Io { .. } | DiskError::Version { .. }))
     }
 }
@@ -96,21 +101,21 @@ pub struct Summary {
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Body {
-    pub(crate) block: Arc<Block>,
+struct Body {
+    block: Arc<Block>,
     /// In the same segment.
     batches: Vec<Position>,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Confirmation {
-    pub(crate) block: BlockRef,
-    pub(crate) certificate: Option<Arc<Certificate>>,
-    pub(crate) body: Location,
+struct Confirmation {
+    block: BlockRef,
+    certificate: Option<Arc<Certificate>>,
+    body: Location,
     /// The pieces of the encoded outcome, in the same segment.
     outcome: Vec<Position>,
-    /// The last final certificate before this record, which is usually the parent's.
-    last_final: Option<Location>,
+    /// Disk format 1 named the last final certificate here.
+    unused: Option<Location>,
 }
 
 /// A record is one of these bytes, then its content.
@@ -122,12 +127,24 @@ mod tag {
     pub(super) const FINAL: u8 = 4;
 }
 
-/// The records that recovery needs.
-#[derive(Debug)]
-pub(crate) enum Found {
-    Body(Arc<Block>),
-    Confirmation(Confirmation),
-    Final(Arc<Certificate>),
+/// What one complete file of the log holds.
+#[derive(Debug, Clone, Copy, Default)]
+struct Extent {
+    bytes: u64,
+    /// The highest confirmed block with a record in it.
+    top: Height,
+}
+
+impl Extent {
+    fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
+        files.entry(segment).or_default().bytes = listing.bytes;
+        for mark in &listing.marks {
+            let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
+            for segment in [body.segment, segment] {
+                files.entry(segment).and_modify(|it| it.top = it.top.max(block.height));
+            }
+        }
+    }
 }
 
 /// The block log. Reading blocks, so do it off the replica's thread.
@@ -137,20 +154,48 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     segments: Segments,
-    index: RwLock<Index>,
+    listings: Numbered,
+    /// Taken before the other locks, and held throughout a change of file.
+    files: Mutex<BTreeMap<u64, Extent>>,
     writer: Mutex<Writer>,
+    index: RwLock<Index>,
     /// The outcome of the last confirmation written. Clients wait for it to be indexed.
     newest: Mutex<Option<(Location, Arc<Outcome>)>>,
 }
 
 impl BlockLog {
-    /// Opens the log. New records go to segment `at_least` or a later one.
-    pub(crate) fn open(disk: &Arc<dyn Disk>, at_least: u64) -> Result<Self, LogError> {
-        let files = |prefix| Numbered { disk: disk.clone(), prefix };
-        let segments = Segments { files: files("blocks-"), format: FORMAT };
-        let index = RwLock::new(Index::open(files("index-"))?);
+    /// Opens the log, and lists the bodies that are later than its last final block. New records
+    /// go to segment `at_least` or a later one.
+    pub(crate) fn open(
+        disk: &Arc<dyn Disk>,
+        at_least: u64,
+    ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
+        let named = |prefix| Numbered { disk: disk.clone(), prefix };
+        let (segments, listings) =
+            (Segments { files: named("blocks-"), format: FORMAT }, named("index-"));
+        let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
+        for segment in segments.files.list()? {
+            let listing = Listing::of(&segments, &listings, segment)?;
+            Extent::note(&mut files, segment, &listing);
+            for mark in listing.marks {
+                match mark {
+                    Mark::Body(at, round) => bodies.push((at, round)),
+                    Mark::Confirmed(entry) if files.contains_key(&entry.body.segment) => {
+                        index.confirm(entry);
+                    }
+                    Mark::Confirmed(_) => {}
+                    Mark::Final(at, block) => {
+                        index.finalize(block, Some(at));
+                        bodies.retain(|&(_, round)| round > block.round);
+                    }
+                }
+            }
+        }
+        let mut orphans = listings.list()?.into_iter().filter(|it| !files.contains_key(it));
+        orphans.try_for_each(|orphan| listings.remove(orphan))?;
         let writer = Mutex::new(Writer::new(segments.resume(at_least)?));
-        Ok(Self(Arc::new(Shared { segments, index, writer, newest: Mutex::default() })))
+        let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
+        Ok((Self(Arc::new(Shared { segments, listings, files, writer, index, newest })), bodies))
     }
 
     /// The unbroken range of heights that ends at the last confirmed block. It never holds 0, and
@@ -165,7 +210,24 @@ impl BlockLog {
         self.0.index.read().oldest()
     }
 
-    /// The confirmed block at `height` and its time, for the cost of one small read.
+    /// Whether the log has a confirmed block at `height`, which may yet turn out to be damaged.
+    pub fn holds(&self, height: Height) -> bool {
+        self.0.index.read().get(height).is_some()
+    }
+
+    /// The last block that the log itself shows to be final.
+    pub(crate) fn finalized(&self) -> Height {
+        self.0.index.read().finalized()
+    }
+
+    /// The latest final block whose state has one of these roots.
+    pub(crate) fn final_with_root(&self, roots: &[Hash]) -> Option<Entry> {
+        let index = self.0.index.read();
+        let is_it = |it: &&Entry| it.finality.is_some() && roots.contains(&it.block.state_root);
+        index.downward().find(is_it).copied()
+    }
+
+    /// The confirmed block at `height` and its time.
     pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, LogError> {
         Ok(self.entry(height)?.map(|entry| (entry.block, entry.time)))
     }
@@ -186,13 +248,12 @@ impl BlockLog {
 
     pub(crate) fn header(&self, height: Height) -> Result<Option<Header>, LogError> {
         self.with_entry(height, |entry| {
-            let certificate = self.best_certificate(self.read(entry.confirmation)?);
-            Ok(Header { block: self.read::<Body>(entry.body)?.block, certificate })
+            Ok(Header { block: self.body(entry.body)?, certificate: self.certificate(entry)? })
         })
     }
 
     pub(crate) fn entry(&self, height: Height) -> Result<Option<Entry>, LogError> {
-        self.0.index.read().get(height)
+        Ok(self.0.index.read().get(height))
     }
 
     fn with_entry<T>(
@@ -207,14 +268,25 @@ impl BlockLog {
         }
     }
 
-    /// A block's final certificate comes after its confirmation, so its child's record leads to it.
-    fn best_certificate(&self, confirmation: Confirmation) -> Option<Arc<Certificate>> {
-        let later = || {
-            let child = self.entry(confirmation.block.height.next()).ok()??;
-            let at = self.read::<Confirmation>(child.confirmation).ok()?.last_final?;
-            self.read::<Arc<Certificate>>(at).ok().filter(|it| it.block == confirmation.block)
-        };
-        later().or(confirmation.certificate)
+    /// The block's own final certificate, if it has one that can be read.
+    pub(crate) fn final_certificate(
+        &self,
+        entry: Entry,
+    ) -> Result<Option<Arc<Certificate>>, LogError> {
+        entry.finality.map_or(Ok(None), |at| intact(self.read(at)))
+    }
+
+    /// The best certificate that the block itself has.
+    pub(crate) fn certificate(&self, entry: Entry) -> Result<Option<Arc<Certificate>>, LogError> {
+        match self.final_certificate(entry)? {
+            None => Ok(self.read::<Confirmation>(entry.confirmation)?.certificate),
+            found => Ok(found),
+        }
+    }
+
+    /// The block whose body is at `body`, without its batches.
+    pub(crate) fn body(&self, body: Location) -> Result<Arc<Block>, LogError> {
+        Ok(self.read::<Body>(body)?.block)
     }
 
     fn summarise(&self, entry: Entry) -> Result<Summary, LogError> {
@@ -224,8 +296,8 @@ impl BlockLog {
             Some((_, outcome)) => outcome,
             None => Arc::new(self.read_outcome(entry.confirmation, &confirmation.outcome)?),
         };
-        let block = self.read::<Body>(entry.body)?.block;
-        let certificate = self.best_certificate(confirmation);
+        let block = self.body(entry.body)?;
+        let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
         Ok(Summary { reference: entry.block, block, outcome, certificate })
     }
 
@@ -265,29 +337,5 @@ impl BlockLog {
         Ok(positions.into_iter().filter_map(move |position| {
             Some(segment.read::<(u8, HeldBatch)>(*batches.get(usize::from(position))?).ok()?.1)
         }))
-    }
-
-    /// Visits, in order, what recovery needs of the segments from `first` onward.
-    pub(crate) fn scan(
-        &self,
-        first: u64,
-        mut visit: impl FnMut(Location, Found),
-    ) -> Result<(), LogError> {
-        for segment in self.0.segments.files.list()?.into_iter().filter(|&each| each >= first) {
-            self.0.segments.scan_trusted(segment, |at, record| {
-                let found = match record.split_first() {
-                    Some((&tag::BODY, content)) => {
-                        borsh::from_slice(content).map(|body: Body| Found::Body(body.block))
-                    }
-                    Some((&tag::CONFIRMATION, content)) => {
-                        borsh::from_slice(content).map(Found::Confirmation)
-                    }
-                    Some((&tag::FINAL, content)) => borsh::from_slice(content).map(Found::Final),
-                    _ => return,
-                };
-                found.into_iter().for_each(|found| visit(at, found));
-            })?;
-        }
-        Ok(())
     }
 }

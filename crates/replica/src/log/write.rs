@@ -1,30 +1,30 @@
-//! Writing the block log. Only jobs and recovery do it.
+//! Writing the block log, and deleting its old files. Only jobs and recovery do it.
+//!
+//! A file ends at each checkpoint. Creating the next, listing the last and deleting old ones all
+//! happen outside the writer's lock, so a block never waits for them.
 
 use std::sync::Arc;
 
-use marrowgate_types::{Block, Certificate, Height, encode};
+use marrowgate_types::{Block, BlockRef, Certificate, Height, encode};
 
-use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, intact, tag};
+use super::listing::{Listing, Mark};
+use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
 use crate::HeldBatch;
 use crate::segments::{Appender, Location};
 
-/// A segment ends at this size or this many blocks. It is the unit in which old blocks are deleted,
-/// and a restart reads the whole of the one that holds the last checkpoint's block.
-const SEGMENT_BYTES: u64 = 64 << 20;
-const SEGMENT_BLOCKS: u64 = 256;
 /// An outcome has no small bound, so it is written in pieces.
 const OUTCOME_PIECE_BYTES: usize = 16 << 20;
 
 #[derive(Debug)]
 pub(super) struct Writer {
     appender: Appender,
-    blocks_in_segment: u64,
-    last_final: Option<Location>,
+    /// Those of the file that is being written.
+    marks: Vec<Mark>,
 }
 
 impl Writer {
     pub(super) fn new(appender: Appender) -> Self {
-        Self { appender, blocks_in_segment: 0, last_final: None }
+        Self { appender, marks: Vec::new() }
     }
 }
 
@@ -37,68 +37,81 @@ impl BlockLog {
         batches: &[HeldBatch],
         sync: bool,
     ) -> Result<Location, LogError> {
-        let Writer { appender, blocks_in_segment, .. } = &mut *self.0.writer.lock();
-        if appender.end().position.offset >= SEGMENT_BYTES || *blocks_in_segment >= SEGMENT_BLOCKS {
-            appender.roll()?;
-            *blocks_in_segment = 0;
-        }
-        *blocks_in_segment += 1;
+        let Writer { appender, marks } = &mut *self.0.writer.lock();
         let batches =
             batches.iter().map(|batch| Ok(appender.append(&(tag::BATCH, batch))?.position));
-        let batches = batches.collect::<Result<_, LogError>>()?;
+        let (round, batches) = (block.round, batches.collect::<Result<_, LogError>>()?);
         let body = appender.append(&(tag::BODY, Body { block, batches }))?;
         if sync { appender.sync() } else { appender.flush() }?;
+        marks.push(Mark::Body(body, round));
         Ok(body)
     }
 
-    /// Makes `block` the last confirmed one, in place of any at its height or above.
+    /// Makes `block` the last confirmed one, in place of any other branch.
     pub(crate) fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
         let encoded = encode(&block.outcome);
-        let Writer { appender, last_final, .. } = &mut *self.0.writer.lock();
+        let Writer { appender, marks } = &mut *self.0.writer.lock();
         let pieces = encoded.chunks(OUTCOME_PIECE_BYTES);
         let outcome = pieces.map(|piece| Ok(appender.append(&(tag::OUTCOME, piece))?.position));
         let outcome = outcome.collect::<Result<_, LogError>>()?;
-        let (certificate, last_final) = (block.certificate.clone(), *last_final);
-        let record =
-            Confirmation { block: block.reference, certificate, body, outcome, last_final };
+        let (reference, certificate) = (block.reference, block.certificate.clone());
+        let record = Confirmation { block: reference, certificate, body, outcome, unused: None };
         let confirmation = appender.append(&(tag::CONFIRMATION, record))?;
         appender.flush()?;
         let _freed_outside_the_lock =
             self.0.newest.lock().replace((confirmation, block.outcome.clone()));
-        self.index(Entry { block: block.reference, time: block.block.time, body, confirmation })
-    }
-
-    /// Points the index at a confirmation that the log holds.
-    pub(crate) fn index(&self, entry: Entry) -> Result<(), LogError> {
-        self.0.index.write().put(entry)
+        let entry = Entry::new(&block.block, reference, body, confirmation);
+        marks.push(Mark::Confirmed(entry));
+        self.0.index.write().confirm(entry);
+        Ok(())
     }
 
     /// Durably records that a confirmed block is final.
     pub(crate) fn finalize(&self, certificate: &Certificate) -> Result<(), LogError> {
-        let Writer { appender, last_final, .. } = &mut *self.0.writer.lock();
-        *last_final = Some(appender.append(&(tag::FINAL, certificate))?);
-        appender.sync()
+        let Writer { appender, marks } = &mut *self.0.writer.lock();
+        let at = appender.append(&(tag::FINAL, certificate))?;
+        appender.sync()?;
+        marks.push(Mark::Final(at, certificate.block));
+        self.0.index.write().finalize(certificate.block, Some(at));
+        Ok(())
     }
 
-    /// Makes the log and its index durable, as a checkpoint needs.
-    pub(crate) fn sync(&self) -> Result<(), LogError> {
-        self.0.writer.lock().appender.sync()?;
-        let index = self.0.index.read().last_file();
-        index.map_or(Ok(()), |file| file.sync()).map_err(LogError::io("the block log's index"))
+    /// Makes the log durable, as a checkpoint needs, and begins its next file.
+    pub(crate) fn roll(&self) -> Result<(), LogError> {
+        let mut files = self.0.files.lock();
+        let (end, is_empty) = {
+            let writer = self.0.writer.lock();
+            (writer.appender.end(), writer.marks.is_empty())
+        };
+        if is_empty {
+            return Ok(());
+        }
+        let next = self.0.segments.begin(end.segment + 1)?;
+        let listing = {
+            let mut writer = self.0.writer.lock();
+            writer.appender.sync()?;
+            let Writer { appender, marks } = std::mem::replace(&mut *writer, Writer::new(next));
+            Listing { bytes: appender.end().position.offset, marks }
+        };
+        Extent::note(&mut files, end.segment, &listing);
+        listing.save(&self.0.listings, end.segment)
     }
 
-    /// Forgets the confirmed blocks above `last`, and expects the one after it next.
-    pub(crate) fn continue_after(&self, last: Height) -> Result<(), LogError> {
-        self.0.index.write().continue_at(last.next())
+    /// Expects the child of `head` next. `finalized` is the last final block below it.
+    pub(crate) fn continue_after(&self, finalized: BlockRef, head: Height) {
+        let mut index = self.0.index.write();
+        index.finalize(finalized, None);
+        index.forget_up_to(finalized.height);
+        index.continue_after(head);
     }
 
     /// Keeps the blocks up to `finalized`, and expects the one after `last` next.
     pub(crate) fn skip(&self, finalized: Height, last: Height) -> Result<(), LogError> {
-        if finalized < *self.heights().end() {
-            self.continue_after(finalized)?;
-        }
-        self.sync()?;
-        self.continue_after(last)
+        self.roll()?;
+        let mut index = self.0.index.write();
+        index.forget_above(finalized);
+        index.continue_after(last);
+        Ok(())
     }
 
     /// The segment that is being written.
@@ -108,16 +121,19 @@ impl BlockLog {
 
     /// Deletes the segments before `needed` that hold nothing of the blocks from `keep` up.
     pub(crate) fn drop_below(&self, keep: Height, needed: u64) -> Result<(), LogError> {
-        if !self.heights().contains(&keep) {
-            return Ok(());
+        let old: Vec<u64> = {
+            let mut files = self.0.files.lock();
+            let old = files.range(..needed).take_while(|(_, extent)| extent.top < keep);
+            let old: Vec<_> = old.map(|(&segment, _)| segment).collect();
+            old.iter().for_each(|segment| _ = files.remove(segment));
+            old
+        };
+        if let Some(last) = old.last() {
+            self.0.index.write().forget_before(last + 1, keep);
         }
-        let Some(entry) = intact(self.entry(keep))?.flatten() else { return Ok(()) };
-        let files = &self.0.segments.files;
-        let mut old = files.list()?;
-        old.retain(|&segment| segment < entry.body.segment.min(needed));
-        if !old.is_empty() {
-            self.0.index.write().drop_below(keep)?;
-        }
-        old.into_iter().try_for_each(|segment| files.remove(segment))
+        old.into_iter().try_for_each(|segment| {
+            self.0.segments.files.remove(segment)?;
+            self.0.listings.remove(segment)
+        })
     }
 }

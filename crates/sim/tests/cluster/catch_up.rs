@@ -140,7 +140,8 @@ fn blocks_that_every_peer_has_deleted_are_skipped_by_a_state_sync() {
     let log = net.replica(0).block_log();
     assert!(log.heights().start().0 > 256 && log.block(Height(100)).unwrap().is_none());
     assert!(log.heights().contains(&Height(net.confirmed_height(0) - 19)));
-    assert!(net.files(0, "blocks-").len() <= 2);
+    assert!(log.heights().start().0 > net.confirmed_height(0) - 50);
+    assert!(net.files(0, "blocks-").len() <= 50 / 8);
     net.start(3);
     net.until_paid(ALICE, 3);
     assert_eq!(net.view(3).counters.state_syncs, 1);

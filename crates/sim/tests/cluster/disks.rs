@@ -119,7 +119,7 @@ fn a_restart_replays_only_the_blocks_since_the_last_checkpoint() {
     net.run_slots(600);
     let saved = net.view(0).finalized.block;
     net.kill(0);
-    for name in &net.files(0, "blocks-")[..2] {
+    for name in &net.files(0, "blocks-")[..8] {
         net.nodes[0].disk.remove(name).unwrap();
     }
     net.start(0);

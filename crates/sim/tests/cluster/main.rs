@@ -3,6 +3,7 @@
 mod admission;
 mod catch_up;
 mod chain;
+mod damage;
 mod disks;
 mod floods;
 mod followers;

@@ -13,9 +13,10 @@ use marrowgate_types::{ChainId, Height, encode};
 use parking_lot::Mutex;
 
 use super::run::{Entry, Label, Run};
+use crate::history::gaps::Gaps;
 
 const NAME: &str = "catalog";
-const FORMAT: Format = Format { magic: *b"mgic", version: 1 };
+const FORMAT: Format = Format { magic: *b"mgic", version: 2 };
 /// How many runs of one level merge into one of the next.
 const FAN_IN: usize = 8;
 /// Runs of this level hold about a billion entries, and merging them would take too much room.
@@ -27,6 +28,8 @@ struct Listing {
     salt: [u8; 32],
     /// Every block up to this height is final, and its entries are in the runs.
     settled: Height,
+    /// The exceptions.
+    gaps: Gaps,
     labels: Vec<Label>,
 }
 
@@ -42,14 +45,28 @@ pub(super) struct Catalog {
 
 impl Catalog {
     /// Opens the catalog, and returns the height up to which it is complete.
-    pub(super) fn open(disk: Arc<dyn Disk>, chain: ChainId) -> Result<(Self, Height), DiskError> {
-        let listing = load_record(&*disk, NAME, FORMAT)?
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        chain: ChainId,
+    ) -> Result<(Self, Height, Gaps), DiskError> {
+        // Another version's index is made again, as a lost one is.
+        let saved = match load_record(&*disk, NAME, FORMAT) {
+            Err(DiskError::Version { .. }) => None,
+            loaded => loaded?,
+        };
+        let listing = saved
             .and_then(|bytes| borsh::from_slice::<Listing>(&bytes).ok())
             .filter(|listing| listing.chain == chain)
             .unwrap_or_else(|| {
                 let mut salt = [0; 32];
                 getrandom::fill(&mut salt).expect("the operating system has randomness");
-                Listing { chain, salt, settled: Height::ZERO, labels: Vec::new() }
+                Listing {
+                    chain,
+                    salt,
+                    settled: Height::ZERO,
+                    gaps: Gaps::default(),
+                    labels: Vec::new(),
+                }
             });
         for name in disk.list().map_err(DiskError::io(NAME))? {
             if name != NAME && listing.labels.iter().all(|label| label.name() != name) {
@@ -59,8 +76,13 @@ impl Catalog {
         let runs = listing.labels.iter().map(|&label| Run::open(&*disk, label)).try_collect()?;
         let next_number = listing.labels.iter().map(|label| label.number + 1).max().unwrap_or(0);
         let (salt, settled, closing) = (listing.salt, listing.settled, AtomicBool::new(false));
+        let gaps = listing.gaps.clone();
         let (listing, runs) = (Mutex::new(listing), Mutex::new(runs));
-        Ok((Self { disk, salt, listing, runs, next_number: next_number.into(), closing }, settled))
+        Ok((
+            Self { disk, salt, listing, runs, next_number: next_number.into(), closing },
+            settled,
+            gaps,
+        ))
     }
 
     /// Forgets everything, so that the next `open` starts afresh.
@@ -77,12 +99,12 @@ impl Catalog {
     pub(super) fn add(
         &self,
         entries: &[Entry],
-        settled: Height,
+        covered: (Height, Gaps),
         floor: u64,
     ) -> Result<(), DiskError> {
         let write = || self.write(0, entries.iter().copied().map(Ok));
         let run = (!entries.is_empty()).then(write).transpose()?;
-        self.change(Some(settled), |runs| {
+        self.change(Some(covered), |runs| {
             runs.retain(|run| run.label.highest_value >= floor);
             runs.extend(run);
         })
@@ -135,14 +157,15 @@ impl Catalog {
 
     fn change(
         &self,
-        settled: Option<Height>,
+        covered: Option<(Height, Gaps)>,
         edit: impl FnOnce(&mut Vec<Run>),
     ) -> Result<(), DiskError> {
         let mut listing = self.listing.lock();
         let mut runs = self.runs().to_vec();
         edit(&mut runs);
         let labels = runs.iter().map(|run| run.label).collect();
-        let next = Listing { labels, settled: settled.unwrap_or(listing.settled), ..*listing };
+        let (settled, gaps) = covered.unwrap_or_else(|| (listing.settled, listing.gaps.clone()));
+        let next = Listing { labels, settled, gaps, ..*listing };
         save_record(&*self.disk, NAME, FORMAT, &encode(&next))?;
         *self.runs.lock() = runs.into();
         for old in std::mem::replace(&mut *listing, next).labels {

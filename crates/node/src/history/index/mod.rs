@@ -19,6 +19,7 @@ use marrowgate_types::{Address, ChainId, Height, Nonce, TxId};
 
 use self::catalog::Catalog;
 use self::run::{Entry, Run};
+use super::gaps::Gaps;
 
 /// The entries in memory become a run at this many (4 MiB), or after this many blocks, which
 /// bounds what a restart reads again.
@@ -88,12 +89,16 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// Opens the index, and returns the height after which blocks must be added again.
-    pub(super) fn open(disk: Arc<dyn Disk>, chain: ChainId) -> Result<(Self, Height), DiskError> {
-        let (catalog, settled) = Catalog::open(disk, chain)?;
+    /// Opens the index, and returns the height after which blocks must be added again, and the gaps
+    /// below that.
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        chain: ChainId,
+    ) -> Result<(Self, Height, Gaps), DiskError> {
+        let (catalog, settled, gaps) = Catalog::open(disk, chain)?;
         let (catalog, memory, fresh) = (Arc::new(catalog), Arc::default(), Vec::new());
         let (flushing, merging) = (None, None);
-        Ok((Self { catalog, memory, fresh, blocks_in_memory: 0, flushing, merging }, settled))
+        Ok((Self { catalog, memory, fresh, blocks_in_memory: 0, flushing, merging }, settled, gaps))
     }
 
     /// Forgets the index on `disk`, which must not be open.
@@ -111,9 +116,14 @@ impl Index {
     }
 
     /// Starts the writing that is due, and reports the failure of any that has ended. Every block
-    /// up to `settled` must be final and added. Hints of blocks below `oldest` may be dropped.
+    /// up to `settled` must be final, and added or among `gaps`. Hints of blocks below `oldest` may be dropped.
     /// It waits only if the disk has not finished the last run by the time the next is full.
-    pub(super) fn maintain(&mut self, settled: Height, oldest: Height) -> Result<(), DiskError> {
+    pub(super) fn maintain(
+        &mut self,
+        settled: Height,
+        gaps: &Gaps,
+        oldest: Height,
+    ) -> Result<(), DiskError> {
         let full = self.memory.len() + self.fresh.len() >= FLUSH_ENTRIES
             || self.blocks_in_memory >= FLUSH_BLOCKS;
         if let Some((_, job)) = self.flushing.take_if(|(_, job)| full || job.is_finished()) {
@@ -128,8 +138,9 @@ impl Index {
             let entries = std::mem::take(&mut self.memory);
             let (catalog, written) = (self.catalog.clone(), entries.clone());
             let floor = Place { height: oldest, ordinal: 0 }.pack();
+            let covered = (settled, gaps.clone());
             self.flushing =
-                Some((entries, thread::spawn(move || catalog.add(&written, settled, floor))));
+                Some((entries, thread::spawn(move || catalog.add(&written, covered, floor))));
         }
         if self.merging.is_none() && self.catalog.due_for_merge().is_some() {
             let catalog = self.catalog.clone();
@@ -179,8 +190,8 @@ pub(super) struct Hints {
 }
 
 impl Hints {
-    /// Where `key` may be. Of the places that are right, the latest comes first. Older runs are
-    /// read only as far as the caller goes on.
+    /// Where `key` may be. What was added last tends to come first. Older runs are read only as
+    /// far as the caller goes on.
     pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Place, DiskError>> {
         let key = key.hash(&self.salt);
         let in_memory = self.memory.iter().map(move |part| Ok(run::values(part, key).collect()));

@@ -18,7 +18,7 @@ fn key(height: u64, ordinal: usize) -> Key {
 fn extend(index: &mut Index, after: u64, last: u64, keep: u64) -> Result<(), DiskError> {
     for height in after + 1..=last {
         index.add_block(Height(height), (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)));
-        index.maintain(Height(height), Height(height.saturating_sub(keep)))?;
+        index.maintain(Height(height), &Gaps::default(), Height(height.saturating_sub(keep)))?;
     }
     Ok(())
 }
@@ -57,7 +57,7 @@ proptest! {
 
 #[test]
 fn merging_keeps_every_hint_in_few_runs_with_the_latest_first() {
-    let (mut index, _) = Index::open(Arc::new(MemDisk::new()), CHAIN).unwrap();
+    let (mut index, _, _) = Index::open(Arc::new(MemDisk::new()), CHAIN).unwrap();
     let (busy, last) = (Key::Receipt(TxId::ZERO), 75 * FLUSH_BLOCKS);
     let marks = (0..last).step_by(5_000).collect_vec();
     for &mark in &marks {
@@ -77,12 +77,12 @@ fn a_power_cut_at_any_write_loses_only_what_open_asks_for_again() {
     let last = 10 * FLUSH_BLOCKS;
     for writes in 0..80 {
         let disk = MemDisk::new();
-        let (mut index, _) = Index::open(Arc::new(disk.clone()), CHAIN).unwrap();
+        let (mut index, _, _) = Index::open(Arc::new(disk.clone()), CHAIN).unwrap();
         disk.fail_after(Some(writes));
         let failed = extend(&mut index, 0, last, u64::MAX).is_err();
         assert!(failed || writes > 10, "a failed write went unreported");
         drop(index);
-        let (mut index, settled) = Index::open(Arc::new(disk.crash(writes)), CHAIN).unwrap();
+        let (mut index, settled, _) = Index::open(Arc::new(disk.crash(writes)), CHAIN).unwrap();
         extend(&mut index, settled.0, last, u64::MAX).unwrap();
         assert_finds(&index.snapshot(), (1..=last).step_by(97));
     }
@@ -91,7 +91,7 @@ fn a_power_cut_at_any_write_loses_only_what_open_asks_for_again() {
 #[test]
 fn disk_use_follows_the_blocks_that_are_kept() {
     let disk = MemDisk::new();
-    let (mut index, _) = Index::open(Arc::new(disk.clone()), CHAIN).unwrap();
+    let (mut index, _, _) = Index::open(Arc::new(disk.clone()), CHAIN).unwrap();
     let (keep, last) = (10 * FLUSH_BLOCKS, 200 * FLUSH_BLOCKS);
     extend(&mut index, 0, last, keep).unwrap();
     finish_writing(&mut index);
@@ -105,7 +105,7 @@ fn disk_use_follows_the_blocks_that_are_kept() {
 #[test]
 fn another_chains_index_is_not_used() {
     let disk = Arc::new(MemDisk::new());
-    let (mut index, _) = Index::open(disk.clone(), CHAIN).unwrap();
+    let (mut index, _, _) = Index::open(disk.clone(), CHAIN).unwrap();
     extend(&mut index, 0, FLUSH_BLOCKS, u64::MAX).unwrap();
     drop(index);
     assert_eq!(Index::open(disk.clone(), CHAIN).unwrap().1, Height(FLUSH_BLOCKS));

@@ -1,0 +1,57 @@
+# Damage
+
+## The problem
+
+Flipping one bit in a stopped node's files, or copying a running node's folder, showed four faults with one root: the node took a
+small, derived file for the truth about large, intact ones.
+
+| Done | Result |
+| --- | --- |
+| a bit in an old block | at 3 or 4 of 12 places the node exited at every start, because the receipt index could not read that block |
+| a bit in `checkpoints` | replay began again at block 1, stopped at the first gap, and cut the index there: a follower disowned blocks 81 to 376 |
+| `index-*` deleted | 64 intact blocks were forgotten without a word |
+| a copy whose index was newer than its blocks | "damaged" at every start |
+
+## One bit
+
+| Option | For | Against |
+| --- | --- | --- |
+| fetch the record from a peer | mends any damage | a lone producer has no peer, and nobody else holds an inbox or a vote record |
+| write small files twice | simple | doubles what the inbox syncs, and does nothing for blocks |
+| **let the CRC say which bit** | one place serves every file, with no peer and no restart | weakens the check |
+
+CRC-32's polynomial is primitive, so within 512 MiB no two single bits give the same syndrome. Finding the bit is a walk of one shift for
+each bit of the record, and happens only after a failed check.
+
+The catch is that wider damage gives one of those syndromes with a chance of bits / 2^32: 1 in 2,000 for a batch of 256 KiB. Torn writes
+are routine, so that would have put wrong bytes into a node sooner or later. The first plan had each caller check a correction against a
+hash or a signature. An outcome has neither, so each new record carries 4 more bytes of an unrelated hash (XXH3), which is computed when
+it is written and otherwise only to confirm a correction. Records of format 1 have none, and only their frames are corrected.
+
+One wrong guess: that a flipped bit in a frame is never ambiguous. Bit 27 of the length changes only the top bit of the seal, since the
+seal is one multiplication. The test of every bit of a file found it. The least length that fits is taken.
+
+## The index
+
+It was a file of entries that recovery cut back and rewrote. Now it is in memory, and is a function of the log's own records. Each file
+of the log gets a listing of those when it ends, which names the file's length, and is made again from the file whenever it is missing,
+damaged or of another length. The state's packs already worked so. Nothing is ever cut, so nothing can be disowned, and the index's own
+sync, truncation and rewriting are gone. The price is about 200 bytes of memory for each block in the log, and one reading of a log of
+format 1 at its first start.
+
+A file ends at each checkpoint. So the part of the log that a restart must scan holds nothing older than the state that it starts from.
+
+A scan follows frames and never searches, since a record found by searching may lie inside a transaction whose sender forged it.
+
+## A failed write-back
+
+The first guess was that the next `fsync` kept failing. It was the next *read*: ext4 leaves the page's extent unwritten and gives EIO
+for it until the file system is mounted again, even with `O_DIRECT` and after the cache is dropped. After a remount it reads as zeros.
+So a page that cannot be read now counts as zeros, which makes it a torn tail or damage like any other. A bad sector takes the same
+path. The risk is a disk that fails a read twice and then takes a truncation: that costs what a damaged disk costs.
+
+## Backups
+
+`backup` does not talk to the node. Files only grow or are replaced whole, so it opens all of a folder's files between two equal
+readings of the manifests, and copies from those handles. Asking the node to pause pruning would have needed a route that changes the
+node, on an API with no passwords.
