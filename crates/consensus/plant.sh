@@ -49,3 +49,17 @@ plant early-vote machine.rs \
     's/self.record.last_vote = Some(vote);/& self.actions.push(Action::Broadcast(Message::Vote(vote)));/;
      /self.actions.extend(votes.iter/d' \
     committee all_producers_restart 'sent before it was saved'
+plant copies record.rs '/fn copied/,/}/s/behind: true/behind: false/' \
+    model a_copy_votes_only 'a double vote'
+plant copies-as-witnesses machine/inbound.rs 's/if self.record.behind {$/if false {/' \
+    model copies_are_no_witnesses 'counterexample'
+plant backed-anchors certified.rs 's/let counts = backed || .*/let counts = backed || true;/' \
+    model of_three_an_old_disk 'conflicting Finalize'
+plant sure-backers machine/recovering.rs 's/is_thin() && self.restart.is_sure()/is_thin()/' \
+    model of_three_an_old_disk 'conflicting Finalize'
+plant thin-recovery restart.rs 's/record.behind || committee.is_thin() && !trust_disk/record.behind/' \
+    model of_three_an_old_disk 'conflicting Finalize'
+plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_) | State::Overruled)/State::Waiting(_) | &/' \
+    model in_a_later_round 'conflicting Finalize'
+plant trusted-minority restart.rs 's/ && lacks_witnesses && self.replied.*/ \&\& lacks_witnesses/' \
+    committee the_operators_word 'panicked'

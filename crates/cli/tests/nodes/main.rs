@@ -12,6 +12,7 @@ mod old_data;
 mod operators;
 #[path = "../program/mod.rs"]
 mod program;
+mod restores;
 mod siege;
 mod support;
 mod treasury;

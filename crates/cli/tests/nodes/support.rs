@@ -137,6 +137,11 @@ impl Network {
         (status.confirmed_height, status.final_height)
     }
 
+    /// Demands that a node reports every payment so far.
+    pub(crate) fn assert_paid(&self, node: usize) {
+        assert_eq!(block_on(self.client(node).account(self.recipient)).unwrap().balance, self.paid);
+    }
+
     /// Waits until every node has final all that any has confirmed, and then compares their blocks
     /// and the balance that they report.
     pub(crate) fn assert_agreement(&self) {

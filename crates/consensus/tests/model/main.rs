@@ -29,6 +29,8 @@ struct Bounds {
     forged_asks: bool,
     /// The disks on which some producer may restart, in this order.
     restarts: &'static [Disk],
+    /// The only producer that may restart, to keep a search small.
+    restarter: Option<u16>,
     /// An old disk or a copy has forgotten the votes from this round and phase on.
     backup_before: (u64, Phase),
     /// Whether a producer that votes but is not yet sure goes on getting answers, which is costly.
@@ -42,6 +44,7 @@ const THREE: Bounds = Bounds {
     rounds: &[1, 2],
     forged_asks: true,
     restarts: &[],
+    restarter: None,
     backup_before: (1, Phase::Prepare),
     late_answers: false,
 };
@@ -84,7 +87,8 @@ fn of_three_an_old_disk_with_no_sign_undoes_no_final_block() {
 #[test]
 #[ignore = "a larger search"]
 fn large_an_old_disk_with_no_sign_undoes_no_final_block_in_a_later_round() {
-    search::check(Bounds { restarts: &[Disk::Old], ..THREE }, &["final", "confirmed fork"]);
+    let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), late_answers: true, ..THREE };
+    search::check(bounds, &["final", "confirmed fork"]);
 }
 
 #[test]
@@ -107,7 +111,8 @@ fn large_copies_are_no_witnesses_for_each_other() {
 #[ignore = "a larger search"]
 fn large_an_old_disk_from_any_moment_of_a_round_undoes_no_final_block() {
     for backup_before in [(1, Phase::Confirm), (1, Phase::Finalize), (2, Phase::Prepare)] {
-        search::check(Bounds { restarts: &[Disk::Old], backup_before, ..THREE }, &["final"]);
+        let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), backup_before, ..THREE };
+        search::check(bounds, &["final"]);
     }
 }
 

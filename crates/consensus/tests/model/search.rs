@@ -92,7 +92,9 @@ impl Search {
         let mut moves = BTreeMap::<_, (StepId, BTreeSet<_>)>::new();
         for (place, id) in self.honest.clone().into_iter().enumerate() {
             let mut steps = self.adversary_steps(stage, id)?;
-            let restart = self.memo.world.bounds.restarts.get(stage.restarts.len());
+            let Bounds { restarts, restarter, .. } = self.memo.world.bounds;
+            let restart = restarts.get(stage.restarts.len());
+            let restart = restart.filter(|_| restarter.is_none_or(|only| only == id.0));
             let restart = restart.copied().map(|disk| self.memo.step(vec![Input::Restart(disk)]));
             steps.extend(restart);
             let mut pending: Vec<_> = reached.states[place].iter().copied().collect();

@@ -10,6 +10,7 @@ mod followers;
 mod forks;
 mod messages;
 mod net;
+mod restores;
 
 use marrowgate_types::Address;
 

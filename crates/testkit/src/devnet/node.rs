@@ -81,6 +81,11 @@ impl Node {
         self.spawn(&[])
     }
 
+    /// Starts its process with `--trust-disk`.
+    pub fn start_trusting_disk(&self) -> Result<()> {
+        self.spawn(&["--trust-disk"])
+    }
+
     /// Starts a process that will crash at `point`, in a block that holds a step.
     pub fn start_to_crash(&self, point: CrashPoint) -> Result<()> {
         self.spawn(&["--crash-at", point.name()])
@@ -206,6 +211,15 @@ impl Node {
         copy_folder(&saved, &self.home.data()).map_err(at(&saved))
     }
 
+    /// The same, but into the files that are there, so that it shows no sign of being a copy.
+    pub fn roll_back_in_place(&self) -> Result<()> {
+        let (data, saved) = (self.home.data(), self.saved_data());
+        self.must_be_down()?;
+        remove_additions(&data, &saved)
+            .and_then(|()| copy_folder(&saved, &data))
+            .map_err(at(&saved))
+    }
+
     fn saved_data(&self) -> PathBuf {
         self.home().with_extension("saved")
     }
@@ -263,8 +277,22 @@ fn remove_folder(folder: &Path) -> Result<()> {
     }
 }
 
+/// Removes the files that `folder` has and its `earlier` copy lacks.
+fn remove_additions(folder: &Path, earlier: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let earlier = earlier.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            remove_additions(&entry.path(), &earlier)?;
+        } else if !earlier.exists() {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir(to)?;
+    fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let target = to.join(entry.file_name());

@@ -1,0 +1,138 @@
+//! Producers that come back on old disks replace nothing, and say what they are waiting for.
+
+use std::process::Command;
+
+use marrowgate_client::Wait;
+use marrowgate_testkit::devnet::Node;
+
+use crate::support::{BLOCK_TIME, Network, PATIENCE, block_on, until};
+
+const NEEDS_OPERATOR: i32 = 78;
+
+/// Runs a script in a node's home.
+fn shell(node: &Node, script: &str) {
+    let status = Command::new("sh").args(["-ec", script]).current_dir(node.home()).status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+fn until_logged(node: &Node, words: &str) {
+    until(words, || node.log().contains(words).then_some(()));
+}
+
+fn until_voting(network: &Network, index: usize) {
+    let metrics = || block_on(network.client(index).metrics()).unwrap();
+    until("its vote", || metrics().contains("\nmarrowgate_voting 1\n").then_some(()));
+}
+
+#[test]
+fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
+    let mut network = Network::launch(1, 0, |_| ());
+    for copy in ["cp -r data new", "cp -a data new", "mkdir new; tar c -C data . | tar x -C new"] {
+        network.pay_through(0, Wait::FINAL);
+        let node = network.devnet.node(0);
+        node.kill().unwrap();
+        shell(node, &format!("{copy}; rm -r data; mv new data"));
+        std::fs::write(node.log_file(), "").unwrap();
+        node.start().unwrap();
+        until_logged(node, "--trust-disk");
+        let before = network.heights(0);
+        std::thread::sleep(5 * BLOCK_TIME);
+        assert_eq!(network.heights(0), before);
+        node.kill().unwrap();
+        node.start_trusting_disk().unwrap();
+        until_logged(node, "any later block is lost");
+        network.pay_through(0, Wait::FINAL);
+        network.devnet.node(0).restart().unwrap();
+        network.assert_agreement();
+    }
+}
+
+#[test]
+fn a_lone_producer_goes_on_from_a_copy_whose_votes_are_newer_than_its_blocks() {
+    let mut network = Network::launch(1, 0, |_| ());
+    network.pay_through(0, Wait::FINAL);
+    let node = network.devnet.node(0);
+    node.save().unwrap();
+    let saved = network.heights(0).0;
+    until("later blocks", || (network.heights(0).1.0 > saved.0 + 3).then_some(()));
+    node.kill().unwrap();
+    shell(node, "cp data/chain/votes votes");
+    node.roll_back().unwrap();
+    shell(node, "mv votes data/chain/votes");
+    node.start_trusting_disk().unwrap();
+    network.pay_through(0, Wait::FINAL);
+    network.assert_agreement();
+}
+
+/// Four producers, all down. Three have copies from before a final payment, which the first holds.
+fn three_restored_of_four() -> Network {
+    let mut network = Network::launch(4, 0, |_| ());
+    (1..4).for_each(|index| network.devnet.node(index).save().unwrap());
+    network.pay_through(0, Wait::FINAL);
+    network.devnet.nodes().iter().for_each(|node| node.kill().unwrap());
+    (1..4).for_each(|index| network.devnet.node(index).roll_back().unwrap());
+    network
+}
+
+#[test]
+fn a_restored_majority_waits_and_on_the_operators_word_keeps_what_the_last_sound_disk_holds() {
+    let network = three_restored_of_four();
+    network.devnet.start_all().unwrap();
+    network.devnet.nodes().iter().for_each(|node| until_logged(node, "3 of 4 producers"));
+    network.devnet.node(1).kill().unwrap();
+    network.devnet.node(1).start_trusting_disk().unwrap();
+    network.assert_agreement();
+}
+
+#[test]
+fn every_producer_stops_and_names_the_conflict_when_two_histories_meet() {
+    let network = three_restored_of_four();
+    (1..4).for_each(|index| network.devnet.node(index).start_trusting_disk().unwrap());
+    (1..4).for_each(|index| until_voting(&network, index));
+    let second = network.heights(1).0.next();
+    until("a second history", || (network.heights(1).1 > second).then_some(()));
+    network.devnet.node(0).start().unwrap();
+    for node in network.devnet.nodes() {
+        assert_eq!(until("the exit", || node.exit_status()).code(), Some(NEEDS_OPERATOR));
+        assert!(node.log_tail().contains("conflicts with"), "{}", node.log_tail());
+    }
+}
+
+#[test]
+fn old_bytes_in_the_same_files_of_one_of_three_replace_no_final_block() {
+    let mut network = Network::launch(3, 0, |_| ());
+    (0..3).for_each(|index| until_voting(&network, index));
+    network.devnet.node(2).kill().unwrap();
+    network.devnet.node(1).save().unwrap();
+    network.pay_through(0, Wait::FINAL);
+    let (kept, nodes) = (network.heights(0).1, network.devnet.nodes());
+    nodes.iter().for_each(|node| node.kill().unwrap());
+    nodes[1].roll_back_in_place().unwrap();
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    until("a longer branch", || (network.heights(1).0.0 > kept.0 + 3).then_some(()));
+    assert!(!nodes[1].log().contains("is a copy") && network.heights(1).1 < kept);
+
+    nodes[0].start().unwrap();
+    network.devnet.wait_ready(PATIENCE).unwrap();
+    let paid = |index| (network.heights(index).1.0 > kept.0 + 3).then_some(());
+    (0..3).for_each(|index| until("finality", || paid(index)));
+    let block = |index| block_on(network.client(index).block(kept)).unwrap().hash;
+    assert!(block(0) == block(1) && block(0) == block(2));
+    (0..3).for_each(|index| network.assert_paid(index));
+}
+
+#[test]
+fn a_producer_counts_the_turns_that_passed_while_it_was_paused() {
+    let network = Network::launch(4, 0, |_| ());
+    let missed = || {
+        let metrics = block_on(network.client(3).metrics()).unwrap();
+        let line = metrics.lines().find_map(|it| it.strip_prefix("marrowgate_missed_turns_total "));
+        line.unwrap().parse::<u64>().unwrap()
+    };
+    let (before, from) = (missed(), network.heights(0).0);
+    network.devnet.node(3).pause().unwrap();
+    until("five rotations", || (network.heights(0).0.0 > from.0 + 18).then_some(()));
+    network.devnet.node(3).resume().unwrap();
+    until_voting(&network, 3);
+    until("the count", || (missed() >= before + 5).then_some(()));
+}

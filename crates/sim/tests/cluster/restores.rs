@@ -1,0 +1,49 @@
+//! What a producer shows of itself while it is behind, and two histories that meet.
+
+use marrowgate_replica::Halt;
+use marrowgate_sim::Checker;
+
+use crate::net::Net;
+
+#[test]
+fn a_producer_is_voting_only_once_it_has_caught_up_and_voted() {
+    let mut net = Net::with(4, 0, |_, settings| settings.sync_gap_blocks = 1_000);
+    net.kill(3);
+    net.run_slots(100);
+    net.nodes[3].job_ms = 50;
+    net.start(3);
+    net.until("it votes", 60_000, |net| net.view(3).voting);
+    assert!(net.confirmed_height(3) + 3 >= net.confirmed_height(0));
+}
+
+#[test]
+fn a_producer_that_is_cut_off_stops_counting_as_voting_and_misses_each_of_its_turns() {
+    let mut net = Net::new(4, 0);
+    net.until("it votes", 5_000, |net| net.view(3).voting);
+    let (round, missed) = (net.view(0).round.0, net.view(3).counters.missed_turns);
+    net.partition([3]);
+    net.run_slots(30);
+    assert!(!net.view(3).voting && net.view(0).voting);
+    net.partition([]);
+    let turns = (net.view(0).round.0 - round) / 4;
+    net.until("it votes", 60_000, |net| net.view(3).voting);
+    let counted = net.view(3).counters.missed_turns - missed;
+    assert!(turns >= 9 && (turns - 1..=turns + 2).contains(&counted), "{counted} of {turns}");
+}
+
+#[test]
+fn a_producer_stops_when_it_is_shown_an_earlier_final_block_that_it_does_not_have() {
+    let mut net = Net::new(4, 0);
+    net.run_slots(20);
+    // The same keys and genesis, with another history.
+    let mut other = Net::new(4, 0);
+    other.pay(0, marrowgate_types::Address([7; 32]), 1);
+    other.run_slots(5);
+    let certificates = other.view(0).finalized.certificate.into_iter().collect();
+    let proofs = marrowgate_consensus::Message::Proofs { entry: None, certificates };
+    net.inject(0, marrowgate_replica::Message::Consensus(proofs));
+    net.run_ms(100);
+    assert!(!net.view(0).ready);
+    assert_eq!(net.run_until(5_000, |_| false).unwrap_err().checker, Checker::Halt);
+    assert!(matches!(net.nodes[0].halt, Some(Halt::ConflictingFinal { .. })));
+}
