@@ -2,15 +2,16 @@
 //!
 //! It can be interrupted anywhere. Importing the same sheet again sends only what is missing.
 
+use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_types::{Action, Address, Call, Transaction, TxId};
+use marrowgate_types::{Action, Address, Call, Transaction, TxId, encode};
 
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
-    Decision, Difference, Error, ImportPlan, Member, Officers, Reader, Register, Replaced, Summary,
-    Treasury,
+    BadMembers, Decision, Difference, Error, Import, ImportPlan, LoadedChunk, MAX_PIECE_BYTES,
+    Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury, on,
 };
 
 /// How many chunks are signed and in flight at once. They fill ten blocks, and about 100 MB.
@@ -46,6 +47,24 @@ impl Sender<'_> {
             None => Ok(()),
             Some(failed) => Err(self.failure_of(failed.id).await?),
         }
+    }
+
+    /// Sends the calls in stages of these lengths, each once the last has succeeded.
+    async fn send_stages(
+        &self,
+        stages: &[usize],
+        mut calls: impl Iterator<Item = Call>,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        let (mut sent, total) = (0, stages.iter().sum::<usize>() as u64);
+        for &stage in stages {
+            for done in (0..stage).step_by(WINDOW_CHUNKS) {
+                let window = self.sign(calls.by_ref().take(WINDOW_CHUNKS.min(stage - done)))?;
+                self.send_all(&window, |ended| progress((sent + ended) as u64, total)).await?;
+                sent += window.len();
+            }
+        }
+        Ok(())
     }
 
     async fn failure_of(&self, id: TxId) -> Result<Error, Error> {
@@ -93,55 +112,102 @@ pub async fn plan_import(
     replaced: Replaced,
 ) -> Result<Option<ImportPlan>, Error> {
     check(sheet)?;
+    for Member { id, address, .. } in sheet {
+        if [treasury.fund, treasury.register, treasury.ballots].contains(address) {
+            return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
+        }
+    }
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
+    let (register, unfinished) = read_register(&reader).await?;
+    let plan = ImportPlan::between(&register, sheet, replaced)?;
+    Ok(match unfinished {
+        Some((import, loaded)) => Some(plan.resuming(&import, &loaded)),
+        None => Some(plan).filter(|plan| plan.difference() != Difference::default()),
+    })
+}
+
+/// The import that a pending proposal is for, if its proposer has published it.
+///
+/// What was published is not trusted. It only gives a sheet, whose plan must be the very action.
+pub async fn proposed_import(
+    reader: &Reader,
+    action: &RegisterAction,
+) -> Result<Option<ImportPlan>, Error> {
+    let RegisterAction::Import { root, .. } = action else { return Ok(None) };
+    let published = reader.published(*root).await?.concat();
+    let Ok(edits) = BorshDeserialize::deserialize(&mut &published[..]) else { return Ok(None) };
+    let (register, _) = read_register(reader).await?;
+    let sheet = Review::sheet_from(&register, edits);
+    let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).ok();
+    Ok(plan.filter(|plan| plan.action() == *action))
+}
+
+/// The register at one revision, and its unfinished import with the chunks that are loaded.
+async fn read_register(
+    reader: &Reader,
+) -> Result<(Register, Option<(Import, Vec<LoadedChunk>)>), Error> {
     // Chunks that an interrupted import had already sent may still be arriving.
     for _ in 0..ATTEMPTS {
         let summary = reader.summary().await?;
-        let unfinished = summary.unfinished_import();
-        let loaded = match unfinished {
-            Some(import) => reader.loaded_chunks(import).await?,
-            None => Vec::new(),
+        let unfinished = match summary.unfinished_import() {
+            Some(import) => Some((import.clone(), reader.loaded_chunks(import).await?)),
+            None => None,
         };
         let (members, former) = (reader.members().await?, reader.former().await?);
         if reader.summary().await? == summary {
-            let register = Register { revision: summary.revision, members, former };
-            let plan = ImportPlan::between(&register, sheet, replaced)?;
-            return Ok(match unfinished {
-                Some(import) => Some(plan.resuming(import, &loaded)),
-                None => Some(plan).filter(|plan| plan.difference() != Difference::default()),
-            });
+            return Ok((Register { revision: summary.revision, members, former }, unfinished));
         }
     }
     Err(Error::KeepsChanging)
 }
 
 /// Adds the signer's approval to an import, and loads it if that makes enough or there already
-/// were. `progress` hears how many chunks of how many are in.
+/// were. If not, it publishes the rows for the other officers. `progress` hears how many
+/// transactions of how many are in.
 pub async fn import(
     sender: Sender<'_>,
     treasury: Treasury,
     plan: &ImportPlan,
-    mut progress: impl FnMut(u64, u64),
+    progress: impl FnMut(u64, u64),
 ) -> Result<Decision<Summary>, Error> {
-    let total = plan.removals().len() + plan.additions().len();
-    let begin = sender.signer.sign(Action::Call(treasury.begin_import(plan)))?;
+    let reader = Reader::new(&sender.client.at(Level::Confirmed), treasury);
+    let begin = on(treasury.begin_import(plan), reader.basis(treasury.register).await?);
+    let begin = sender.signer.sign(Action::Call(begin))?;
     let begun = sender.client.send(&begin, sender.wait, |_| {}).await?;
     if begun.status == TxStatus::Failed {
         return Err(sender.failure_of(begin.id()).await?);
     }
     let decision = begun.output.and_then(|output| borsh::from_slice(&output).ok());
     match decision.ok_or_else(|| Error::BadReply("propose".into()))? {
-        pending @ Decision::Pending { .. } => return Ok(pending),
-        Decision::Done(_) | Decision::AlreadyDone(_) => {}
-    }
-    let (mut chunks, mut sent) = (treasury.chunks(plan), 0);
-    for stage_end in [plan.removals().len(), total] {
-        while sent < stage_end {
-            let window = sender.sign(chunks.by_ref().take(WINDOW_CHUNKS.min(stage_end - sent)))?;
-            sender.send_all(&window, |ended| progress((sent + ended) as u64, total as u64)).await?;
-            sent += window.len();
+        pending @ Decision::Pending { .. } => {
+            let (edits, present) =
+                (encode(&plan.review().edits()), reader.published(plan.root()).await?);
+            let missing = edits.chunks(MAX_PIECE_BYTES).enumerate();
+            let missing =
+                missing.filter(|&(index, piece)| present.get(index).is_none_or(|it| it != piece));
+            let calls: Vec<_> = missing
+                .map(|(index, piece)| treasury.publish(plan.root(), index as u32, piece))
+                .collect();
+            sender.send_stages(&[calls.len()], calls.into_iter(), progress).await?;
+            Ok(pending)
+        }
+        Decision::Done(_) | Decision::AlreadyDone(_) => {
+            Ok(Decision::Done(load_import(sender, treasury, plan, progress).await?))
         }
     }
-    let reader = Reader::new(&sender.client.at(sender.wait.level), treasury);
-    Ok(Decision::Done(reader.summary().await?))
+}
+
+/// Loads an import that has its approvals, and removes what was published of it.
+pub async fn load_import(
+    sender: Sender<'_>,
+    treasury: Treasury,
+    plan: &ImportPlan,
+    progress: impl FnMut(u64, u64),
+) -> Result<Summary, Error> {
+    let reader = |level| Reader::new(&sender.client.at(level), treasury);
+    let pieces = reader(Level::Confirmed).published(plan.root()).await?.len();
+    let clearing = (0..pieces as u32).map(|index| treasury.publish(plan.root(), index, &[]));
+    let stages = [plan.removals().len(), plan.additions().len() + pieces];
+    sender.send_stages(&stages, treasury.chunks(plan).chain(clearing), progress).await?;
+    reader(sender.wait.level).summary().await
 }

@@ -15,6 +15,7 @@ pub mod load;
 mod plan;
 mod reader;
 mod retirement;
+mod review;
 pub mod sheet;
 mod stranding;
 pub mod units;
@@ -24,7 +25,7 @@ pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::Dividend;
-pub use import::{Sender, create, deploy, import, plan_import};
+pub use import::{Sender, create, deploy, import, load_import, plan_import, proposed_import};
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
     FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member, NOBODY,
@@ -34,4 +35,5 @@ pub use marrowgate_treasury_types::{
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
+pub use review::{Large, Review, RowChange, Totals};
 pub use stranding::{strands, strands_money};

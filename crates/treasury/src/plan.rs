@@ -12,7 +12,10 @@ use marrowgate_treasury_types::{Digest, leaf_of, parent_of, proof_len};
 use marrowgate_types::Address;
 
 use crate::retirement::{Replaced, Retirements};
-use crate::{Change, Chunk, Former, Import, LoadedChunk, MAX_ID_BYTES, Member, RegisterAction};
+use crate::{
+    BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
+    RowChange, check_name,
+};
 
 /// As many changes as fit a least step, with the longest ids and the deepest tree.
 const CHANGES_PER_CHUNK: usize = 5;
@@ -24,8 +27,10 @@ const PADDING: Digest = [0; 32];
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadMembers {
-    #[error("the member id {0:?} must take 1 to {MAX_ID_BYTES} bytes")]
-    IdLength(String),
+    #[error("the member id {0:?} {1}")]
+    Id(String, BadName),
+    #[error("money sent to member {id:?} would be stranded, since their address is {what}")]
+    Strands { id: String, what: &'static str },
     #[error("the member {0:?} is listed twice")]
     RepeatedId(String),
     #[error("two members have the address {0}")]
@@ -43,6 +48,8 @@ pub struct Difference {
     pub removed: u64,
     /// Members in both, with another address or other shares.
     pub changed: u64,
+    /// Members whose id is corrected: the sheet has another at their address.
+    pub renamed: u64,
     /// Addresses that it retires.
     pub retired: u64,
     /// Addresses in the sheet that an earlier import retired, and that this one brings back.
@@ -68,7 +75,8 @@ pub struct ImportPlan {
     /// A moved member is removed and added, so that members can trade addresses.
     removals: Vec<Vec<Change>>,
     additions: Vec<Vec<Change>>,
-    moved: Vec<Member>,
+    review: Review,
+    is_resumed: bool,
     /// The index of each chunk of `removals` and then of `additions`.
     indexes: Vec<u32>,
     tree: Tree,
@@ -90,37 +98,37 @@ impl ImportPlan {
     ) -> Result<Self, BadMembers> {
         check(sheet)?;
         let Retirements { retired, restored } = Retirements::of(register, sheet, replaced)?;
-        let mut unmatched: HashMap<_, _> =
-            register.members.iter().map(|old| (&old.id, old)).collect();
-        // The register keeps members by address, so a chunk then writes to one part of it.
-        let mut sheet: Vec<_> = sheet.iter().collect();
-        sheet.sort_unstable_by_key(|member| member.address);
+        let review = Review::of(register, sheet);
         let mut difference = Difference::default();
-        let (mut leaving, mut additions, mut moved) = (Vec::new(), Vec::new(), Vec::new());
-        for new in sheet {
-            match unmatched.remove(&new.id) {
-                Some(old) if old == new => {}
-                Some(old) if old.address == new.address => {
-                    difference.changed += 1;
-                    additions.push(Change::SetShares { id: new.id.clone(), shares: new.shares });
-                }
-                Some(old) => {
-                    difference.changed += 1;
-                    leaving.push(&old.id);
-                    moved.push(new.clone());
-                    additions.push(Change::Add(new.clone()));
-                }
-                None => {
-                    difference.added += 1;
-                    additions.push(Change::Add(new.clone()));
-                }
-            }
+        let (mut leaving, mut coming) = (Vec::new(), Vec::new());
+        for row in &review.rows {
+            let count = match row {
+                RowChange::Added { .. } => &mut difference.added,
+                RowChange::Removed(_) => &mut difference.removed,
+                RowChange::Changed { old, new } if old.id != new.id => &mut difference.renamed,
+                RowChange::Changed { .. } => &mut difference.changed,
+            };
+            *count += 1;
+            let stays = matches!(row, RowChange::Changed { old, new } if (&old.id, old.address) == (&new.id, new.address));
+            leaving.extend(row.before().filter(|_| !stays).map(|old| (old, row.after())));
+            coming.extend(row.after().map(|new| (new, stays)));
         }
-        difference.removed = unmatched.len() as u64;
-        leaving.extend(unmatched.into_keys());
-        leaving.sort_unstable();
-        let mut removals: Vec<_> =
-            leaving.into_iter().map(|id| Change::Remove { id: id.clone() }).collect();
+        leaving.sort_unstable_by_key(|(old, _)| &old.id);
+        // The register keeps members by address, so a chunk then writes to one part of it.
+        coming.sort_unstable_by_key(|(new, _)| new.address);
+        let taken: HashSet<_> = coming.iter().map(|(new, _)| new.address).collect();
+        // A leaver's address may go to a corrected id, so the register must know at once that they left.
+        let removal = |(old, new): (&Member, Option<&Member>)| match old.id.clone() {
+            id if taken.contains(&old.address) && new.is_none_or(|new| new.id != id) => {
+                Change::Leave { id }
+            }
+            id => Change::Remove { id },
+        };
+        let mut removals: Vec<_> = leaving.into_iter().map(removal).collect();
+        let additions = coming.into_iter().map(|(new, stays)| match new.clone() {
+            Member { id, shares, .. } if stays => Change::SetShares { id, shares },
+            new => Change::Add(new),
+        });
         (difference.retired, difference.restored) = (retired.len() as u64, restored.len() as u64);
         removals.extend(restored.into_iter().map(|address| Change::Restore { address }));
         let removals = in_chunks(removals, FORMER_PER_CHUNK);
@@ -134,7 +142,8 @@ impl ImportPlan {
             difference,
             removals,
             additions,
-            moved,
+            review,
+            is_resumed: false,
             indexes,
             tree,
         })
@@ -156,7 +165,7 @@ impl ImportPlan {
         if tree.root() != import.root {
             return self;
         }
-        Self { revision: import.revision, indexes, tree, ..self }
+        Self { revision: import.revision, indexes, tree, is_resumed: true, ..self }
     }
 
     /// What is left to change.
@@ -164,9 +173,18 @@ impl ImportPlan {
         self.difference
     }
 
-    /// The members who stay and get another address, as they will be.
-    pub fn moves(&self) -> impl Iterator<Item = &Member> {
-        self.moved.iter()
+    /// The rows that are left to change, and the register before and after.
+    pub fn review(&self) -> &Review {
+        &self.review
+    }
+
+    /// Whether it is the rest of an import that the officers have approved.
+    pub fn is_resumed(&self) -> bool {
+        self.is_resumed
+    }
+
+    pub(crate) fn root(&self) -> Digest {
+        self.tree.root()
     }
 
     /// What the officers approve.
@@ -208,8 +226,10 @@ fn in_chunks(changes: impl IntoIterator<Item = Change>, size: usize) -> Vec<Vec<
 pub(crate) fn check(members: &[Member]) -> Result<(), BadMembers> {
     let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
     for Member { id, address, .. } in members {
-        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
-            return Err(BadMembers::IdLength(id.clone()));
+        if let Err(why) = check_name(id) {
+            return Err(BadMembers::Id(id.clone(), why));
+        } else if *address == NOBODY {
+            return Err(BadMembers::Strands { id: id.clone(), what: "the zero address" });
         } else if !ids.insert(id) {
             return Err(BadMembers::RepeatedId(id.clone()));
         } else if !addresses.insert(address) {

@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use marrowgate_client::Wait;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::{ImportPlan, Member, Reader, Register, Replaced};
+use marrowgate_treasury::{ImportPlan, Member, Reader, Register, RegisterAction, Replaced};
 use marrowgate_types::{Action, Address, Amount, Hash, Params, TxId, Units, encode};
 use serde_json::{Value, json};
 
@@ -186,7 +186,7 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
     members[1].shares = 9;
     (members[2].address, members[3].address) = (members[3].address, members[2].address);
     office.write_sheet(&members);
-    let update = office.run("ann", &format!("treasury import {treasury} sheet.csv"));
+    let update = office.run("ann", &format!("treasury import {treasury} sheet.csv --yes"));
     assert_eq!(
         ["added", "changed", "removed", "members"].map(|name| &update[name]),
         [0, 3, 500, 4_000]
@@ -426,9 +426,12 @@ fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     let revision = block_on(reader.summary()).unwrap().revision;
     office.write_sheet(&members);
     let import = format!("treasury import {treasury} sheet.csv");
-    assert_eq!(approve(&office.run("ann", &import))["half_loaded"], true);
+    assert_eq!(office.run("ann", &format!("{import} --yes"))["decision"], "pending");
     let register = Register { revision, members: members[..20].into(), former: Vec::new() };
     let plan = ImportPlan::between(&register, &members, Replaced::Refuse).unwrap();
+    let begin = reader.treasury().begin_import(&plan);
+    let (register, input) = (begin.contract, hex::encode(begin.input));
+    office.run("bob", &format!("contract call {register} propose --input {input}"));
     let chunks = reader.treasury().chunks(&plan).step_by(3);
     let some: Vec<_> = chunks.map(|call| office.network.sign(Action::Call(call))).collect();
     block_on(office.network.client(0).send_all(&some, Wait::FINAL, drop)).unwrap();
@@ -444,6 +447,48 @@ fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     assert_eq!(office.balance(to), Amount::ZERO);
     assert_eq!(approve(&proposed)["decision"], "done");
     assert_eq!(office.balance(to), Amount(2_000_000));
+}
+
+#[test]
+fn every_approver_sees_an_imports_rows_and_a_large_one_needs_a_yes() {
+    let (office, all) = (Office::open(), members(300));
+    let treasury = office.create(&all);
+    let officers = format!("{} {}", office.address("ann"), office.address("bob"));
+    office.run("ann", &format!("treasury officers {treasury} {officers} --threshold 2"));
+    let mut cut = all[..100].to_vec();
+    cut[7].shares += 1_000_000;
+    office.write_sheet(&cut);
+    let import = format!("treasury import {treasury} sheet.csv");
+    office.refuses("ann", &import, "removes 200 of the 300 members");
+    assert_eq!(
+        office.run("bob", &format!("treasury proposals {treasury}"))["proposals"],
+        json!([])
+    );
+
+    let planned = office.run("ann", &format!("{import} --dry-run"));
+    let proposal = office.run("ann", &format!("{import} --yes"))["proposal"].take();
+    let approve = format!("treasury approve {treasury} {}", proposal.as_str().unwrap());
+    assert_eq!(office.run("bob", &format!("{approve} --dry-run"))["changes"], planned["changes"]);
+    let listed = office.text(&format!("treasury proposals {treasury}")).0;
+    let row = format!("{:?}, shares {} -> {}", cut[7].id, all[7].shares, cut[7].shares);
+    assert!(listed.contains(&row) && listed.contains("300 -> 100"), "{listed}");
+    office.refuses("bob", &approve, "--yes");
+
+    // A proposer who publishes harmless rows in place of the true ones gets no approval.
+    let reader = block_on(Reader::open(&office.network.client(0), treasury)).unwrap();
+    let action = block_on(reader.proposals()).unwrap().register.remove(0).action;
+    let RegisterAction::Import { root, .. } = action else { panic!("{action:?}") };
+    let lie = reader.treasury().publish(root, 0, &encode(&([&all[0].id].as_slice(), &all[..0])));
+    office.run(
+        "ann",
+        &format!("contract call {} publish --input {}", lie.contract, hex::encode(lie.input)),
+    );
+    office.refuses("bob", &format!("{approve} --yes"), "not the ones that it loads");
+
+    office.run("ann", &format!("{import} --yes"));
+    let done = office.run("bob", &format!("{approve} --yes"));
+    assert_eq!((&done["members"], &done["half_loaded"]), (&json!(100), &json!(false)));
+    assert_eq!(block_on(reader.published(root)).unwrap(), Vec::<Vec<u8>>::new());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::mem::discriminant;
 use marrowgate_types::{Address, ParseAddressError};
 
 use super::{BadShares, Flaw, MAX_TITLE_ROWS};
-use crate::{Cause, Former, MAX_ID_BYTES};
+use crate::{BadName, Cause, Former};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
 const ROWS_SHOWN: usize = 5;
@@ -77,10 +77,8 @@ pub enum Mistake {
     Flawed(&'static str, Flaw),
     #[error("member {} is not UTF-8: save the sheet as \"CSV UTF-8\" or .xlsx", quoted(.0))]
     IdNotUtf8(String),
-    #[error("member {} holds a line break or another control character", quoted(.0))]
-    IdNotPrintable(String),
-    #[error("member {} is longer than {MAX_ID_BYTES} bytes", quoted(.0))]
-    IdTooLong(String),
+    #[error("member {}: an id {}", quoted(.0), .1)]
+    Id(String, BadName),
     #[error("member {0:?} is a long number that a spreadsheet has rounded: enter the ids as text")]
     IdRounded(String),
     #[error("member {id:?} is already on line {first_line}")]

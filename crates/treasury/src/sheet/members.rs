@@ -11,7 +11,7 @@ use super::shares::{self, BadShares, Marks};
 use super::split::Splits;
 use super::text::DELIMITERS;
 use super::{BadRow, Mistake, SheetErrors};
-use crate::{Former, MAX_ID_BYTES, Member};
+use crate::{Former, Member, check_name};
 
 /// The words that mark a row of totals. Its sum is checked, so one that misleads loses nobody.
 const TOTALS: [&str; 12] = [
@@ -191,11 +191,8 @@ impl<'a> Members<'a> {
         if id.contains(char::REPLACEMENT_CHARACTER) {
             return Err(Mistake::IdNotUtf8(id));
         }
-        if id.contains(char::is_control) {
-            return Err(Mistake::IdNotPrintable(id));
-        }
-        if id.len() > MAX_ID_BYTES {
-            return Err(Mistake::IdTooLong(id));
+        if let Err(why) = check_name(&id) {
+            return Err(Mistake::Id(id, why));
         }
         if id.contains("E+") && shares::is_scientific(&id) {
             return Err(Mistake::IdRounded(id));

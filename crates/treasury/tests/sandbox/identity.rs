@@ -78,7 +78,7 @@ fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
         import(chain, &[]);
         by_import(chain);
     };
-    for correct in [&by_amendment as &dyn Fn(&mut Chain), &after_a_leave] {
+    for correct in [&by_amendment as &dyn Fn(&mut Chain), &after_a_leave, &by_import] {
         let mut chain = paid_and_asked();
         let number = identity(&chain, id("007")).number;
         chain.run::<()>(OLD, chain.treasury.vote("b", YES));

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
     BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId,
-    RegisterAction, Who, strands,
+    RegisterAction, Who, proposed_import, strands,
 };
 use marrowgate_types::{Address, Hash};
 use serde_json::json;
@@ -11,8 +11,12 @@ use serde_json::json;
 use super::books::{Books, ReadArgs};
 use super::desk::{SendArgs, under_way};
 use super::notes::Notes;
+use super::review::{self, Consent, ROWS_SHOWN};
 use super::{ballot, pay, rescue, sheet};
 use crate::{Global, show};
+
+const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
+    Approve it by running `treasury import` with your own copy of the sheet";
 
 #[derive(clap::Args)]
 pub(super) struct Proposals {
@@ -23,12 +27,18 @@ pub(super) struct Proposals {
 #[derive(clap::Args)]
 pub(super) struct Approve {
     #[command(flatten)]
+    which: Revoke,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Revoke {
+    #[command(flatten)]
     send: SendArgs,
     /// The proposal, as `treasury proposals` lists it
     proposal: Hash,
 }
-
-pub(super) type Revoke = Approve;
 
 #[derive(clap::Args)]
 pub(super) struct SetOfficers {
@@ -64,6 +74,7 @@ struct Pending {
 /// How the approval of a proposal is sent, and its result described.
 enum Subject {
     Payment(Order),
+    Import(RegisterAction),
     Recovery,
     Register,
     Ballot,
@@ -74,13 +85,24 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
     let mut notes = Notes::default();
     notes.add("threshold", books.reader.officers().await?.threshold);
     let mut list = Vec::new();
-    for Pending { id, action, approvers, .. } in pending(&books).await? {
-        notes
-            .text
-            .add("proposal", Hash(id))
-            .add("  for", &action)
-            .add_each("  approved by", &approvers);
-        list.push(json!({ "proposal": Hash(id), "action": action, "approvers": approvers }));
+    for Pending { id, action, subject, approvers, .. } in pending(&books).await? {
+        notes.text.add("proposal", Hash(id)).add("  for", &action);
+        notes.text.add_each("  approved by", &approvers);
+        let mut facts = Notes::default();
+        if let Subject::Import(action) = subject {
+            match proposed_import(&books.reader, &action).await? {
+                Some(plan) => {
+                    review::describe(plan.review(), ROWS_SHOWN, &mut notes.text);
+                    review::note(plan.difference(), plan.review(), &mut facts);
+                }
+                None => _ = notes.text.add("  but", UNSEEN),
+            }
+        }
+        facts
+            .add("proposal", json!(Hash(id)))
+            .add("action", action)
+            .add("approvers", json!(approvers));
+        list.push(facts.json);
     }
     notes.text.add("pending", list.len());
     notes.json.insert("proposals".into(), list.into());
@@ -88,16 +110,35 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 }
 
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
-    let desk = args.send.open(global).await?;
+    let Approve { which, consent } = args;
+    let desk = which.send.open(global).await?;
     // A payout's proposal lapses if the register changes, though the payout that it began runs on.
-    let paying = desk.treasury.approve(Part::Fund, args.proposal.0, 0);
-    if let Some(running) = desk.books.running_as(&paying).await? {
+    let paying = desk.treasury.approve(Part::Fund, which.proposal.0, 0);
+    if !consent.dry_run
+        && let Some(running) = desk.books.running_as(&paying).await?
+    {
         return desk.follow_payment(under_way(running)).await;
     }
-    let Pending { part, id, action, subject, .. } = find(&desk.books, args.proposal).await?;
-    eprintln!("approving: {}", show::printable(&action));
+    let Pending { part, id, action, subject, .. } = find(&desk.books, which.proposal).await?;
+    let mut notes = Notes::default();
+    notes.add("action", &*action);
+    if !consent.dry_run {
+        eprintln!("approving: {}", show::printable(&action));
+    }
     let call = desk.treasury.approve(part, id, 0);
     match subject {
+        Subject::Import(action) => {
+            let plan = proposed_import(&desk.books.reader, &action).await?;
+            let plan = plan.with_context(|| format!("nothing was sent: {UNSEEN}"))?;
+            if consent.dry_run {
+                review::note(plan.difference(), plan.review(), &mut notes);
+                review::describe(plan.review(), usize::MAX, &mut notes.text);
+                return notes.print(global);
+            }
+            consent.ask(&plan)?;
+            sheet::approve(&desk, call, &plan).await
+        }
+        _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
             desk.pay(&order, pay::approval(&desk.books, &order, Some(id)).await?).await
         }
@@ -172,11 +213,10 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
     });
     let changes = in_words(Part::Register, all.register, |action| {
         let words = match action {
-            RegisterAction::Import { root, chunks, .. } => format!(
-                "import of {chunks} chunks with the root {}. To check it, run `treasury import` \
-                 with your own copy of the sheet: only the same members give the same proposal",
-                Hash(root),
-            ),
+            RegisterAction::Import { root, chunks, .. } => {
+                let words = format!("import of {chunks} chunks with the root {}", Hash(root));
+                return (words, Subject::Import(action));
+            }
             RegisterAction::Amend(changes) => {
                 changes.iter().map(change_in_words).collect::<Vec<_>>().join("; ")
             }

@@ -9,6 +9,7 @@ mod notes;
 mod pay;
 mod report;
 mod rescue;
+mod review;
 mod rows;
 mod sheet;
 mod trial;

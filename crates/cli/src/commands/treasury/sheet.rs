@@ -8,18 +8,16 @@ use marrowgate_treasury::sheet::Layout;
 use marrowgate_treasury::{
     self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
 };
-use marrowgate_treasury::{Reader, Replaced, Sender, Summary, Treasury};
-use marrowgate_types::Address;
-use serde_json::json;
+use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
+use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
+use super::desk::Desk;
 use super::notes::Notes;
+use super::review::{self, Consent};
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs, connect};
-
-/// How many changes of address are spelt out for people. JSON has them all.
-const MOVES_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 struct Sheet {
@@ -54,9 +52,8 @@ pub(super) struct Import {
     treasury: Address,
     #[command(flatten)]
     sheet: Sheet,
-    /// Send nothing. Count the members that would be added, changed and removed
-    #[arg(long)]
-    dry_run: bool,
+    #[command(flatten)]
+    consent: Consent,
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
     restore: bool,
@@ -89,36 +86,47 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
         // Only the sheet knows the lines.
         read(&args.sheet, retired)?;
     }
-    let plan = plan?;
-    let Difference { added, removed, changed, retired, restored } =
-        plan.as_ref().map(ImportPlan::difference).unwrap_or_default();
     let mut notes = Notes::default();
     notes.add("treasury", args.treasury.to_string());
-    notes.add("added", added).add("changed", changed).add("removed", removed);
-    notes.add("retired", retired).add("restored", restored);
-    describe_moves(&plan.iter().flat_map(ImportPlan::moves).collect::<Vec<_>>(), &mut notes);
-    match plan {
-        _ if args.dry_run => {}
-        None => {
-            let unchanged = Decision::AlreadyDone(reader.summary().await?);
-            describe_decision(unchanged, args.treasury, &mut notes);
+    let Some(plan) = plan? else {
+        review::note(Difference::default(), &Review::unchanged(&members), &mut notes);
+        if !args.consent.dry_run {
+            describe_decision(
+                Decision::AlreadyDone(reader.summary().await?),
+                args.treasury,
+                &mut notes,
+            );
         }
-        Some(plan) => {
-            eprintln!("adding {added} members, changing {changed} and removing {removed}");
-            let session = Session::open(global, &args.wait).await?;
-            load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
-        }
+        return notes.print(global);
+    };
+    review::note(plan.difference(), plan.review(), &mut notes);
+    if args.consent.dry_run {
+        review::describe(plan.review(), usize::MAX, &mut notes.text);
+    } else {
+        args.consent.ask(&plan)?;
+        let session = Session::open(global, &args.wait).await?;
+        load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
     }
     notes.print(global)
 }
 
-/// Names whose money will go elsewhere.
-fn describe_moves(moves: &[&Member], notes: &mut Notes) {
-    let shown = moves.iter().take(MOVES_SHOWN).map(|it| format!("{:?} to {}", it.id, it.address));
-    let rest = moves.len().checked_sub(MOVES_SHOWN).filter(|&rest| rest > 0);
-    notes.text.add_each("moved", shown.chain(rest.map(|rest| format!("and {rest} more"))));
-    let all = moves.iter().map(|it| json!({ "member": it.id, "address": it.address }));
-    notes.json.insert("moved".into(), all.collect());
+/// Sends `call`, which approves `plan`, and loads the import if that was the last approval.
+pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> anyhow::Result<()> {
+    let session = &desk.session;
+    let approval = desk.confirm(desk.on_basis(call).await?).await?;
+    let mut loaded = None;
+    if desk.is_taken::<Summary>(&approval) {
+        let loading = async |progress: &mut dyn FnMut(u64, u64)| {
+            treasury::load_import(sender(session), desk.treasury, plan, progress).await
+        };
+        let stopped = "the import is approved, but loading stopped: `treasury import` with the sheet resumes it";
+        loaded = Some(with_progress(session, loading).await.context(stopped)?);
+    }
+    let describe = desk.if_taken(|begun, notes| describe(loaded.unwrap_or(begun), notes));
+    desk.report(&session.join(approval.id).await?, |decision, notes| {
+        review::note(plan.difference(), plan.review(), notes);
+        describe(decision, notes);
+    })
 }
 
 fn read(sheet: &Sheet, retired: &[Former]) -> anyhow::Result<Vec<Member>> {
@@ -145,19 +153,30 @@ async fn load(
     sheet: &Sheet,
     notes: &mut Notes,
 ) -> anyhow::Result<()> {
+    let loading = async |progress: &mut dyn FnMut(u64, u64)| {
+        treasury::import(sender(session), treasury, plan, progress).await
+    };
+    let decision = with_progress(session, loading).await.with_context(|| {
+        format!("the import stopped. When the cause is mended, {}", remedy(treasury, sheet))
+    })?;
+    describe_decision(decision, treasury.fund, notes);
+    Ok(())
+}
+
+/// Shows how `work` advances, and gives up only if it stalls.
+async fn with_progress<T>(
+    session: &Session<'_>,
+    work: impl AsyncFnOnce(&mut dyn FnMut(u64, u64)) -> Result<T, treasury::Error>,
+) -> anyhow::Result<T> {
     let (mut progress, moved, mut most_done) = (Progress::new(), Notify::new(), 0);
-    let loading = treasury::import(sender(session), treasury, plan, |done, total| {
+    let mut hear = |done, total| {
         if done > most_done {
             most_done = done;
             moved.notify_one();
         }
         progress.count("chunks of members", done, total);
-    });
-    let decision = session.unless_stalled(&moved, loading).await.with_context(|| {
-        format!("the import stopped. When the cause is mended, {}", remedy(treasury, sheet))
-    })?;
-    describe_decision(decision, treasury.fund, notes);
-    Ok(())
+    };
+    session.unless_stalled(&moved, work(&mut hear)).await
 }
 
 fn describe_decision(decision: Decision<Summary>, treasury: Address, notes: &mut Notes) {

@@ -1,0 +1,98 @@
+//! Shows an import to whoever approves it, and has a large one confirmed.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{bail, ensure};
+use marrowgate_treasury::{Difference, ImportPlan, Member, Review, RowChange};
+use serde_json::{Value, json};
+
+use super::notes::Notes;
+use crate::show::{self, Fields};
+
+/// How many rows are spelt out for people, but for a dry run. JSON has them all.
+pub(super) const ROWS_SHOWN: usize = 100;
+
+#[derive(clap::Args)]
+pub(super) struct Consent {
+    /// Send nothing, and show what would change: for an import, every row
+    #[arg(long)]
+    pub(super) dry_run: bool,
+    /// Go ahead with a large change of the register without a question
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Consent {
+    /// Shows the plan on standard error, and stops unless it may go ahead.
+    pub(super) fn ask(&self, plan: &ImportPlan) -> anyhow::Result<()> {
+        let mut shown = Notes::default();
+        describe(plan.review(), ROWS_SHOWN, &mut shown.text);
+        eprintln!("{}", shown.text);
+        // An import that is being resumed was approved as a whole.
+        let Some(large) = plan.review().large().filter(|_| !self.yes && !plan.is_resumed()) else {
+            return Ok(());
+        };
+        let large = show::printable(&large.to_string());
+        if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+            bail!(
+                "nothing was sent, because this is a large change: {large}\n--dry-run shows every \
+                 row, and --yes goes ahead"
+            );
+        }
+        eprint!("This is a large change: {large}\nType yes to go ahead: ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was sent");
+        Ok(())
+    }
+}
+
+/// The totals before and after, and up to `most` rows.
+pub(super) fn describe(review: &Review, most: usize, text: &mut Fields) {
+    let Review { before, after, rows } = review;
+    for row in rows.iter().take(most) {
+        text.add(verb(row), row);
+    }
+    let rest = rows.len().checked_sub(most).filter(|&rest| rest > 0);
+    let rest = rest.map(|rest| format!("{rest} more, of no more shares each: --dry-run shows all"));
+    text.add_each("and", rest)
+        .add("members", format_args!("{} -> {}", before.members, after.members))
+        .add("total shares", format_args!("{} -> {}", before.shares, after.shares));
+}
+
+fn verb(row: &RowChange) -> &'static str {
+    match row {
+        RowChange::Added { .. } => "add",
+        RowChange::Removed(_) => "remove",
+        RowChange::Changed { old, new } if old.id != new.id => "rename",
+        RowChange::Changed { old, new } if old.address != new.address => "move",
+        RowChange::Changed { .. } => "change",
+    }
+}
+
+/// The counts for people, and everything for programs.
+pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
+    let Difference { added, removed, changed, renamed, retired, restored } = difference;
+    notes.add("added", added).add("changed", changed).add("renamed", renamed);
+    notes.add("removed", removed).add("retired", retired).add("restored", restored);
+    let Review { before, after, rows } = review;
+    let large = review.large().map(|large| large.to_string());
+    notes.text.add_each("large", &large);
+    let member = |it: &Member| json!({"member": it.id, "address": it.address, "shares": it.shares.to_string()});
+    let change = |row: &RowChange| {
+        let [old, new] = [row.before(), row.after()].map(|row| row.map(member));
+        json!({ "change": verb(row), "old": old, "new": new })
+    };
+    let moved = rows.iter().filter(|row| verb(row) == "move").filter_map(RowChange::after);
+    let moved = moved.map(|it| json!({ "member": it.id, "address": it.address }));
+    let facts: [(&str, Value); 7] = [
+        ("members_before", before.members.into()),
+        ("members_after", after.members.into()),
+        ("total_shares_before", before.shares.to_string().into()),
+        ("total_shares_after", after.shares.to_string().into()),
+        ("large", large.into()),
+        ("moved", moved.collect()),
+        ("changes", rows.iter().map(change).collect()),
+    ];
+    notes.json.extend(facts.map(|(name, value)| (name.to_owned(), value)));
+}
