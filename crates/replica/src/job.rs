@@ -18,6 +18,8 @@ pub enum Queue {
     Log,
     /// Admits and settles transactions.
     Inbox,
+    /// Joins batches from their pieces, and checks them.
+    Pieces,
     /// Reads for peers.
     Read,
     /// Writes state.
@@ -28,11 +30,12 @@ pub enum Queue {
 
 impl Queue {
     /// Every queue, the most urgent first.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Votes,
         Self::Execute,
         Self::Log,
         Self::Inbox,
+        Self::Pieces,
         Self::Read,
         Self::Checkpoint,
         Self::Prune,
@@ -60,6 +63,8 @@ pub enum JobKind {
     Admit,
     /// Drops from the pool what confirmed blocks hold.
     Settle,
+    /// Joins a batch from its pieces, and checks its signatures.
+    Join,
     /// Reads blocks, batches or chunks.
     Serve,
     /// Writes state.
@@ -83,6 +88,7 @@ impl JobKind {
             Self::Commit => "commit",
             Self::Admit => "admit",
             Self::Settle => "settle",
+            Self::Join => "join",
             Self::Serve => "serve",
             Self::Checkpoint => "checkpoint",
             Self::Prune => "prune",
@@ -96,6 +102,7 @@ impl JobKind {
             Self::Begin | Self::Execute => Queue::Execute,
             Self::WriteBlock | Self::Commit => Queue::Log,
             Self::Admit | Self::Settle => Queue::Inbox,
+            Self::Join => Queue::Pieces,
             Self::Serve => Queue::Read,
             Self::Checkpoint | Self::Import | Self::SaveProofs => Queue::Checkpoint,
             Self::Prune | Self::Restore => Queue::Prune,

@@ -10,6 +10,8 @@ pub(crate) const FULL_MESSAGE_BYTES: usize = 2 << 20;
 pub(crate) const FORWARD_BYTES: usize = 128 << 10;
 /// A block that names more batches is invalid.
 pub(crate) const MAX_BLOCK_BATCHES: usize = 4_096;
+/// The most receipts in one message.
+pub(crate) const MAX_RECEIPTS: usize = 1_024;
 /// The most chunks of state in one request.
 pub(crate) const MAX_CHUNKS_ASKED: usize = 1_024;
 /// The longest endpoint.

@@ -11,7 +11,8 @@ use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Tran
 
 use crate::batches::Checked;
 use crate::limits::{
-    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_REFERRALS, batch_weight,
+    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_RECEIPTS,
+    MAX_REFERRALS, batch_weight,
 };
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
@@ -92,6 +93,15 @@ impl Verifier {
             }
             Message::Ask { request: Request::Chunks { hashes, .. }, .. } => {
                 require(hashes.len() <= MAX_CHUNKS_ASKED, "too many chunks are asked for")?;
+            }
+            Message::Mempool(Exchange::Piece(piece)) => {
+                let sender = from.producer().filter(|_| self.is_producer);
+                let sound =
+                    sender.is_some_and(|it| piece.is_well_formed(it, self.committee.size()));
+                require(sound, "a piece is malformed, or not from its author or its relay")?;
+            }
+            Message::Mempool(Exchange::Receipts(names)) => {
+                require(names.len() <= MAX_RECEIPTS, "there are too many receipts")?;
             }
             Message::Mempool(Exchange::Kept { .. }) => {}
             Message::Ask { .. } | Message::UpToDate | Message::Pulse(_) => {}

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Answer, Message as Consensus, Proposal, Summary};
-use marrowgate_replica::{Header, HeldBatch, Message, Response, Status};
+use marrowgate_replica::{Exchange, Header, HeldBatch, Message, Response, Status};
 use marrowgate_types::{Batch, Block, Continuation, Height, Round};
 
 use crate::{Audit, Seen};
@@ -73,7 +73,9 @@ impl Lie {
 
 fn withhold_batches(message: &Message, to: usize) -> Option<Vec<Message>> {
     match message {
-        Message::Batches(_) if !to.is_multiple_of(3) => Some(Vec::new()),
+        Message::Batches(_) | Message::Mempool(Exchange::Piece(_)) if !to.is_multiple_of(3) => {
+            Some(Vec::new())
+        }
         Message::Reply { response: Response::Batches { .. }, .. } => Some(Vec::new()),
         _ => None,
     }

@@ -57,7 +57,9 @@ impl Workers {
 
 fn priority_of(queue: Queue) -> Priority {
     match queue {
-        Queue::Votes | Queue::Execute | Queue::Log | Queue::Inbox => Priority::Chain,
+        Queue::Votes | Queue::Execute | Queue::Log | Queue::Inbox | Queue::Pieces => {
+            Priority::Chain
+        }
         Queue::Read | Queue::Checkpoint | Queue::Prune => Priority::Background,
     }
 }

@@ -68,6 +68,8 @@ pub(crate) struct Batches {
     confirmed: VecDeque<BTreeSet<BatchHash>>,
     /// Authors whose batches were missing in a failed round, with the height of their release.
     withholding: BTreeMap<ProducerId, Height>,
+    /// Own batches that have yet to reach the others, and that the next block leaves out.
+    held_back: BTreeSet<BatchHash>,
     checked: Checked,
 }
 
@@ -89,12 +91,22 @@ impl Batches {
             height,
             confirmed: VecDeque::new(),
             withholding: BTreeMap::new(),
+            held_back: BTreeSet::new(),
             checked: Checked::default(),
         }
     }
 
     pub(crate) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
         self.entries.get(&hash).map(|entry| entry.batch.clone())
+    }
+
+    /// Whether it holds the batch, or has lately seen it confirmed.
+    pub(crate) fn knows(&self, hash: BatchHash) -> bool {
+        self.entries.contains_key(&hash) || self.confirmed.iter().any(|it| it.contains(&hash))
+    }
+
+    pub(crate) fn hold_back(&mut self, hashes: BTreeSet<BatchHash>) {
+        self.held_back = hashes;
     }
 
     /// The batches that this store has lately held or seen confirmed.
@@ -257,7 +269,7 @@ struct Choice<'a> {
 impl Choice<'_> {
     /// Adds batches of `kind` up to `limit`, always from the author who has been given least.
     fn fill(&mut self, kind: BatchKind, limit: Units, most: usize) {
-        let Batches { entries, producers, params, withholding, .. } = self.batches;
+        let Batches { entries, producers, params, withholding, held_back, .. } = self.batches;
         let mut backlogs: Vec<_> = self
             .batches
             .backlogs_of(kind)
@@ -271,7 +283,11 @@ impl Choice<'_> {
         let mut first = true;
         while let Some(Reverse((given, at))) = turns.pop().filter(|_| self.chosen.len() < most) {
             let (author, hashes) = &mut backlogs[at];
-            let Some(&hash) = hashes.find(|hash| !self.taken.contains(hash)) else { continue };
+            let Some(&hash) =
+                hashes.find(|hash| !self.taken.contains(hash) && !held_back.contains(hash))
+            else {
+                continue;
+            };
             let Entry { weight, bulk, arrival, .. } = entries[&hash];
             let waiting_bulk = match kind {
                 BatchKind::Ordinary | BatchKind::Urgent => self.waiting_bulk,

@@ -9,7 +9,7 @@ use marrowgate_types::{
 
 use super::journal::Held;
 use super::pool::Standing;
-use super::{Inbox, Pending, Report};
+use super::{Class, Inbox, Pending, Report};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
 
@@ -20,6 +20,28 @@ const POOL_BLOCKS: u64 = 2;
 const URGENT_SHARE: u64 = 4;
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
 const MAX_ASKED_BLOCKS: u16 = 256;
+/// A client that the links have no room for is told to come back this soon, or they would fall idle.
+const LINKS_RETRY_MS: u64 = 100;
+
+/// How much more the outbox can take.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Room {
+    /// What the links will soon have drained. A follower is not refused for these, but slowed.
+    pub(crate) ordinary_bytes: usize,
+    pub(crate) bulky_bytes: usize,
+    /// Whether blocks are not taking what it has sent.
+    pub(crate) congested: bool,
+}
+
+impl Room {
+    fn bytes_for(&mut self, class: Class) -> Option<&mut usize> {
+        match class {
+            Class::Ordinary => Some(&mut self.ordinary_bytes),
+            Class::Bulky => Some(&mut self.bulky_bytes),
+            Class::Urgent | Class::Waiting => None,
+        }
+    }
+}
 
 /// Whether a transaction was taken.
 pub(crate) type Verdict = Result<(), Refusal>;
@@ -55,7 +77,7 @@ pub(crate) struct Answer {
 struct Sitting {
     admission: Admission,
     now: Timestamp,
-    congested: bool,
+    room: Room,
     /// Where what it takes will be on disk.
     record: Location,
     acknowledged: Vec<Arc<Transaction>>,
@@ -71,20 +93,20 @@ impl Sitting {
 
 impl Inbox {
     /// Judges submissions against `state`, and makes the good ones durable with one sync, unless a
-    /// follower has them on its disk. While the node is `congested` it takes no ordinary ones.
+    /// follower has them on its disk.
     pub(crate) fn admit(
         &mut self,
         submissions: Vec<Submission>,
         state: &State,
         now: Timestamp,
-        congested: bool,
+        room: Room,
     ) -> Result<Report, Halt> {
         let kept = self.admission.take().filter(|kept| kept.state().root() == state.root());
         let mut admission = kept.unwrap_or_else(|| Admission::new(state));
         admission.expect(submissions.iter().flat_map(|it| &it.transactions))?;
         let record = self.journal.next_record()?;
         let (acknowledged, kept, report) = Default::default();
-        let mut sitting = Sitting { admission, now, congested, record, acknowledged, kept, report };
+        let mut sitting = Sitting { admission, now, room, record, acknowledged, kept, report };
         for Submission { source, transactions } in submissions {
             self.pool.lock().warm(&transactions);
             let mut answer = Answer { source, verdicts: Vec::new(), waiting: Vec::new() };
@@ -142,7 +164,8 @@ impl Inbox {
                     self.stand_by(id, height, blocks.min(MAX_ASKED_BLOCKS).into());
                 }
                 // It is safe here either way, and goes out when it is overdue.
-                _ if known.is_some() && self.is_full(before.kind, sitting.congested) => {}
+                _ if known.is_some()
+                    && self.is_full(before.class.kind(), sitting.room.congested) => {}
                 _ => {
                     after.standing = Standing::Active;
                     self.send(after.clone(), height, &mut sitting.report);
@@ -177,19 +200,29 @@ impl Inbox {
         let mut pending = self.describe(transaction, &mut sitting.admission)?;
         // What is only kept takes memory, and no room in a block.
         let is_kept = matches!(source, Source::Keep { .. });
-        if self.is_full(if is_kept { BatchKind::Waiting } else { pending.kind }, sitting.congested)
-        {
+        if self.is_full(
+            if is_kept { BatchKind::Waiting } else { pending.class.kind() },
+            sitting.room.congested,
+        ) {
             return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
+        }
+        let is_client = matches!(source, Source::Client(_));
+        let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);
+        if room_bytes.as_deref() == Some(&0) {
+            return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
         }
         match self.price(transaction, &mut sitting.admission, sitting.now)? {
             Ok(reserved) => pending.reserved = reserved,
             Err(used @ Refusal::Ledger(ledger::Refusal::NonceUsed { .. })) if is_kept => {
                 return Ok(Err(used));
             }
-            Err(_) if !matches!(source, Source::Client(_)) && self.unpaid_left > Units::ZERO => {
+            Err(_) if !is_client && self.unpaid_left > Units::ZERO => {
                 self.unpaid_left = self.unpaid_left.saturating_sub(pending.weight);
             }
             Err(refusal) => return Ok(Err(refusal)),
+        }
+        if let Some(bytes) = room_bytes {
+            *bytes = bytes.saturating_sub(transaction.size_bytes());
         }
         Ok(Ok(pending))
     }
@@ -200,22 +233,28 @@ impl Inbox {
         transaction: &Arc<Transaction>,
         admission: &mut Admission,
     ) -> Result<Pending, Halt> {
+        let bulky = self.pool.lock().is_bulky(transaction);
         let (waits, urgent) = match &transaction.body().action {
-            Action::Call(call) => (admission.would_wait(call.contract)?, false),
-            action => (false, matches!(action, Action::Cancel { .. })),
+            Action::Call(call) => (
+                admission.would_wait(call.contract)?,
+                !bulky && admission.is_reserved(transaction)?,
+            ),
+            Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. } => (false, true),
+            _ => (false, false),
         };
         let has_room = || {
             let taken = self.pool.lock().load.weight(BatchKind::Urgent);
             taken.0 < self.params.ordinary_units.0 / URGENT_SHARE
         };
-        let kind = match waits {
-            _ if urgent && has_room() => BatchKind::Urgent,
-            true => BatchKind::Waiting,
-            false => BatchKind::Ordinary,
+        let class = match waits {
+            _ if urgent && has_room() => Class::Urgent,
+            true => Class::Waiting,
+            false if bulky => Class::Bulky,
+            false => Class::Ordinary,
         };
         Ok(Pending {
             transaction: transaction.clone(),
-            kind,
+            class,
             weight: transaction.weight(&self.params),
             waits,
             reserved: Amount::ZERO,

@@ -24,11 +24,11 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_types::{Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units};
 
-pub(crate) use self::admit::{Answer, Source, Submission, Verdict};
+pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
 use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;
-pub(crate) use self::pool::{Load, Pending};
+pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
 use crate::limits::blocks_in;
 use crate::segments::Location;
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};

@@ -17,7 +17,7 @@ use crate::segments::Location;
 #[derive(Debug, Clone)]
 pub(crate) struct Pending {
     pub(crate) transaction: Arc<Transaction>,
-    pub(crate) kind: BatchKind,
+    pub(crate) class: Class,
     pub(crate) weight: Units,
     /// Whether it is a call to a contract that was locked when it came.
     pub(crate) waits: bool,
@@ -28,6 +28,37 @@ pub(crate) struct Pending {
     /// Whether this node has it on disk as one that it took from a client.
     pub(super) acknowledged: bool,
     pub(super) standing: Standing,
+}
+
+/// A transaction above this size is bulky.
+pub(crate) const BULKY_BYTES: usize = 2 << 10;
+
+/// Which queue of the outbox a transaction waits in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Urgent,
+    Ordinary,
+    /// Ordinary for a block, but large, or behind a large one of its sender. An import is made of these.
+    Bulky,
+    Waiting,
+}
+
+impl Class {
+    /// Every class, the most pressing first.
+    pub(crate) const ALL: [Self; 4] = [Self::Urgent, Self::Ordinary, Self::Bulky, Self::Waiting];
+
+    pub(crate) fn kind(self) -> BatchKind {
+        match self {
+            Self::Urgent => BatchKind::Urgent,
+            Self::Ordinary | Self::Bulky => BatchKind::Ordinary,
+            Self::Waiting => BatchKind::Waiting,
+        }
+    }
+
+    /// Whether it gets only what the others leave of the links.
+    pub(crate) fn in_background(self) -> bool {
+        matches!(self, Self::Bulky | Self::Waiting)
+    }
 }
 
 /// What this node does about a transaction.
@@ -96,6 +127,7 @@ impl Load {
 #[derive(Debug, Default)]
 struct Sender {
     transactions: u32,
+    bulky: u32,
     reserved: Amount,
     next_nonce: Nonce,
 }
@@ -117,6 +149,12 @@ impl Contents {
     /// The most that the sender's pending transactions can take.
     pub(super) fn reserved(&self, sender: Address) -> Amount {
         self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved)
+    }
+
+    /// Whether a transaction is large, or must not overtake a large one.
+    pub(super) fn is_bulky(&self, transaction: &Transaction) -> bool {
+        let sender = self.senders.get(&transaction.body().sender);
+        transaction.size_bytes() > BULKY_BYTES || sender.is_some_and(|sender| sender.bulky > 0)
     }
 
     /// The first record that holds a pending transaction.
@@ -168,13 +206,14 @@ impl Contents {
         self.load.transactions += 1;
         self.load.bytes += transaction.size_bytes() as u64;
         if pending.standing == Standing::Active {
-            self.load.weights[pending.kind as usize] += pending.weight;
+            self.load.weights[pending.class.kind() as usize] += pending.weight;
         }
         if let Some(record) = pending.record {
             *self.records.entry(record).or_default() += 1;
         }
         let sender = self.senders.entry(body.sender).or_default();
         sender.transactions += 1;
+        sender.bulky += u32::from(transaction.size_bytes() > BULKY_BYTES);
         sender.reserved += pending.reserved;
         let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
         for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
@@ -187,6 +226,7 @@ impl Contents {
         if let hash_map::Entry::Occupied(mut sender) = self.senders.entry(transaction.body().sender)
         {
             sender.get_mut().transactions -= 1;
+            sender.get_mut().bulky -= u32::from(transaction.size_bytes() > BULKY_BYTES);
             sender.get_mut().reserved -= pending.reserved;
             if sender.get().transactions == 0 {
                 sender.remove();
@@ -195,7 +235,7 @@ impl Contents {
         self.load.transactions -= 1;
         self.load.bytes -= transaction.size_bytes() as u64;
         if pending.standing == Standing::Active {
-            self.load.weights[pending.kind as usize] -= pending.weight;
+            self.load.weights[pending.class.kind() as usize] -= pending.weight;
         }
         if let Some(Entry::Occupied(mut count)) = pending.record.map(|at| self.records.entry(at)) {
             *count.get_mut() -= 1;

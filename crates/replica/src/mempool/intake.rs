@@ -90,8 +90,8 @@ impl Mempool {
         let (inbox, submissions) =
             (self.intake.inbox.clone(), std::mem::take(&mut self.intake.queued));
         let (state, now) = (around.chain.confirmed().state.clone(), around.io.now);
-        let congested = self.is_congested(around);
-        let admit = move || inbox.lock().admit(submissions, &state, now, congested);
+        let room = self.outbox.room(around);
+        let admit = move || inbox.lock().admit(submissions, &state, now, room);
         around.run(JobKind::Admit, admit, |mempool, around, report| {
             mempool.intake.admitting = false;
             mempool.act_on(around, report);
@@ -102,7 +102,7 @@ impl Mempool {
     /// verdict on whether it did.
     pub(crate) fn hand_over(&mut self, around: &mut Around<'_>, ticket: u64) {
         self.stopping = true;
-        self.seal_batches(around, true);
+        self.outbox.seal(around, true);
         // The job follows any that is still admitting.
         let pool = self.pool();
         around.run(
@@ -146,13 +146,14 @@ impl Mempool {
         fork: Option<Height>,
         blocks: Vec<Arc<LoggedBlock>>,
     ) {
+        self.outbox.review(around);
         // A lock may bring the same blocks back, and they may be undone again.
         if matches!(self.intake.undoing, Undoing::Stored(..)) {
             self.intake.undoing = Undoing::No;
         }
         let (inbox, state) = (self.intake.inbox.clone(), around.chain.confirmed().state.clone());
         let finalized = around.chain.finalized().block.height;
-        let resending = around.ready && !self.is_backed_up(around);
+        let resending = around.ready && !self.outbox.is_backed_up(&around.io);
         let resend =
             Units(if resending { around.io.params.ordinary_units.0 / RESEND_SHARE } else { 0 });
         let settle = move || {

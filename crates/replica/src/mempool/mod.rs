@@ -4,32 +4,52 @@
 //! | --- | --- |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
+//! | `window` | how much may be on its way |
+//! | `spreader`, `piece`, `relay` | take a batch to the other producers, whole or in pieces |
 //! | `custody` | finds a second node to hold what must not depend on this one |
 //! | `wire` | the messages between mempools |
 
 mod custody;
 mod intake;
 mod outbox;
+mod piece;
+mod relay;
+mod spreader;
+mod window;
 mod wire;
 
-use marrowgate_types::Transaction;
+use marrowgate_types::{BatchHash, Transaction};
 
 use self::custody::Custody;
 use self::intake::Intake;
 use self::outbox::Outbox;
+
+use self::relay::Relay;
+use self::spreader::SMALL_BYTES;
+use self::window::Name;
 pub use self::wire::Exchange;
 use crate::batches::Batches;
-use crate::inbox::{Inbox, Load, Source};
+use crate::inbox::{BULKY_BYTES, Inbox, Load, Source};
 use crate::io::Io;
+use crate::limits::{MAX_RECEIPTS, blocks_in};
 use crate::peers::Peers;
 use crate::segments::Location;
 use crate::tree::Chain;
-use crate::{Action, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
+use crate::{Action, Halt, HeldBatch, Job, JobKind, Message, Peer, Place, Pool, Verifier};
+
+/// The most receipts that are kept from followers. An honest one has far fewer flights.
+const MAX_WITHHELD: usize = 8_192;
 
 pub(crate) struct Mempool {
     intake: Intake,
     outbox: Outbox,
+    relay: Relay,
     custody: Custody,
+    /// The receipts to send, and to whom.
+    receipts: Vec<(Peer, Name)>,
+    /// Those for followers, which get them only while the outbox has room for the like. That is what
+    /// slows a follower to the pace of the links above it. Each says whether it is for bulky ones.
+    withheld: Vec<(Peer, Name, bool)>,
     /// Whether it has been told to hand over what it holds.
     stopping: bool,
 }
@@ -40,25 +60,41 @@ pub(crate) struct Around<'a> {
     pub(crate) peers: &'a Peers,
     pub(crate) chain: &'a Chain,
     pub(crate) batches: &'a mut Batches,
+    pub(crate) verifier: &'a Verifier,
+    /// Whether transactions carry real signatures. Only a simulator's do not.
+    pub(crate) signed: bool,
     /// Whether the node has caught up.
     pub(crate) ready: bool,
     /// A follower's upstream, while blocks come through it.
     pub(crate) upstream: Option<Peer>,
     /// The batches that have come, each with whether the store took it as new.
     pub(crate) arrived: Vec<(HeldBatch, bool)>,
+    /// The batches of which another piece has come.
+    pub(crate) coming: Vec<BatchHash>,
     /// Set when blocks that could not be undone now can.
     pub(crate) may_undo: bool,
 }
 
 impl Around<'_> {
     /// Keeps a batch that came ahead of its block, or just behind it.
-    pub(crate) fn hold(&mut self, batch: HeldBatch) {
+    fn hold(&mut self, batch: HeldBatch) {
         let new = self.batches.insert(batch.clone());
         self.arrived.push((batch, new));
     }
 
     fn is_mesh(&self, peer: Peer) -> bool {
         self.io.me.producer().is_some() && peer.producer().is_some()
+    }
+
+    /// The producers that batches are sent to. One that is silent or far behind would only queue
+    /// them, and fetches what it needs with the blocks.
+    fn recipients(&self) -> Vec<Peer> {
+        let height = self.chain.confirmed().block.height.0;
+        let least = height.saturating_sub(blocks_in(self.io.params, 4_000, 3));
+        self.peers.matching(|peer, link| {
+            let keeps_up = link.status.confirmed.0 >= least;
+            self.is_mesh(peer) && keeps_up && !link.is_quiet(self.io.params, self.io.uptime_ms)
+        })
     }
 
     /// The nodes that could keep this one's transactions: a producer's peers, or a follower's
@@ -87,13 +123,14 @@ impl Around<'_> {
 
 impl Mempool {
     pub(crate) fn new(inbox: Inbox) -> Self {
-        let (outbox, custody, stopping) = Default::default();
-        Self { intake: Intake::new(inbox), outbox, custody, stopping }
+        let (outbox, relay, custody, receipts, withheld, stopping) = Default::default();
+        Self { intake: Intake::new(inbox), outbox, relay, custody, receipts, withheld, stopping }
     }
 
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>) {
-        self.send_transactions(around);
+        self.outbox.pass(around);
+        self.send_receipts(around);
         self.custody.pursue(around);
         self.admit(around);
     }
@@ -106,6 +143,10 @@ impl Mempool {
             }
             Exchange::Keep { .. } => {}
             Exchange::Kept { id, all } => self.custody.answered(from, id, all),
+            Exchange::Piece(piece) => self.take_piece(around, from, piece),
+            Exchange::Receipts(names) => {
+                names.into_iter().for_each(|name| self.outbox.receipt(from, name));
+            }
         }
     }
 
@@ -113,20 +154,67 @@ impl Mempool {
     pub(crate) fn take_batches(
         &mut self,
         around: &mut Around<'_>,
-        _: Peer,
+        from: Peer,
         batches: Vec<HeldBatch>,
     ) {
-        batches.into_iter().for_each(|batch| around.hold(batch));
+        for batch in batches {
+            let has_receipt = around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES;
+            self.receipts.extend(has_receipt.then_some((from, batch.hash().0)));
+            self.take_batch(around, batch);
+        }
+    }
+
+    fn take_batch(&mut self, around: &mut Around<'_>, batch: HeldBatch) {
+        self.outbox.spreader.count(batch.size_bytes(), false, around.io.uptime_ms);
+        around.hold(batch);
     }
 
     /// Takes transactions from a follower that has a place here.
     pub(crate) fn take_forwarded(
         &mut self,
         around: &mut Around<'_>,
-        _: Peer,
+        from: Peer,
         transactions: Vec<Transaction>,
     ) {
+        if let Some(first) = transactions.first().filter(|_| self.withheld.len() < MAX_WITHHELD) {
+            self.withheld.push((from, first.id().0, first.size_bytes() > BULKY_BYTES));
+        }
         self.submit(around, Source::Follower, transactions);
+    }
+
+    fn send_receipts(&mut self, around: &mut Around<'_>) {
+        if !self.withheld.is_empty() {
+            let room = self.outbox.room(around);
+            let has_room = |bulky| if bulky { room.bulky_bytes } else { room.ordinary_bytes } > 0;
+            let due = self.withheld.extract_if(.., |&mut (.., bulky)| has_room(bulky));
+            self.receipts.extend(due.map(|(peer, name, _)| (peer, name)));
+        }
+        self.receipts.sort_unstable();
+        let by_peer = self.receipts.chunk_by(|one, other| one.0 == other.0);
+        for receipts in by_peer.flat_map(|receipts| receipts.chunks(MAX_RECEIPTS)) {
+            let names = receipts.iter().map(|&(_, name)| name).collect();
+            around.io.send(vec![receipts[0].0], &Message::Mempool(Exchange::Receipts(names)));
+        }
+        self.receipts.clear();
+    }
+
+    /// Seals what this producer holds, as it builds a block.
+    pub(crate) fn seal_for_block(&mut self, around: &mut Around<'_>) {
+        self.outbox.seal_for_block(around);
+    }
+
+    /// Drops from the outbox what the blocks that this node has caught up on already hold.
+    pub(crate) fn sift_outbox(&mut self, around: &mut Around<'_>) {
+        let (mut queued, pool) = (self.outbox.take_all(), self.pool());
+        if !queued.is_empty() {
+            let sift = move || {
+                queued.retain(|pending| pool.contains(pending.transaction.id()));
+                Ok(queued)
+            };
+            around.run(JobKind::Settle, sift, |mempool, around, left| {
+                mempool.outbox.extend(left, around.io.uptime_ms);
+            });
+        }
     }
 
     pub(crate) fn pool(&self) -> Pool {

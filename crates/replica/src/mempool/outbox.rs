@@ -1,5 +1,5 @@
 //! Sending admitted transactions on: a producer seals them into batches, and a follower forwards
-//! them up the tree.
+//! them up the tree. Both send only what their window has room for, and the rest waits here.
 //!
 //! Sealing early makes no transaction faster, since a block waits for its slot. It only spreads the
 //! others' signature checks over the slot. So a light producer seals at gaps that halve as the slot
@@ -8,70 +8,82 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_types::{Batch, BatchKind, Params, Timestamp, Transaction, Units};
+use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
 
-use super::{Around, Mempool};
-use crate::inbox::Pending;
-use crate::limits::{batch_interval_ms, batch_weight, blocks_in, fill_message};
+use super::Around;
+use super::spreader::Spreader;
+use super::window::{Name, Window};
+use crate::inbox::{Class, Pending, Room};
+use crate::io::Io;
+use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight};
 use crate::pace::forwarded_bytes_per_s;
-use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
+use crate::{Allowance, HeldBatch, Message, Peer};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
-/// This many transactions are worth a batch at any step of the grid.
-const BUSY_TRANSACTIONS: usize = 64;
+/// This much, which is 64 transfers, is worth a batch at any step of the grid.
+const BUSY_BYTES: usize = 11_000;
+/// However small the window, a batch may be this large.
+const LEAST_BATCH_BYTES: usize = 16 << 10;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
 const CONGESTED_SLOTS: u64 = 2;
-/// A follower forwards at most one message of each kind in this time.
+/// A queue that the window has held up for this long is no mere burst. The node then takes only as
+/// much as its links drain in the second time, or for bulky transactions in the third.
+const BURST_MS: u64 = 150;
+const ORDINARY_QUEUE_MS: u64 = 400;
+const BULKY_QUEUE_MS: u64 = 2_000;
+/// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// By kind.
-    backlogs: [Backlog; BatchKind::ALL.len()],
+    /// By class.
+    queues: [Queue; Class::ALL.len()],
+    window: Window,
+    pub(super) spreader: Spreader,
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
+    /// Where a follower's flights went, and when that link was made.
+    upstream: Option<(Peer, u64)>,
     forward_at_ms: u64,
     forwarded: Allowance,
 }
 
 #[derive(Default)]
-struct Backlog {
+struct Queue {
     /// Each with the uptime at which it came.
     queued: VecDeque<(u64, Pending)>,
     weight: Units,
+    bytes: usize,
+    /// Since when it has had something to send, and the window no room.
+    held_up_ms: Option<u64>,
 }
 
-impl Backlog {
-    /// The transactions at the front that make one batch.
-    fn take(&mut self, limit: Units) -> Vec<Transaction> {
-        let (mut taken, mut weight) = (Vec::new(), Units::ZERO);
-        while let Some((_, next)) =
-            self.queued.pop_front_if(|(_, next)| taken.is_empty() || weight + next.weight <= limit)
-        {
-            weight += next.weight;
+impl Queue {
+    /// The transactions at the front that fit the limits, and at least one.
+    fn take(&mut self, most_weight: Units, most_bytes: usize) -> Vec<Transaction> {
+        let (mut taken, mut weight, mut bytes) = (Vec::new(), Units::ZERO, 0);
+        while let Some((_, next)) = self.queued.pop_front_if(|(_, next)| {
+            let fits = bytes + next.transaction.size_bytes() <= most_bytes;
+            taken.is_empty() || fits && weight + next.weight <= most_weight
+        }) {
+            (weight, bytes) = (weight + next.weight, bytes + next.transaction.size_bytes());
             taken.push(Transaction::clone(&next.transaction));
         }
-        self.weight -= weight;
+        (self.weight, self.bytes) = (self.weight - weight, self.bytes - bytes);
         taken
     }
-}
 
-impl Outbox {
-    pub(super) fn extend(&mut self, transactions: Vec<Pending>, uptime_ms: u64) {
-        for pending in transactions {
-            let backlog = &mut self.backlogs[pending.kind as usize];
-            backlog.weight += pending.weight;
-            backlog.queued.push_back((uptime_ms, pending));
-        }
+    /// Whether to send now, given whether that is `due` and whether the window has room.
+    fn may_go(&mut self, due: bool, has_room: bool, now_ms: u64) -> bool {
+        let due = due && !self.queued.is_empty();
+        // It stays held up until it has caught up, though each receipt lets something go.
+        self.held_up_ms = self.held_up_ms.or(Some(now_ms).filter(|_| !has_room)).filter(|_| due);
+        due && has_room
     }
 
-    fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    fn len(&self) -> usize {
-        self.backlogs.iter().map(|backlog| backlog.queued.len()).sum()
+    fn waited_ms(&self, now_ms: u64) -> u64 {
+        self.queued.front().map_or(0, |(since_ms, _)| now_ms - since_ms)
     }
 }
 
@@ -84,102 +96,142 @@ fn next_seal(params: &Params, now: Timestamp, busy: bool) -> Timestamp {
     Timestamp(last - steps * interval)
 }
 
-impl Mempool {
-    /// Drops from the outbox what the blocks that this node has caught up on already hold.
-    pub(crate) fn sift_outbox(&mut self, around: &mut Around<'_>) {
-        if self.outbox.is_empty() {
-            return;
+impl Outbox {
+    pub(super) fn extend(&mut self, transactions: Vec<Pending>, uptime_ms: u64) {
+        for pending in transactions {
+            let queue = &mut self.queues[pending.class as usize];
+            queue.weight += pending.weight;
+            queue.bytes += pending.transaction.size_bytes();
+            queue.queued.push_back((uptime_ms, pending));
         }
-        let (backlogs, pool) = (std::mem::take(&mut self.outbox.backlogs), self.pool());
-        let sift = move || {
-            let all =
-                backlogs.into_iter().flat_map(|backlog| backlog.queued).map(|(_, pending)| pending);
-            Ok(all.filter(|pending| pool.contains(pending.transaction.id())).collect())
+    }
+
+    pub(super) fn take_all(&mut self) -> Vec<Pending> {
+        let queues = std::mem::take(&mut self.queues).into_iter();
+        queues.flat_map(|queue| queue.queued).map(|(_, pending)| pending).collect()
+    }
+
+    /// The size of what has yet to be sent.
+    pub(super) fn bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bytes).sum()
+    }
+
+    /// Whether it holds more than what has only just come. A busy relay's is seldom empty.
+    pub(super) fn is_backed_up(&self, io: &Io<'_>) -> bool {
+        self.queues.iter().any(|queue| queue.waited_ms(io.uptime_ms) > batch_interval_ms(io.params))
+    }
+
+    /// How much more the node may take.
+    pub(super) fn room(&mut self, around: &Around<'_>) -> Room {
+        let (now_ms, is_producer) = (around.io.uptime_ms, around.io.me.producer().is_some());
+        let mut room_bytes = |class: Class, queue_ms| {
+            let queue = &self.queues[class as usize];
+            if queue.held_up_ms.is_none_or(|since_ms| now_ms < since_ms + BURST_MS) {
+                return usize::MAX;
+            }
+            let copies = self.spreader.copies(around, queue.bytes).max(1);
+            (self.window.drained_in(queue_ms) / copies).saturating_sub(queue.bytes)
         };
-        around.run(JobKind::Settle, sift, |mempool, around, left| {
-            mempool.outbox.extend(left, around.io.uptime_ms)
-        });
-    }
-
-    /// Whether the outbox holds more than what has only just come. A busy relay's is seldom empty.
-    pub(crate) fn is_backed_up(&self, around: &Around<'_>) -> bool {
-        let mut oldest = self.outbox.backlogs.iter().filter_map(|backlog| backlog.queued.front());
-        oldest.any(|(at, _)| at + batch_interval_ms(around.io.params) < around.io.uptime_ms)
-    }
-
-    pub(crate) fn is_congested(&self, around: &Around<'_>) -> bool {
-        let oldest = self.outbox.backlogs[BatchKind::Ordinary as usize].queued.front();
+        let ordinary_bytes = room_bytes(Class::Ordinary, ORDINARY_QUEUE_MS);
+        let bulky_bytes = room_bytes(Class::Bulky, BULKY_QUEUE_MS);
         let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
-        around.io.me.producer().is_some()
-            && oldest.is_some_and(|(at, _)| at + patience_ms < around.io.uptime_ms)
+        let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
+        Room { ordinary_bytes, bulky_bytes, congested: is_producer && waited_ms > patience_ms }
     }
 
-    pub(super) fn send_transactions(&mut self, around: &mut Around<'_>) {
-        if self.outbox.is_empty() || !around.ready {
-            self.outbox.seal_at = None;
-        } else if around.io.me.producer().is_some() {
-            let due = self.outbox.seal_at.is_some_and(|at| at <= around.io.now);
-            self.seal_batches(around, due);
-            let next =
-                next_seal(around.io.params, around.io.now, self.outbox.len() >= BUSY_TRANSACTIONS);
-            self.outbox.seal_at = Some(next).filter(|_| !self.outbox.is_empty());
-            around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
-        } else {
-            self.forward(around);
+    pub(super) fn receipt(&mut self, from: Peer, name: Name) {
+        self.window.receipt(from, name);
+    }
+
+    /// Notes that blocks have been confirmed.
+    pub(super) fn review(&mut self, around: &mut Around<'_>) {
+        self.spreader.review(around, &mut self.window);
+    }
+
+    /// Sends what is due.
+    pub(super) fn pass(&mut self, around: &mut Around<'_>) {
+        if around.io.me.producer().is_none() {
+            return self.forward(around);
         }
+        if !around.ready || self.bytes() == 0 && self.spreader.is_idle() {
+            return self.seal_at = None;
+        }
+        self.seal(around, self.seal_at.is_some_and(|at| at <= around.io.now));
+        let next = next_seal(around.io.params, around.io.now, self.bytes() >= BUSY_BYTES);
+        self.seal_at = Some(next).filter(|_| self.bytes() > 0);
+        around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
+    }
+
+    /// Seals what a leader holds as it builds. If its links are behind, it keeps out of the block what
+    /// has not arrived, or every voter would ask it for a copy.
+    pub(super) fn seal_for_block(&mut self, around: &mut Around<'_>) {
+        self.seal(around, true);
+        let held_up = self.queues.iter().any(|queue| queue.held_up_ms.is_some());
+        let is_behind = held_up || self.window.is_slow(around.io.uptime_ms);
+        let in_flight = self.window.in_flight().filter(|_| is_behind);
+        around.batches.hold_back(in_flight.map(BatchHash).collect());
     }
 
     /// Seals every full batch that may be sent, and with `all` the rest too.
-    pub(crate) fn seal_batches(&mut self, around: &mut Around<'_>, all: bool) {
+    pub(super) fn seal(&mut self, around: &mut Around<'_>, all: bool) {
         let Some(author) = around.io.me.producer().filter(|_| around.ready) else { return };
-        let limit = batch_weight(around.io.params);
-        for kind in BatchKind::ALL {
-            while let backlog = &mut self.outbox.backlogs[kind as usize]
-                && (backlog.weight >= limit || all && !backlog.queued.is_empty())
-                && around.batches.may_send(kind)
-            {
-                let batch = HeldBatch::new(Batch::new(author, kind, backlog.take(limit)));
-                around.io.send(around.peers.producers(), &Message::Batches(vec![batch.clone()]));
+        let (limit, now_ms) = (batch_weight(around.io.params), around.io.uptime_ms);
+        let Self { queues, window, spreader, .. } = self;
+        spreader.look(around);
+        window.update(now_ms, spreader.enough());
+        spreader.repair(around, window);
+        for (class, queue) in Class::ALL.into_iter().zip(queues) {
+            while queue.may_go(
+                (all || queue.held_up_ms.is_some() || queue.weight >= limit)
+                    && around.batches.may_send(class.kind()),
+                class.kind() == BatchKind::Urgent || window.room_bytes(class.in_background()) > 0,
+                now_ms,
+            ) {
+                // With several flights in the window, the line is not idle while one lands.
+                let share =
+                    (window.size_bytes() / 2).checked_div(spreader.copies(around, queue.bytes));
+                let most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
+                let transactions = queue.take(limit, most_bytes);
+                let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
+                spreader.spread(around, window, &batch, class.in_background());
+                spreader.count(batch.size_bytes(), true, now_ms);
                 around.hold(batch);
             }
         }
     }
 
     fn forward(&mut self, around: &mut Around<'_>) {
-        let Some(upstream) = around.upstream else { return };
-        if around.io.reached(self.outbox.forward_at_ms) {
-            for kind in BatchKind::ALL {
-                let transactions =
-                    self.outbox.backlogs[kind as usize].take(batch_weight(around.io.params));
-                if !transactions.is_empty() {
-                    let bytes = transactions.iter().map(|it| it.size_bytes() as u64).sum();
-                    let per_s = forwarded_bytes_per_s(around.io.params);
-                    self.outbox.forwarded.spend(around.io.uptime_ms, bytes, per_s);
-                    around.io.send(vec![upstream], &Message::Transactions(transactions));
-                }
+        let (params, now_ms) = (around.io.params, around.io.uptime_ms);
+        let upstream = around.upstream.filter(|_| around.ready);
+        let link = upstream.map(|peer| (peer, around.peers.links[&peer].since_ms));
+        if std::mem::replace(&mut self.upstream, link) != link {
+            self.window.abandon();
+            self.queues.iter_mut().for_each(|queue| queue.held_up_ms = None);
+        }
+        self.window.update(now_ms, 1);
+        let Some(upstream) = upstream else { return };
+        if self.bytes() == 0 || !around.io.reached(self.forward_at_ms) {
+            return;
+        }
+        for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
+            while self.forwarded.due_ms() <= now_ms
+                && queue.may_go(
+                    true,
+                    class.kind() == BatchKind::Urgent
+                        || self.window.room_bytes(class.in_background()) > 0,
+                    now_ms,
+                )
+            {
+                let before = queue.bytes;
+                let transactions = queue.take(batch_weight(params), FORWARD_BYTES);
+                let bytes = before - queue.bytes;
+                self.forwarded.spend(now_ms, bytes as u64, forwarded_bytes_per_s(params));
+                self.window.send(transactions[0].id().0, bytes, class.in_background(), now_ms);
+                around.io.send(vec![upstream], &Message::Transactions(transactions));
             }
-            self.outbox.forward_at_ms =
-                self.outbox.forwarded.due_ms().max(around.io.uptime_ms + FORWARD_GAP_MS);
-            around.io.reached(self.outbox.forward_at_ms);
         }
-    }
-
-    /// Sends a producer that has just been linked the oldest batches that it may have missed.
-    pub(crate) fn offer_batches(around: &mut Around<'_>, peer: Peer) {
-        let batches = fill_message(around.batches.own(0), HeldBatch::size_bytes);
-        if !batches.is_empty() {
-            around.io.send(vec![peer], &Message::Batches(batches));
-        }
-    }
-
-    /// Sends again the oldest own batches that several blocks have passed over.
-    pub(crate) fn resend_batches(around: &mut Around<'_>) {
-        let overdue = around.batches.own(blocks_in(around.io.params, 2_000, 8));
-        let batches = fill_message(overdue, HeldBatch::size_bytes);
-        if !batches.is_empty() && around.ready {
-            batches.iter().for_each(|batch| around.batches.resent(batch.hash()));
-            around.io.send(around.peers.producers(), &Message::Batches(batches));
-        }
+        self.forward_at_ms = self.forwarded.due_ms().max(now_ms + FORWARD_GAP_MS);
+        around.io.reached(self.forward_at_ms);
     }
 }
 

@@ -1,8 +1,11 @@
 //! What one node's mempool tells another's.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::Transaction;
 
+use super::piece::Piece;
 use crate::Lane;
 
 /// A message between mempools.
@@ -24,13 +27,17 @@ pub enum Exchange {
         /// Whether every one is now on the sender's disk, or can no longer take effect.
         all: bool,
     },
+    /// From a busy author to one producer, and from that one to the rest.
+    Piece(Arc<Piece>),
+    /// Says what has arrived: batches by their hash, and forwarded transactions by the id of the first.
+    Receipts(Vec<[u8; 32]>),
 }
 
 impl Exchange {
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Keep { .. } => Lane::Batches,
-            Self::Kept { .. } => Lane::Votes,
+            Self::Keep { .. } | Self::Piece(_) => Lane::Batches,
+            Self::Kept { .. } | Self::Receipts(_) => Lane::Votes,
         }
     }
 
@@ -38,6 +45,8 @@ impl Exchange {
         match self {
             Self::Keep { .. } => "keep",
             Self::Kept { .. } => "kept",
+            Self::Piece(_) => "piece",
+            Self::Receipts(_) => "receipts",
         }
     }
 }

@@ -134,7 +134,6 @@ impl Replica {
             self.tree.chain.finalize(certificate, state);
         }
         if !confirmed.is_empty() {
-            self.resend_batches();
             self.settle(fork, confirmed);
         }
     }

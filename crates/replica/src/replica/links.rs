@@ -4,7 +4,6 @@ use marrowgate_types::Address;
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
-use crate::mempool::Mempool;
 use crate::peers::Link;
 use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status};
 
@@ -34,7 +33,6 @@ impl Replica {
             self.send(vec![peer], &Message::Status(self.status()));
             if peer.producer().is_some() {
                 self.show_final(vec![peer]);
-                self.with_mempool(|_, around| Mempool::offer_batches(around, peer));
             }
         }
         if let Some(endpoint) = dialled {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_types::{BlockRef, Committee, Height};
+use marrowgate_types::{BatchHash, BlockRef, Committee, Height};
 
 use super::Replica;
 use crate::inbox::Inbox;
@@ -51,14 +51,18 @@ impl Replica {
             peers: &self.peers,
             chain: &self.tree.chain,
             batches: &mut self.batches,
+            verifier: &self.verifier,
+            signed: self.config.sign_votes,
             ready: self.readiness.ready,
             upstream,
             arrived: Vec::new(),
+            coming: Vec::new(),
             may_undo: false,
         };
         let result = work(&mut self.mempool, &mut around);
-        let Around { arrived, may_undo, .. } = around;
+        let Around { arrived, coming, may_undo, .. } = around;
         self.tree.changed |= may_undo;
+        coming.into_iter().for_each(|batch| self.expect_batch(batch));
         for (batch, new) in arrived {
             self.offer_to_candidates(&batch);
             if new {
@@ -66,6 +70,18 @@ impl Replica {
             }
         }
         result
+    }
+
+    /// Puts off asking for a batch whose pieces are coming in.
+    fn expect_batch(&mut self, batch: BatchHash) {
+        let changed = self.tree.changed;
+        for &hash in &self.fetcher.gathering {
+            let named = self.tree.get_mut(hash).filter(|it| it.block.batches.contains(&batch));
+            if let Some(Stage::Gathering(gathering)) = named.map(|candidate| &mut candidate.stage) {
+                gathering.progress_ms = self.uptime_ms;
+            }
+        }
+        self.tree.changed = changed;
     }
 
     fn offer_to_candidates(&mut self, batch: &HeldBatch) {
@@ -97,13 +113,8 @@ impl Replica {
         self.with_mempool(Mempool::sift_outbox);
     }
 
-    /// Seals every full batch that may be sent, and with `all` the rest too.
-    pub(super) fn seal_batches(&mut self, all: bool) {
-        self.with_mempool(|mempool, around| mempool.seal_batches(around, all));
-    }
-
-    /// Sends again the oldest own batches that several blocks have passed over.
-    pub(super) fn resend_batches(&mut self) {
-        self.with_mempool(|_, around| Mempool::resend_batches(around));
+    /// Seals what this producer holds, as it builds a block.
+    pub(super) fn seal_for_block(&mut self) {
+        self.with_mempool(Mempool::seal_for_block);
     }
 }

@@ -185,7 +185,7 @@ impl Replica {
         producer.turn.take_if(|turn| turn.round < producer.consensus.round());
         let (Turn { round, parent, time }, id) = (producer.turn?, producer.id);
         let continuations = self.continuations_after(parent)?;
-        self.seal_batches(true);
+        self.seal_for_block();
         let unconfirmed = self.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let failed =
             self.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();

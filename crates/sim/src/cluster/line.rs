@@ -12,6 +12,8 @@ const PACKET_BYTES: u64 = 1_448;
 const HEADER_BYTES: u64 = 74;
 /// The trip between two machines whose lines add no delay.
 const NEAR_TRIP_MS: u64 = 3;
+/// A producer is not sent the batches that would wait longer than this.
+const STALE_US: u64 = 3_000_000;
 
 /// A machine's connection to the network. The default has no limit, delay or loss.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,6 +40,11 @@ fn packets(bytes: u64) -> u64 {
 }
 
 impl Queues {
+    /// Whether a message between producers would go stale here, and be dropped.
+    pub(super) fn sheds(&self, lane: Lane, now_us: u64) -> bool {
+        lane == Lane::Batches && self.0[lane as usize] > now_us + STALE_US
+    }
+
     /// Queues `bytes` for a line, and gives the time at which they will have passed.
     pub(super) fn pass(&mut self, line: Line, lane: Lane, bytes: u64, now_us: u64) -> u64 {
         let on_wire = bytes + HEADER_BYTES * packets(bytes);
@@ -54,7 +61,7 @@ impl Queues {
         end_us
     }
 
-    /// The same for one connection on `path`.
+    /// The same for the connections of one lane on `path`.
     pub(super) fn cross(&mut self, path: Path, lane: Lane, bytes: u64, now_us: u64) -> u64 {
         let free_us = &mut self.0[lane as usize];
         let takes_us = bytes * path.round_trip_ms() * 1_000 / path.window_bytes();
@@ -69,11 +76,16 @@ impl Queues {
 pub(super) struct Path {
     pub(super) delay_ms: u64,
     loss_per_10k: u64,
+    connections: u64,
 }
 
 impl Path {
-    pub(super) fn new(from: Line, to: Line) -> Self {
-        Self { delay_ms: from.delay_ms + to.delay_ms, loss_per_10k: from.loss_per_10k }
+    pub(super) fn new(from: Line, to: Line, connections: usize) -> Self {
+        Self {
+            delay_ms: from.delay_ms + to.delay_ms,
+            loss_per_10k: from.loss_per_10k,
+            connections: connections as u64,
+        }
     }
 
     pub(super) fn round_trip_ms(self) -> u64 {
@@ -82,7 +94,9 @@ impl Path {
 
     /// What TCP keeps in flight under this loss: 1.22 packets over the root of the loss.
     fn window_bytes(self) -> u64 {
-        (122 * PACKET_BYTES).checked_div(self.loss_per_10k.isqrt()).unwrap_or(u64::MAX)
+        (122 * PACKET_BYTES * self.connections)
+            .checked_div(self.loss_per_10k.isqrt())
+            .unwrap_or(u64::MAX)
     }
 
     /// The chance in ten thousand that a message waits a round trip for a lost packet.
@@ -109,7 +123,7 @@ mod tests {
 
     #[test]
     fn one_lossy_connection_carries_about_three_megabits_a_second() {
-        let (mut queues, path) = (Queues::default(), Path::new(Line::ORDINARY, Line::ORDINARY));
+        let (mut queues, path) = (Queues::default(), Path::new(Line::ORDINARY, Line::ORDINARY, 1));
         assert_eq!(queues.cross(path, Lane::Batches, 10_000, 0), 0);
         let kbit_per_s = 8_000 * MEGABYTE / queues.cross(path, Lane::Batches, MEGABYTE, 0);
         assert!((3_000..3_500).contains(&kbit_per_s), "{kbit_per_s}");

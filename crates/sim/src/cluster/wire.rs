@@ -65,6 +65,10 @@ impl Cluster {
         !estranged && (from.side == to.side || !from.cut_off)
     }
 
+    fn in_mesh(&self, a: usize, b: usize) -> bool {
+        self.nodes[a].identity.max(self.nodes[b].identity) < self.setup.producers
+    }
+
     fn can_talk(&self, a: usize, b: usize) -> bool {
         let awake = self.nodes[a].is_awake() && self.nodes[b].is_awake();
         awake && self.reaches(a, b) && self.reaches(b, a)
@@ -181,8 +185,14 @@ impl Cluster {
             let (lane, bytes) = (message.lane(), packet.bytes.len() as u64);
             let mut link = self.nodes[from].links[identity].expect("the caller found it");
             let (line, far) = (self.nodes[from].line, self.nodes[link.to].line);
-            let path = Path::new(line, far);
-            let left_us = self.nodes[from].outward.pass(line, lane, bytes, self.now_ms * 1_000);
+            let (in_mesh, now_us) = (self.in_mesh(from, link.to), self.now_ms * 1_000);
+            let queues = [link.queues, self.nodes[from].outward];
+            if in_mesh && queues.iter().any(|queues| queues.sheds(lane, now_us)) {
+                return;
+            }
+            let is_wide = !in_mesh && lane == Lane::Batches;
+            let path = Path::new(line, far, if is_wide { Pace::WIDE_CONNECTIONS } else { 1 });
+            let left_us = self.nodes[from].outward.pass(line, lane, bytes, now_us);
             let mut time_ms = link.queues.cross(path, lane, bytes, left_us) / 1_000 + path.delay_ms;
             let stall = path.stall_per_10k(bytes);
             if stall > 0 && self.random.random_ratio(stall, 10_000) {
@@ -203,7 +213,11 @@ impl Cluster {
         delivery: Delivery,
         bytes: u64,
     ) -> Checked<Option<Event>> {
+        let in_mesh = self.in_mesh(delivery.from, to);
         let (node, now_us) = (&mut self.nodes[to], self.now_ms * 1_000);
+        if in_mesh && node.inward.sheds(delivery.message.lane(), now_us) {
+            return Ok(None);
+        }
         let passed_us = node.inward.pass(node.line, delivery.message.lane(), bytes, now_us);
         if passed_us == now_us {
             return self.deliver(to, delivery);
@@ -216,7 +230,7 @@ impl Cluster {
         let Delivery { from, link: number, message } = delivery;
         let (identity, peer) = (self.nodes[from].identity, self.nodes[from].peer);
         let reaches = self.reaches(from, to);
-        let strict = identity.max(self.nodes[to].identity) >= self.setup.producers;
+        let strict = !self.in_mesh(from, to);
         let Some(link) = self.nodes[to].links[identity].as_mut().filter(|it| it.number == number)
         else {
             return Ok(None);

@@ -1,0 +1,199 @@
+//! The sending end of spreading: how a producer's own batches reach the others.
+//!
+//! A light author sends each batch whole to everyone. A busy one sends each producer one piece to pass
+//! on, and half of those restore the batch. That costs every producer two copies, whoever the author
+//! is, and no relay is waited for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use marrowgate_types::{BatchHash, BatchKind};
+
+use super::piece::{Piece, least_needed};
+use super::window::Window;
+use super::{Around, Exchange};
+use crate::limits::{batch_interval_ms, blocks_in};
+use crate::{HeldBatch, Message, Peer};
+
+/// A whole batch up to this size gets no receipts, which would cost nearly as much as it does.
+pub(super) const SMALL_BYTES: usize = 4 << 10;
+/// An author is busy when whole copies would make it send this many times what it receives. So
+/// only a few are at once, which bounds the pieces: each batch is a message between every pair.
+const BUSY_COPIES: usize = 4;
+/// And only when it has lately sealed this much, which is about 60 transfers a second.
+const BUSY_BYTES: usize = 8 << 10;
+/// "Lately" forgets half in this time.
+const HALF_LIFE_MS: u64 = 500;
+
+#[derive(Default)]
+pub(super) struct Spreader {
+    recipients: BTreeMap<Peer, Recipient>,
+    /// Counts the times that a peer has become a recipient.
+    joinings: u64,
+    /// For each of this producer's batches, that count when it was last sent.
+    sent: BTreeMap<BatchHash, u64>,
+    /// When to look for batches that somebody lacks, if there may be any.
+    repair_ms: Option<u64>,
+    lately: Lately,
+}
+
+#[derive(Clone, Copy)]
+struct Recipient {
+    linked_ms: u64,
+    /// It has been sent every batch since this joining.
+    joining: u64,
+}
+
+/// The bytes of recent batches.
+#[derive(Default)]
+struct Lately {
+    own: usize,
+    all: usize,
+    halvings: u64,
+}
+
+impl Lately {
+    fn at(&mut self, now_ms: u64) -> &mut Self {
+        let halvings = now_ms / HALF_LIFE_MS;
+        let shift = (halvings - std::mem::replace(&mut self.halvings, halvings)).min(63);
+        (self.own, self.all) = (self.own >> shift, self.all >> shift);
+        self
+    }
+}
+
+impl Spreader {
+    /// Counts a new batch of any author.
+    pub(super) fn count(&mut self, bytes: usize, own: bool, now_ms: u64) {
+        let lately = self.lately.at(now_ms);
+        lately.all += bytes;
+        lately.own += if own { bytes } else { 0 };
+    }
+
+    /// Notes who is to be sent batches now.
+    pub(super) fn look(&mut self, around: &Around<'_>) {
+        let before = std::mem::take(&mut self.recipients);
+        for peer in around.recipients() {
+            let linked_ms = around.peers.links[&peer].since_ms;
+            let known = before.get(&peer).filter(|known| known.linked_ms == linked_ms).copied();
+            let recipient = known.unwrap_or_else(|| {
+                self.joinings += 1;
+                self.repair_ms.get_or_insert(around.io.uptime_ms);
+                Recipient { linked_ms, joining: self.joinings }
+            });
+            self.recipients.insert(peer, recipient);
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.sent.is_empty()
+    }
+
+    /// How many must hold a batch. The slowest third are never waited for.
+    pub(super) fn enough(&self) -> usize {
+        self.recipients.len() * 2 / 3
+    }
+
+    /// How many pieces would restore the next batch of `bytes`, if it is to go as pieces.
+    fn pieces_needed(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
+        let (relays, lately) = (self.recipients.len(), self.lately.at(around.io.uptime_ms));
+        let (own, all) = (lately.own + bytes, lately.all + bytes);
+        let needed = relays.div_ceil(2).max(least_needed(around.io.producers));
+        let busy = own > BUSY_BYTES && own * relays > BUSY_COPIES * all;
+        (busy && 4 * needed <= 3 * relays).then_some(needed)
+    }
+
+    /// How many times its size the next batch of about `bytes` would cost this producer.
+    pub(super) fn copies(&mut self, around: &Around<'_>, bytes: usize) -> usize {
+        let relays = self.recipients.len();
+        relays.div_ceil(self.pieces_needed(around, bytes).unwrap_or(1))
+    }
+
+    /// Sends a new batch to every recipient.
+    pub(super) fn spread(
+        &mut self,
+        around: &mut Around<'_>,
+        window: &mut Window,
+        batch: &HeldBatch,
+        in_background: bool,
+    ) {
+        let all = self.recipients.keys().copied().collect();
+        self.send(around, window, batch, all, in_background);
+    }
+
+    /// Sends a batch to those who lack it, and returns the bytes that this takes.
+    fn send(
+        &mut self,
+        around: &mut Around<'_>,
+        window: &mut Window,
+        batch: &HeldBatch,
+        lacking: Vec<Peer>,
+        in_background: bool,
+    ) -> usize {
+        self.sent.insert(batch.hash(), self.joinings);
+        let is_small = batch.size_bytes() <= SMALL_BYTES;
+        // A busy author's small batches go as pieces too, so that they overtake no earlier ones.
+        let whole = lacking.len() <= BUSY_COPIES || is_small && batch.kind() == BatchKind::Urgent;
+        let needed = self.pieces_needed(around, batch.size_bytes()).filter(|_| !whole);
+        let holders: Vec<_> = self.recipients.keys().filter(|it| !lacking.contains(it)).collect();
+        let bytes = match needed {
+            Some(needed) => batch.size_bytes() * self.recipients.len() / needed,
+            None => batch.size_bytes() * lacking.len(),
+        };
+        if bytes > 0 && (needed.is_some() || !is_small) {
+            window.send(batch.hash().0, bytes, in_background, around.io.uptime_ms);
+            holders.into_iter().for_each(|&peer| window.receipt(peer, batch.hash().0));
+        }
+        let Some(needed) = needed else {
+            around.io.send(lacking, &Message::Batches(vec![batch.clone()]));
+            return bytes;
+        };
+        for piece in Piece::cut(batch, needed, around.io.producers) {
+            let relay = Peer::Producer(piece.relay);
+            if self.recipients.contains_key(&relay) {
+                around.io.send(vec![relay], &Message::Mempool(Exchange::Piece(Arc::new(piece))));
+            }
+        }
+        bytes
+    }
+
+    /// Forgets the batches that are confirmed, and counts as unsent those that several blocks have
+    /// passed over.
+    pub(super) fn review(&mut self, around: &mut Around<'_>, window: &mut Window) {
+        for (&hash, _) in self.sent.iter().filter(|(hash, _)| around.batches.get(**hash).is_none())
+        {
+            self.recipients.keys().for_each(|&peer| window.receipt(peer, hash.0));
+        }
+        self.sent.retain(|&hash, _| around.batches.get(hash).is_some());
+        let overdue = around.batches.own(blocks_in(around.io.params, 2_000, 8));
+        for hash in overdue.map(|batch| batch.hash()).collect::<Vec<_>>() {
+            around.batches.resent(hash);
+            self.sent.insert(hash, 0);
+            self.repair_ms.get_or_insert(around.io.uptime_ms);
+        }
+    }
+
+    /// Sends the oldest batches that recipients have missed, as far as the window allows. A batch that
+    /// is still in flight is not sent again. Nor is a large one that enough hold: the rest can ask.
+    pub(super) fn repair(&mut self, around: &mut Around<'_>, window: &mut Window) {
+        if self.repair_ms.take_if(|due_ms| around.io.reached(*due_ms)).is_none() {
+            return;
+        }
+        let (mut room, mut finished) = (window.room_bytes(false), true);
+        for batch in around.batches.own(0).collect::<Vec<_>>() {
+            let sent = self.sent.get(&batch.hash()).copied().unwrap_or(0);
+            let lacking = self.recipients.iter().filter(|(_, it)| it.joining > sent);
+            let lacking: Vec<_> = lacking.map(|(&peer, _)| peer).collect();
+            let is_held = self.recipients.len() - lacking.len() >= self.enough().max(1);
+            if lacking.is_empty() || is_held && batch.size_bytes() > SMALL_BYTES {
+                continue;
+            }
+            if room == 0 || window.in_flight().any(|name| name == batch.hash().0) {
+                finished = false;
+            } else {
+                room = room.saturating_sub(self.send(around, window, &batch, lacking, false));
+            }
+        }
+        let next_ms = around.io.uptime_ms + batch_interval_ms(around.io.params);
+        self.repair_ms = Some(next_ms).filter(|_| !finished && !around.io.reached(next_ms));
+    }
+}

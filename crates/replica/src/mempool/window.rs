@@ -1,0 +1,167 @@
+//! Flow control: how much a node may have sent that has not yet arrived.
+//!
+//! What is sent is a *flight* until enough receipts have come back. The window is what has landed in
+//! the time of the quickest flight and a little more, so it grows while flights are quick, shrinks
+//! when they queue, and settles where the queues are that little long. Receipts come after the
+//! receivers' checks, so this covers every socket, relay and processor on the way.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::Peer;
+
+/// The time that what is sent may spend in queues. Votes share a line's queue.
+const QUEUE_MS: u64 = 120;
+/// The window of a node that has been idle: 20 ms of 100 Mbit/s.
+const LEAST_BYTES: usize = 256 << 10;
+/// Until a flight has landed, the quickest is taken to be this.
+const FIRST_GUESS_MS: u64 = 500;
+/// A flight that has not landed in this time is lost, and nothing of it is still queued.
+const LOST_MS: u64 = 3_000;
+
+/// Names a flight in its receipts: the hash of a batch, or the id of the first of some transactions.
+pub(super) type Name = [u8; 32];
+
+struct Flight {
+    name: Name,
+    /// What it took of this node's line, copies included.
+    bytes: usize,
+    in_background: bool,
+    sent_ms: u64,
+    holders: BTreeSet<Peer>,
+}
+
+pub(super) struct Window {
+    flights: VecDeque<Flight>,
+    /// The flights that have landed lately, each with the time at which it did, and their sum.
+    landed: VecDeque<(u64, usize)>,
+    landed_bytes: usize,
+    quickest_ms: u64,
+    latest_ms: u64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (flights, landed, landed_bytes, latest_ms) = Default::default();
+        Self { flights, landed, landed_bytes, quickest_ms: FIRST_GUESS_MS, latest_ms }
+    }
+}
+
+impl Window {
+    fn horizon_ms(&self) -> u64 {
+        self.quickest_ms + QUEUE_MS
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        self.landed_bytes.max(LEAST_BYTES)
+    }
+
+    /// What the links take in `ms` while the window is full.
+    pub(super) fn drained_in(&self, ms: u64) -> usize {
+        self.size_bytes() * ms as usize / self.horizon_ms() as usize
+    }
+
+    /// What may still be sent. The background yields to the rest, but always has one flight.
+    pub(super) fn room_bytes(&self, in_background: bool) -> usize {
+        let counted = self.flights.iter().filter(|it| in_background || !it.in_background);
+        let room = self.size_bytes().saturating_sub(counted.map(|it| it.bytes).sum());
+        room.max((in_background && !self.flights.iter().any(|it| it.in_background)).into())
+    }
+
+    /// Whether flights take longer than the links would need if they kept up.
+    pub(super) fn is_slow(&self, now_ms: u64) -> bool {
+        let oldest_ms = self.flights.front().map_or(0, |flight| now_ms - flight.sent_ms);
+        oldest_ms.max(self.latest_ms) > self.horizon_ms() + QUEUE_MS
+    }
+
+    pub(super) fn in_flight(&self) -> impl Iterator<Item = Name> {
+        self.flights.iter().map(|flight| flight.name)
+    }
+
+    pub(super) fn send(&mut self, name: Name, bytes: usize, in_background: bool, sent_ms: u64) {
+        let holders = BTreeSet::new();
+        self.flights.push_back(Flight { name, bytes, in_background, sent_ms, holders });
+    }
+
+    pub(super) fn receipt(&mut self, from: Peer, name: Name) {
+        for flight in self.flights.iter_mut().filter(|flight| flight.name == name) {
+            flight.holders.insert(from);
+        }
+    }
+
+    /// Forgets the flights, which were on a link that is gone.
+    pub(super) fn abandon(&mut self) {
+        self.flights.clear();
+    }
+
+    /// Lands the flights that `enough` peers hold, and lets time pass.
+    pub(super) fn update(&mut self, now_ms: u64, enough: usize) {
+        self.flights.retain(|flight| {
+            let (took_ms, landed) =
+                (now_ms - flight.sent_ms, flight.holders.len() >= enough.max(1));
+            if landed {
+                self.landed.push_back((now_ms, flight.bytes));
+                self.landed_bytes += flight.bytes;
+            }
+            if landed || took_ms >= LOST_MS {
+                (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
+            }
+            !landed && took_ms < LOST_MS
+        });
+        let horizon_ms = self.horizon_ms();
+        while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| *at + horizon_ms <= now_ms)
+        {
+            self.landed_bytes -= bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_types::ProducerId;
+
+    use super::*;
+
+    /// Keeps a window full for 10 s on one line. Gives the share of the line that it used in the last
+    /// 5 s, in percent, and the longest time that anything then queued.
+    fn saturate(bytes_per_ms: usize, round_trip_ms: u64) -> (usize, u64) {
+        const BYTES: usize = 32 << 10;
+        let (mut window, mut receipts) = (Window::default(), VecDeque::new());
+        let (mut free_us, mut sent, mut longest_ms) = (0, 0, 0);
+        for now_ms in 0..10_000 {
+            while let Some((_, name)) = receipts.pop_front_if(|(at, _)| *at <= now_ms) {
+                window.receipt(Peer::Producer(ProducerId(1)), name);
+            }
+            window.update(now_ms, 1);
+            while window.room_bytes(false) > 0 {
+                free_us = u64::max(free_us, now_ms * 1_000) + (BYTES * 1_000 / bytes_per_ms) as u64;
+                let name = marrowgate_types::Hash::of(&free_us.to_le_bytes()).0;
+                window.send(name, BYTES, false, now_ms);
+                receipts.push_back((free_us.div_ceil(1_000) + round_trip_ms, name));
+                if now_ms >= 5_000 {
+                    (sent, longest_ms) = (sent + BYTES, longest_ms.max(free_us / 1_000 - now_ms));
+                }
+            }
+        }
+        (sent * 100 / (5_000 * bytes_per_ms), longest_ms)
+    }
+
+    #[test]
+    fn a_full_window_uses_the_whole_line_and_keeps_its_queue_short() {
+        for (bytes_per_ms, round_trip_ms) in
+            [(1_500, 5), (12_500, 130), (12_500, 300), (125_000, 1)]
+        {
+            let (percent, longest_ms) = saturate(bytes_per_ms, round_trip_ms);
+            assert!(percent >= 95 && longest_ms <= 2 * QUEUE_MS, "{percent}%, {longest_ms} ms");
+        }
+    }
+
+    #[test]
+    fn the_background_takes_no_room_from_the_rest_and_is_not_shut_out() {
+        let mut window = Window::default();
+        window.send([1; 32], LEAST_BYTES, false, 0);
+        assert_eq!([false, true].map(|it| window.room_bytes(it)), [0, 1]);
+        window.update(LOST_MS, 1);
+        window.send([2; 32], LEAST_BYTES, true, LOST_MS);
+        assert_eq!([false, true].map(|it| window.room_bytes(it)), [LEAST_BYTES, 0]);
+    }
+}
