@@ -76,7 +76,7 @@ impl Load {
             }
         }
         if cluster.view(self.door).finalized.block == cluster.audit.finalized()
-            && cluster.now_ms() % 50 == 0
+            && cluster.now_ms().is_multiple_of(50)
         {
             let ended = self.accepted.extract_if(.., |(_, id)| cluster.audit.is_final(*id));
             self.waits_ms.extend(ended.map(|(sent_ms, _)| cluster.now_ms() - sent_ms));
