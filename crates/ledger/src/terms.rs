@@ -5,9 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Params, Units};
 use marrowgate_vm::Module;
 
-use crate::failure::Limit;
-
 const BOARD_SECTION: &str = "marrowgate.board";
+/// Parking a call reads the board, free of charge, and a key this short cannot lie deep.
+const MAX_BOARD_KEY_BYTES: usize = 6;
 const CAPS_SECTION: &str = "marrowgate.caps";
 /// Each call reads through the caps.
 const MAX_CAPS_BYTES: usize = 8 * 1024;
@@ -56,7 +56,7 @@ impl BoardPlace {
     pub(crate) fn declared(module: &Module) -> Result<Option<Self>, &'static str> {
         let Some(section) = module.custom_section(BOARD_SECTION) else { return Ok(None) };
         let place = borsh::from_slice::<Self>(section).ok();
-        place.filter(|it| it.key.len() <= Limit::KeyBytes.most()).map(Some).ok_or(BOARD_SECTION)
+        place.filter(|it| it.key.len() <= MAX_BOARD_KEY_BYTES).map(Some).ok_or(BOARD_SECTION)
     }
 }
 
