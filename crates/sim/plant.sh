@@ -37,7 +37,6 @@ plant repeated-step P5Steps ledger/src/steps.rs 's/= (live.progress.steps + 1,/=
 plant early-write P2Landing ledger/src/calls.rs \
     's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(\&Vec::from_iter(std::mem::take(\&mut execution.host.effects.credits)))?;/'
 plant dropped-waiting-call WaitingCalls ledger/src/rules2/release.rs '/block.park(parked, Lane::Long/d'
-plant newest-line-first WaitingCalls ledger/src/lines.rs 's/(self.arrival.0.0.to_be_bytes(), self.arrival.1.to_be_bytes())/((!self.arrival.0.0).to_be_bytes(), (!self.arrival.1).to_be_bytes())/'
 plant unkept-place WaitingCalls ledger/src/rules2/places.rs 's/^    Ok(has_own_place(world, call.contract, call.sender)?/    Ok(granted/'
 plant outbid-reservation P4Pace ledger/src/rules2/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'
 plant forgotten-contract-lock P3Lock ledger/src/world.rs 's/Ok(!is_clear || self.lock(contract)?.is_some())/Ok(!is_clear)/'

@@ -21,7 +21,7 @@ mod methods {
     /// Fills a heap from `seed`, then writes to page after scattered page: `spin` new random words,
     /// and then one that it has read. With no number of `writes` it runs until its fee is spent.
     /// The result depends on every word of the heap.
-    #[call]
+    #[call(long)]
     fn churn(seed: u64, heap_bytes: u32, spin: u32, writes: Option<u64>) -> u64 {
         let pages = heap_bytes.div_ceil(PAGE_BYTES).max(1) as usize;
         let mut state = seed.wrapping_mul(2) | 1;
@@ -44,7 +44,7 @@ mod methods {
     }
 
     /// Gives each of the keys 0 to `count` - 1 a value that depends on `seed`.
-    #[call]
+    #[call(long)]
     fn write_keys(count: u32, seed: u64) {
         for key in 0..count {
             KEYS.insert(&key, &value_of(key, seed));

@@ -109,7 +109,7 @@ mod methods {
         (mul_div(a, b, c), hash_of(&(a, b, c)))
     }
 
-    #[call]
+    #[call(max_units = 500_000)]
     fn allocate(bytes: u32, times: u32) {
         for _ in 0..times {
             core::hint::black_box(vec![1u8; bytes as usize]);

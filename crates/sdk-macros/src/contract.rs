@@ -1,14 +1,19 @@
 //! `#[contract]`: an export for each marked function, and the section that describes them all.
 
+use std::num::NonZeroU64;
+
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
 use syn::{
-    Attribute, DeriveInput, Error, Expr, FnArg, Ident, Item, ItemFn, ItemMod, Meta, Pat, Result,
-    ReturnType, Type, parse_quote,
+    Attribute, DeriveInput, Error, Expr, FnArg, Ident, Item, ItemFn, ItemMod, LitInt, Meta, Pat,
+    Result, ReturnType, Type, parse_quote,
 };
 
 use crate::data;
+
+/// The cap that stands for a first run, however many units the chain gives one.
+const FIRST_RUN: u64 = 0;
 
 pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
     let Some((_, items)) = &mut module.content else {
@@ -33,6 +38,7 @@ pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
         }
     }
     items.extend(methods.iter().map(|method| Item::Verbatim(method.export())));
+    items.extend(caps_section(&methods));
     let methods = methods.iter().map(Method::description);
     items.push(parse_quote! {
         const _: () = {
@@ -44,6 +50,27 @@ pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
         };
     });
     Ok(module.into_token_stream())
+}
+
+/// The section that tells the ledger how many units each capped method may use.
+fn caps_section(methods: &[Method]) -> Option<Item> {
+    let mut bytes = Vec::new();
+    for method in methods {
+        let (Some(units), name) = (method.cap, method.name.unraw().to_string()) else { continue };
+        // No transaction can name a method whose name is longer.
+        let Ok(length) = u8::try_from(name.len()) else { continue };
+        bytes.extend(units.to_le_bytes().into_iter().chain([length]).chain(name.into_bytes()));
+    }
+    let length = bytes.len();
+    (length > 0).then(|| {
+        parse_quote! {
+            const _: () = {
+                #[cfg_attr(target_arch = "wasm32", unsafe(link_section = "marrowgate.caps"))]
+                #[allow(dead_code)]
+                static SECTION: [u8; #length] = [#(#bytes),*];
+            };
+        }
+    })
 }
 
 fn take_mark(attributes: &mut Vec<Attribute>, marks: &[&str]) -> Option<Attribute> {
@@ -68,6 +95,8 @@ struct Method {
     /// What runs before the input is decoded.
     checks: TokenStream,
     max_input: Expr,
+    /// The most units that anyone but the deployer may use in it.
+    cap: Option<u64>,
     inputs: Vec<(Ident, Type)>,
     output: Type,
 }
@@ -84,6 +113,7 @@ impl Method {
             is_view: mark.path().is_ident("view"),
             checks: TokenStream::new(),
             max_input: parse_quote!(usize::MAX),
+            cap: None,
             inputs: signature.inputs.iter().map(argument).collect::<Result<_>>()?,
             output: match &signature.output {
                 ReturnType::Default => parse_quote!(()),
@@ -102,23 +132,31 @@ impl Method {
         if mark.path().is_ident("init") {
             self.checks = quote!(::marrowgate_sdk::entry::require_first_init(););
         }
-        let mut payable = false;
+        let (mut payable, mut may_be_long) = (false, mark.path().is_ident("init"));
         if !matches!(mark.meta, Meta::Path(_)) {
             mark.parse_nested_meta(|option| {
                 if option.path.is_ident("guard") {
                     let guard: Expr = option.value()?.parse()?;
                     // A guard that returned `false` instead of failing would guard nothing.
                     self.checks.extend(quote!(let () = #guard();));
+                    may_be_long = true;
                 } else if option.path.is_ident("max_input") {
                     self.max_input = option.value()?.parse()?;
                 } else if option.path.is_ident("payable") {
                     payable = true;
+                } else if option.path.is_ident("long") {
+                    may_be_long = true;
+                } else if option.path.is_ident("max_units") {
+                    let units: NonZeroU64 = option.value()?.parse::<LitInt>()?.base10_parse()?;
+                    self.cap = Some(units.get());
                 } else {
-                    return Err(option.error("expected `guard`, `max_input` or `payable`"));
+                    return Err(option
+                        .error("expected `guard`, `long`, `max_input`, `max_units` or `payable`"));
                 }
                 Ok(())
             })?;
         }
+        self.cap = self.cap.or((!may_be_long).then_some(FIRST_RUN));
         if !payable {
             self.checks.extend(quote!(::marrowgate_sdk::entry::refuse_value();));
         }

@@ -23,6 +23,11 @@ use syn::{Error, parse_macro_input};
 /// | `guard = path` | runs `path()` first, which fails the call if the caller is not welcome |
 /// | `max_input = N` | refuses an input of more than `N` bytes |
 /// | `payable` | accepts attached value, which is otherwise refused |
+/// | `long` | lets anyone start it as a long call, which locks the contract |
+/// | `max_units = N` | lets anyone but the deployer use at most `N` units in it |
+///
+/// A method with no `guard`, `long` or `max_units` is capped at a first run for everyone but the
+/// deployer, so a stranger cannot lock the contract with it.
 #[proc_macro_attribute]
 pub fn contract(arguments: TokenStream, module: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as Nothing);

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use marrowgate_abi::{Interface, Kind};
-use marrowgate_ledger::Receipt;
 use marrowgate_ledger::sandbox::{self, Sandbox};
-use marrowgate_types::{Address, Amount, Call, Hash, encode};
+use marrowgate_ledger::{Cause, Receipt};
+use marrowgate_types::{Address, Amount, Call, Hash, Units, encode};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -203,4 +203,21 @@ fn freed_memory_is_used_again_and_running_out_is_reported() {
     probe.run("allocate", json!({ "bytes": 50, "times": 100_000 }));
     let message = message(&probe.send("allocate", json!({ "bytes": 3_000_000, "times": 1 })));
     assert!(message.contains("memory allocation of 3000000 bytes failed"), "{message}");
+}
+
+#[test]
+fn a_stranger_may_use_only_a_first_run_of_an_unguarded_method_or_its_declared_cap() {
+    let (mut probe, stranger) = (Probe::new(), Sandbox::user(0));
+    probe.sandbox.fund(stranger, Amount(1 << 60));
+    let sums = |count: u64| json!({ "sums": Vec::from_iter((0..count).map(|key| json!([key, "1"]))), "tags": [] });
+    let churn = |times: u32| json!({ "bytes": 50, "times": times });
+    for (method, fits, over, cap) in [
+        ("set_sums", sums(20), sums(1_000), 2_000),
+        ("allocate", churn(100_000), churn(4_000_000), 500_000),
+    ] {
+        assert_eq!(probe.sandbox.call(stranger, probe.call(method, &fits)).failure(), None);
+        let refused = probe.sandbox.call(stranger, probe.call(method, &over));
+        assert_eq!(refused.failure().unwrap().cause, Cause::OverCap { cap: Units(cap) });
+        probe.run(method, over);
+    }
 }
