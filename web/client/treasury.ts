@@ -5,6 +5,7 @@
 import type { Address, Amount } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
+import { Refused } from "./errors.ts";
 
 export type Who = { Id: string } | { Address: Address };
 
@@ -149,8 +150,30 @@ export class Treasury {
     return this.ballotBox.view("standing", { ballot, who });
   }
 
-  /** A vote to sign, for the choice with this index. It replaces the member's earlier one. */
-  prepareVote(voter: Address, ballot: string, choice: number): Promise<PreparedCall> {
-    return this.ballotBox.prepare(voter, "vote", { ballot, choice });
+  /** When the ballot closes: its `closes_ms`, moved by the length of each halt that it fell in. */
+  deadline(ballot: string): Promise<string | null> {
+    return this.ballotBox.view("deadline", { id: ballot });
+  }
+
+  /**
+   * A vote to sign, for the choice with this index. It replaces the member's earlier one, and
+   * carries its date, so that it replaces no later one however late it arrives.
+   */
+  async prepareVote(
+    voter: Address,
+    ballot: string,
+    choice: number,
+    nowMs = Date.now(),
+  ): Promise<PreparedCall> {
+    const who = { Address: voter };
+    const last = await this.ballotBox
+      .view<string | null>("last_cast_ms", { ballot, who })
+      .catch((error) => {
+        // The simulation fails likewise, and `WouldFail` says why.
+        if (error instanceof Refused && error.code === "call_failed") return null;
+        throw error;
+      });
+    const cast_ms = BigInt(last ?? 0) < nowMs ? nowMs : BigInt(last ?? 0) + 1n;
+    return this.ballotBox.prepare(voter, "cast", { ballot, choice, cast_ms });
   }
 }

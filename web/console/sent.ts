@@ -73,7 +73,7 @@ export async function signAndSend(
 ): Promise<void> {
   const chain = chainId(await node.genesis());
   const key = keyOf(from);
-  if (!key) throw new Error("The key is no longer open, so nothing was signed.");
+  if (!key) throw new Error("the key is no longer open");
   const transaction = new Signer(chain, key).sign(action);
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];

@@ -201,6 +201,25 @@ test("the search box finds blocks, transactions and accounts, and names a typo",
   );
 });
 
+test("a key that was replaced is not told that its owner never was a member, or has left", async (t) => {
+  const [lost, found] = [Key.generate(), Key.generate()];
+  const small = await net.createTreasury([["ann", lost.address, 1], ...crowd(1)]);
+  await net.run("treasury", "dividend", small, "10", "--id", "q1");
+  await net.run("treasury", "ballot", "open", small, "--id", "hall", "Build a hall?");
+  await net.run("treasury", "move", small, "ann", found.address);
+  const { page, open, see, useKey } = await visit(t, browser, net.api);
+  await open("ballot", small, "hall");
+  await useKey(lost);
+  await see("a key that has been replaced does not");
+  await open("treasury", small);
+  await see("no longer has this address");
+  await see("adds up");
+  await page.getByLabel("Id or address").fill(found.address);
+  await page.keyboard.press("Enter");
+  await see("Member ann at");
+  await see("adds up");
+});
+
 test("a balance that the node forges is not shown", async (t) => {
   const { page, open, see } = await visit(t, browser, net.api);
   const honest = await net.client.balanceProof(member.address);

@@ -27,7 +27,11 @@ const counted = async (id: string) => (await treasury.standing(id, { Id: "ann" }
 async function closing(id: string): Promise<() => Promise<unknown>> {
   const closes = new Date(Date.now() + 15_000);
   await ballot("open", id, "In time?", "--closes", closes.toISOString());
-  return () => until(async () => ((await net.client.status()).final?.time ?? 0) > +closes);
+  return () =>
+    until(
+      async () =>
+        ((await net.client.status()).final?.time ?? 0) > Number(await treasury.deadline(id)),
+    );
 }
 
 async function asAnn(t: TestContext, id: string): Promise<Visit> {
@@ -121,6 +125,34 @@ test("the failure of a vote that missed the deadline stays in view", async (t) =
   await tab.see("does not count");
   await tab.shoot("late");
   assert.equal(await counted("late"), null);
+});
+
+test("a vote that arrives after a later one does not replace it, whatever the clocks say", async (t) => {
+  await ballot("open", "twice", "Sure?");
+  const [early, late] = [await asAnn(t, "twice"), await asAnn(t, "twice")];
+  await early.page.clock.setFixedTime(Date.now() + 86_400_000);
+  const { held } = await early.holdSending();
+  await vote(early, "yes");
+  const release = await held;
+  await setTimeout(2_000);
+  await vote(late, "no");
+  await late.see("Your vote for no is final");
+  release();
+  await early.see("Your vote for yes does not count");
+  await early.see("You voted no");
+  assert.equal(await counted("twice"), 1);
+});
+
+test("a deadline that fell in a halt is shown moved, and the ballot takes votes", async (t) => {
+  const closes = new Date(Date.now() + 25_000);
+  await ballot("open", "halt", "Still?", "--closes", closes.toISOString());
+  const tab = await asAnn(t, "halt");
+  await tab.see("You have not voted");
+  await net.pausing([0], () => setTimeout(+closes + 1_000 - Date.now()));
+  await tab.see("because the chain had halted");
+  await vote(tab, "yes");
+  await tab.see("Your vote for yes is final");
+  await tab.shoot("moved");
 });
 
 test("a vote behind a tally is shown waiting, after a reload and after the deadline", async (t) => {

@@ -6,7 +6,7 @@ import { counted, moment, percent, share } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Bar, BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
-import { Stage, useIsOpen } from "../parts/stage.tsx";
+import { Stage, useTiming } from "../parts/stage.tsx";
 import { Vote } from "../parts/vote.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
@@ -37,7 +37,8 @@ function Result({ ballot, tally }: { ballot: Ballot; tally: NonNullable<Ballot["
 }
 
 function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
-  const [key, open] = [useKey(), useIsOpen(ballot)];
+  const [key, timing] = [useKey(), useTiming(treasury, ballot)];
+  const open = timing?.open === true;
   const { text, choices, closes_ms } = ballot.question;
   return (
     <>
@@ -45,7 +46,7 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
         <Text>{text}</Text>
       </p>
       {ballot.tally && <Result ballot={ballot} tally={ballot.tally} />}
-      {!open && !ballot.tally && (
+      {timing && !open && !ballot.tally && (
         <Notice tone="plain">
           Voting has ended. The result shows here once an officer has had it tallied.
         </Notice>
@@ -77,6 +78,9 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
             </Fact>
             <Fact name="Deadline">
               {closes_ms === null ? "None: the officers close it" : moment(closes_ms)}
+              {timing?.deadline && timing.deadline !== closes_ms && (
+                <strong>, moved to {moment(timing.deadline)} because the chain had halted</strong>
+              )}
             </Fact>
             <Fact name="Electorate">
               {counted(ballot.members, "member")}, with {counted(ballot.total_shares, "share")}
@@ -109,7 +113,7 @@ export function BallotPage({ treasury, id }: { treasury: Treasury; id: string })
         }
         title={id}
       >
-        {ballot.value && <Stage ballot={ballot.value} />}
+        {ballot.value && <Stage treasury={treasury} ballot={ballot.value} />}
       </Heading>
       <Loaded from={ballot}>
         {(found) => (found ? <Opened treasury={treasury} ballot={found} /> : none)}

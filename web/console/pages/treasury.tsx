@@ -61,7 +61,10 @@ export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Wh
           shares, which is also their weight in a new ballot.
         </p>
       ) : (
-        <p>They are no longer a member.</p>
+        <p>
+          The register no longer has this {"Id" in who ? "id" : "address"}. Its member has left, or
+          now has another.
+        </p>
       )}
       <Paged
         items={lines.filter(({ row }) => row).reverse()}
@@ -159,7 +162,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
                       {
                         name: "Stage",
                         kind: "number",
-                        cell: (ballot) => <Stage ballot={ballot} />,
+                        cell: (ballot) => <Stage treasury={treasury} ballot={ballot} />,
                       },
                     ]}
                   />

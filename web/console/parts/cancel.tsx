@@ -125,7 +125,11 @@ export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
           <Offer {...props} info={info} />
         ) : (
           <>
-            <p>Only its sender can cancel it{key && ", and the open key is another"}.</p>
+            <p>
+              Only its sender can cancel it{key && ", and the open key is another"}.
+              {info.status === "running" &&
+                " The contract's authority, such as a treasury's board, can also stop it."}
+            </p>
             <KeyForm />
           </>
         ))}

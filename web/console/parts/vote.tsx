@@ -19,6 +19,9 @@ import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./bas
 import { Deliberate } from "./deliberate.tsx";
 import { Place } from "./progress.tsx";
 
+/** The latest block that the page knows of is about this old at most. */
+const CLOCK_SLOTS = 2;
+
 const MAY_BE_WAITING =
   "No vote of yours has been counted yet. If you voted from another device, that vote may be among those that wait in line.";
 
@@ -85,10 +88,20 @@ function Outcome({ ballot, attempt }: { ballot: Ballot; attempt: Attempt }) {
   );
 }
 
-function Cast(props: Props & { subject: string; busy: boolean; cast: number | null }) {
-  const { treasury, ballot, voter, subject, busy, cast } = props;
+interface CastProps extends Props {
+  subject: string;
+  sending: boolean;
+  /** The choice that was last signed or counted. */
+  cast: number | null;
+  /** Told why nothing was signed. This form goes at the deadline, and the reason must stay. */
+  onTrouble: (reason: string | null) => void;
+}
+
+function Cast({ treasury, ballot, voter, subject, sending, cast, onTrouble }: CastProps) {
+  const [signing, setSigning] = useState(false);
+  const busy = sending || signing;
   const [choice, setChoice] = useState<number | null>(null);
-  const [trouble, setTrouble] = useState<string | null>(null);
+  const { genesis, moving, status } = useChain();
   const quote = useLoad(
     async () => {
       if (choice === null) return null;
@@ -98,19 +111,27 @@ function Cast(props: Props & { subject: string; busy: boolean; cast: number | nu
     [choice],
     SLOW,
   );
-  const { genesis, moving } = useChain();
   const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price);
   const affordable = quote.value && fee && BigInt(quote.value.balance) >= BigInt(fee);
-  const error = trouble ?? quote.error;
   const send = async () => {
     if (!quote.value || choice === null) return;
-    setTrouble(null);
+    onTrouble(null);
+    setSigning(true);
     try {
-      await signAndSend(voter, quote.value.action, { subject, choice });
+      // A vote is dated as it is signed. The chain's time bounds a device's clock that is wrong.
+      const chainMs = status.confirmed?.time ?? 0;
+      const nowMs = Math.min(
+        Math.max(Date.now(), chainMs),
+        chainMs + CLOCK_SLOTS * genesis.params.block_time_ms,
+      );
+      const { action } = await treasury.prepareVote(voter, ballot.id, choice, nowMs);
+      const { max_units } = quote.value.action;
+      await signAndSend(voter, { ...action, max_units }, { subject, choice });
       setChoice(null);
     } catch (error) {
-      setTrouble(messageOf(error));
+      onTrouble(messageOf(error));
     }
+    setSigning(false);
   };
   return (
     <div class="stack">
@@ -142,9 +163,9 @@ function Cast(props: Props & { subject: string; busy: boolean; cast: number | nu
           You have selected <Choice ballot={ballot} index={choice} />, and have not signed it.
         </Notice>
       )}
-      {error && (
+      {quote.error && (
         <Notice tone="bad">
-          <Text>{error}</Text>
+          <Text>{quote.error}</Text>
         </Notice>
       )}
       {affordable === false && (
@@ -173,6 +194,7 @@ export function Vote(props: Props) {
   const { treasury, ballot, voter, open } = props;
   const subject = `${useChain().status.chain} vote ${treasury.address} ${voter} ${ballot.id}`;
   const attempts = useAttempts(subject);
+  const [trouble, setTrouble] = useState<string | null>(null);
   const ended = attempts.filter(isOver).length;
   const load = async () => {
     // The line comes first, so that a vote which leaves it meanwhile is seen in one of the two.
@@ -202,19 +224,30 @@ export function Vote(props: Props) {
         )}
       </p>
       {open && (
-        <Cast {...props} subject={subject} busy={attempts.some((it) => it.sending)} cast={cast} />
+        <Cast
+          {...props}
+          subject={subject}
+          sending={attempts.some((it) => it.sending)}
+          onTrouble={setTrouble}
+          cast={cast}
+        />
       )}
     </>
   );
   const stranger = (
     <Notice tone="warn">
-      The key <AccountLink address={voter} /> has no vote here. It belongs to nobody who was a
-      member when the ballot was opened.
+      The key <AccountLink address={voter} /> has no vote here. Only those who were members when the
+      ballot was opened vote, and a key that has been replaced does not.
     </Notice>
   );
   return (
     <>
       <Loaded from={loaded}>{({ standing }) => (standing ? member(standing) : stranger)}</Loaded>
+      {trouble && (
+        <Notice tone="bad">
+          Your vote was not signed: <Text>{trouble}</Text>
+        </Notice>
+      )}
       {shown.map((attempt) => (
         <Outcome key={attempt.id} ballot={ballot} attempt={attempt} />
       ))}
