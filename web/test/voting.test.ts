@@ -177,3 +177,10 @@ test("a vote behind a tally is shown waiting, after a reload and after the deadl
   await tab.see("Your vote for no is final");
   await elsewhere.see("You voted no");
 });
+
+test("a running dividend is shown by its name", async (t) => {
+  await net.run("treasury", "dividend", fund, "1000", "--id", "q1", "--wait", "none");
+  const { open, see } = await visit(t, browser, net.api);
+  await open("treasury", fund);
+  await see("Dividend q1");
+});

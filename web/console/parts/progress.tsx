@@ -8,7 +8,7 @@ import { AccountLink, Badge, Bar, Text } from "./basics.tsx";
 
 /** A treasury starts a payment with `propose`, which tells a member less than the order does. */
 async function orderName({ id, method }: Computation): Promise<string | null> {
-  if (method !== "propose") return null;
+  if (method !== "propose" && method !== "propose_on") return null;
   const { args } = await node.signedTransaction(id);
   const order = (args as { order?: Partial<Payment["order"]> } | null)?.order;
   const named =
