@@ -1,5 +1,5 @@
 # Prometheus alerts for nodes that are scraped at /metrics under the job "marrowgate".
-# The windows suit 2 s blocks.
+# The windows suit 2 s blocks, and a scrape at least once a minute. alerts-test.yml tests them.
 groups:
   - name: marrowgate
     rules:
@@ -15,7 +15,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: The node has not caught up, and serves clients nothing but its status.
+          summary: The node is behind or cut off, or the chain has stopped. /v1/health says which.
 
       - alert: MarrowgateNotVoting
         expr: marrowgate_producer == 1 and marrowgate_voting == 0
@@ -25,8 +25,7 @@ groups:
           summary: The producer is not voting. It waits to hear from enough of the others.
 
       - alert: MarrowgateNoBlocks
-        expr: changes(marrowgate_confirmed_height[1m]) == 0
-        for: 1m
+        expr: marrowgate_confirmed_height == marrowgate_confirmed_height offset 2m
         labels: { severity: page }
         annotations:
           summary: No block is being confirmed. This node cannot reach a majority of the producers.

@@ -5,7 +5,7 @@ use marrowgate_types::{Address, Amount, Certificate, Hash, Height, Nonce, TxId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Bytes, schema};
+use crate::{Bytes, TxStatus, schema};
 
 /// An account. One that was never used has a balance of 0.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -36,6 +36,37 @@ pub struct NextNonce {
     /// pending at this node has. Two programs that share a key can still get the same one.
     #[schema(value_type = schema::Number)]
     pub nonce: Nonce,
+}
+
+/// A call that waits or runs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenCall {
+    /// Its id.
+    #[schema(value_type = schema::Hex)]
+    pub id: TxId,
+    /// Its nonce.
+    #[schema(value_type = schema::Number)]
+    pub nonce: Nonce,
+    /// `waiting` or `running`.
+    pub status: TxStatus,
+    /// The contract that it calls.
+    #[schema(value_type = schema::Address)]
+    pub contract: Address,
+    /// The method.
+    pub method: String,
+}
+
+/// A page of one sender's open calls.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenCalls {
+    /// The confirmed height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The calls, by nonce.
+    pub calls: Vec<OpenCall>,
+    /// The value of `after` that gives the next page, unless this is the last.
+    #[schema(value_type = Option<schema::Number>)]
+    pub next: Option<Nonce>,
 }
 
 /// A request for many balances.

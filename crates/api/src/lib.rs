@@ -14,7 +14,9 @@ pub mod schema;
 mod status;
 mod submit;
 
-pub use account::{Account, BalanceProof, Balances, BalancesRequest, NextNonce};
+pub use account::{
+    Account, BalanceProof, Balances, BalancesRequest, NextNonce, OpenCall, OpenCalls,
+};
 pub use activity::{Activity, BlockActivity};
 pub use chain::{
     BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Level,

@@ -3,7 +3,6 @@
 //! A transaction's id is on standard error before the node has it, so whatever interrupts a
 //! command, its user can look the outcome up instead of paying twice.
 
-pub(crate) mod checks;
 mod connect;
 mod payment;
 mod unresolved;

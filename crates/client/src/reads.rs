@@ -6,7 +6,7 @@ use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Account, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes, CallRequest, Code,
     Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo, Health, Lines,
-    NextNonce, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction,
+    NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction,
     Simulation, Status, TransactionInfo, View,
 };
 use marrowgate_types::{Address, Genesis, Height, Nonce, TxId};
@@ -117,6 +117,18 @@ impl Client {
     /// Where a key's only user goes on counting. A [`Signer`](crate::Signer) needs no such help.
     pub async fn next_nonce(&self, sender: Address) -> Result<Nonce> {
         Ok(self.get::<NextNonce>(&format!("/v1/accounts/{sender}/nonce")).await?.nonce)
+    }
+
+    /// The calls of a sender's that wait or run. The height is that of the last page.
+    pub async fn open_calls(&self, sender: Address) -> Result<OpenCalls> {
+        let route = format!("/v1/accounts/{sender}/calls");
+        let mut all: OpenCalls = self.get(&route).await?;
+        while let Some(after) = all.next {
+            let page: OpenCalls = self.get(&format!("{route}?after={after}")).await?;
+            all.calls.extend(page.calls);
+            (all.height, all.next) = (page.height, page.next);
+        }
+        Ok(all)
     }
 
     /// A transaction's status, or `None` if it is unknown at this node.

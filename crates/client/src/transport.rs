@@ -19,6 +19,8 @@ use crate::seen::number;
 use crate::{Client, Error, Result};
 
 const JSON: &str = "application/json";
+/// What these routes answer is never stale, though their node may be.
+const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", "/v1/transactions", "/metrics"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What to ask of a node.
@@ -115,7 +117,7 @@ impl Client {
             None => http.get(url),
         };
         let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await?;
-        if self.allow_stale {
+        if !ALWAYS_SERVED.contains(&route) {
             self.nodes.seen.note_staleness(response.headers());
         }
         let fitness = Fitness::of(response.headers());

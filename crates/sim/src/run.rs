@@ -216,7 +216,7 @@ impl Run {
             honest.iter().all(|&at| {
                 let view = run.cluster.nodes[at].replica.as_ref().map(|replica| replica.view());
                 view.is_some_and(|it| {
-                    it.ready
+                    it.activity == marrowgate_replica::Activity::Current
                         && it.finalized.block.height >= height
                         && it.voting == it.producer.is_some()
                 })

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::send::checks::{check_label, strands};
 use anyhow::{Context, bail};
 use marrowgate_client::api::ErrorCode;
+use marrowgate_treasury::{check_label, strands};
 use marrowgate_types::{Action, Address};
 use serde_json::{Value, json};
 

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use crate::send::checks::likeness;
 use anyhow::{Context, bail, ensure};
 use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_client::{Error, NonceUse};
+use marrowgate_treasury::likeness;
 use marrowgate_types::{Action, Hash, Nonce, Transaction, encode};
 
 use super::unresolved::{Payment, Record};

@@ -1,14 +1,17 @@
 //! Accounts: one, many at one height, or one with its proof.
 
-use marrowgate_api::limits::{BALANCE_ADDRESSES, HOLDING_ADDRESSES};
+use marrowgate_api::limits::{BALANCE_ADDRESSES, HOLDING_ADDRESSES, PAGE_ENTRIES};
 use marrowgate_api::{
-    Account, BalanceProof, Balances, BalancesRequest, Bytes, ErrorCode, NextNonce, schema,
+    Account, BalanceProof, Balances, BalancesRequest, Bytes, ErrorCode, NextNonce, OpenCall,
+    OpenCalls, schema,
 };
-use marrowgate_types::{Address, Amount, encode};
+use marrowgate_types::{Address, Amount, Nonce, encode};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
-use super::App;
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{At, Path, Payload, Query};
+use super::{App, describe};
 
 /// An account's balance, and whether it is a locked contract.
 #[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = schema::Address, Path), At),
@@ -37,6 +40,40 @@ pub(super) async fn next_nonce(api: App, Path(address): Path<Address>) -> Reply 
         let state = &snapshot.confirmed.state;
         let nonce = state.account(address)?.next_nonce.max(pending);
         Ok(json(&NextNonce { height: state.height(), nonce }))
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AfterNonce {
+    /// The `next` of the page before.
+    #[param(value_type = Option<u64>)]
+    after: Option<Nonce>,
+}
+
+/// The calls of a sender's that a confirmed block holds, and that have not ended.
+#[utoipa::path(get, path = "/v1/accounts/{address}/calls",
+    params(("address" = schema::Address, Path), AfterNonce),
+    responses((status = OK, body = OpenCalls)))]
+pub(super) async fn open_calls(
+    api: App,
+    Path(sender): Path<Address>,
+    Query(AfterNonce { after }): Query<AfterNonce>,
+) -> Reply {
+    api.read(move |_, snapshot| {
+        let (state, mut calls) = (&snapshot.confirmed.state, Vec::new());
+        let all = state.open_calls_of(sender);
+        let later = all.skip_while(|it| it.as_ref().is_ok_and(|it| Some(it.nonce) <= after));
+        for receipt in later.take(PAGE_ENTRIES) {
+            let receipt = receipt?;
+            let call = receipt.call().expect("only a call can be open");
+            let (status, method) = (describe::outcome(&receipt, false).status, call.method.clone());
+            let (id, nonce, contract) = (receipt.id, receipt.nonce, call.contract);
+            calls.push(OpenCall { id, nonce, status, contract, method });
+        }
+        let next = calls.get(PAGE_ENTRIES - 1).map(|call| call.nonce);
+        Ok(json(&OpenCalls { height: state.height(), calls, next }))
     })
     .await
 }

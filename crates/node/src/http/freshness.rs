@@ -14,7 +14,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
-use marrowgate_replica::{Activity, AsOf, View, window_ms, word_gap_ms};
+use marrowgate_replica::{Activity, AsOf, Hindrance, View, window_ms, word_gap_ms};
 use marrowgate_types::{Height, Timestamp};
 use tokio::time::{Instant, timeout};
 use utoipa::IntoParams;
@@ -35,6 +35,7 @@ const RETRY_MS: u64 = 250;
 pub(super) struct Standing {
     window_ms: u64,
     activity: Activity,
+    hindrance: Option<Hindrance>,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
     height: Height,
@@ -53,6 +54,7 @@ impl Standing {
         Self {
             window_ms: window_ms(params),
             activity: view.activity,
+            hindrance: view.hindrance,
             serves: false,
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
@@ -83,7 +85,7 @@ impl Standing {
     pub(super) fn doubt(&self) -> Option<String> {
         let Health { height, age_ms, stale, .. } = self.health();
         let seconds = age_ms / 1_000;
-        stale.then(|| match self.activity {
+        let doubt = stale.then(|| match self.activity {
             Activity::CutOff => format!(
                 "the chain has stopped, or this node is cut off from it and behind: it is at block \
                  {height}, and has had no word from a majority of the producers for {seconds} s"
@@ -94,7 +96,15 @@ impl Standing {
             Activity::Current if self.serves => format!("the node is {seconds} s behind"),
             Activity::Current => "the node is indexing its blocks".into(),
             behind => format!("the node is behind, and is {behind}"),
-        })
+        });
+        doubt.map(|doubt| self.with_hindrance(doubt))
+    }
+
+    fn with_hindrance(&self, cause: String) -> String {
+        match self.hindrance {
+            Some(hindrance) => format!("{cause}; {hindrance}"),
+            None => cause,
+        }
     }
 
     /// Why a sender should go elsewhere, if they should.
@@ -102,7 +112,7 @@ impl Standing {
         let still_ms = now().ms_since(self.confirmed_at);
         let (height, seconds) = (self.height, still_ms / 1_000);
         let stopped = || format!("the chain has stopped: no block since {height}, {seconds} s ago");
-        self.doubt().or_else(|| (still_ms > self.window_ms).then(stopped))
+        self.doubt().or_else(|| (still_ms > self.window_ms).then(|| self.with_hindrance(stopped())))
     }
 
     /// Refuses unless the node is current.
@@ -162,6 +172,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         }
         api.standing.send_replace(Standing {
             activity: view.activity,
+            hindrance: view.hindrance,
             serves: snapshot.is_some(),
             height: confirmed.block.height,
             final_height: finalized.block.height,
@@ -190,7 +201,8 @@ pub(super) async fn guard(
 ) -> Reply {
     let standing = await_demand(&api, demand).await?;
     let health = standing.health();
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
+    label_age(health, response.headers_mut());
     if !standing.is_cut_off() {
         return Ok(response);
     }
@@ -232,18 +244,22 @@ async fn mark_stale(response: Response, age_ms: u64) -> Reply {
     Ok(Response::from_parts(parts, Body::from([mark.as_bytes(), &object[1..]].concat())))
 }
 
-/// Says in a reply's headers what it rests on. `before` is from when the request came, and the
-/// heights are from afterwards, so that neither flatters the reply.
-pub(super) fn label(api: &Api, before: Health, headers: &mut HeaderMap) {
-    let after = api.standing().health();
-    let heights =
-        api.history.latest().map(|it| (it.height(Level::Confirmed), it.height(Level::Final)));
-    let (height, final_height) = heights.unwrap_or((after.height, after.final_height));
-    // A request that waited for the node to be current was answered from what came then.
-    let Health { age_ms, stale, .. } = if before.stale { after } else { before };
+/// Says in a reply's headers what it rests on. The heights are from after it was made, and a read's
+/// age is from before, so that neither flatters it.
+pub(super) fn label(api: &Api, headers: &mut HeaderMap) {
+    let health = api.standing().health();
+    let heights = |it: Arc<Snapshot>| (it.height(Level::Confirmed), it.height(Level::Final));
+    let (height, final_height) =
+        api.history.latest().map_or((health.height, health.final_height), heights);
     headers.insert(header::CHAIN, api.chain_header.clone());
     headers.insert(header::HEIGHT, height.0.into());
     headers.insert(header::FINAL_HEIGHT, final_height.0.into());
+    if !headers.contains_key(header::AGE_MS) {
+        label_age(health, headers);
+    }
+}
+
+fn label_age(Health { age_ms, stale, .. }: Health, headers: &mut HeaderMap) {
     headers.insert(header::AGE_MS, age_ms.into());
     if stale {
         headers.insert(header::STALE, HeaderValue::from_static("true"));

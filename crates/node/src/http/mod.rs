@@ -182,6 +182,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(events::events))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::next_nonce))
+        .routes(routes!(accounts::open_calls))
         .routes(routes!(accounts::proof))
         .routes(routes!(accounts::balances))
         .routes(routes!(transactions::by_id))

@@ -174,10 +174,9 @@ async fn charge(response: Response, budget: &Budget) -> Reply {
 /// Wraps every route.
 pub(super) async fn finish(api: App, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let before = api.standing().health();
     let mut response = charge(next.run(request).await, &api.lanes.replies).await.into_response();
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    freshness::label(&api, before, response.headers_mut());
+    freshness::label(&api, response.headers_mut());
     api.metrics.count_request(route.as_ref().map_or("other", |r| r.as_str()), response.status());
     response
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use marrowgate_replica::{Relation, View};
+use marrowgate_replica::{Activity, Relation, View};
 use marrowgate_types::{Committee, Genesis};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -36,7 +36,7 @@ impl Gauges {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
         let (committee, counters) = (&self.committee, view.counters);
         vec![
-            ("ready", "1 once the node has caught up", view.ready.into()),
+            ("ready", "1 while the node is current", (view.activity == Activity::Current).into()),
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
             ("voting", "1 while the node may vote", view.voting.into()),
             ("round", "The node's round", view.round.0),

@@ -7,7 +7,7 @@ use crate::freshness::{Reach, Witnesses, Word};
 use crate::limits::heartbeat_ms;
 use crate::{AsOf, Message, Peer, Place, Pulse, Update, window_ms};
 
-/// A producer's followers get its word this often, and pass it on at once.
+/// A producer's followers get newer word at most this often, and pass it on at once.
 const FEED_GAP_MS: u64 = 250;
 /// A smaller gain in freshness is not worth a new view.
 const PUBLISH_GAP_MS: u64 = 50;
@@ -23,15 +23,17 @@ pub(super) struct Pulses {
     heard_ms: u64,
     /// How far the chain had come when the witnesses were last counted, if none has spoken since.
     counted: Option<Reach>,
-    /// When peers and the upstream are next told, and when followers are.
+    /// When peers and the upstream are next told.
     next_ms: u64,
+    /// Whether there is newer word for followers, and when they may next be told.
+    has_news: bool,
     next_feed_ms: u64,
 }
 
 impl Pulses {
     /// Has everyone told in this pass.
     pub(super) fn hurry(&mut self) {
-        (self.next_ms, self.next_feed_ms) = (0, 0);
+        (self.next_ms, self.has_news) = (0, true);
     }
 }
 
@@ -79,13 +81,10 @@ impl Replica {
                 self.send_pulse(peer);
             }
         }
-        if self.pulses.next_feed_ms <= self.uptime_ms {
-            let gap_ms = self.me.producer().map_or(window_ms(&self.params), |_| FEED_GAP_MS);
-            self.pulses.next_feed_ms = self.uptime_ms + gap_ms;
-            for peer in self.peers.downstream() {
-                self.send_pulse(peer);
-                self.reached(self.pulses.next_feed_ms);
-            }
+        if self.pulses.has_news && self.reached(self.pulses.next_feed_ms) {
+            let gap_ms = self.me.producer().map_or(0, |_| FEED_GAP_MS);
+            (self.pulses.has_news, self.pulses.next_feed_ms) = (false, self.uptime_ms + gap_ms);
+            self.peers.downstream().into_iter().for_each(|peer| self.send_pulse(peer));
         }
     }
 
@@ -95,9 +94,10 @@ impl Replica {
     }
 
     fn count_witnesses(&mut self) {
-        let needed = self.me.producer().map_or(1, |_| self.verifier.committee.majority() - 1);
+        let own = usize::from(!self.has_old_disk());
+        let needed = self.me.producer().map_or(1, |_| self.verifier.committee.majority() - own);
         if needed == 0 {
-            self.pulses.as_of = AsOf::Always;
+            (self.pulses.as_of, self.pulses.has_news) = (AsOf::Always, true);
             return;
         }
         let (reach, now, pulses) = (self.reach(), self.now, &mut self.pulses);
@@ -120,11 +120,8 @@ impl Replica {
         };
         self.pulses.as_of = AsOf::Time(as_of);
         if as_of.ms_since(self.pulses.published) >= PUBLISH_GAP_MS {
-            self.pulses.published = as_of;
+            (self.pulses.published, self.pulses.has_news) = (as_of, true);
             self.publish(Update::Fresh);
-            if self.me.producer().is_none() {
-                self.pulses.next_feed_ms = 0;
-            }
         }
     }
 
@@ -140,6 +137,9 @@ impl Replica {
         let ours = self.reach();
         if self.me.producer().is_none() || peer.producer().is_none() {
             return Some(Word { reach: ours, age_ms: self.pulses.as_of.age_ms(self.now)? });
+        }
+        if self.has_old_disk() {
+            return None;
         }
         let round = |best: &Certificate| best.block.round;
         let finalized = self.tree.best_final.as_deref().map_or(ours.finalized, round);

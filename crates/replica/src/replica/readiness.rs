@@ -75,12 +75,17 @@ impl Replica {
     }
 
     /// Whether what is on the disk is worth serving as stale, though the node may never have been
-    /// ready. It is not if the disk is empty, or a peer shows it to be old.
+    /// ready. It is not if the disk is empty or a known copy, or a peer shows it to be old.
     fn has_something_to_show(&self) -> bool {
         let height = self.tree.chain.confirmed().block.height;
         let far = height.0 + blocks_in(&self.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        self.readiness.ready || height > Height::ZERO && !is_old
+        !self.has_old_disk() && (self.readiness.ready || height > Height::ZERO && !is_old)
+    }
+
+    /// Whether this producer may have forgotten blocks that it helped to confirm.
+    pub(super) fn has_old_disk(&self) -> bool {
+        self.producer.as_ref().is_some_and(|producer| producer.consensus.is_behind())
     }
 
     pub(super) fn activity(&self) -> Activity {

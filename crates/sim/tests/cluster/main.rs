@@ -8,6 +8,7 @@ mod disks;
 mod floods;
 mod followers;
 mod forks;
+mod freshness;
 mod messages;
 mod net;
 mod restores;

@@ -223,3 +223,19 @@ async fn raw_blocks_replay_to_the_certified_roots() {
         assert_eq!(certificate.block, raw.block.reference(state.root()));
     }
 }
+
+#[tokio::test]
+async fn a_senders_open_calls_are_listed_in_pages() {
+    let net = Network::start(&plan(1, 0));
+    let contract = net.deploy_load().await;
+    let running = net.begin(endless(contract), TxStatus::Running).await;
+    let count = || net.sign(call(contract, "count", vec![], 1_000));
+    let waiting: Vec<_> = (0..limits::PAGE_ENTRIES + 5).map(|_| count()).collect();
+    net.client.submit(&waiting).await.unwrap();
+    let listed = async || net.client.open_calls(running.sender).await.unwrap().calls;
+    let calls = until(async || Some(listed().await).filter(|it| it.len() > waiting.len())).await;
+    let expected = waiting.iter().map(|it| (it.id(), TxStatus::Waiting));
+    let expected = [(running.id, TxStatus::Running)].into_iter().chain(expected);
+    assert!(calls.iter().map(|it| (it.id, it.status)).eq(expected));
+    assert_eq!(net.client.open_calls(contract).await.unwrap().calls, []);
+}

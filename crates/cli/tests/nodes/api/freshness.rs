@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::harness::{call, http_client, pay, plan, until, user};
+use crate::program::Ran;
 use crate::support::Network;
 
 fn as_json(transaction: &Transaction) -> Option<String> {
@@ -79,6 +80,8 @@ async fn a_node_that_wakes_from_a_pause_gives_the_current_answer_or_none() {
             sleep(Duration::from_millis(200)).await;
             net.devnet.node(node).resume().unwrap();
         };
+        let mut balance = net.command(&format!("balance {to} --json --api {}", net.apis(&[node])));
+        let balance = std::thread::spawn(move || Ran::of(&mut balance));
         let (proof, status, ()) = tokio::join!(
             net.http_at(node, &paths[0], None),
             net.http_at(node, &paths[1], None),
@@ -86,6 +89,9 @@ async fn a_node_that_wakes_from_a_pause_gives_the_current_answer_or_none() {
         );
         assert!(proof.0 == 503 || proof.1["balance"] == "5", "{proof:?}");
         assert!(status.0 == 503 || status.1["status"] == "succeeded", "{status:?}");
+        let shown = balance.join().unwrap();
+        let is_true = || (shown.json()["balance"] == "5") != shown.json()["stale"].is_boolean();
+        assert!(!shown.succeeded || is_true(), "{}", shown.out);
     }
 }
 

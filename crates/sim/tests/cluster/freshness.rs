@@ -1,0 +1,75 @@
+//! What a node believes of its own freshness, against what the other nodes really had.
+
+use marrowgate_replica::{Activity, AsOf, window_ms};
+use marrowgate_types::Timestamp;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::net::{Net, SLOT_MS};
+
+const NODES: usize = 9;
+const STEP_MS: u64 = 20;
+
+#[test]
+fn through_pauses_and_splits_no_node_lacks_a_block_from_before_the_time_that_it_claims() {
+    let (mut net, mut random) = (Net::new(5, 4), ChaCha8Rng::seed_from_u64(1));
+    // The highest block that was confirmed anywhere, by time.
+    let mut truth: Vec<(Timestamp, u64)> = Vec::new();
+    let mut behind_and_stale = 0;
+    for _ in 0..30 {
+        let chosen: Vec<_> = (0..NODES).filter(|_| random.random_bool(0.3)).collect();
+        let pauses = random.random_bool(0.5);
+        match pauses {
+            true => chosen.iter().for_each(|&node| net.pause(node)),
+            false => net.partition(chosen.iter().copied()),
+        }
+        let fault_steps = random.random_range(1..=30) * SLOT_MS / STEP_MS;
+        for step in 0..fault_steps + 5 * SLOT_MS / STEP_MS {
+            if step == fault_steps {
+                net.partition([]);
+                chosen.iter().filter(|_| pauses).for_each(|&node| net.resume(node));
+            }
+            net.run_ms(STEP_MS);
+            truth.push((net.now(), net.audit.confirmed_height().0));
+            for view in net.views() {
+                let AsOf::Time(as_of) = view.as_of else { continue };
+                let known = truth[..truth.partition_point(|&(at, _)| at < as_of)].last();
+                let (ours, due) = (view.confirmed.block.height.0, known.map_or(0, |it| it.1));
+                // The votes that confirm a block may be on their way to those who gave their word.
+                assert!(ours + 1 >= due, "at block {ours} as of {as_of}, when {due} was confirmed");
+                let is_behind = ours + 5 < net.audit.confirmed_height().0;
+                behind_and_stale += u32::from(is_behind && view.activity == Activity::CutOff);
+            }
+        }
+    }
+    assert!(behind_and_stale > 100, "the faults must leave nodes behind");
+    net.until("all are current", 60_000, |net| {
+        net.views().all(|it| it.activity == Activity::Current)
+    });
+}
+
+#[test]
+fn a_sound_node_is_never_a_second_old_however_deep_it_follows() {
+    let mut net = Net::with(4, 30, |params, settings| {
+        (params.block_time_ms, settings.max_followers) = (2_000, 2);
+    });
+    net.run_slots(10);
+    for _ in 0..500 {
+        net.run_ms(STEP_MS);
+        let oldest = net.views().map(|view| view.as_of.age_ms(net.now()).unwrap()).max();
+        assert!(oldest < Some(1_000), "{oldest:?}");
+    }
+}
+
+#[test]
+fn in_a_halt_every_node_is_cut_off_within_a_few_slots_even_after_a_restart() {
+    let mut net = Net::new(4, 2);
+    net.run_slots(10);
+    [1, 2, 3, 4].into_iter().for_each(|node| net.kill(node));
+    [1, 4].into_iter().for_each(|node| net.start(node));
+    let window_ms = window_ms(&net.setup.params);
+    net.run_ms(window_ms + 3 * SLOT_MS);
+    for node in [0, 1, 4, 5] {
+        assert_eq!(net.view(node).activity, Activity::CutOff, "node {node}");
+    }
+}
