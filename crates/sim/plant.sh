@@ -49,8 +49,8 @@ plant unsynced-vote DoubleVote replica/src/votes.rs 's/self.writer.sync()?/self.
 plant unsynced-final Served replica/src/log/write.rs 's/^        appender.sync()$/appender.flush()/'
 plant unchecked-steps VotingRules replica/src/replica/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
-plant stranded-follower Progress replica/src/replica/feed.rs '/&Message::UpToDate/d'
-plant stale-feed Wire replica/src/replica/feed.rs 's/it.hash() == certificate.block.hash/self.tree.chain.confirmed().block == certificate.block/'
+plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
+plant stale-feed Wire replica/src/overlay/feed.rs 's/it.hash() == certificate.block.hash/tree.chain.confirmed().block == certificate.block/'
 plant skipped-replay Halt replica/src/recovery.rs 's/block.time, transactions)/block.time, transactions.skip(1))/'
 plant forgotten-vote-lock VotingRules consensus/src/rules.rs \
     's/= proposed.parent.round >= soft_lock.round/= true/'

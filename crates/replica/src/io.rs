@@ -19,12 +19,15 @@ pub(crate) struct Io<'a> {
     pub(crate) uptime_ms: u64,
     /// The uptime by which the next pass is due.
     pub(crate) wake_ms: &'a mut u64,
-    pub(crate) actions: &'a mut VecDeque<Action>,
+    /// A node that has halted does nothing more.
+    pub(crate) actions: Option<&'a mut VecDeque<Action>>,
 }
 
 impl Io<'_> {
     pub(crate) fn act(&mut self, action: Action) {
-        self.actions.push_back(action);
+        if let Some(actions) = &mut self.actions {
+            actions.push_back(action);
+        }
     }
 
     pub(crate) fn send(&mut self, to: Vec<Peer>, message: &Message) {

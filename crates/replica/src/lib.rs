@@ -10,6 +10,7 @@
 //! | `inbox` | admits transactions and keeps them on disk until a confirmed block holds them |
 //! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
+//! | `overlay` | the follower tree: finding an upstream, giving places and feeding |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
@@ -33,6 +34,7 @@ mod limits;
 mod log;
 mod mempool;
 mod message;
+mod overlay;
 mod pace;
 mod peers;
 mod recovery;

@@ -42,7 +42,6 @@ impl Replica {
 
     pub(super) fn disconnected(&mut self, peer: Peer) {
         if self.peers.links.remove(&peer).is_some() {
-            self.follower.forget(peer);
             self.fetcher.forget(peer, self.uptime_ms);
         }
     }
@@ -69,7 +68,7 @@ impl Replica {
             confirmed: self.tree.chain.confirmed().block.height,
             oldest: self.checkpoints.log_start,
             checkpoint: self.checkpoints.manifest.final_height(),
-            path: self.path(),
+            path: self.position().path(),
             endpoint: self.config.advertise.clone(),
         }
     }
@@ -94,7 +93,7 @@ impl Replica {
 
     pub(super) fn beat(&mut self) {
         // Followers hear of a new path at once, so that a cut-off branch never takes on others.
-        let path = self.path();
+        let path = self.position().path();
         if !self.reached(self.heartbeat.next_ms) && path == self.heartbeat.path {
             return;
         }

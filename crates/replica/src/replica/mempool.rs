@@ -8,7 +8,6 @@ use marrowgate_types::{BatchHash, BlockRef, Committee, Height};
 
 use super::Replica;
 use crate::inbox::Inbox;
-use crate::io::Io;
 use crate::mempool::{Around, Mempool};
 use crate::tree::Stage;
 use crate::{BlockLog, Config, Halt, HeldBatch, LoggedBlock, Peer};
@@ -37,17 +36,8 @@ impl Replica {
         work: impl FnOnce(&mut Mempool, &mut Around<'_>) -> T,
     ) -> T {
         let upstream = self.peers.upstream().filter(|_| self.is_rooted()).map(|(peer, _)| peer);
-        let mut unheard = Default::default();
         let mut around = Around {
-            io: Io {
-                params: &self.params,
-                me: self.me,
-                producers: self.verifier.committee.size(),
-                now: self.now,
-                uptime_ms: self.uptime_ms,
-                wake_ms: &mut self.wake_ms,
-                actions: if self.halted { &mut unheard } else { &mut self.actions },
-            },
+            io: io!(self),
             peers: &self.peers,
             chain: &self.tree.chain,
             batches: &mut self.batches,
@@ -66,7 +56,7 @@ impl Replica {
         for (batch, new) in arrived {
             self.offer_to_candidates(&batch);
             if new {
-                self.relay(batch);
+                self.feed.relay(batch, self.uptime_ms);
             }
         }
         result

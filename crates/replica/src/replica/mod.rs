@@ -4,20 +4,33 @@
 //! [`Replica::poll`] then asks each activity in turn what is due, so a burst of events costs one
 //! pass, and no activity depends on the order in which it learns things.
 
+/// Lends a part the clocks and the way out. As a macro it leaves the other fields free to borrow.
+macro_rules! io {
+    ($replica:ident) => {
+        $crate::io::Io {
+            params: &$replica.params,
+            me: $replica.me,
+            producers: $replica.verifier.committee.size(),
+            now: $replica.now,
+            uptime_ms: $replica.uptime_ms,
+            wake_ms: &mut $replica.wake_ms,
+            actions: (!$replica.halted).then_some(&mut $replica.actions),
+        }
+    };
+}
+
 mod checkpoint;
 mod commit;
 mod conflict;
 mod execute;
-mod feed;
 mod fetch;
-mod follow;
 mod links;
 mod mempool;
+mod overlay;
 mod produce;
 mod pulse;
 mod readiness;
 mod serve;
-mod starvation;
 mod sync;
 mod turns;
 
@@ -35,6 +48,7 @@ use crate::batches::Batches;
 use crate::inbox::Source;
 use crate::limits::heartbeat_ms;
 use crate::mempool::Mempool;
+use crate::overlay::{Feed, Follower};
 use crate::peers::Peers;
 use crate::recovery::{Recovered, recover};
 use crate::tree::Tree;
@@ -69,12 +83,12 @@ pub struct Replica {
     batches: Batches,
     peers: Peers,
     producer: Option<produce::Producer>,
-    follower: follow::Follower,
+    follower: Follower,
     execution: execute::Execution,
     committing: bool,
     checkpoints: checkpoint::Checkpoints,
     mempool: Mempool,
-    feed: feed::Feed,
+    feed: Feed,
     service: serve::Service,
     fetcher: fetch::Fetcher,
     sync: Option<sync::Sync>,
@@ -138,10 +152,10 @@ impl Replica {
             actions: VecDeque::new(),
             counters: Counters::default(),
             peers: Peers::default(),
-            follower: follow::Follower::default(),
+            follower: Follower::default(),
             execution: execute::Execution::default(),
             committing: false,
-            feed: feed::Feed::default(),
+            feed: Feed::default(),
             service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
             sync: None,

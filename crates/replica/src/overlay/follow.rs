@@ -1,0 +1,215 @@
+//! The lower end of a link in the follower tree: finding an upstream and keeping spares.
+//!
+//! A follower keeps places as a spare with a few nodes that do not depend on its upstream, so that
+//! replacing that takes one round trip. Each node's status carries its path from a producer, and
+//! nobody takes an upstream whose path runs through itself.
+//!
+//! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. With
+//! no upstream, a spare that can feed it is asked at once, whatever else is under way.
+
+use rand::RngExt;
+
+use super::search::{Backoff, Leads, Need};
+use super::watch::Watch;
+use super::{Around, Waiting};
+use crate::limits::heartbeat_ms;
+use crate::peers::Link;
+use crate::{Action, Endpoint, Message, Peer, Place};
+
+/// When a fifth of the followers vanish, one orphan in 3,000 has lost this many spares as well.
+const SPARES: usize = 5;
+const ENOUGH_SPARES: usize = 2;
+/// A follower that loses a spare and has enough others looks for the next after between one and two
+/// times this many heartbeats, which leaves the network to those who have lost their upstream.
+const CALM_BEATS: u64 = 12;
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    state: State,
+    /// When the rest ends, or the attempt is given up.
+    until_ms: u64,
+    backoff: Backoff,
+    leads: Leads,
+    watch: Watch,
+    /// What it lacked, and how many spares it had, at the last look.
+    need: Need,
+    spares: usize,
+    /// Whether the upstream has sent the certificates that it held when it took this node on.
+    pub(crate) up_to_date: bool,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Resting,
+    Dialling(Endpoint),
+    Asking(Peer, Place),
+}
+
+impl Follower {
+    pub(crate) fn is_asking(&self, peer: Peer) -> bool {
+        matches!(self.state, State::Asking(asked, _) if asked == peer)
+    }
+
+    /// The feed can overtake the answer that grants it, since they use different lanes.
+    pub(crate) fn awaits_feed_from(&self, peer: Peer) -> bool {
+        self.state == State::Asking(peer, Place::Fed)
+    }
+
+    /// Does what is due.
+    pub(crate) fn pass(&mut self, around: &mut Around<'_>, waiting: Waiting) {
+        if let Some(upstream) = self.watch.upstream_to_leave(around, waiting) {
+            self.leave(around, upstream);
+        }
+        let position = around.position();
+        let useless = |link: &Link| position.is_quiet(link) || position.shares_fate(link);
+        for spare in around.peers.matching(|_, link| link.gets == Place::Spare && useless(link)) {
+            self.leave(around, spare);
+        }
+        self.take_stock(around);
+        let rescue = Self::fittest_spare(around).filter(|_| self.need == Need::Upstream);
+        let is_over = match self.state {
+            State::Resting => false,
+            State::Asking(peer, _) if !around.peers.links.contains_key(&peer) => true,
+            State::Asking(_, Place::Fed) => around.io.reached(self.until_ms),
+            _ => rescue.is_some() || around.io.reached(self.until_ms),
+        };
+        if is_over {
+            if let State::Asking(peer, _) = self.state {
+                self.leave(around, peer);
+            }
+            self.fail(around);
+        }
+        if self.state != State::Resting || self.need == Need::Nothing {
+            return;
+        }
+        if let Some(spare) = rescue.filter(|spare| around.peers.links.contains_key(spare)) {
+            self.ask(around, spare);
+        } else if around.io.reached(self.until_ms) {
+            match self.leads.next(around) {
+                Some(endpoint) => {
+                    around.io.act(Action::Dial(endpoint.clone()));
+                    self.enter(around, State::Dialling(endpoint), self.backoff.patience_ms());
+                }
+                None => self.fail(around),
+            }
+        }
+    }
+
+    /// Notes what it lacks now. A new lack starts a new search.
+    fn take_stock(&mut self, around: &mut Around<'_>) {
+        let spares = around.peers.matching(|_, link| link.gets == Place::Spare).len();
+        let need = match spares {
+            _ if around.peers.upstream().is_none() => Need::Upstream,
+            ..ENOUGH_SPARES => Need::Spares,
+            ENOUGH_SPARES..SPARES => Need::MoreSpares,
+            _ => Need::Nothing,
+        };
+        let lost_spare = spares < std::mem::replace(&mut self.spares, spares);
+        let beats = match (std::mem::replace(&mut self.need, need), need) {
+            (Need::Upstream, Need::Upstream) => return,
+            (_, Need::Upstream) => 0,
+            (_, Need::Spares) if lost_spare => 1,
+            (_, _) if lost_spare => CALM_BEATS,
+            _ => return,
+        };
+        self.backoff = Backoff::default();
+        if self.state == State::Resting {
+            let calm_ms = beats * heartbeat_ms(around.io.params);
+            let rest_ms = around.random.random_range(calm_ms..=2 * calm_ms);
+            self.enter(around, State::Resting, rest_ms);
+        }
+    }
+
+    fn fittest_spare(around: &Around<'_>) -> Option<Peer> {
+        let fit = |link: &Link| link.gets == Place::Spare && around.position().can_feed(link);
+        // A spare whose claim made this node leave its upstream must now make the claim good.
+        let rank = |link: &Link| (!around.is_ahead(link), link.status.path.len());
+        let spares = around.peers.links.iter().filter(|(_, link)| fit(link));
+        spares.min_by_key(|(_, link)| rank(link)).map(|(&peer, _)| peer)
+    }
+
+    fn enter(&mut self, around: &mut Around<'_>, state: State, for_ms: u64) {
+        (self.state, self.until_ms) = (state, around.io.uptime_ms + for_ms);
+        around.io.reached(self.until_ms.max(around.io.uptime_ms + 1));
+    }
+
+    fn ask(&mut self, around: &mut Around<'_>, peer: Peer) {
+        let place = if around.peers.upstream().is_some() { Place::Spare } else { Place::Fed };
+        self.up_to_date &= place == Place::Spare;
+        around.io.send(vec![peer], &Message::Join(place));
+        self.enter(around, State::Asking(peer, place), self.backoff.patience_ms());
+    }
+
+    fn fail(&mut self, around: &mut Around<'_>) {
+        let walked = self.need == Need::Upstream && self.leads.step(around);
+        let least_ms = if walked { heartbeat_ms(around.io.params) } else { 0 };
+        let pause_ms = self.backoff.fail(around, self.need, least_ms);
+        self.enter(around, State::Resting, pause_ms);
+    }
+
+    fn leave(&mut self, around: &mut Around<'_>, peer: Peer) {
+        let Some(link) = around.peers.links.get_mut(&peer) else { return };
+        link.gets = Place::None;
+        match link.gives {
+            Place::None => around.disconnect(peer, "it has no place to give that this node needs"),
+            Place::Spare | Place::Fed => around.io.send(vec![peer], &Message::Join(Place::None)),
+        }
+    }
+
+    /// A dial has reached `peer`, or nobody. One that ends after its time is as good as any.
+    pub(crate) fn dial_ended(
+        &mut self,
+        around: &mut Around<'_>,
+        endpoint: &Endpoint,
+        peer: Option<Peer>,
+    ) {
+        let awaited = matches!(&self.state, State::Dialling(dialled) if dialled == endpoint);
+        let wanted = !matches!(self.state, State::Asking(..)) && self.need != Need::Nothing;
+        let usable = |peer: &Peer| {
+            let unused = around.peers.links.get(peer).is_some_and(|it| it.gets == Place::None);
+            wanted && unused && !around.peers.shunned.contains_key(peer)
+        };
+        match peer.filter(usable) {
+            Some(peer) => self.ask(around, peer),
+            None if awaited => self.fail(around),
+            None => {}
+        }
+    }
+
+    /// Takes the answer to a request for a place, or notice that a place is withdrawn.
+    pub(crate) fn placed(
+        &mut self,
+        around: &mut Around<'_>,
+        peer: Peer,
+        place: Place,
+        referrals: Vec<Endpoint>,
+    ) {
+        let (position, link) = (around.position(), &around.peers.links[&peer]);
+        let (asked, granted) = (self.is_asking(peer), self.state == State::Asking(peer, place));
+        if !asked && (place != Place::None || link.gets == Place::None) {
+            return;
+        }
+        let (has_blocks, dependent) = (position.can_feed(link), position.shares_fate(link));
+        if granted && place == Place::Fed {
+            self.leads.add_seeds(around, &referrals);
+        }
+        // Those whom a node feeds share its fate, so they make poor spares beside it.
+        if !granted && (!dependent || around.peers.upstream().is_none()) {
+            self.leads.refer(around, referrals);
+        }
+        let taken = granted && (place != Place::Spare || !dependent);
+        // A full node that has blocks is a step of the walk, and no sign of trouble.
+        if taken || has_blocks && self.need == Need::Upstream {
+            self.backoff = Backoff::default();
+        }
+        if taken {
+            around.peers.links.entry(peer).and_modify(|link| link.gets = place);
+            return self.enter(around, State::Resting, 0);
+        }
+        self.leave(around, peer);
+        if asked {
+            self.fail(around);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Giving places in the follower tree.
+//!
+//! A node feeds a bounded number of followers and refers the rest to those, so its cost does not
+//! grow with the tree.
+
+use rand::seq::SliceRandom;
+
+use super::Around;
+use crate::limits::{MAX_DEPTH, MAX_REFERRALS};
+use crate::{Message, Peer, Place, Settings, Status};
+
+/// A follower that feeds any feeds this many, and so do the producers between them. With one, the
+/// tree would be a line whose only free place is under its last node, which might be a liar.
+const LEAST_FAN_OUT: usize = 2;
+/// The most other producers that a referral names.
+const REFERRED_PRODUCERS: usize = 2;
+/// A follower that asks for a place more often than this in a heartbeat loses its link, since each
+/// answer may carry two blocks.
+const MAX_JOINS: u32 = 8;
+
+/// How many followers a node feeds at most.
+pub(crate) fn fan_out(settings: &Settings, me: Peer, producers: usize) -> usize {
+    match usize::from(settings.max_followers) {
+        0 => 0,
+        fan_out => fan_out.max(LEAST_FAN_OUT).div_ceil(me.producer().map_or(1, |_| producers)),
+    }
+}
+
+/// Answers a follower that asks for a place, and says whether it is now fed and was not before.
+pub(crate) fn join(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place) -> bool {
+    let Some(link) = around.peers.links.get_mut(&peer) else { return false };
+    link.joins += u32::from(asked != Place::None);
+    if link.joins > MAX_JOINS {
+        around.disconnect(peer, "it keeps asking for a place");
+        return false;
+    }
+    let held = link.gives;
+    let granted = asked != Place::None && make_room(around, status, peer, held, asked);
+    let place = if granted { asked } else { Place::None };
+    around.peers.links.entry(peer).and_modify(|link| link.gives = place);
+    if asked != Place::None {
+        tell_place(around, status, peer, asked, place);
+    }
+    place == Place::Fed && held != Place::Fed
+}
+
+/// Spares bring the places up to twice the fan-out, and a spare is always fed when it asks.
+fn make_room(
+    around: &mut Around<'_>,
+    status: &Status,
+    peer: Peer,
+    held: Place,
+    asked: Place,
+) -> bool {
+    let path = &status.path;
+    if path.is_empty() || path.len() >= MAX_DEPTH || path.contains(&peer) {
+        return false;
+    }
+    let most = fan_out(&around.config.settings, around.io.me, around.io.producers);
+    let (fed, peers) = (around.peers.downstream(), &around.peers);
+    let placed = peers.matching(|_, link| link.gives != Place::None).len();
+    let alike = if asked == Place::Fed { fed.len() } else { placed - fed.len() };
+    if held != Place::None || alike < most && placed < 2 * most {
+        return true;
+    }
+    // Followers that cannot be dialled must not fill the tree's upper levels and stop its growth.
+    let can_feed = |peer| peers.links[&peer].status.endpoint.is_some();
+    let leaf = fed.into_iter().find(|&other| !can_feed(other));
+    let Some(leaf) = leaf.filter(|_| asked == Place::Fed && can_feed(peer)) else { return false };
+    around.peers.links.entry(leaf).and_modify(|link| link.gives = Place::None);
+    tell_place(around, status, leaf, Place::Fed, Place::None);
+    true
+}
+
+fn tell_place(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place, place: Place) {
+    let peers = &around.peers;
+    let mut producers = peers.endpoints(|other, _| other.producer().is_some());
+    producers.shuffle(around.random);
+    // A spare is as good at any depth, so the search for one should not linger at the top.
+    let for_spare = usize::from(around.io.me.producer().is_some());
+    producers.truncate(if asked == Place::Fed { REFERRED_PRODUCERS } else { for_spare });
+    let mut referrals = peers.endpoints(|other, link| other != peer && link.gives == Place::Fed);
+    referrals.append(&mut producers);
+    referrals.shuffle(around.random);
+    if place == Place::Fed {
+        // Its search is over, so these cannot lead it upward. They are for when this node is gone.
+        referrals.splice(..0, peers.endpoints(|_, link| link.gets != Place::None));
+    }
+    referrals.truncate(MAX_REFERRALS);
+    // The status goes first, so that the follower never judges a new upstream by an old one.
+    around.io.send(vec![peer], &Message::Status(status.clone()));
+    around.io.send(vec![peer], &Message::Placed { place, referrals });
+}

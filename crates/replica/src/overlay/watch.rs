@@ -1,0 +1,115 @@
+//! When a follower leaves its upstream: if that is silent, cut off, behind, or keeps it waiting.
+//!
+//! It waits for two things: what it has asked for, and a block with the oldest transaction that it
+//! has acknowledged. Each has its own clock, or an upstream could keep one back for ever by
+//! supplying the other. Spares are no help there: transactions take only the one way up, and there
+//! are fewer places for spares than followers would like.
+
+use marrowgate_types::Height;
+
+use super::Around;
+use crate::limits::{blocks_in, heartbeat_ms};
+use crate::peers::Link;
+use crate::segments::Location;
+use crate::{Peer, Place};
+
+/// This is longer than any request's time-out, so a new upstream is asked before it is judged.
+const STARVED_MS: u64 = 10_000;
+/// Transactions wait in blocks, because a chain that stands still is not the upstream's fault.
+const LEAST_STARVED_BLOCKS: u64 = 12;
+/// An upstream that kept a follower waiting now has the likeliest free place, so it is passed over
+/// for this long. It may be blameless, and the only node there is.
+const AVOIDED_BEATS: u64 = 4;
+
+/// What a node is waiting for.
+pub(crate) struct Waiting {
+    /// How far it has come, while its requests go unmet.
+    pub(crate) headway: Option<Headway>,
+    /// The oldest transaction that it answers for.
+    pub(crate) oldest: Option<Location>,
+    pub(crate) confirmed: Height,
+}
+
+/// What grows while a node catches up. Fetched blocks do not count, since an upstream could supply
+/// new ones for ever and still keep back a batch of the first.
+#[derive(PartialEq)]
+pub(crate) struct Headway {
+    pub(crate) confirmed: Height,
+    pub(crate) batches: u64,
+    pub(crate) state_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Watch {
+    replies: Wait<Headway>,
+    transactions: Wait<Location>,
+    /// Since when the upstream has given cause to leave it.
+    faltering_ms: Option<u64>,
+}
+
+/// Where a node stands while it waits, and since when.
+struct Wait<T>(Option<(T, u64)>);
+
+impl<T> Default for Wait<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<T: PartialEq> Wait<T> {
+    /// Since when it has stood `at` the same point, if it waits at all.
+    fn since(&mut self, at: Option<T>, now: u64) -> Option<u64> {
+        self.0.take_if(|(before, _)| Some(&*before) != at.as_ref());
+        Some(self.0.get_or_insert((at?, now)).1)
+    }
+}
+
+impl Watch {
+    pub(super) fn upstream_to_leave(
+        &mut self,
+        around: &mut Around<'_>,
+        waiting: Waiting,
+    ) -> Option<Peer> {
+        let starved = self.is_starved(around, waiting);
+        let (now_ms, beat_ms) = (around.io.uptime_ms, heartbeat_ms(around.io.params));
+        let Some((upstream, link)) = around.peers.upstream() else {
+            self.faltering_ms = None;
+            return None;
+        };
+        let quiet_ms = link.quiet_ms(around.io.params);
+        let position = around.position();
+        let spares = || {
+            let is_fit = |link: &&Link| link.gets == Place::Spare && position.can_feed(link);
+            around.peers.links.values().filter(is_fit)
+        };
+        let (rooted, lagging) =
+            (position.is_rooted(), spares().any(|spare| around.is_ahead(spare)));
+        let quiet = around.io.reached(quiet_ms);
+        if rooted && !lagging && !starved {
+            self.faltering_ms = None;
+            return None;
+        }
+        // An upstream that has lost its own usually has another within one round trip.
+        let since_ms = *self.faltering_ms.get_or_insert(now_ms);
+        if !quiet && !around.io.reached(since_ms + beat_ms) {
+            return None;
+        }
+        tracing::info!(%upstream, quiet, lagging, starved, "leaving the upstream");
+        self.faltering_ms = None;
+        if starved {
+            *self = Self::default();
+            around.peers.shunned.insert(upstream, now_ms + AVOIDED_BEATS * beat_ms);
+        }
+        Some(upstream)
+    }
+
+    fn is_starved(&mut self, around: &mut Around<'_>, waiting: Waiting) -> bool {
+        let Waiting { headway, oldest, confirmed } = waiting;
+        let headway = headway.filter(|_| around.peers.upstream().is_some());
+        let asked_ms = self.replies.since(headway, around.io.uptime_ms);
+        let sent_at = self.transactions.since(oldest.filter(|_| around.ready), confirmed.0);
+        let blocks = blocks_in(around.io.params, STARVED_MS, LEAST_STARVED_BLOCKS);
+        asked_ms.is_some_and(|since_ms| around.io.reached(since_ms + STARVED_MS))
+            || sent_at.is_some_and(|height| confirmed.0 >= height + blocks)
+    }
+}

@@ -1,0 +1,84 @@
+//! Where the follower tree meets the rest of the node.
+
+use marrowgate_types::Height;
+
+use super::Replica;
+use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
+use crate::peers::Link;
+use crate::tree::Tree;
+use crate::{Endpoint, Peer, Place};
+
+impl Replica {
+    fn with_overlay<T>(
+        &mut self,
+        work: impl FnOnce(&mut Follower, &mut Feed, &Tree, &mut Around<'_>) -> T,
+    ) -> T {
+        let known = self.target().map_or(Height::ZERO, |target| target.height);
+        let mut around = Around {
+            io: io!(self),
+            config: &self.config,
+            peers: &mut self.peers,
+            random: &mut self.random,
+            ready: self.readiness.ready,
+            known,
+            dropped: Vec::new(),
+        };
+        let result = work(&mut self.follower, &mut self.feed, &self.tree, &mut around);
+        around.dropped.into_iter().for_each(|peer| self.fetcher.forget(peer, self.uptime_ms));
+        result
+    }
+
+    pub(super) fn position(&self) -> Position<'_> {
+        let Self { peers, params, me, uptime_ms, .. } = self;
+        let (producers, ready) = (self.verifier.committee.size(), self.readiness.ready);
+        Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready }
+    }
+
+    pub(super) fn is_quiet(&self, link: &Link) -> bool {
+        self.position().is_quiet(link)
+    }
+
+    /// Whether blocks reach this follower.
+    pub(super) fn is_rooted(&self) -> bool {
+        self.position().is_rooted()
+    }
+
+    pub(super) fn fan_out(&self) -> usize {
+        places::fan_out(&self.config.settings, self.me, self.verifier.committee.size())
+    }
+
+    pub(super) fn follow(&mut self) {
+        if self.producer.is_some() {
+            return;
+        }
+        let confirmed = self.tree.chain.confirmed().block.height;
+        let headway = (self.sync.is_some() || self.fetch_failures() > 0).then(|| Headway {
+            confirmed,
+            batches: self.counters.fetched_batches,
+            state_bytes: self.sync.as_ref().map_or(0, |sync| sync.fetched_bytes),
+        });
+        let waiting = Waiting { headway, oldest: self.mempool.oldest(), confirmed };
+        self.with_overlay(|follower, _, _, around| follower.pass(around, waiting));
+    }
+
+    pub(super) fn dial_ended(&mut self, endpoint: &Endpoint, peer: Option<Peer>) {
+        self.with_overlay(|follower, _, _, around| follower.dial_ended(around, endpoint, peer));
+    }
+
+    pub(super) fn placed(&mut self, peer: Peer, place: Place, referrals: Vec<Endpoint>) {
+        self.with_overlay(|follower, _, _, around| follower.placed(around, peer, place, referrals));
+    }
+
+    pub(super) fn join(&mut self, peer: Peer, asked: Place) {
+        let status = self.status();
+        self.with_overlay(|_, feed, tree, around| {
+            if places::join(around, &status, peer, asked) {
+                feed.welcome(&mut around.io, tree, peer);
+            }
+        });
+    }
+
+    pub(super) fn feed_downstream(&mut self) {
+        self.feed.pass(&mut io!(self), &self.tree, &self.peers);
+    }
+}
