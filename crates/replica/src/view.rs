@@ -125,7 +125,7 @@ pub enum Relation {
     Spare,
 }
 
-/// Totals since the start, and three present sizes.
+/// Totals since the start, and some present sizes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counters {
     /// Times that the chain went on without a block that this node had executed.
@@ -150,6 +150,8 @@ pub struct Counters {
     pub pool_bytes: u64,
     /// The encoded size of the batches that await a block.
     pub held_batch_bytes: u64,
+    /// The encoded size of the transactions that have yet to be sealed or forwarded.
+    pub outbox_bytes: u64,
 }
 
 /// A change of the view. Each is published only once the block log shows it.

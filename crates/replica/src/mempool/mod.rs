@@ -217,6 +217,11 @@ impl Mempool {
         }
     }
 
+    /// The size of what this node has admitted and has yet to send on.
+    pub(crate) fn backlog_bytes(&self) -> u64 {
+        self.outbox.bytes() as u64
+    }
+
     pub(crate) fn pool(&self) -> Pool {
         self.intake.pool.clone()
     }

@@ -14,7 +14,7 @@ use crate::tree::Tree;
 use crate::{HeldBatch, Message, Peer};
 
 /// Batches are relayed at once when this many bytes have gathered.
-const RELAY_BYTES: usize = 256 << 10;
+const RELAY_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct Feed {

@@ -230,6 +230,7 @@ impl Replica {
             counters: Counters {
                 held_batch_bytes: self.batches.bytes(),
                 pool_transactions: self.mempool.load().transactions,
+                outbox_bytes: self.mempool.backlog_bytes(),
                 pool_bytes: self.mempool.load().bytes,
                 missed_turns: self.me.producer().map_or(0, |me| self.turns.missed_by(me)),
                 ..self.counters

@@ -172,6 +172,22 @@ fn a_follower_leaves_an_upstream_that_keeps_blocks_back() {
 }
 
 #[test]
+fn a_follower_leaves_an_upstream_that_keeps_stalling_but_not_one_that_stalls_now_and_then() {
+    for (running_ms, stays) in [(100, false), (9_100, true)] {
+        let mut net = Net::with(4, 1, |params, _| params.block_time_ms = 2_000);
+        net.run_slots(5);
+        let upstream = related(&net, 4, Relation::Upstream);
+        for _ in 0..5 {
+            net.pause(upstream[0]);
+            net.run_ms(900);
+            net.resume(upstream[0]);
+            net.run_ms(running_ms);
+        }
+        assert_eq!(related(&net, 4, Relation::Upstream) == upstream, stays);
+    }
+}
+
+#[test]
 fn a_follower_leaves_an_upstream_that_keeps_its_transactions_back() {
     let mut net = Net::new(4, 1);
     net.run_slots(10);
