@@ -59,6 +59,10 @@ pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     // Git does not keep the modes that key files need.
     let private = Command::new("chmod").args(["-R", "go="]).arg(scratch.path()).status();
     assert!(private.unwrap().success());
+    // Another copy may be running at the saved addresses, with the same keys.
+    for home in fs::read_dir(scratch.path()).unwrap() {
+        let _ = fs::remove_file(home.unwrap().path().join("data/addresses.json"));
+    }
     let devnet = Devnet::open(PROGRAM.as_ref(), scratch.path(), None).unwrap();
     devnet.start_all().unwrap();
     devnet.wait_ready(PATIENCE).unwrap();

@@ -107,6 +107,8 @@ fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_pa
     // Members 1 and 2 voted yes before.
     run("m2", &format!("treasury ballot vote {treasury} --id agm no"));
     run("m3", &format!("treasury ballot vote {treasury} --id agm no"));
+    // Its deadline fell while the chain stood still.
+    run("m3", &format!("treasury ballot vote {treasury} --id timed yes"));
     for officer in ["key", "bob"] {
         run(officer, &format!("treasury ballot close {treasury} --id agm"));
     }
