@@ -152,6 +152,21 @@ pub enum Standing {
     Halted,
 }
 
+/// How one producer looks to another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fitness {
+    /// It has not been heard lately.
+    Silent,
+    /// Its votes do not count in full yet.
+    Recovering,
+    /// It has not voted on the latest blocks.
+    Behind,
+    /// Its last block came late, so it is passed over for some turns.
+    Benched,
+    /// Nothing is wrong with it.
+    Fit,
+}
+
 /// What doubts about the producers' disks are holding up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]

@@ -21,7 +21,9 @@ mod rules;
 mod tally;
 
 pub use entry::{Ask, Entry, leader};
-pub use interface::{Action, Chain, Config, Hindrance, Holding, OwnKeyInUse, Signer, Standing};
+pub use interface::{
+    Action, Chain, Config, Fitness, Hindrance, Holding, OwnKeyInUse, Signer, Standing,
+};
 pub use machine::Consensus;
 pub use message::{Answer, BadMessage, Message, Proposal, Readiness, Status, Summary};
 pub use record::Record;

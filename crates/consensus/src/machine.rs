@@ -4,6 +4,7 @@
 //! the state as it then is, so the order in which things arrived does not matter.
 //! Invariant: a vote or an ask leaves only after a record that covers it has been synced.
 
+mod fitness;
 mod inbound;
 mod leading;
 mod outbound;
@@ -13,11 +14,11 @@ mod rounds;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{BlockHash, BlockRef, Committee, ProducerId, Round, Timestamp, Vote};
+use marrowgate_types::{BlockHash, BlockRef, Committee, Phase, ProducerId, Round, Timestamp, Vote};
 
 use self::leading::Turn;
 use crate::certified::Certified;
-use crate::pacing::{Clock, Ms, Pacing, Timing};
+use crate::pacing::{Clock, Ms, Pacing, Stage, Timing};
 use crate::peers::Peers;
 use crate::record::round_of;
 use crate::restart::Restart;
@@ -263,6 +264,9 @@ impl Consensus {
             unsent.votes.push(vote);
             unsent.backs = backs.or(unsent.backs);
             if block.round == self.round() {
+                if phase == Phase::Prepare && self.pacing.stage != Stage::TimedOut {
+                    self.credit_leader(block.round);
+                }
                 self.progress();
             }
         }

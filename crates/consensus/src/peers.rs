@@ -19,8 +19,33 @@ pub(crate) enum Reply {
     Anchor,
 }
 
+/// A leader whose block is late sits out two turns, and twice as many after each next late one.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Bench {
+    strikes: u32,
+    until: Round,
+}
+
+impl Bench {
+    const MAX_STRIKES: u32 = 4;
+
+    pub(crate) fn holds(&self, round: Round) -> bool {
+        round <= self.until
+    }
+
+    pub(crate) fn strike(&mut self, round: Round, producers: usize) {
+        self.strikes = (self.strikes + 1).min(Self::MAX_STRIKES);
+        self.until = Round(round.0.saturating_add((producers as u64) << self.strikes));
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Self { strikes: self.strikes.saturating_sub(1), until: Round::ZERO };
+    }
+}
+
 #[derive(Debug, Clone)]
 pub(crate) struct Peer {
+    pub(crate) bench: Bench,
     pub(crate) heard_at: Option<Ms>,
     pub(crate) silent: bool,
     pub(crate) readiness: Readiness,
@@ -65,6 +90,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn new(me: ProducerId, producers: usize) -> Self {
         let peer = Peer {
+            bench: Bench::default(),
             heard_at: None,
             silent: false,
             readiness: Readiness::Ready,

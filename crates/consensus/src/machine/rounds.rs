@@ -1,5 +1,7 @@
 //! Moving from round to round: starting one, timing out, asking for a later one and entering it.
 
+use std::cell::LazyCell;
+
 use marrowgate_types::Round;
 
 use super::{Consensus, Turn};
@@ -52,12 +54,23 @@ impl Consensus {
         if let Stage::Started { since, progress } = self.pacing.stage {
             let proposed = self.proposals.get(&self.round());
             let block = proposed.map_or(tip, |proposed| chain.holding(proposed.hash));
+            let proposed = proposed.is_some();
             let timeout =
                 self.pacing.timeout(block == Holding::Executing, self.majority_can_lead());
             if self.reached(progress + timeout) {
                 self.pacing.stage = Stage::TimedOut;
                 self.peers.close_roll_call(since);
+                let awaits_leader = match proposed {
+                    true => block == Holding::Missing,
+                    false => matches!(tip, Holding::Held { .. }),
+                };
+                if awaits_leader {
+                    self.bench_leader();
+                }
             }
+        }
+        if self.pacing.stage == Stage::Idle && self.doubts_leader() {
+            self.reached(self.pacing.entered_at + self.timing.timeout_ms);
         }
         if let Some(since) = self.peers.roll_call
             && self.reached(since + self.timing.timeout_ms)
@@ -77,7 +90,8 @@ impl Consensus {
 
     fn round_wanted(&self) -> Option<Round> {
         let round = self.round();
-        let can_lead = |round: &Round| self.peers[leader(&self.committee, *round)].can_lead();
+        let fit = LazyCell::new(|| self.fit_leaders());
+        let can_lead = |round: &Round| fit[leader(&self.committee, *round).index()];
         // A producer that hears no majority is itself cut off, and knows nothing of the others.
         let informed = self.peers.count(|peer| !peer.silent) >= self.committee.majority();
         let stride = match self.pacing.stage {
@@ -87,7 +101,8 @@ impl Consensus {
             Stage::TimedOut if !informed => return Some(round.next()),
             Stage::TimedOut => self.pacing.stride(self.committee.size()),
             _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,
-            _ if can_lead(&round) || self.proposals.contains_key(&round) => return None,
+            _ if self.proposals.contains_key(&round) => return None,
+            _ if !self.doubts_leader() || can_lead(&round) => return None,
             // While the others are still starting, the first that can lead may be far ahead.
             _ if !self.majority_can_lead() => return None,
             _ => 1,
@@ -119,7 +134,7 @@ impl Consensus {
         self.standing() == Standing::Voting && !self.proposals.contains_key(&self.round())
     }
 
-    fn majority_can_lead(&self) -> bool {
+    pub(super) fn majority_can_lead(&self) -> bool {
         self.peers.count(Peer::can_lead) >= self.committee.majority()
     }
 

@@ -1,6 +1,6 @@
 //! Blocks come on time while producers are dead, slow, cut off or out of step.
 
-use marrowgate_consensus::leader;
+use marrowgate_consensus::{Message, leader};
 use marrowgate_types::Height;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -221,4 +221,36 @@ fn memory_stays_flat_through_5000_blocks_without_finality() {
     assert!(late < early * 5 / 4, "{early} then {late}");
     assert!(sim.watch.finalized.height < Height(10));
     sim.heal_and_demand_progress();
+}
+
+#[test]
+fn a_leader_that_is_slower_than_a_slot_is_passed_over_before_its_turn() {
+    let mut sim = Sim::running(7, SLOT_MS, 11);
+    sim.nodes[3].execute_ms = SLOT_MS + 200;
+    sim.run(2 * SLOT_MS);
+    let delays = delays(&mut sim, 40);
+    assert!(delays.len() == 40 && delays.iter().all(|&delay| delay < 100), "{delays:?}");
+    sim.heal_and_demand_progress();
+}
+
+#[test]
+fn a_leader_that_votes_but_never_proposes_delays_few_blocks_and_leads_again_once_mended() {
+    let mut sim = Sim::running(4, SLOT_MS, 12);
+    sim.nodes[3].withholds = |message, _| matches!(message, Message::Proposal(_));
+    let late = delays(&mut sim, 150).into_iter().filter(|&delay| delay >= 100).count();
+    assert!(late <= 6, "{late}");
+    sim.heal_and_demand_progress();
+    let leads = |sim: &Sim| leader(&sim.setup.committee, sim.watch.confirmed.round).index() == 3;
+    sim.run_until(60 * SLOT_MS, leads);
+}
+
+#[test]
+fn a_leader_whose_links_have_closed_costs_nothing() {
+    let mut sim = Sim::running(60, SLOT_MS, 13);
+    sim.run(SLOT_MS - sim.now % SLOT_MS + SLOT_MS / 2);
+    let (victim, known) = (next_leader(&sim), sim.watch.confirmed_at.len());
+    sim.stop(victim);
+    sim.close_links(victim);
+    sim.run(SLOT_MS);
+    assert!(sim.watch.confirmed_at[known] % SLOT_MS < 100);
 }

@@ -167,6 +167,17 @@ impl Sim {
         node.disk.blocks.retain(|_, done| *done <= self.now);
     }
 
+    /// Tells the others that their links to a node have closed.
+    pub(crate) fn close_links(&mut self, index: usize) {
+        let id = self.nodes[index].id;
+        for other in 0..self.nodes.len() {
+            if let Some(machine) = &mut self.nodes[other].machine {
+                machine.lost(id);
+                self.poll(other);
+            }
+        }
+    }
+
     pub(crate) fn restart(&mut self, index: usize) {
         self.stop(index);
         self.serial += 1;
