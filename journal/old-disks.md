@@ -47,7 +47,7 @@ Backing is one unsigned message beside the confirm vote. It needs no signature, 
 An unsure producer may still cast finalize votes, because they go only to real anchors.
 
 "Sure" means a whole recovery, with a horizon, and not merely an answer from both others: a forgotten vote may still be on its way.
-Waiting for rounds to pass the horizon would cost three or four slots after a
+The model check finds the fork, in 12 steps, when that is weakened. Waiting for rounds to pass the horizon would cost three or four slots after a
 power cut, so producers in that state ask for the round past it at once, and finality is back with the second block.
 
 ## Conflicting final blocks

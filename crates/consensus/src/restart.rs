@@ -76,8 +76,10 @@ impl Restart {
 
     /// A majority with itself, or else all who can answer: of two producers, one that restarts
     /// while the other recovers would otherwise wait for it for ever, and be waited for in turn.
+    /// Even then they must overlap every majority, or it cannot know how far the chain has come.
     fn has_enough_answers(&self) -> bool {
-        self.greeted.len() + 1 >= self.majority || self.replied.len() + 1 == self.producers
+        let all_replied = self.replied.len() + 1 == self.producers;
+        self.greeted.len() + 1 >= if all_replied { self.witnesses } else { self.majority }
     }
 
     pub(crate) fn excuse(&mut self, peer: ProducerId, challenge: [u8; 32]) {

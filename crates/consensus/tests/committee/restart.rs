@@ -214,3 +214,12 @@ fn three_that_restart_together_have_final_blocks_again_by_their_second_block() {
         sim.run_until(2 * SLOT_MS, |sim| sim.nodes.iter().all(|node| node.finalized >= goal));
     }
 }
+
+#[test]
+fn a_sound_disk_learns_nothing_of_the_chain_from_a_majority_of_copies() {
+    let mut sim = Sim::running(4, SLOT_MS, 12);
+    (1..4).for_each(|index| sim.restart_on(index, copy_of(&sim, index)));
+    sim.restart(0);
+    sim.run(10 * SLOT_MS);
+    assert_eq!(sim.standing(0), Some(Standing::Challenging));
+}
