@@ -32,6 +32,8 @@ pub(super) struct Money {
     calls: BTreeMap<(Address, Nonce), TxId>,
     digests: BTreeMap<Address, Option<u64>>,
     pub(super) dividends: BTreeSet<String>,
+    /// The dividends that were waiting when a running one was cancelled. They must lapse.
+    lapsing: BTreeSet<TxId>,
 }
 
 impl Money {
@@ -48,6 +50,7 @@ impl Money {
             calls: BTreeMap::new(),
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
             dividends: BTreeSet::new(),
+            lapsing: BTreeSet::new(),
         }
     }
 
@@ -168,15 +171,25 @@ impl Money {
 
     fn check_result(&mut self, call: &Call, receipt: &Receipt, details: &CallReceipt) -> Checked {
         let (id, cause) = (receipt.id, receipt.failure().map(|failure| &failure.cause));
+        if dividend(call).is_some()
+            && details.started.is_some()
+            && cause.is_some_and(Cause::is_interruption)
+        {
+            let waiting = self.open.iter().filter(|(_, other)| dividend(other).is_some());
+            self.lapsing.extend(waiting.map(|(&id, _)| id));
+        }
+        let must_lapse = self.lapsing.remove(&id)
+            && dividend(call).is_some_and(|order| !self.dividends.contains(&order.id));
         if cause
             .is_some_and(|it| it.is_interruption() || matches!(it, Cause::NoSuchContract { .. }))
         {
             return Ok(());
         }
+        let has_lapsed = cause.map(|cause| cause.to_string().contains("has lapsed"));
         demand!(
-            cause.is_none() || dividend(call).is_none(),
+            has_lapsed == must_lapse.then_some(true) || dividend(call).is_none(),
             P6OnePiece,
-            "dividend {id} failed: {cause:?}"
+            "dividend {id}, which must lapse: {must_lapse}, ended with {cause:?}"
         );
         let Some((work, digest)) = Work::in_call(call).zip(self.digests.get_mut(&call.contract))
         else {
