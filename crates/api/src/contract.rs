@@ -49,6 +49,11 @@ pub struct ContractInfo {
     pub computation: Option<TxId>,
     /// The length of its line.
     pub waiting: u64,
+    /// Who may stop its computations: an account, or a contract whose board then decides.
+    #[schema(value_type = Option<schema::Address>)]
+    pub authority: Option<Address>,
+    /// Whether the chain's steward has reserved a place for it.
+    pub reserved: bool,
     /// Its methods, events and types, if the module describes them.
     pub interface: Option<Value>,
 }

@@ -28,7 +28,9 @@ pub use contract::{
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use problem::{ErrorCode, Problem};
-pub use status::{Failure, Outcome, Outcomes, OutcomesRequest, TransactionInfo, TxStatus, Waiting};
+pub use status::{
+    Failure, Outcome, Outcomes, OutcomesRequest, StopCount, TransactionInfo, TxStatus, Waiting,
+};
 pub use submit::{
     JsonAction, JsonTransaction, SignedTransaction, Submitted, SubmittedTransaction, Verdict,
 };

@@ -170,6 +170,20 @@ pub struct TransactionInfo {
     pub result: Option<Value>,
     /// The events that landed with the call.
     pub events: Vec<ContractEvent>,
+    /// What came of it, if it is a stop that succeeded.
+    pub stop: Option<StopCount>,
+}
+
+/// How many of a contract's authority have asked to stop its computation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StopCount {
+    /// The id of the computation's call.
+    #[schema(value_type = schema::Hex)]
+    pub computation: TxId,
+    /// Those who have, with this transaction's sender.
+    pub approvals: u8,
+    /// How many must. If that many have, this transaction ended the computation.
+    pub threshold: u8,
 }
 
 impl TransactionInfo {
@@ -195,6 +209,7 @@ impl TransactionInfo {
             output: None,
             result: None,
             events: Vec::new(),
+            stop: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::time::Duration;
 
-use marrowgate_client::api::{ContractEvent, Failure, TransactionInfo, TxStatus};
+use marrowgate_client::api::{ContractEvent, Failure, StopCount, TransactionInfo, TxStatus};
 use marrowgate_types::Amount;
 use serde_json::Value;
 
@@ -91,6 +91,16 @@ pub(crate) fn standing(info: &TransactionInfo) -> String {
     }
 }
 
+fn stop(StopCount { computation, approvals, threshold }: &StopCount) -> String {
+    if approvals >= threshold {
+        format!("transaction {computation} is stopped: none of its writes or payments took effect")
+    } else {
+        format!(
+            "NOT stopped yet: {approvals} of the {threshold} needed have asked to stop {computation}"
+        )
+    }
+}
+
 /// A transaction's whole status.
 pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
     let refund = (info.refund > Amount::ZERO).then(|| info.refund.to_coins(decimals));
@@ -104,6 +114,7 @@ pub(crate) fn transaction(info: &TransactionInfo, decimals: u8) -> Fields {
         .add_each("contract", info.contract)
         .add("fee", format_args!("{} for {} units", info.fee.to_coins(decimals), info.units))
         .add_each("refund", refund)
+        .add_each("stop", info.stop.as_ref().map(stop))
         .add_effects(result, &info.events, info.failure.as_ref());
     fields
 }

@@ -14,6 +14,7 @@ mod init;
 mod key;
 mod node;
 mod status;
+mod top_up;
 mod transfer;
 mod treasury;
 
@@ -47,6 +48,8 @@ pub(crate) enum Command {
     Status(status::Args),
     /// Cancel your computation or waiting call
     Cancel(cancel::Args),
+    /// Raise the prepaid units or the tip of your waiting or running call
+    TopUp(top_up::Args),
     /// Write, deploy, call and read contracts
     Contract(contract::Args),
     /// Keep a member register, pay dividends and hold ballots
@@ -72,6 +75,7 @@ impl Command {
             Command::Transfer(args) => block_on(transfer::run(args, global)),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
+            Command::TopUp(args) => block_on(top_up::run(args, global)),
             Command::Contract(args) => block_on(contract::run(args, global)),
             Command::Treasury(args) => block_on(treasury::run(args, global)),
         }

@@ -1,5 +1,7 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
+mod safety;
+
 use std::fmt::Write;
 use std::io::{BufRead, BufReader};
 use std::path::Path;

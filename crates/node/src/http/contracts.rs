@@ -91,6 +91,8 @@ pub(super) async fn contract(
             locked: account.locked_by.is_some(),
             computation: account.locked_by,
             waiting: account.waiting,
+            authority: contract.authority,
+            reserved: contract.reserved,
             interface: interface.transpose().map_err(Refused::internal)?,
         }))
     })

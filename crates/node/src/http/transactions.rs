@@ -161,6 +161,9 @@ fn ended(snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply<Transa
     };
     match &receipt.kind {
         Kind::Deploy { contract } if info.failure.is_none() => info.contract = Some(*contract),
+        &Kind::Stop { computation, approvals, threshold } if info.failure.is_none() => {
+            info.stop = Some(marrowgate_api::StopCount { computation, approvals, threshold });
+        }
         Kind::Call(call) => {
             info.contract = Some(call.contract);
             if info.failure.is_none() {

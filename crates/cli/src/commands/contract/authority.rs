@@ -6,8 +6,8 @@ use marrowgate_client::api::Level;
 use marrowgate_types::{Action, Address, TxId};
 use serde_json::json;
 
+use crate::Global;
 use crate::send::{Session, WaitArgs};
-use crate::{Global, show};
 
 #[derive(clap::Args)]
 pub(super) struct Stop {
@@ -66,22 +66,8 @@ pub(crate) async fn stop_computation(
     computation: TxId,
 ) -> anyhow::Result<()> {
     let info = session.send(Action::Stop { contract, computation }).await?;
-    let mut text = show::transaction(&info, session.params.decimals);
-    let mut stopped = None;
-    if info.status.has_ended() && info.failure.is_none() {
-        let call = session.client.at(Level::Confirmed).transaction(computation).await?;
-        let call = call.context("the node no longer knows the call that was to be stopped")?;
-        stopped = Some(call.failure.as_ref().is_some_and(|failure| failure.code == "stopped"));
-        let outcome = if stopped == Some(true) {
-            "done: none of its writes or payments took effect".into()
-        } else if call.status.has_ended() {
-            format!("too late: it {}", show::standing(&call))
-        } else {
-            "NOT stopped yet: more of the board must run the same command".into()
-        };
-        text.add("stop", format_args!("{outcome} (transaction {computation})"));
-    }
-    session.report_as(&info, json!({ "computation": computation, "stopped": stopped }), text)
+    let stopped = info.stop.as_ref().map(|count| count.approvals >= count.threshold);
+    session.report(&info, json!({ "stopped": stopped }))
 }
 
 pub(super) async fn set_authority(args: SetAuthority, global: &Global) -> anyhow::Result<()> {

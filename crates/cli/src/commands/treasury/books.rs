@@ -8,7 +8,7 @@ use marrowgate_types::{
 };
 
 use crate::Global;
-use crate::send::connect;
+use crate::send::connect_to_show;
 
 /// The arguments of a command that reads.
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ pub(super) struct Books {
 
 impl ReadArgs {
     pub(super) async fn open(&self, global: &Global) -> anyhow::Result<Books> {
-        Books::open(connect(global).await?.at(self.at), self.treasury).await
+        Books::open(connect_to_show(global).await?.at(self.at), self.treasury).await
     }
 }
 

@@ -13,19 +13,29 @@ const TIP_CAP: Units = Units(10);
 /// Among calls with no tip the shortest leads, so later ones would pass a payout that offered none.
 const LEAST_TIP: Amount = Amount(1);
 
+/// Where a call stands for a block's spare units.
+enum Place {
+    Reserved,
+    Leading,
+    /// Behind the same treasury's payout.
+    Yielding,
+    /// Behind others. This tip would lead.
+    Below(Amount),
+}
+
 pub(super) struct Cost {
     units: Units,
     pub(super) tip: Amount,
     cap: Amount,
-    leading_tip: Amount,
+    place: Place,
     /// The most that the sender can pay: for the size, a new word of nonces and all the units.
     pub(super) fee: Amount,
     blocks: u64,
 }
 
 impl Cost {
-    /// With no `tip` given, it offers the one that leads the queue, up to the cap. A tally offers
-    /// less than its own treasury's running payout.
+    /// With no `tip` given, it offers none if its contract is reserved, and otherwise the one that
+    /// leads the queue, up to the cap. A tally offers less than its own treasury's running payout.
     pub(super) async fn now(
         books: &Books,
         call: &Call,
@@ -38,8 +48,15 @@ impl Cost {
         let payout =
             queue.computations.iter().find(|it| it.contract == fund && call.contract != fund);
         let most = payout.map_or(cap, |payout| cap.min(payout.tip.saturating_sub(LEAST_TIP)));
-        let leading_tip = queue.leading_tip;
-        let tip = tip.unwrap_or(leading_tip.max(LEAST_TIP).min(most));
+        let is_reserved = books.client.contract(call.contract).await?.reserved;
+        let wanted = if is_reserved { Amount::ZERO } else { queue.leading_tip.max(LEAST_TIP) };
+        let tip = tip.unwrap_or(wanted.min(most));
+        let place = match payout {
+            Some(payout) if tip <= payout.tip => Place::Yielding,
+            _ if is_reserved => Place::Reserved,
+            _ if tip >= queue.leading_tip => Place::Leading,
+            _ => Place::Below(queue.leading_tip),
+        };
         let units = call.max_units;
         let entry_units =
             books.unsigned(call.contract, Nonce::ZERO, call.clone()).await?.size_units()
@@ -47,14 +64,14 @@ impl Cost {
         let prepaid = params.unit_price.checked_add(tip).and_then(|it| it.checked_times(units));
         let fee =
             prepaid.and_then(|it| it.checked_add(params.unit_price.checked_times(entry_units)?));
-        let blocks = if tip >= leading_tip {
+        let blocks = if matches!(place, Place::Reserved | Place::Leading) {
             units.0.div_ceil(queue.lead_units.0.max(1))
         } else {
             // Behind the others, only a least step in every gap is certain.
             units.0.div_ceil(params.step_units.0).saturating_mul(params.step_gap_blocks)
         };
         let fee = fee.context("the fee would overflow: lower --tip or --max-units")?;
-        Ok(Self { units, tip, cap, leading_tip, fee, blocks })
+        Ok(Self { units, tip, cap, place, fee, blocks })
     }
 
     pub(super) fn notes(&self, books: &Books) -> Notes {
@@ -62,11 +79,15 @@ impl Cost {
         let (tip, cap, fee) = (books.coins(self.tip), books.coins(self.cap), books.coins(self.fee));
         let time_ms = blocks.saturating_mul(books.params.block_time_ms);
         let time = show::duration(time_ms);
-        let (place, time) = if self.tip >= self.leading_tip {
-            ("leads the queue".into(), format!("about {time} ({blocks} blocks)"))
-        } else {
-            let place = format!("is below the {} that would lead", books.coins(self.leading_tip));
-            (place, format!("up to {time} ({blocks} blocks), and less if those ahead end"))
+        let time = match self.place {
+            Place::Reserved | Place::Leading => format!("about {time} ({blocks} blocks)"),
+            _ => format!("up to {time} ({blocks} blocks), and less if those ahead end"),
+        };
+        let place = match self.place {
+            Place::Reserved => "is enough in the treasury's reserved place".into(),
+            Place::Leading => "leads the queue until another call outbids it".into(),
+            Place::Yielding => "lets the treasury's running payout go first".into(),
+            Place::Below(tip) => format!("is below the {} that would lead", books.coins(tip)),
         };
         let mut notes = Notes::default();
         notes

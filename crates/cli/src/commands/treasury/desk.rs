@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::TransactionInfo;
+use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_treasury::{
     Attempt, Decision, Error, Order, Spare, Treasury, next_attempt, on, spare_attempt,
 };
@@ -35,13 +35,19 @@ pub(super) struct Desk<'a> {
     pub(super) books: Books,
     pub(super) treasury: Treasury,
     args: &'a CallArgs,
+    until: Until,
 }
 
 impl SendArgs {
     pub(super) async fn open<'a>(&'a self, global: &'a Global) -> anyhow::Result<Desk<'a>> {
         let session = Session::open(global, &self.wait).await?;
         let books = Books::confirmed(&session.client, self.treasury).await?;
-        Ok(Desk { treasury: books.reader.treasury(), session, books, args: &self.call })
+        let until = match session.wait().level {
+            _ if session.is_hasty() => Until::None,
+            Level::Confirmed => Until::Confirmed,
+            Level::Final => Until::Final,
+        };
+        Ok(Desk { treasury: books.reader.treasury(), session, books, args: &self.call, until })
     }
 }
 
@@ -106,10 +112,34 @@ impl Desk<'_> {
         self.follow_payment(id).await
     }
 
+    /// Sends `call`, which approves an order whose id was made up for it. A rerun makes up another,
+    /// so this one is noted as `intent` until its outcome has been seen.
+    pub(super) async fn pay_unnamed(
+        &self,
+        intent: &str,
+        order: &Order,
+        call: Call,
+    ) -> anyhow::Result<()> {
+        let Session { client, signer, .. } = &self.session;
+        let attempt = next_attempt(client, self.treasury, signer.address(), order);
+        let Attempt::Send(nonce) = self.ask(attempt).await? else {
+            bail!("nothing was sent: the new id {:?} is in use", order.id)
+        };
+        let transaction = signer.sign_with(nonce, Action::Call(self.prepare(call).await?))?;
+        eprintln!("to repeat this from any machine without paying twice, add --id {}", order.id);
+        self.report_payment(
+            &self.session.send_payment_until(intent, transaction, self.until).await?,
+        )
+    }
+
     /// Follows a call that approves an order, and says what came of it.
     pub(super) async fn follow_payment(&self, id: TxId) -> anyhow::Result<()> {
-        let (info, decimals) = (self.session.join(id).await?, self.books.params.decimals);
-        self.report(&info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
+        self.report_payment(&self.session.join(id).await?)
+    }
+
+    pub(super) fn report_payment(&self, info: &TransactionInfo) -> anyhow::Result<()> {
+        let decimals = self.books.params.decimals;
+        self.report(info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
     }
 
     /// Sends a payment's call, and returns the transaction that has its nonce.

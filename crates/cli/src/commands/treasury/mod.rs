@@ -9,12 +9,15 @@ mod notes;
 mod pay;
 mod report;
 mod rescue;
+mod reserve;
 mod review;
 mod rows;
 mod sheet;
 mod trial;
 
-use crate::Global;
+use anyhow::Context;
+
+use crate::{Global, show};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -59,7 +62,7 @@ enum Command {
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    match args.command {
+    let ran = match args.command {
         Command::Create(args) => sheet::create(args, global).await,
         Command::Import(args) => sheet::import(args, global).await,
         Command::Dividend(args) => pay::dividend(args, global).await,
@@ -76,5 +79,14 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Recover(args) => rescue::recover(args, global).await,
         Command::Show(args) => report::show(args, global).await,
         Command::Statement(args) => report::statement(args, global).await,
+    };
+    match global.stale_age_ms() {
+        Some(age_ms) => ran.with_context(|| {
+            format!(
+                "the node's state is {} old, so this may be out of date",
+                show::duration(age_ms)
+            )
+        }),
+        None => ran,
     }
 }

@@ -134,15 +134,21 @@ pub(super) async fn approval(
 }
 
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
-    let id = match args.id {
-        Some(id) => id,
-        None => {
-            let id = format!("withdrawal-{:016x}", getrandom::u64().map_err(anyhow::Error::msg)?);
-            eprintln!("to repeat this without paying twice, add --id {id}");
-            id
-        }
-    };
-    pay(&args.send, id, PaymentKind::Withdrawal { to: args.address }, &args.amount, global).await
+    let Withdraw { send, address: to, amount: coins, id } = args;
+    let kind = PaymentKind::Withdrawal { to };
+    if let Some(id) = id {
+        return pay(&send, id, kind, &coins, global).await;
+    }
+    let desk = send.open(global).await?;
+    let amount = desk.session.amount(&coins)?;
+    let intent = format!("withdraw {} from {} to {to}", desk.books.coins(amount), send.treasury);
+    // This comes first, since the earlier payment may have left too little for a trial of this one.
+    if let Some(earlier) = desk.session.earlier_payment(&intent).await? {
+        return desk.report_payment(&earlier);
+    }
+    let id = format!("withdrawal-{:016x}", getrandom::u64().map_err(anyhow::Error::msg)?);
+    let order = Order { id, kind, amount };
+    desk.pay_unnamed(&intent, &order, approval(&desk.books, &order, None).await?).await
 }
 
 async fn pay(

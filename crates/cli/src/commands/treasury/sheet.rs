@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 
 use super::desk::Desk;
 use super::notes::Notes;
+use super::reserve::Reservation;
 use super::review::{self, Consent};
 use crate::Global;
 use crate::progress::Progress;
@@ -72,7 +73,10 @@ pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> a
     notes
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
-    load(&session, treasury, &plan, &sheet, &mut notes).await?;
+    let loading = load(&session, treasury, &plan, &sheet, &mut notes);
+    let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
+    loaded?;
+    reservation.describe(treasury, &mut notes);
     notes.print(global)
 }
 
