@@ -1,9 +1,9 @@
 //! When a follower leaves its upstream: if that is silent, cut off, behind, stalling, or keeps it waiting.
 //!
-//! It waits for two things: what it has asked for, and a block with the oldest transaction that it
-//! has acknowledged. Each has its own clock, or an upstream could keep one back for ever by
-//! supplying the other. Spares are no help there: transactions take only the one way up, and there
-//! are fewer places for spares than followers would like.
+//! It waits for three things: what it has asked for, a block with the oldest transaction that it
+//! has acknowledged, and word of how fresh its chain is. Each has its own clock, or an upstream could
+//! keep one back for ever by supplying the others. Spares are no help there: transactions take only
+//! the one way up, and there are fewer places for spares than followers would like.
 
 use std::collections::VecDeque;
 
@@ -13,7 +13,7 @@ use super::Around;
 use crate::limits::{blocks_in, heartbeat_ms};
 use crate::peers::Link;
 use crate::segments::Location;
-use crate::{Peer, Place};
+use crate::{Peer, Place, window_ms};
 
 /// This is longer than any request's time-out, so a new upstream is asked before it is judged.
 const STARVED_MS: u64 = 10_000;
@@ -34,6 +34,8 @@ pub(crate) struct Waiting {
     pub(crate) headway: Option<Headway>,
     /// The oldest transaction that it answers for.
     pub(crate) oldest: Option<Location>,
+    /// The uptime at which it last had word of the chain.
+    pub(crate) word_ms: u64,
     pub(crate) confirmed: Height,
 }
 
@@ -50,6 +52,7 @@ pub(crate) struct Headway {
 pub(super) struct Watch {
     replies: Wait<Headway>,
     transactions: Wait<Location>,
+    word: Wait<(Peer, u64)>,
     /// Since when the upstream has given cause to leave it.
     faltering_ms: Option<u64>,
     /// When each of its recent stalls began.
@@ -120,12 +123,17 @@ impl Watch {
     }
 
     fn is_starved(&mut self, around: &mut Around<'_>, waiting: Waiting) -> bool {
-        let Waiting { headway, oldest, confirmed } = waiting;
+        let Waiting { headway, oldest, word_ms, confirmed } = waiting;
+        let word = around.peers.upstream().map(|(upstream, _)| (upstream, word_ms));
+        let wordless_ms = self.word.since(word, around.io.uptime_ms);
         let headway = headway.filter(|_| around.peers.upstream().is_some());
         let asked_ms = self.replies.since(headway, around.io.uptime_ms);
         let sent_at = self.transactions.since(oldest.filter(|_| around.ready), confirmed.0);
         let blocks = blocks_in(around.io.params, STARVED_MS, LEAST_STARVED_BLOCKS);
         asked_ms.is_some_and(|since_ms| around.io.reached(since_ms + STARVED_MS))
+            || wordless_ms.is_some_and(|since_ms| {
+                since_ms + window_ms(around.io.params) <= around.io.uptime_ms
+            })
             || sent_at.is_some_and(|height| confirmed.0 >= height + blocks)
     }
 }

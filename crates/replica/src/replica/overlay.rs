@@ -57,7 +57,12 @@ impl Replica {
             batches: self.counters.fetched_batches,
             state_bytes: self.sync.as_ref().map_or(0, |sync| sync.fetched_bytes),
         });
-        let waiting = Waiting { headway, oldest: self.mempool.oldest(), confirmed };
+        let waiting = Waiting {
+            headway,
+            oldest: self.mempool.oldest(),
+            word_ms: self.pulses.heard_ms,
+            confirmed,
+        };
         self.with_overlay(|follower, _, _, around| follower.pass(around, waiting));
     }
 

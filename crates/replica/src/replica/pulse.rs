@@ -20,7 +20,7 @@ pub(super) struct Pulses {
     /// The date up to which enough peers have given their word, reached or not.
     heard: Option<Timestamp>,
     /// The uptime at which that last moved on.
-    heard_ms: u64,
+    pub(super) heard_ms: u64,
     /// How far the chain had come when the witnesses were last counted, if none has spoken since.
     counted: Option<Reach>,
     /// When peers and the upstream are next told.

@@ -1,10 +1,11 @@
 //! What a node believes of its own freshness, against what the other nodes really had.
 
-use marrowgate_replica::{Activity, AsOf, window_ms};
+use marrowgate_replica::{Activity, AsOf, Message, Relation, window_ms};
 use marrowgate_types::Timestamp;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::followers::related;
 use crate::net::{Net, SLOT_MS};
 
 const NODES: usize = 9;
@@ -72,4 +73,16 @@ fn in_a_halt_every_node_is_cut_off_within_a_few_slots_even_after_a_restart() {
     for node in [0, 1, 4, 5] {
         assert_eq!(net.view(node).activity, Activity::CutOff, "node {node}");
     }
+}
+
+#[test]
+fn a_follower_leaves_an_upstream_that_gives_it_blocks_but_no_word() {
+    let mut net = Net::new(4, 1);
+    net.run_slots(10);
+    let upstream = related(&net, 4, Relation::Upstream)[0];
+    net.tamper = Some(Box::new(move |from, to, message| {
+        ((from, to) != (upstream, 4) || !matches!(message, Message::Pulse(_))).then_some(message)
+    }));
+    net.run_slots(15);
+    assert_eq!(net.view(4).activity, Activity::Current);
 }

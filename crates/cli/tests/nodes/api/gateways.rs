@@ -1,4 +1,5 @@
-//! The commands and the client through a real nginx, with its defaults. Needs nginx and openssl.
+//! The commands and the client through a real nginx, with its defaults. Run them with
+//! `cargo test -p marrowgate --test nodes -- --ignored gateways`.
 
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
@@ -65,6 +66,7 @@ fn self_signed(net: &Network, name: &str, host: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs nginx and openssl"]
 async fn events_are_not_held_back_and_no_request_is_over_a_mebibyte() {
     let net = Network::start(&plan(1, 0));
     let nginx = Nginx::start(&net, "", "location / { proxy_pass NODE; }");
@@ -82,6 +84,7 @@ async fn events_are_not_held_back_and_no_request_is_over_a_mebibyte() {
 }
 
 #[test]
+#[ignore = "needs nginx and openssl"]
 fn https_trusts_the_given_certificate_for_its_own_name_and_no_other() {
     let net = Network::start(&plan(1, 0));
     ["node", "other"].iter().for_each(|name| self_signed(&net, name, "IP:127.0.0.1"));
@@ -99,6 +102,7 @@ fn https_trusts_the_given_certificate_for_its_own_name_and_no_other() {
 }
 
 #[test]
+#[ignore = "needs nginx and openssl"]
 fn a_key_in_the_address_is_sent_and_never_printed() {
     let net = Network::start(&plan(1, 0));
     let server = "location /hush/ { if ($arg_key != hush) { return 403; } proxy_pass NODE/; } \
@@ -119,6 +123,7 @@ fn a_key_in_the_address_is_sent_and_never_printed() {
 }
 
 #[test]
+#[ignore = "needs nginx and openssl"]
 fn a_limit_on_the_rate_of_requests_only_costs_time() {
     let net = Network::start(&plan(1, 0));
     for status in [429, 503] {
@@ -132,6 +137,7 @@ fn a_limit_on_the_rate_of_requests_only_costs_time() {
 }
 
 #[test]
+#[ignore = "needs nginx and openssl"]
 fn behind_a_balancer_every_transfer_that_lands_succeeds() {
     let (net, to) = (Network::start(&Plan { relays: true, ..plan(1, 1) }), user(1).address());
     let nginx = Nginx::start(&net, "", "location / { proxy_pass http://both; }");
@@ -144,6 +150,7 @@ fn behind_a_balancer_every_transfer_that_lands_succeeds() {
 }
 
 #[tokio::test]
+#[ignore = "needs nginx and openssl"]
 async fn a_gateways_error_after_the_node_took_the_payment_is_never_a_refusal() {
     let (net, to) = (Network::start(&plan(1, 0)), user(1).address());
     let server = "location = /v1/transactions { mirror /copy; proxy_pass http://unix:absent.sock; } \
