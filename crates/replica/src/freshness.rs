@@ -9,11 +9,14 @@
 //! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the wall
 //! clock, which runs while the process or its machine is stopped.
 
+mod pulses;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Params, Round, Timestamp};
 
+pub(crate) use self::pulses::{Around, Pulses};
 use crate::Peer;
 use crate::limits::heartbeat_ms;
 

@@ -1,0 +1,160 @@
+//! Exchanging pulses: whom a node tells what and when, and what it concludes.
+
+use marrowgate_types::{Params, Timestamp};
+
+use super::{AsOf, Pulse, Reach, Witnesses, Word, window_ms};
+use crate::io::Io;
+use crate::limits::heartbeat_ms;
+use crate::peers::Peers;
+use crate::{Action, Message, Peer, Place, Update};
+
+/// A producer's followers get newer word at most this often, and pass it on at once.
+const FEED_GAP_MS: u64 = 250;
+/// A smaller gain in freshness is not worth a new view.
+const PUBLISH_GAP_MS: u64 = 50;
+
+/// What the pulses need to know of the rest of the node.
+pub(crate) struct Around<'a> {
+    pub(crate) io: Io<'a>,
+    pub(crate) peers: &'a Peers,
+    /// How many producers make a majority.
+    pub(crate) majority: usize,
+    /// The blocks that this node has run.
+    pub(crate) ours: Reach,
+    /// The blocks that it knows of, run or not.
+    pub(crate) known: Reach,
+    pub(crate) ready: bool,
+    /// Whether it may have forgotten blocks that it helped to confirm.
+    pub(crate) has_old_disk: bool,
+}
+
+impl Around<'_> {
+    /// Whether this node takes the peer's word.
+    fn is_witness(&self, peer: Peer) -> bool {
+        match self.io.me {
+            Peer::Producer(_) => peer.producer().is_some(),
+            Peer::Follower(_) => {
+                self.peers.links.get(&peer).is_some_and(|it| it.gets == Place::Fed)
+            }
+        }
+    }
+
+    fn witnesses_needed(&self) -> usize {
+        self.io.me.producer().map_or(1, |_| self.majority - usize::from(!self.has_old_disk))
+    }
+}
+
+/// A node's part in the exchange.
+#[derive(Default)]
+pub(crate) struct Pulses {
+    witnesses: Witnesses,
+    pub(crate) as_of: AsOf,
+    published: Timestamp,
+    /// The date up to which enough peers have given their word, reached or not.
+    heard: Option<Timestamp>,
+    /// The uptime at which that last moved on.
+    pub(crate) heard_ms: u64,
+    /// How far the chain had come when the witnesses were last counted, if none has spoken since.
+    counted: Option<Reach>,
+    /// When peers and the upstream are next told.
+    next_ms: u64,
+    /// Whether there is newer word for followers, and when they may next be told.
+    has_news: bool,
+    next_feed_ms: u64,
+}
+
+impl Pulses {
+    /// Whether this node lacks nothing that is more than a few slots old.
+    pub(crate) fn is_fresh(&self, params: &Params, now: Timestamp) -> bool {
+        self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= window_ms(params))
+    }
+
+    /// Whether it has recent word of the chain, though perhaps of blocks that it lacks.
+    pub(crate) fn has_word(&self, params: &Params, now: Timestamp) -> bool {
+        self.heard.is_some_and(|at| now.ms_since(at) <= window_ms(params))
+    }
+
+    /// Whether it has been running for a few slots with no word. One that has just started or woken
+    /// has not had the time to hear.
+    pub(crate) fn hears_nothing(&self, params: &Params, uptime_ms: u64) -> bool {
+        uptime_ms - self.heard_ms >= window_ms(params)
+    }
+
+    /// Has everyone told in the next pass.
+    pub(crate) fn hurry(&mut self) {
+        (self.next_ms, self.has_news) = (0, true);
+    }
+
+    pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
+        let (counts, io) = (around.is_witness(from), &around.io);
+        self.counted = None;
+        if self.witnesses.hear(from, pulse, counts, io.now, io.uptime_ms) {
+            self.tell(around, vec![from]);
+        }
+    }
+
+    pub(crate) fn pass(&mut self, around: &mut Around<'_>) {
+        self.count_witnesses(around);
+        let (uptime_ms, peers) = (around.io.uptime_ms, around.peers);
+        if around.io.reached(self.next_ms) {
+            self.next_ms = uptime_ms + heartbeat_ms(around.io.params);
+            around.io.reached(self.next_ms);
+            self.witnesses.retain(|peer| peers.links.contains_key(peer));
+            self.tell(around, peers.matching(|peer, _| around.is_witness(peer)));
+        }
+        if self.has_news && around.io.reached(self.next_feed_ms) {
+            let gap_ms = around.io.me.producer().map_or(0, |_| FEED_GAP_MS);
+            (self.has_news, self.next_feed_ms) = (false, uptime_ms + gap_ms);
+            self.tell(around, peers.downstream());
+        }
+    }
+
+    fn count_witnesses(&mut self, around: &mut Around<'_>) {
+        let (needed, now) = (around.witnesses_needed(), around.io.now);
+        if needed == 0 {
+            (self.as_of, self.has_news) = (AsOf::Always, true);
+            return;
+        }
+        // The clock may have been set back.
+        (self.published, self.heard) = (self.published.min(now), self.heard.min(Some(now)));
+        let earlier = if let AsOf::Time(time) = self.as_of { Some(time.min(now)) } else { None };
+        self.as_of = earlier.map_or(AsOf::Never, AsOf::Time);
+        if self.counted.replace(around.ours) == Some(around.ours) {
+            return;
+        }
+        let dates = self.witnesses.dates(around.ours, needed);
+        if dates.heard > self.heard {
+            self.heard = dates.heard;
+            if self.has_word(around.io.params, now) {
+                self.heard_ms = around.io.uptime_ms;
+            }
+        }
+        let Some(as_of) = dates.reached.filter(|&it| earlier < Some(it) && it <= now) else {
+            return;
+        };
+        self.as_of = AsOf::Time(as_of);
+        if as_of.ms_since(self.published) >= PUBLISH_GAP_MS {
+            (self.published, self.has_news) = (as_of, true);
+            around.io.act(Action::Publish(Update::Fresh));
+        }
+    }
+
+    fn tell(&self, around: &mut Around<'_>, peers: Vec<Peer>) {
+        for peer in peers {
+            let word = self.word_for(around, peer).filter(|_| around.ready);
+            let pulse = self.witnesses.pulse(peer, around.io.now, around.io.uptime_ms, word);
+            around.io.send(vec![peer], &Message::Pulse(pulse));
+        }
+    }
+
+    /// A producer tells the others what it knows now, run or not. A follower gets what this node
+    /// has run, and the age of that.
+    fn word_for(&self, around: &Around<'_>, peer: Peer) -> Option<Word> {
+        match (around.io.me, peer) {
+            (Peer::Producer(_), Peer::Producer(_)) => {
+                (!around.has_old_disk).then_some(Word { reach: around.known, age_ms: 0 })
+            }
+            _ => Some(Word { reach: around.ours, age_ms: self.as_of.age_ms(around.io.now)? }),
+        }
+    }
+}
