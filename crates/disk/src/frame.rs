@@ -18,7 +18,7 @@
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
 
 pub(crate) const FRAME_BYTES: usize = 12;
-const WITNESS_BYTES: usize = 4;
+pub(crate) const WITNESS_BYTES: usize = 4;
 pub(crate) const MAX_STORED_BYTES: usize = MAX_RECORD_BYTES + WITNESS_BYTES;
 /// CRC-32's polynomial, in the order in which it takes bits.
 const POLYNOMIAL: u32 = 0xedb8_8320;

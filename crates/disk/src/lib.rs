@@ -124,7 +124,7 @@ pub enum DiskError {
 
 fn remedy(error: &io::Error) -> &'static str {
     match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
             "check the disk's free space: make room, or lower what this node keeps with \
              `chain.keep_blocks`, then restart"
         }

@@ -12,7 +12,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::frame::{self, FRAME_BYTES, MAX_STORED_BYTES, Opened, u32_at};
+use crate::frame::{self, FRAME_BYTES, MAX_STORED_BYTES, Opened, WITNESS_BYTES, u32_at};
 use crate::{Disk, DiskError, File, Identity};
 
 const HEADER_BYTES: usize = 12;
@@ -55,6 +55,12 @@ pub struct Position {
 }
 
 impl Position {
+    /// Where a payload of `len` bytes lies in a file that has `count` of `each` bytes before it.
+    pub fn after(count: u64, each: usize, len: usize) -> Self {
+        let offset = HEADER_BYTES as u64 + count * (FRAME_BYTES + each + WITNESS_BYTES) as u64;
+        Self { offset, len: (len + WITNESS_BYTES) as u32 }
+    }
+
     /// The bytes that the record takes in its file.
     pub fn stored_bytes(self) -> u64 {
         FRAME_BYTES as u64 + u64::from(self.len)
@@ -92,10 +98,7 @@ pub fn load_record(
     name: &str,
     format: Format,
 ) -> Result<Option<Vec<u8>>, DiskError> {
-    let Some(reader) = RecordReader::find(disk, name, format)? else { return Ok(None) };
-    let len = reader.size()?.checked_sub((HEADER_BYTES + FRAME_BYTES) as u64);
-    let len = len.and_then(|len| len.try_into().ok()).ok_or_else(|| reader.damaged(0))?;
-    reader.read(Position { offset: HEADER_BYTES as u64, len }).map(Some)
+    RecordReader::find(disk, name, format)?.map(|reader| reader.read_only_record()).transpose()
 }
 
 /// A stretch of a file.
@@ -165,6 +168,13 @@ impl RecordReader {
         record.drain(..FRAME_BYTES);
         record.truncate(len);
         Ok(record)
+    }
+
+    /// The payload of a file that holds one record and nothing else.
+    pub fn read_only_record(&self) -> Result<Vec<u8>, DiskError> {
+        let len = self.size()?.checked_sub((HEADER_BYTES + FRAME_BYTES) as u64);
+        let len = len.and_then(|len| len.try_into().ok()).ok_or_else(|| self.damaged(0))?;
+        self.read(Position { offset: HEADER_BYTES as u64, len })
     }
 
     /// Visits the whole file in order, and returns where its last intact record ends.

@@ -3,12 +3,13 @@
 use std::sync::{Arc, mpsc};
 
 use marrowgate_ledger::Ledger;
-use marrowgate_replica::{BlockLog, Pool, Refusal, Replica, Verifier, View};
+use marrowgate_replica::{Pool, Refusal, Replica, Verifier, View};
 use marrowgate_types::{Genesis, Transaction};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::history::Library;
 use crate::runtime::Input;
 
 /// Submissions that the replica has not yet answered. More are refused at once.
@@ -20,7 +21,7 @@ const RETRY_AFTER_MS: u64 = 1_000;
 pub(crate) struct Handle {
     genesis: Arc<Genesis>,
     ledger: Ledger,
-    blocks: BlockLog,
+    blocks: Library,
     pool: Pool,
     verifier: Verifier,
     views: watch::Receiver<Arc<View>>,
@@ -40,7 +41,11 @@ impl Handle {
         Self {
             genesis,
             ledger: replica.ledger(),
-            blocks: replica.block_log(),
+            blocks: Library {
+                store: replica.block_store(),
+                views: views.clone(),
+                inputs: inputs.clone(),
+            },
             pool: replica.pool(),
             verifier: replica.verifier(),
             views,
@@ -58,7 +63,7 @@ impl Handle {
         &self.ledger
     }
 
-    pub(crate) fn blocks(&self) -> &BlockLog {
+    pub(crate) fn blocks(&self) -> &Library {
         &self.blocks
     }
 

@@ -133,6 +133,12 @@ impl Home {
         }
     }
 
+    /// Whether the data began in format 1.
+    pub(crate) fn is_upgraded(&self) -> Result<bool, HomeError> {
+        self.prepare_data()?;
+        Ok(self.upgraded_mark().exists())
+    }
+
     /// Makes the folder and a new key in it.
     pub fn init(&self) -> Result<SecretKey, HomeError> {
         create_folder(&self.0).map_err(at(&self.0))?;

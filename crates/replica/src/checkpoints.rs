@@ -11,7 +11,7 @@ use marrowgate_state::Store;
 use marrowgate_types::{BlockRef, Certificate, Genesis, Height, encode};
 
 use crate::log::intact;
-use crate::{BlockLog, Halt, LogError, Tip};
+use crate::{BlockStore, Halt, LogError, Tip};
 
 const NAME: &str = "checkpoints";
 const FORMAT: Format = Format { magic: *b"MGCP", version: 1 };
@@ -95,8 +95,8 @@ pub(crate) struct Plan {
     pub(crate) confirmed: Option<Tip>,
     /// The first segment that holds a block which is off the confirmed chain and may yet join it.
     pub(crate) side_segment: Option<u64>,
-    /// The first block that the operator wants kept.
-    pub(crate) keep_from: Option<Height>,
+    /// The earliest state that a peer is fetching.
+    pub(crate) leased: Option<Height>,
 }
 
 impl Plan {
@@ -105,9 +105,10 @@ impl Plan {
         self,
         disk: &dyn Disk,
         store: &Store,
-        log: &BlockLog,
+        blocks: &BlockStore,
     ) -> Result<Manifest, Halt> {
-        let Self { mut manifest, finalized, confirmed, side_segment, keep_from } = self;
+        let Self { mut manifest, finalized, confirmed, side_segment, leased } = self;
+        let log = blocks.log();
         let tips = finalized.iter().chain(&confirmed);
         store.checkpoint(&tips.map(|tip| tip.state.tree()).collect::<Vec<_>>())?;
         log.roll()?;
@@ -130,9 +131,7 @@ impl Plan {
             manifest.confirmed = Some(describe(tip)?);
         }
         manifest.save(disk, store)?;
-        if let (Some(keep), Some(oldest)) = (keep_from, manifest.finals.first()) {
-            log.drop_below(keep.min(oldest.block.height), oldest.segment)?;
-        }
+        blocks.make_room(&manifest, leased)?;
         Ok(manifest)
     }
 }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Endpoint;
 
+/// Part of the archive's format.
+const SEGMENT_BLOCKS: u64 = 64;
+
 /// Who a node is, and where it finds the others.
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -32,6 +35,8 @@ pub struct Config {
     pub sign_votes: bool,
     /// The size at which a file of state is full. Only a simulator lowers it, to fill many.
     pub pack_bytes: u32,
+    /// The blocks in a segment of the archive. Only a simulator lowers it, on all its nodes alike.
+    pub segment_blocks: u64,
 }
 
 impl Config {
@@ -49,6 +54,7 @@ impl Config {
             has_started: false,
             sign_votes: true,
             pack_bytes,
+            segment_blocks: SEGMENT_BLOCKS,
         }
     }
 }
@@ -57,7 +63,11 @@ impl Config {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Blocks further behind than this may be deleted. By default all are kept.
+    /// Whether the node keeps every block whole. If this is not said, it does not.
+    pub archive: Option<bool>,
+    /// The size of the log's window of recent blocks.
+    pub window_bytes: u64,
+    /// That window in blocks, in place of its size.
     pub keep_blocks: Option<u64>,
     /// State is written to disk once in this many blocks.
     pub checkpoint_blocks: u64,
@@ -80,6 +90,8 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            archive: None,
+            window_bytes: 4 << 30,
             keep_blocks: None,
             checkpoint_blocks: 64,
             checkpoint_bytes: 96 << 20,

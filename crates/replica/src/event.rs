@@ -87,6 +87,8 @@ pub enum Event {
         /// Returns in an [`Action::Answer`], whose one verdict is `Ok` if others now keep them all.
         ticket: u64,
     },
+    /// A client waits for an old block, as a [`Lookup`](crate::Lookup) describes.
+    Recall(Vec<crate::Need>),
     /// A job has run.
     Done(Done),
 }

@@ -26,11 +26,13 @@ pub enum Queue {
     Checkpoint,
     /// Long work that nothing waits for.
     Prune,
+    /// Writes the archive.
+    Archive,
 }
 
 impl Queue {
     /// Every queue, the most urgent first.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Votes,
         Self::Execute,
         Self::Log,
@@ -39,6 +41,7 @@ impl Queue {
         Self::Read,
         Self::Checkpoint,
         Self::Prune,
+        Self::Archive,
     ];
 }
 
@@ -73,6 +76,10 @@ pub enum JobKind {
     Prune,
     /// Stores chunks that state sync has fetched.
     Import,
+    /// Seals, fills in or scrubs a segment of the archive.
+    Archive,
+    /// Reads or restores a part of one.
+    Recall,
 }
 
 impl JobKind {
@@ -93,6 +100,8 @@ impl JobKind {
             Self::Checkpoint => "checkpoint",
             Self::Prune => "prune",
             Self::Import => "import",
+            Self::Archive => "archive",
+            Self::Recall => "recall",
         }
     }
 
@@ -103,7 +112,8 @@ impl JobKind {
             Self::WriteBlock | Self::Commit => Queue::Log,
             Self::Admit | Self::Settle => Queue::Inbox,
             Self::Join => Queue::Pieces,
-            Self::Serve => Queue::Read,
+            Self::Serve | Self::Recall => Queue::Read,
+            Self::Archive => Queue::Archive,
             Self::Checkpoint | Self::Import | Self::SaveProofs => Queue::Checkpoint,
             Self::Prune | Self::Restore => Queue::Prune,
         }

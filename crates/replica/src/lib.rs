@@ -14,11 +14,13 @@
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
-//! | `log` | the block log |
+//! | `log` | the block log: a window of recent blocks |
+//! | `archive` | all older blocks, shared among the producers |
 //! | `checkpoints`, `votes`, `recovery` | the rest of the disk, and starting from it |
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
+mod archive;
 mod batches;
 mod catch_up;
 mod checkpoints;
@@ -45,6 +47,7 @@ mod verify;
 mod view;
 mod votes;
 
+pub use archive::{BlockStore, Holding, Item, Lookup, Need, Seal, Supply, Talk};
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};

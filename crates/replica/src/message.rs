@@ -83,6 +83,8 @@ pub enum Message {
     Mempool(Exchange),
     /// Between producers, and both ways along a feed: what dates a node's knowledge.
     Pulse(Pulse),
+    /// Between archives.
+    Archive(crate::Talk),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -183,7 +185,7 @@ impl Message {
             Self::Batches(_) | Self::Transactions(_) | Self::Certified { .. } | Self::UpToDate => {
                 Lane::Batches
             }
-            Self::Reply { .. } => Lane::CatchUp,
+            Self::Reply { .. } | Self::Archive(_) => Lane::CatchUp,
             Self::Mempool(exchange) => exchange.lane(),
         }
     }
@@ -194,6 +196,7 @@ impl Message {
             Self::Consensus(_) => "consensus",
             Self::Status(_) => "status",
             Self::Pulse(_) => "pulse",
+            Self::Archive(_) => "archive",
             Self::Batches(_) => "batches",
             Self::Transactions(_) => "transactions",
             Self::Certified { .. } => "certified",

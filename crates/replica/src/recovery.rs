@@ -8,17 +8,19 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Ledger, State};
+use marrowgate_state::{Options, Store};
 use marrowgate_types::{Block, BlockRef, Committee, Height};
 
 use crate::checkpoints::{Checkpoint, Manifest};
 use crate::log::{Entry, intact};
 use crate::segments::Location;
 use crate::tree::{Candidate, Chain, ChainBlock, Stage, Stored, Tree, agree};
-use crate::{BlockLog, Halt, HeldBatch, Settings, Tip};
+use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
 /// What a disk held.
 pub(crate) struct Recovered {
-    pub(crate) log: BlockLog,
+    pub(crate) ledger: Ledger,
+    pub(crate) blocks: BlockStore,
     pub(crate) manifest: Manifest,
     pub(crate) tree: Tree,
     /// The height up to which the log's blocks are known to be final, whatever state is held.
@@ -27,22 +29,20 @@ pub(crate) struct Recovered {
     pub(crate) replayed_bytes: u64,
 }
 
-pub(crate) fn recover(
-    disk: &Arc<dyn Disk>,
-    ledger: &Ledger,
-    settings: &Settings,
-) -> Result<Recovered, Halt> {
-    let saved = Manifest::load(&**disk, ledger.genesis())?;
+pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered, Halt> {
+    let Config { genesis, settings, pack_bytes, .. } = config;
+    let saved = Manifest::load(&**disk, genesis)?;
     let checkpoints = saved.iter().flat_map(Manifest::all);
     let (log, bodies) = BlockLog::open(disk, checkpoints.map(|it| it.segment).max().unwrap_or(0))?;
+    let blocks = BlockStore::open(disk, log.clone(), config)?;
+    // This comes before any write that must succeed, since the disk may be full.
+    saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
+    let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };
+    let ledger = &Ledger::new(genesis, Store::new(disk.clone(), options)?);
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
-    // With every checkpoint lost, fetching the state is quicker than replaying a long log.
-    let has_peers = ledger.genesis().producers.len() > 1;
-    let fetches =
-        manifest.height() == Height::ZERO && has_peers && log_final.0 > settings.sync_gap_blocks;
-    let replayed_bytes = if fetches { 0 } else { replay(&mut chain, ledger, &log, settings)? };
+    let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
     let last_logged = log.entry(*log.heights().end())?;
     let last_certificate = intact(last_logged.map(|it| log.certificate(it)).transpose())?;
@@ -62,7 +62,7 @@ pub(crate) fn recover(
     for certificate in last_final.into_iter().chain(last_certificate.flatten()).flatten() {
         tree.certify(&certificate)?;
     }
-    Ok(Recovered { log, manifest, tree, log_final, replayed_bytes })
+    Ok(Recovered { ledger: ledger.clone(), blocks, manifest, tree, log_final, replayed_bytes })
 }
 
 /// The store's states stay as they are, in case an earlier manifest named them and was lost.
@@ -128,10 +128,10 @@ fn chain_blocks(
 fn replay(
     chain: &mut Chain,
     ledger: &Ledger,
-    log: &BlockLog,
+    blocks: &BlockStore,
     settings: &Settings,
 ) -> Result<u64, Halt> {
-    let mut bytes = 0;
+    let (log, mut bytes) = (blocks.log(), 0);
     loop {
         let Tip { block: parent, state, .. } = chain.confirmed().clone();
         if let Some(entry) = log.entry(parent.height)?.filter(|it| it.block == parent)
@@ -139,18 +139,26 @@ fn replay(
         {
             chain.finalize(certificate, state.clone());
         }
-        let Some(entry) = log.entry(parent.height.next())? else { return Ok(bytes) };
-        let Some((block, batches)) = load_child(log, entry.body, parent)? else {
-            return Ok(bytes);
+        let entry = log.entry(parent.height.next())?;
+        let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
+        // A lone producer has no peer to give it a state, or a block that its log has lost.
+        let archived = || {
+            let alone = ledger.genesis().producers.len() == 1;
+            let found = alone.then(|| blocks.archived(parent.height.next()))?.ok()?;
+            Some((found.reference, (found.block, found.batches)))
         };
+        let found = entry.map(|entry| entry.block).zip(logged).or_else(archived);
+        let Some((reference, (block, batches))) = found else { return Ok(bytes) };
         bytes += HeldBatch::total_bytes(&batches);
-        let state = run(ledger, &state, &block, &batches, entry.block)?;
+        let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().dirty_bytes() > 2 * settings.checkpoint_bytes {
             ledger.store().checkpoint(&[state.tree()])?;
         }
-        let certificate = intact(log.certificate(entry))?.flatten();
-        chain.extend([], Tip { block: entry.block, state, certificate });
+        let certificate =
+            entry.filter(|entry| entry.block == reference).map(|it| log.certificate(it));
+        let certificate = intact(certificate.transpose())?.flatten().flatten();
+        chain.extend([], Tip { block: reference, state, certificate });
     }
 }
 

@@ -83,6 +83,7 @@ impl Verifier {
                 require(!self.is_producer, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
             }
+            Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
             Message::Join(_) => require(from.producer().is_none(), "only followers join")?,
             Message::Placed { referrals, .. } => {
                 require(referrals.len() <= MAX_REFERRALS, "there are too many referrals")?;

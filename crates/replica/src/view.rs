@@ -150,6 +150,10 @@ pub struct Counters {
     pub pool_bytes: u64,
     /// The encoded size of the batches that await a block.
     pub held_batch_bytes: u64,
+    /// The segments of history of which this node lacks its share.
+    pub lacking_segments: u64,
+    /// Those that it keeps whole only because some piece of them is not yet held.
+    pub unshared_segments: u64,
     /// The encoded size of the transactions that have yet to be sealed or forwarded.
     pub outbox_bytes: u64,
 }

@@ -67,6 +67,8 @@ seen! {
     StateSync: "state sync finished",
     Restore: "old state recomputed from the log",
     Prune: "state pruned",
+    Archived: "block read from behind the log",
+    Recalled: "block that no node held restored from pieces",
     DroppedAtFirstStep: "executed block dropped at a first step",
     DroppedAtMiddleStep: "executed block dropped at a middle step",
     DroppedAtLanding: "executed block dropped at a landing",

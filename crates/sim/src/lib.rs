@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `setup` | the shape of a chain |
 //! | `cluster` | drives the nodes: their clocks, jobs, disks and links |
-//! | `check` | the checkers, which watch what the nodes say |
+//! | `check`, `history` | the checkers, which watch what the nodes say |
 //! | `clients`, `worker` | the traffic, and the contract that most of it calls |
 //! | `faults`, `lies`, `strangers` | what goes wrong, within the fault model |
 //! | `run`, `sweep` | one seed from its start to its healing, and many seeds |
@@ -16,6 +16,7 @@ mod clients;
 mod cluster;
 mod counts;
 mod faults;
+mod history;
 mod lies;
 mod run;
 mod setup;

@@ -70,6 +70,7 @@ impl Run {
         if seed % 5 == 1 {
             setup.pack_bytes = SMALL_PACK_BYTES;
         }
+        setup.segment_blocks = [2, 4, 8][seed as usize % 3];
         tracing::info!(?setup);
         let mut run = Self::new(setup, random.random())?;
         let (producers, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
@@ -224,6 +225,8 @@ impl Run {
         })?;
         let cluster = &mut self.cluster;
         honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
+        self.check_history(&honest, height)?;
+        let cluster = &mut self.cluster;
         cluster.audit.count_forks();
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
         Ok(Report { producers: cluster.setup.producers, counts, trace, healing_ms })

@@ -38,6 +38,7 @@ pub(crate) fn draw_storage(settings: &mut Settings, random: &mut impl Rng) {
     settings.checkpoint_blocks = pick(random, &[2, 4, 4, 8, 64]);
     settings.sync_gap_blocks = pick(random, &[2, 4, 8, 1_000]);
     settings.keep_blocks = pick(random, &[None, None, Some(1), Some(8)]);
+    settings.archive = Some(settings.sync_gap_blocks == 8);
     // What a cache evicts differs from run to run, and would decide when damage is met.
     settings.cache_bytes = pick(random, &[0, 4 << 20, 4 << 20]);
     settings.checkpoint_bytes = pick(random, &[8 << 10, 1 << 20, 1 << 20]);
@@ -58,6 +59,8 @@ pub struct Setup {
     pub settings: Settings,
     /// The size at which a file of state is full.
     pub pack_bytes: u32,
+    /// The blocks in a segment of the archive.
+    pub segment_blocks: u64,
     /// How many worker contracts there are.
     pub workers: usize,
     /// How many members the treasury has. With none there is no treasury.
@@ -80,6 +83,7 @@ impl Setup {
                 ..Settings::default()
             },
             pack_bytes: Options::default().pack_bytes,
+            segment_blocks: 64,
             workers: 2,
             members: 0,
             signer: None,

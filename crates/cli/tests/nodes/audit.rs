@@ -33,16 +33,36 @@ fn an_audit_arrives_at_the_nodes_root_and_refuses_another_genesis() {
 }
 
 #[test]
-fn a_node_that_joined_by_state_sync_gets_no_verdict() {
-    let network = Network::launch(1, 1, |plan| {
-        (plan.settings.chain.checkpoint_blocks, plan.settings.chain.sync_gap_blocks) = (4, 8);
+fn a_node_that_joined_by_state_sync_is_audited_from_the_producers_pieces_or_gets_no_verdict() {
+    let mut network = Network::launch(4, 1, |plan| {
+        plan.params.block_time_ms = 100;
+        plan.settings.chain.keep_blocks = Some(1);
     });
-    let follower = network.devnet.node(1);
+    network.pay_through(0, Wait::FINAL);
+    let follower = network.devnet.node(4);
     follower.kill().unwrap();
     follower.wipe().unwrap();
-    until("a long chain", || (network.heights(0).1 > Height(24)).then_some(()));
+    let first_height = |node| network.devnet.node(node).status().map(|it| it.first_height);
+    until("deleted blocks", || (0..4).all(|it| first_height(it) > Some(Height(1))).then_some(()));
     follower.start().unwrap();
     network.devnet.wait_ready(PATIENCE).unwrap();
-    let refusal = support::refusal(network.dir.path(), &format!("audit --api {}", follower.api()));
-    assert!(refusal.contains("does not begin at the genesis"), "{refusal}");
+    // The blocks that it skipped are to be had once their segment is complete.
+    let sealed = Height(first_height(4).unwrap().0.next_multiple_of(64));
+    until("a seal", || (network.heights(4).1 > sealed).then_some(()));
+    let words = format!("audit --api {}", follower.api());
+    let report = support::json(network.dir.path(), &words);
+    assert_eq!([&report["violations"], &report["transactions"]], [0, 20], "{report}");
+
+    for node in &network.devnet.nodes()[..4] {
+        for file in node.home().join("data/chain").read_dir().unwrap().map(Result::unwrap) {
+            if file.file_name().to_string_lossy().contains("-000000000-") {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
+        node.restart().unwrap();
+    }
+    follower.restart().unwrap();
+    network.devnet.wait_ready(PATIENCE).unwrap();
+    let refusal = support::refusal(network.dir.path(), &words);
+    assert!(refusal.contains("cannot get block"), "{refusal}");
 }

@@ -126,6 +126,7 @@ fn what_ended_while_a_node_was_away_is_unknown_there_and_never_failed_paid_again
     let mut network = Network::launch(1, 1, |plan| {
         plan.settings.chain.checkpoint_blocks = 4;
         plan.settings.chain.sync_gap_blocks = 8;
+        plan.settings.chain.archive = Some(false);
     });
     network.devnet.node(0).pause().unwrap();
     let payments = network.payments(2);

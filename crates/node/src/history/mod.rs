@@ -9,6 +9,7 @@ mod cache;
 mod gaps;
 mod index;
 mod indexer;
+mod library;
 mod pins;
 mod recent;
 mod snapshot;
@@ -20,13 +21,14 @@ use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_ledger::Fault;
-use marrowgate_replica::{BlockLog, LogError, Summary, View};
+use marrowgate_replica::{LogError, Summary, View};
 use marrowgate_types::{ChainId, Height};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
 use self::index::Index;
 use self::indexer::{Indexer, Progress};
+pub(crate) use self::library::Library;
 pub(crate) use self::pins::Pins;
 pub(crate) use self::snapshot::{Found, Snapshot, summarize};
 
@@ -54,31 +56,14 @@ impl HistoryError {
 pub(crate) trait Blocks: Send + Sync {
     /// The unbroken stretch that ends at the confirmed block.
     fn heights(&self) -> RangeInclusive<Height>;
-    /// No block below this height is kept.
+    /// No block below this height is indexed.
     fn oldest(&self) -> Height;
     /// Whether a block is likely to be here, without reading it.
     fn holds(&self, height: Height) -> bool;
     /// A block in that stretch, or a final one from before it, if it is here and sound.
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError>;
-}
-
-impl Blocks for BlockLog {
-    fn heights(&self) -> RangeInclusive<Height> {
-        BlockLog::heights(self)
-    }
-
-    fn oldest(&self) -> Height {
-        BlockLog::oldest(self)
-    }
-
-    fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
-        BlockLog::summary(self, height)
-            .or_else(|it| if it.is_damage() { Ok(None) } else { Err(it) })
-    }
-
-    fn holds(&self, height: Height) -> bool {
-        BlockLog::holds(self, height)
-    }
+    /// The same, or else any final block once other nodes have sent it.
+    fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError>;
 }
 
 /// The latest snapshot, or `None` while the node or its index is catching up.

@@ -106,9 +106,17 @@ impl Snapshot {
         // To pass over a block that has been damaged would deny what it did.
         let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height);
         if block.is_none() && self.is_final(height) && is_kept() {
-            return Err(HistoryError::Fetching(height));
+            return Ok(self.shared.blocks.recall(height)?.map(Arc::new));
         }
         Ok(block.inspect(|block| self.shared.cache.insert((height, hash), block.clone())))
+    }
+
+    /// The same, or else a final block that only other nodes keep.
+    pub(crate) fn any_block(&self, height: Height) -> Result<Option<Arc<Summary>>> {
+        match self.block(height)? {
+            None if self.is_final(height) => Ok(self.shared.blocks.recall(height)?.map(Arc::new)),
+            found => Ok(found),
+        }
     }
 
     pub(crate) fn find(&self, id: TxId) -> Result<Found> {

@@ -40,6 +40,10 @@ impl Blocks for Log {
         self.0.lock().0.contains_key(&height)
     }
 
+    fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {
+        Err(HistoryError::Fetching(height))
+    }
+
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
         Ok(self.0.lock().0.get(&height).cloned())
     }

@@ -10,7 +10,7 @@ use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 use super::reply::{Encoding, Refused, Reply, binary, json};
 use super::request::{At, Path, Query};
 use super::{Api, App, describe};
-use crate::history::{HistoryError, Snapshot, summarize};
+use crate::history::{Snapshot, summarize};
 
 /// A block, with the ids of what it included and parked, and its steps.
 #[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path), At),
@@ -90,7 +90,7 @@ pub(super) async fn raw(
 ) -> Reply {
     api.read(move |api, snapshot| {
         has_reached(snapshot, height, at)?;
-        let logged = api.node.blocks().block(height).map_err(HistoryError::from)?;
+        let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| unavailable(snapshot, height))?;
         let tips = [&snapshot.confirmed.certificate, &snapshot.finalized.certificate];
         let held = tips.into_iter().chain([&logged.certificate]).flatten();
@@ -113,12 +113,12 @@ pub(super) async fn raw(
 /// The block at `height`, if it has reached `level`.
 pub(super) fn read(snapshot: &Snapshot, height: Height, level: Level) -> Reply<Arc<Summary>> {
     has_reached(snapshot, height, level)?;
-    snapshot.block(height)?.ok_or_else(|| unavailable(snapshot, height))
+    snapshot.any_block(height)?.ok_or_else(|| unavailable(snapshot, height))
 }
 
 /// What identifies a final block, without reading what it did.
 pub(super) fn old(api: &Api, snapshot: &Snapshot, height: Height) -> Reply<BlockSummary> {
-    let logged = api.node.blocks().reference(height).map_err(HistoryError::from)?;
+    let logged = api.node.blocks().reference(height)?;
     let (block, time) = logged.ok_or_else(|| unavailable(snapshot, height))?;
     Ok(BlockSummary::new(block, time))
 }

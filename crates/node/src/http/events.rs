@@ -24,6 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::connections::{Visitor, crowded};
 use super::feed::{Piece, message};
+use super::patience::Patience;
 use super::reply::{Refused, Reply};
 use super::request::Query;
 use super::{Api, App, blocks};
@@ -138,13 +139,18 @@ struct Position {
 
 impl Position {
     async fn next(&mut self) -> Reply<Bytes> {
+        let mut patience = None;
         loop {
             let snapshot =
                 self.latest.borrow_and_update().clone().ok_or_else(Refused::not_ready)?;
-            if let Some(text) = self.due(snapshot).await? {
-                return Ok(text);
+            match self.due(snapshot).await {
+                Ok(Some(text)) => return Ok(text),
+                Ok(None) => self.latest.changed().await.map_err(|_| Refused::not_ready())?,
+                Err(Refused::Fetching(height)) => {
+                    patience.get_or_insert_with(Patience::begin).pause(height).await?;
+                }
+                Err(refused) => return Err(refused),
             }
-            self.latest.changed().await.map_err(|_| Refused::not_ready())?;
         }
     }
 

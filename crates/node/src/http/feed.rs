@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 
 use super::reply::Reply;
 use super::{Api, blocks, describe};
-use crate::history::{HistoryError, Snapshot};
+use crate::history::Snapshot;
 
 const RECORDS_PER_EVENT: usize = 250;
 /// The memory for the text of events.
@@ -111,7 +111,7 @@ impl Indexed {
     fn read(api: &Api, snapshot: &Snapshot, height: Height) -> Reply<Self> {
         let block = blocks::read(snapshot, height, Level::Final)?;
         // A receipt keeps no recipient.
-        let logged = api.node.blocks().block(height).map_err(HistoryError::from)?;
+        let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| blocks::unavailable(snapshot, height))?;
         let transfers = logged.transactions().filter_map(|it| match it.body().action {
             Action::Transfer { to, .. } => Some((it.id(), to)),

@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 
-use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, MatchedPath, Request};
 use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS};
@@ -10,15 +9,17 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use marrowgate_api::{BINARY, ErrorCode, Problem};
-use marrowgate_types::encode;
+use marrowgate_types::{Height, encode};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::openapi::{self, Content, OpenApi, Ref};
 
 use super::lanes::Budget;
+use super::patience::Fetching;
 use super::request::names_binary;
 use super::{App, freshness};
 use crate::history::HistoryError;
@@ -33,6 +34,8 @@ pub(super) enum Refused {
     Problem(Problem),
     /// The index must be rebuilt before it can answer.
     SpoiledIndex,
+    /// The block at this height is on its way from other nodes.
+    Fetching(Height),
 }
 
 impl Refused {
@@ -70,6 +73,7 @@ impl Refused {
         match self {
             Self::Problem(problem) => problem,
             Self::SpoiledIndex => not_ready(),
+            Self::Fetching(at) => freshness::not_ready(&format!("the node is fetching block {at}")),
         }
     }
 }
@@ -86,7 +90,11 @@ impl From<Problem> for Refused {
 
 impl From<HistoryError> for Refused {
     fn from(error: HistoryError) -> Self {
-        if error.spoils_index() { Self::SpoiledIndex } else { Self::internal(error) }
+        match error {
+            HistoryError::Fetching(height) => Self::Fetching(height),
+            _ if error.spoils_index() => Self::SpoiledIndex,
+            _ => Self::internal(error),
+        }
     }
 }
 
@@ -99,6 +107,8 @@ impl From<marrowgate_ledger::Fault> for Refused {
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         use ErrorCode::*;
+        let fetching =
+            if let Self::Fetching(at) = self { Some(Extension(Fetching(at))) } else { None };
         let problem = self.into_problem();
         let status = match problem.code {
             NotReady => StatusCode::SERVICE_UNAVAILABLE,
@@ -112,7 +122,7 @@ impl IntoResponse for Refused {
             Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let retry = problem.retry_after_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1_000))]);
-        (status, retry, Json(problem)).into_response()
+        (status, retry, fetching, Json(problem)).into_response()
     }
 }
 

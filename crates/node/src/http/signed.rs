@@ -7,7 +7,7 @@ use marrowgate_types::{Action, Height, Transaction, TxId};
 use super::reply::{Refused, Reply, json};
 use super::request::Path;
 use super::{Api, App, describe};
-use crate::history::{Found, HistoryError, Snapshot};
+use crate::history::{Found, Snapshot};
 
 /// A transaction as its sender signed it, with a call's arguments as JSON.
 #[utoipa::path(get, path = "/v1/transactions/{id}/signed", operation_id = "signed_transaction",
@@ -34,7 +34,7 @@ fn logged(api: &Api, snapshot: &Snapshot, id: TxId) -> Reply<Transaction> {
         }
     };
     let block = held.map(|height| api.node.blocks().block(height)).transpose();
-    let block = block.map_err(HistoryError::from)?.flatten();
+    let block = block?.flatten();
     let found = block.as_ref().and_then(|block| block.transactions().find(|held| held.id() == id));
     found.cloned().ok_or_else(|| {
         let message = "this node does not keep the transaction's block: ask another node";

@@ -60,6 +60,6 @@ fn priority_of(queue: Queue) -> Priority {
         Queue::Votes | Queue::Execute | Queue::Log | Queue::Inbox | Queue::Pieces => {
             Priority::Chain
         }
-        Queue::Read | Queue::Checkpoint | Queue::Prune => Priority::Background,
+        Queue::Read | Queue::Checkpoint | Queue::Prune | Queue::Archive => Priority::Background,
     }
 }

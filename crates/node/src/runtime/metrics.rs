@@ -57,6 +57,16 @@ impl Gauges {
             ("upstream_peers", "Nodes that feed this follower", linked(Relation::Upstream)),
             ("downstream_peers", "Followers that this node feeds", linked(Relation::Downstream)),
             ("double_voters", "Producers seen to vote twice", view.double_votes.len() as u64),
+            (
+                "lacking_segments",
+                "Segments of history that this node has yet to get its share of",
+                counters.lacking_segments,
+            ),
+            (
+                "unshared_segments",
+                "Segments kept whole until every piece is held",
+                counters.unshared_segments,
+            ),
             ("pool_transactions", "Transactions that await a block", counters.pool_transactions),
             ("pool_bytes", "The size of the transactions that await a block", counters.pool_bytes),
             (

@@ -21,6 +21,7 @@ mod driver;
 mod jobs;
 mod log;
 mod metrics;
+mod room;
 
 use std::io;
 use std::net::SocketAddr;
@@ -158,6 +159,8 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
     config.settings = settings.chain.clone();
+    let kept_all = config.genesis.name == DEVNET_NAME || home.is_upgraded()?;
+    config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
     (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started());
     Ok((config, settings))
 }
@@ -203,6 +206,7 @@ async fn serve(
         tokio::spawn(driver.transport.clone().keep_mesh(seeds, home.addresses_file()));
     }
     drop(view);
+    tokio::spawn(room::watch(home.data()));
     let (halt, mut halted) = oneshot::channel();
     std::thread::Builder::new().name("replica".into()).spawn(|| halt.send(driver.run()))?;
 

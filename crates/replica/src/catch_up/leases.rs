@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::{Store, Tree};
-use marrowgate_types::{Certificate, Hash};
+use marrowgate_types::{Certificate, Hash, Height};
 
 use crate::Peer;
 use crate::checkpoints::Checkpoint;
@@ -74,6 +74,11 @@ impl Leases {
     pub(crate) fn newest(&self) -> Option<Hash> {
         let blocks = self.0.iter().map(|lease| lease.certificate.block);
         Some(blocks.max_by_key(|block| block.height)?.state_root)
+    }
+
+    /// The height of the earliest. Its holders will need every block after it.
+    pub(crate) fn lowest(&self) -> Option<Height> {
+        self.0.iter().map(|lease| lease.certificate.block.height).min()
     }
 
     pub(crate) fn expire(&mut self, now_ms: u64) {

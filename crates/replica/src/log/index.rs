@@ -48,6 +48,8 @@ pub(super) struct Index {
     head: Height,
     /// The last height up to `head` that has no entry.
     gap: Height,
+    /// The last height whose file has been deleted since the start.
+    trimmed: Height,
 }
 
 impl Index {
@@ -56,7 +58,8 @@ impl Index {
     }
 
     pub(super) fn oldest(&self) -> Height {
-        self.entries.keys().next().map_or(self.head.next(), |&first| first.min(self.head.next()))
+        let first = self.entries.range(self.trimmed.next()..).next();
+        first.map_or(self.head.next(), |(&first, _)| first.min(self.head.next()))
     }
 
     pub(super) fn finalized(&self) -> Height {
@@ -126,9 +129,11 @@ impl Index {
         }
     }
 
-    /// Forgets the blocks whose bodies lie before `segment`.
-    pub(super) fn forget_before(&mut self, segment: u64, up_to: Height) {
-        let gone = self.entries.extract_if(..=up_to, |_, entry| entry.body.segment < segment);
+    /// Forgets those of the blocks at `heights` that have a record in `segment`.
+    pub(super) fn forget_in(&mut self, segment: u64, heights: RangeInclusive<Height>) {
+        self.trimmed = self.trimmed.max(*heights.end());
+        let is_in = |it: &Entry| it.body.segment == segment || it.confirmation.segment == segment;
+        let gone = self.entries.extract_if(heights, |_, entry| is_in(entry));
         let last = gone.map(|(height, _)| height).filter(|&height| height <= self.head).last();
         self.gap = self.gap.max(last.unwrap_or_default());
     }

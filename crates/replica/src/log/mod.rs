@@ -11,6 +11,7 @@
 
 mod index;
 mod listing;
+mod window;
 mod write;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,8 @@ use parking_lot::{Mutex, RwLock};
 pub(crate) use self::index::Entry;
 use self::index::Index;
 use self::listing::{Listing, Mark};
+use self::window::Extent;
+pub(crate) use self::window::Window;
 use self::write::Writer;
 use crate::segments::{Location, Numbered, Segments};
 use crate::{Header, HeldBatch};
@@ -39,8 +42,6 @@ const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
 pub enum LogError {
     #[error(transparent)]
     Disk(#[from] DiskError),
-    #[error("the block log's index is damaged at height {0}")]
-    DamagedIndex(Height),
 }
 
 impl LogError {
@@ -127,26 +128,6 @@ mod tag {
     pub(super) const FINAL: u8 = 4;
 }
 
-/// What one complete file of the log holds.
-#[derive(Debug, Clone, Copy, Default)]
-struct Extent {
-    bytes: u64,
-    /// The highest confirmed block with a record in it.
-    top: Height,
-}
-
-impl Extent {
-    fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
-        files.entry(segment).or_default().bytes = listing.bytes;
-        for mark in &listing.marks {
-            let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
-            for segment in [body.segment, segment] {
-                files.entry(segment).and_modify(|it| it.top = it.top.max(block.height));
-            }
-        }
-    }
-}
-
 /// The block log. Reading blocks, so do it off the replica's thread.
 #[derive(Debug, Clone)]
 pub struct BlockLog(Arc<Shared>);
@@ -204,7 +185,7 @@ impl BlockLog {
         self.0.index.read().heights()
     }
 
-    /// No earlier block is kept. Those from here to the start of [`Self::heights`] are final, but a
+    /// The start of the window. The blocks from here to the start of [`Self::heights`] are final, but a
     /// state sync has skipped some of them.
     pub fn oldest(&self) -> Height {
         self.0.index.read().oldest()

@@ -1,6 +1,6 @@
-//! Writing the block log, and deleting its old files. Only jobs and recovery do it.
+//! Writing the block log. Only jobs and recovery do it.
 //!
-//! A file ends at each checkpoint. Creating the next, listing the last and deleting old ones all
+//! A file ends at each checkpoint. Creating the next and listing the last both
 //! happen outside the writer's lock, so a block never waits for them.
 
 use std::sync::Arc;
@@ -117,23 +117,5 @@ impl BlockLog {
     /// The segment that is being written.
     pub(crate) fn last_segment(&self) -> u64 {
         self.0.writer.lock().appender.end().segment
-    }
-
-    /// Deletes the segments before `needed` that hold nothing of the blocks from `keep` up.
-    pub(crate) fn drop_below(&self, keep: Height, needed: u64) -> Result<(), LogError> {
-        let old: Vec<u64> = {
-            let mut files = self.0.files.lock();
-            let old = files.range(..needed).take_while(|(_, extent)| extent.top < keep);
-            let old: Vec<_> = old.map(|(&segment, _)| segment).collect();
-            old.iter().for_each(|segment| _ = files.remove(segment));
-            old
-        };
-        if let Some(last) = old.last() {
-            self.0.index.write().forget_before(last + 1, keep);
-        }
-        old.into_iter().try_for_each(|segment| {
-            self.0.segments.files.remove(segment)?;
-            self.0.listings.remove(segment)
-        })
     }
 }

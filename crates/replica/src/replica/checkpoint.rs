@@ -63,9 +63,11 @@ impl Replica {
         }
         let Some(plan) = self.plan_checkpoint() else { return };
         (self.checkpoints.writing, self.checkpoints.logged_bytes) = (true, 0);
-        let (disk, store, log) = (self.disk.clone(), self.ledger.store().clone(), self.log.clone());
-        let write =
-            move || Ok((plan.run(&*disk, &store, &log)?, store.prune_is_due(), log.heights()));
+        let (disk, store) = (self.disk.clone(), self.ledger.store().clone());
+        let blocks = self.block_store();
+        let write = move || {
+            Ok((plan.run(&*disk, &store, &blocks)?, store.prune_is_due(), blocks.log().heights()))
+        };
         self.run(JobKind::Checkpoint, write, |replica, (manifest, prune_is_due, logged)| {
             replica.checkpoints.manifest = manifest;
             replica.checkpoints.log_start = *logged.start();
@@ -102,7 +104,7 @@ impl Replica {
             finalized: save_final.then(|| finalized.clone()),
             confirmed: save_confirmed.then(|| confirmed.clone()),
             side_segment: side.min().map(|body| body.segment),
-            keep_from: settings.keep_blocks.map(|keep| Height(height.saturating_sub(keep) + 1)),
+            leased: self.service.leases.lowest(),
         })
     }
 

@@ -19,6 +19,7 @@ macro_rules! io {
     };
 }
 
+mod archive;
 mod checkpoint;
 mod commit;
 mod conflict;
@@ -39,11 +40,11 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_state::{Options, Store};
 use marrowgate_types::{Committee, Params, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::archive::Archive;
 use crate::batches::Batches;
 use crate::inbox::Source;
 use crate::limits::heartbeat_ms;
@@ -88,6 +89,7 @@ pub struct Replica {
     committing: bool,
     checkpoints: checkpoint::Checkpoints,
     mempool: Mempool,
+    pub(crate) archive: Archive,
     feed: Feed,
     service: serve::Service,
     fetcher: fetch::Fetcher,
@@ -106,11 +108,9 @@ impl Replica {
         let params = config.genesis.params.clone();
         let committee = Arc::new(Committee::new(&config.genesis));
         let me = Peer::of(&committee, config.key.address());
-        let options =
-            Options { cache_bytes: config.settings.cache_bytes, pack_bytes: config.pack_bytes };
-        let ledger = Ledger::new(&config.genesis, Store::new(disk.clone(), options)?);
-        let Recovered { log, manifest, tree, log_final, replayed_bytes } =
-            recover(&disk, &ledger, &config.settings)?;
+        let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
+            recover(&disk, &config)?;
+        let log = blocks.log().clone();
         let producer = me.producer().map(|id| {
             produce::Producer::open(&config, &committee, id, &disk, manifest.genesis, &tree, now)
         });
@@ -129,6 +129,7 @@ impl Replica {
                 checked: batches.checked(),
             },
             mempool,
+            archive: Archive::new(blocks, &config),
             batches,
             checkpoints: checkpoint::Checkpoints::new(
                 manifest,
@@ -187,6 +188,7 @@ impl Replica {
             Event::HandOver { ticket } => {
                 self.with_mempool(|mempool, around| mempool.hand_over(around, ticket))
             }
+            Event::Recall(needs) => self.archive.recall(needs, self.uptime_ms),
             Event::Done(done) => {
                 let result = done.apply(self);
                 self.check(result);
@@ -282,6 +284,7 @@ impl Replica {
         self.sync_state();
         self.fetch();
         self.serve_followers();
+        self.tend_archive();
         self.beat();
         self.pace_links();
         Ok(())
@@ -319,6 +322,7 @@ impl Replica {
             Message::Mempool(message) => {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
+            Message::Archive(talk) => self.hear_of_archive(from, talk),
             Message::Join(place) => self.join(from, place),
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => self.serve(from, id, request),

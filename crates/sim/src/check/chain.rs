@@ -87,6 +87,12 @@ impl Chain {
         self.finals[self.finals.len() - 1]
     }
 
+    /// Whether the block is known, and with this outcome.
+    pub(super) fn has_outcome(&self, block: &LoggedBlock) -> bool {
+        self.get(block.reference.hash)
+            .is_some_and(|known| known.block.as_ref().is_some_and(|it| it.outcome == block.outcome))
+    }
+
     pub(super) fn final_at(&self, height: Height) -> Option<BlockRef> {
         self.finals.get(height.0 as usize).copied()
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::DiskError;
 use marrowgate_ledger::{Fault, State};
-use marrowgate_replica::{Halt, LogError, Replica, Update, View};
+use marrowgate_replica::{Halt, LogError, LoggedBlock, Replica, Update, View};
 use marrowgate_state::StateError;
 use marrowgate_types::{BlockHash, Height, Transaction, TxId};
 
@@ -32,6 +32,7 @@ pub(super) struct Served {
     /// Whether it has voted with its present disk.
     pub(super) has_voted: bool,
     damaged: bool,
+    has_lost_disk: bool,
     /// Whether it has been damaged since it last started.
     damage_unmet: bool,
 }
@@ -146,6 +147,7 @@ impl Audit {
         let node = &mut self.nodes[at];
         (node.confirmed, node.finalized) = (Height::ZERO, Height::ZERO);
         node.acknowledged.clear();
+        node.has_lost_disk = true;
         node.given_back.clear();
         node.has_voted = false;
         self.votes.forget_lock(at);
@@ -184,10 +186,7 @@ impl Audit {
         let damage = matches!(disk, Some(DiskError::Damaged { .. }))
             || io == Some(ErrorKind::UnexpectedEof)
             || matches!(state, Some(StateError::Damaged(_)))
-            || matches!(
-                halt,
-                Halt::Log(LogError::DamagedIndex(_)) | Halt::Ledger(Fault::UnderContract(_))
-            );
+            || matches!(halt, Halt::Ledger(Fault::UnderContract(_)));
         let node = &mut self.nodes[at];
         // A simulated disk that is told to fail gives only these two kinds of error.
         match (io, halt) {
@@ -220,6 +219,23 @@ impl Audit {
     /// The calls that are waiting or running after the last final block.
     pub fn open_calls(&self) -> usize {
         self.chain.get(self.finalized().hash).map_or(0, |known| known.open_calls)
+    }
+
+    /// The producers whose disks have never been lost, rolled back or damaged.
+    pub(crate) fn sound_producers(&self) -> usize {
+        self.nodes[..self.producers].iter().filter(|node| !node.has_lost_disk).count()
+    }
+
+    /// Checks a final block that a node has read back, or restored from pieces.
+    pub(crate) fn served_old(&self, at: usize, block: &LoggedBlock) -> Checked {
+        let height = block.reference.height;
+        let is_final = self.chain.final_at(height) == Some(block.reference);
+        demand!(
+            is_final && self.chain.has_outcome(block),
+            P1Agreement,
+            "node {at} gives another block {height}"
+        );
+        Ok(())
     }
 
     /// Reads back a node's log and its final state, which a right root does not show it to have.

@@ -76,6 +76,7 @@ impl Node {
             advertise: Some(identity.to_string()),
             settings: setup.settings.clone(),
             pack_bytes: setup.pack_bytes,
+            segment_blocks: setup.segment_blocks,
             sign_votes: setup.signer.is_some(),
             ..Config::new(genesis.clone(), key, [0; 32])
         };

@@ -1,6 +1,7 @@
 //! Whole replicas together, one behaviour at a time, with every signature checked for real.
 
 mod admission;
+mod archive;
 mod catch_up;
 mod chain;
 mod damage;

@@ -39,10 +39,14 @@ impl Net {
         followers: usize,
         tune: impl Fn(&mut Params, &mut Settings),
     ) -> Self {
+        Self::set_up(producers, followers, |setup| tune(&mut setup.params, &mut setup.settings))
+    }
+
+    pub(crate) fn set_up(producers: usize, followers: usize, tune: impl Fn(&mut Setup)) -> Self {
         let signer = Some(key("client", 0).address());
         let mut setup = Setup { seeds: 1, workers: 0, signer, ..Setup::new(producers, followers) };
         setup.params.block_time_ms = SLOT_MS;
-        tune(&mut setup.params, &mut setup.settings);
+        tune(&mut setup);
         let mut net = Self { cluster: Cluster::new(setup, 0).unwrap(), next_nonce: Nonce::ZERO };
         net.nodes.iter_mut().for_each(|node| node.updates = Some(Vec::new()));
         net.until("all are ready", 30_000, |net| net.views().all(|view| view.ready));

@@ -33,8 +33,8 @@ const MAX_DIRTY_BYTES: u64 = 128 << 20;
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
     #[error(
-        "this node's history does not begin at the genesis: it lacks block {missing}, because it \
-         joined by state sync or deletes old blocks. Audit a node that has kept every block"
+        "this node cannot get block {missing}, so the audit cannot begin at the genesis: audit an \
+         archive node, or try again when more producers are up"
     )]
     ShortHistory { missing: Height },
     #[error("the node is on another chain: its genesis is {found}, and yours is {trusted}")]

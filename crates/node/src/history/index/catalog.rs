@@ -16,7 +16,7 @@ use super::run::{Entry, Label, Run};
 use crate::history::gaps::Gaps;
 
 const NAME: &str = "catalog";
-const FORMAT: Format = Format { magic: *b"mgic", version: 2 };
+const FORMAT: Format = Format { magic: *b"mgic", version: 3 };
 /// How many runs of one level merge into one of the next.
 const FAN_IN: usize = 8;
 /// Runs of this level hold about a billion entries, and merging them would take too much room.

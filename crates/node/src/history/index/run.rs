@@ -40,7 +40,6 @@ pub(super) struct Label {
     pub(super) level: u8,
     pub(super) highest_value: u64,
     entries: u64,
-    first_page: Position,
 }
 
 impl Label {
@@ -74,7 +73,7 @@ impl Run {
         entries: impl Iterator<Item = Result<Entry, DiskError>>,
     ) -> Result<Self, DiskError> {
         let mut writer = RecordWriter::open(disk, &name(number), FORMAT, |_| {})?;
-        let (mut count, mut highest_value, mut first_page, mut synced) = (0, 0, None, 0);
+        let (mut count, mut highest_value, mut synced) = (0, 0, 0);
         let mut entries = entries.peekable();
         let mut page = Vec::with_capacity(PAGE_ENTRIES * ENTRY_BYTES);
         while entries.peek().is_some() {
@@ -85,7 +84,7 @@ impl Run {
                 highest_value = highest_value.max(entry as u64);
                 count += 1;
             }
-            first_page.get_or_insert(writer.append(&page));
+            writer.append(&page);
             if writer.size() - synced >= SYNC_BYTES {
                 writer.sync()?;
                 synced = writer.size();
@@ -94,8 +93,7 @@ impl Run {
             }
         }
         writer.sync()?;
-        let first_page = first_page.expect("a run is never empty");
-        let label = Label { number, level, highest_value, entries: count, first_page };
+        let label = Label { number, level, highest_value, entries: count };
         Ok(Self { label, file: writer.reader() })
     }
 
@@ -104,12 +102,9 @@ impl Run {
     }
 
     fn page(&self, index: u64) -> Result<Vec<Entry>, DiskError> {
-        let Label { entries, first_page, .. } = self.label;
-        let count = (entries - index * PAGE_ENTRIES as u64).min(PAGE_ENTRIES as u64);
-        let offset = first_page.offset + index * first_page.stored_bytes();
-        let fewer = (entries.min(PAGE_ENTRIES as u64) - count) as u32;
-        let len = first_page.len - fewer * ENTRY_BYTES as u32;
-        let bytes = self.file.read(Position { offset, len })?;
+        let count = (self.label.entries - index * PAGE_ENTRIES as u64).min(PAGE_ENTRIES as u64);
+        let at = Position::after(index, PAGE_ENTRIES * ENTRY_BYTES, count as usize * ENTRY_BYTES);
+        let bytes = self.file.read(at)?;
         Ok(bytes.as_chunks().0.iter().map(|&bytes| Entry::from_le_bytes(bytes)).collect())
     }
 

@@ -1,0 +1,60 @@
+//! Holding a request while the block that it needs is fetched from other nodes.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use marrowgate_api::ErrorCode;
+use marrowgate_types::Height;
+use tokio::time::{Instant, sleep};
+
+use super::reply::Refused;
+
+/// How long a request is held, and the pause between attempts, which grows from the first.
+const PATIENCE: Duration = Duration::from_secs(8);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// Marks a refusal that another attempt may turn into an answer.
+#[derive(Clone, Copy)]
+pub(super) struct Fetching(pub(super) Height);
+
+/// The pauses between the attempts at one read.
+pub(super) struct Patience(Instant);
+
+impl Patience {
+    pub(super) fn begin() -> Self {
+        Self(Instant::now())
+    }
+
+    /// Waits for the next attempt at the block at `height`, unless it is time to give up.
+    pub(super) async fn pause(&self, height: Height) -> Result<(), Refused> {
+        if self.0.elapsed() >= PATIENCE {
+            let message = format!(
+                "this node does not keep block {height}, and too few producers have sent their \
+                 pieces of it: ask an archive node, or try again later"
+            );
+            return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
+        }
+        sleep((self.0.elapsed() / 8).clamp(FIRST_PAUSE, LONGEST_PAUSE)).await;
+        Ok(())
+    }
+}
+
+/// Wraps every route. Only a request without a body can be made again.
+pub(super) async fn hold(request: Request, next: Next) -> Response {
+    if request.method() != Method::GET {
+        return next.run(request).await;
+    }
+    let (parts, patience) = (request.into_parts().0, Patience::begin());
+    loop {
+        let response = next.clone().run(Request::from_parts(parts.clone(), Body::empty())).await;
+        let Some(&Fetching(height)) = response.extensions().get() else { return response };
+        if let Err(refused) = patience.pause(height).await {
+            return refused.into_response();
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Writing a segment's files: from the log, or from stripes that are here or have been fetched.
+
+use marrowgate_types::{Height, encode};
+
+use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
+use super::compact::{pack, unpack};
+use super::files::{Part, Partial, Stage};
+use super::shelf::{Need, Shelf};
+use crate::log::intact;
+use crate::{BlockLog, LogError};
+
+/// How many stripes ahead a fill asks for, and how many it writes in one job.
+const FILL_STRIPES: u32 = 24;
+
+/// Some files of one segment, written a stripe at a time.
+struct Output {
+    segment: u64,
+    files: Vec<(Part, Partial)>,
+}
+
+impl Output {
+    fn begin(shelf: &Shelf, segment: u64, parts: Vec<Part>) -> Result<Self, LogError> {
+        let begin = |part| Ok((part, Partial::begin(&*shelf.disk, segment, part)?));
+        Ok(Self { segment, files: parts.into_iter().map(begin).collect::<Result<_, LogError>>()? })
+    }
+
+    fn append(&mut self, shelf: &Shelf, bytes: &[u8]) -> Result<Stripe, LogError> {
+        let wanted: Vec<_> = self.files.iter().filter_map(|(part, _)| part.piece()).collect();
+        let (stripe, pieces) = shelf.code.cut(bytes, &wanted);
+        let mut pieces = pieces.iter().map(encode);
+        for (part, file) in &mut self.files {
+            match part {
+                Part::Whole => file.append(bytes)?,
+                _ => file.append(&pieces.next().expect("one was cut for each file"))?,
+            }
+        }
+        Ok(stripe)
+    }
+
+    fn finish(self, shelf: &Shelf) -> Result<(), LogError> {
+        self.files.into_iter().try_for_each(|(part, file)| {
+            file.finish(&*shelf.disk).map(|()| shelf.add(self.segment, part))
+        })
+    }
+
+    fn discard(self, shelf: &Shelf) -> Result<(), LogError> {
+        self.files.into_iter().try_for_each(|(_, file)| file.discard(&*shelf.disk))
+    }
+}
+
+/// Writes the whole of a final segment, its table and any pieces that are lacking, if the log has
+/// all its blocks.
+pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Result<(), LogError> {
+    let mut parts = shelf.lacking(segment);
+    if !parts.contains(&Part::Whole) {
+        parts.push(Part::Whole);
+    }
+    let mut output = Output::begin(shelf, segment, parts)?;
+    let (table, known) = (write_blocks(shelf, log, &mut output)?, shelf.own_seal(segment));
+    let (seal, stage) = match (table, known) {
+        (Some(table), Some((seal, stage))) if seal.table == table => (seal, stage),
+        (Some(table), None | Some((_, Stage::Tabled))) => {
+            (Seal { table, signatures: Default::default() }, Stage::Tabled)
+        }
+        _ => return output.discard(shelf),
+    };
+    output.finish(shelf)?;
+    shelf.save_seal(&seal, stage)
+}
+
+fn write_blocks(
+    shelf: &Shelf,
+    log: &BlockLog,
+    output: &mut Output,
+) -> Result<Option<Table>, LogError> {
+    let mut table = Table { segment: output.segment, ends: Vec::new(), stripes: Vec::new() };
+    let (mut unwritten, mut parent) = (Vec::new(), None);
+    for height in shelf.heights_of(output.segment).map(Height) {
+        let Some(block) = intact(log.block(height))?.flatten() else {
+            shelf.want(output.segment, Part::Whole);
+            return Ok(None);
+        };
+        if parent.replace(block.reference.hash).is_some_and(|hash| hash != block.block.parent) {
+            return Ok(None);
+        }
+        // The log's copy will be deleted on the strength of this one.
+        let packed = pack(shelf.chain, &block);
+        let again = unpack(shelf.chain, &packed).ok();
+        if again.is_none_or(|it| (it.reference, it.outcome) != (block.reference, block.outcome)) {
+            tracing::error!(%height, "a block stays in the log, as it does not pack: report this");
+            return Ok(None);
+        }
+        table.ends.push(table.ends.last().unwrap_or(&0) + packed.len() as u64);
+        unwritten.extend_from_slice(&packed);
+        for stripe in unwritten.chunks_exact(STRIPE_BYTES) {
+            table.stripes.push(output.append(shelf, stripe)?);
+        }
+        unwritten.drain(..unwritten.len() / STRIPE_BYTES * STRIPE_BYTES);
+    }
+    if !unwritten.is_empty() {
+        table.stripes.push(output.append(shelf, &unwritten)?);
+    }
+    Ok(Some(table))
+}
+
+/// Getting what this node lacks of a segment without the log.
+pub(super) struct Fill {
+    segment: u64,
+    begun: Option<(Seal, Stage, Output)>,
+    written: u32,
+}
+
+impl Fill {
+    pub(super) fn new(segment: u64) -> Self {
+        Self { segment, begun: None, written: 0 }
+    }
+
+    /// Writes what is at hand. Unless that is all, it gives itself back, with what it needs next.
+    pub(super) fn step(mut self, shelf: &Shelf) -> Result<Option<(Self, Vec<Need>)>, LogError> {
+        let segment = self.segment;
+        let (seal, stage, mut output) = match self.begun.take() {
+            Some(begun) => begun,
+            None => {
+                let fetched = || Some((Seal::clone(&*shelf.cache.seal(segment)?), Stage::Sealed));
+                let own = shelf.own_seal(segment);
+                let own = own.filter(|it| it.1 > Stage::Tabled || shelf.me.is_some());
+                let Some((seal, stage)) = own.or_else(fetched) else {
+                    return Ok(Some((self, vec![Need::seal(segment)])));
+                };
+                (seal, stage, Output::begin(shelf, segment, shelf.lacking(segment))?)
+            }
+        };
+        for _ in 0..FILL_STRIPES {
+            let Some(need) = Need::stripe(&seal, self.written).filter(|_| !output.files.is_empty())
+            else {
+                output.finish(shelf)?;
+                if shelf.sound_stage(segment) != Some(stage) {
+                    shelf.save_seal(&seal, stage)?;
+                }
+                return Ok(None);
+            };
+            let Some(bytes) = shelf.stripe(need) else {
+                // Of a damaged whole, only the stripes that fail are fetched.
+                let ahead =
+                    if shelf.parts(segment).contains(&Part::Whole) { 1 } else { FILL_STRIPES };
+                let needs =
+                    (self.written..self.written + ahead).map_while(|it| Need::stripe(&seal, it));
+                let needs = needs.collect();
+                self.begun = Some((seal, stage, output));
+                return Ok(Some((self, needs)));
+            };
+            output.append(shelf, &bytes)?;
+            self.written += 1;
+        }
+        self.begun = Some((seal, stage, output));
+        Ok(Some((self, Vec::new())))
+    }
+
+    pub(super) fn abandon(self, shelf: &Shelf) -> Result<(), LogError> {
+        self.begun.map_or(Ok(()), |(_, _, output)| output.discard(shelf))
+    }
+}
+
+/// Reads all that is held of a segment, so that damage is met, and gives its size.
+pub(super) fn scrub(shelf: &Shelf, segment: u64) -> u64 {
+    let Some((seal, _)) = shelf.own_seal(segment) else { return 0 };
+    let size = |need| {
+        let pieces = shelf.pieces(need).into_values().map(|piece| piece.bytes);
+        pieces.chain(shelf.stored_stripe(need)).map(|bytes| bytes.len() as u64).sum::<u64>()
+    };
+    (0..).map_while(|index| Need::stripe(&seal, index)).map(size).sum()
+}

@@ -1,0 +1,200 @@
+//! Fetching seals and stripes. What arrives is checked, and left in the cache for whoever wanted it.
+//!
+//! A producer asks the others for their pieces, and a follower asks its upstream, which fetches what
+//! it lacks and is asked again. A want lapses unless it is renewed, so nobody waits on anybody.
+//!
+//! A client's want is *urgent*: it goes to every producer at once, so that silent ones cost no time.
+//! The rest ask as few as they must. A producer's links also carry its votes, so it gathers a few
+//! stripes at a time, keeps urgent ones to a rate, and rests after each other one for as long as it took.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use marrowgate_types::ProducerId;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::shelf::{Item, Need, Shelf};
+use super::talk::{Supply, Talk};
+use crate::io::Io;
+use crate::{Allowance, JobKind, Message, Peer};
+
+const MAX_WANTS: usize = 256;
+/// How many wants are worked on at once.
+const PRODUCER_WANTS: usize = 6;
+const FOLLOWER_WANTS: usize = 12;
+/// How long a want lasts after it was last renewed.
+const LAPSE_MS: u64 = 3_000;
+/// How long a peer has to answer before another is asked. A late answer still counts.
+const TIMEOUT_MS: u64 = 2_000;
+const UPSTREAM_TIMEOUT_MS: u64 = 15_000;
+/// The pause after everybody has been asked grows by this, up to the longest.
+const PAUSE_MS: u64 = 20;
+const LONGEST_PAUSE_MS: u64 = 500;
+/// How many producers are asked for a seal that no client waits for.
+const SEAL_ASKS: usize = 3;
+/// The stripes that a producer fetches for clients, and the least that one counts as.
+const URGENT_BYTES_PER_S: u64 = 3 << 20;
+const LEAST_COST_BYTES: u32 = 32 << 10;
+
+struct Want {
+    need: Need,
+    urgent: bool,
+    lapses_ms: u64,
+    begun_ms: Option<u64>,
+    /// Who has been asked in this round of all, and until when each is waited for.
+    asked: BTreeMap<Peer, u64>,
+    rounds: u64,
+    next_round_ms: u64,
+    pieces: BTreeMap<ProducerId, Vec<u8>>,
+    joining: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Gatherer {
+    wants: BTreeMap<Item, Want>,
+    urgent: Allowance,
+    rested_ms: u64,
+    /// The wants that have been met since the last pass.
+    met: BTreeSet<Item>,
+}
+
+impl Gatherer {
+    pub(super) fn want(&mut self, need: Need, urgent: bool, now_ms: u64) {
+        if self.wants.len() < MAX_WANTS || self.wants.contains_key(&need.item) {
+            let want = self.wants.entry(need.item).or_insert_with(|| Want {
+                need,
+                urgent,
+                lapses_ms: 0,
+                begun_ms: None,
+                asked: BTreeMap::new(),
+                rounds: 0,
+                next_round_ms: 0,
+                pieces: BTreeMap::new(),
+                joining: false,
+            });
+            (want.urgent, want.lapses_ms) = (want.urgent || urgent, now_ms + LAPSE_MS);
+        }
+    }
+
+    /// Takes in an answer, and says whether it could have come from an honest peer.
+    pub(super) fn take(&mut self, shelf: &Shelf, from: Peer, item: Item, supply: Supply) -> bool {
+        let Some(want) = self.wants.get_mut(&item) else { return true };
+        want.asked.entry(from).and_modify(|until_ms| *until_ms = 0);
+        match (supply, want.need.stripe) {
+            (Supply::Nothing, _) => return true,
+            (Supply::Seal(seal), None) => shelf.cache.keep_seal(seal),
+            (Supply::Whole(bytes), Some(stripe)) if stripe.is(&bytes) => {
+                shelf.cache.keep_stripe(item, bytes);
+            }
+            (Supply::Pieces(_), Some(_)) if want.joining => return true,
+            (Supply::Pieces(pieces), Some(stripe)) => {
+                return pieces.into_iter().all(|(id, piece)| {
+                    let admitted = shelf.code.admits(stripe, id, &piece);
+                    want.pieces.extend(admitted.then_some((id, piece.bytes)));
+                    admitted
+                });
+            }
+            _ => return false,
+        }
+        self.met.insert(item);
+        true
+    }
+
+    pub(super) fn pass(
+        &mut self,
+        io: &mut Io<'_>,
+        shelf: &Arc<Shelf>,
+        sources: &[Peer],
+        random: &mut ChaCha8Rng,
+    ) {
+        let (now_ms, is_producer) = (io.uptime_ms, shelf.me.is_some());
+        for want in std::mem::take(&mut self.met).iter().filter_map(|it| self.wants.remove(it)) {
+            if is_producer && !want.urgent && want.need.stripe.is_some() {
+                self.rested_ms = 2 * now_ms - want.begun_ms.unwrap_or(now_ms);
+            }
+        }
+        self.wants.retain(|_, want| want.lapses_ms > now_ms);
+        let most = if is_producer { PRODUCER_WANTS } else { FOLLOWER_WANTS };
+        // A client's wants have places of their own, and so have seals, which may not exist yet.
+        for kind in [(true, true), (true, false), (false, true), (false, false)] {
+            let is_of_kind = |it: &&mut Want| (it.urgent, it.need.stripe.is_none()) == kind;
+            let mut wants: Vec<_> = self.wants.values_mut().filter(is_of_kind).collect();
+            wants.sort_by_key(|want| want.begun_ms.is_none());
+            for want in wants.into_iter().take(if kind.1 { 2 * most } else { most }) {
+                if want.begun_ms.is_none() && is_producer {
+                    if !io.reached(if want.urgent { self.urgent.due_ms() } else { self.rested_ms })
+                    {
+                        break;
+                    }
+                    let cost = want.need.stripe.map_or(0, |it| it.len).max(LEAST_COST_BYTES);
+                    let cost = if want.urgent { cost.into() } else { 0 };
+                    self.urgent.spend(now_ms, cost, URGENT_BYTES_PER_S);
+                }
+                want.begun_ms.get_or_insert(now_ms);
+                want.join(io, shelf);
+                want.ask(io, shelf, sources, random);
+            }
+        }
+    }
+}
+
+impl Want {
+    /// Restores the stripe once there are enough pieces, this node's own among them.
+    fn join(&mut self, io: &mut Io<'_>, shelf: &Arc<Shelf>) {
+        let (need, Some(stripe)) = (self.need, self.need.stripe) else { return };
+        if self.joining || self.pieces.is_empty() || self.missing(shelf) > 0 {
+            return;
+        }
+        self.joining = true;
+        let (shelf, mut pieces) = (shelf.clone(), std::mem::take(&mut self.pieces));
+        let work = move || {
+            pieces.extend(shelf.pieces(need).into_iter().map(|(id, piece)| (id, piece.bytes)));
+            let bytes = shelf.code.join(stripe, pieces);
+            bytes.into_iter().for_each(|it| shelf.cache.keep_stripe(need.item, Arc::new(it)));
+            Ok(())
+        };
+        // If this node's own piece was damaged, the next want knows, and asks for one more.
+        super::run(io, JobKind::Recall, work, move |archive, ()| {
+            archive.gatherer.met.insert(need.item);
+        });
+    }
+
+    /// How many more pieces are needed.
+    fn missing(&self, shelf: &Shelf) -> usize {
+        let own = shelf.sound_pieces(self.need.item.segment);
+        let own = own.iter().filter(|id| !self.pieces.contains_key(id)).count();
+        shelf.code.needed.saturating_sub(self.pieces.len() + own)
+    }
+
+    fn ask(&mut self, io: &mut Io<'_>, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
+        if self.joining || !io.reached(self.next_round_ms) {
+            return;
+        }
+        let awaited = self.asked.iter().filter(|(peer, _)| sources.contains(peer));
+        let awaited = awaited.filter(|&(_, &until_ms)| !io.reached(until_ms)).count();
+        let mut unasked: Vec<_> =
+            sources.iter().filter(|it| !self.asked.contains_key(it)).collect();
+        if unasked.is_empty() && awaited == 0 {
+            self.asked.clear();
+            self.rounds += 1;
+            self.next_round_ms = io.uptime_ms + (self.rounds * PAUSE_MS).min(LONGEST_PAUSE_MS);
+            io.reached(self.next_round_ms);
+            return;
+        }
+        let at_once = match self.need.stripe {
+            _ if self.urgent => sources.len(),
+            None => SEAL_ASKS,
+            Some(_) => self.missing(shelf).max(1),
+        };
+        let count = at_once.saturating_sub(awaited).min(unasked.len());
+        let to: Vec<_> = unasked.partial_shuffle(random, count).0.iter().map(|&&it| it).collect();
+        let until_ms =
+            io.uptime_ms + if shelf.me.is_some() { TIMEOUT_MS } else { UPSTREAM_TIMEOUT_MS };
+        self.asked.extend(to.iter().map(|&peer| (peer, until_ms)));
+        io.reached(until_ms);
+        // Too few pieces came in the last round, but somebody may still have the whole.
+        let (item, whole, urgent) = (self.need.item, self.rounds > 0, self.urgent);
+        io.send(to, &Message::Archive(Talk::Ask { item, whole, urgent }));
+    }
+}

@@ -1,0 +1,225 @@
+//! The archive: every final block, kept behind the log in a share of the disk.
+//!
+//! A *segment* is a fixed range of final blocks in a compact encoding, which is the same on every
+//! node. It is cut into *stripes*, and each stripe is coded into a *piece* for each producer, so that
+//! any third of them restore it. A segment's *table* has the hashes of all that, and its *seal* is
+//! the table with enough producers' signatures. The *whole* is the segment uncoded.
+//!
+//! | Node | Keeps of each segment |
+//! | --- | --- |
+//! | a producer | the seal and its piece, and the whole until every piece is held |
+//! | an archive | the seal and the whole, beside any piece |
+//! | any other follower | nothing |
+//!
+//! Invariants:
+//! - A producer or an archive deletes a block from its log only once it holds its share of that
+//!   block's segment.
+//! - A producer deletes a whole only once every piece is held. It never deletes a piece.
+//! - Nothing is served or stored unless it matches a table that this node made, or that is sealed.
+//!
+//! No block, vote or answer waits for any of this.
+
+mod build;
+mod cache;
+mod code;
+mod compact;
+mod files;
+mod gather;
+mod share;
+mod shelf;
+mod store;
+mod talk;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+
+use std::collections::BTreeMap;
+
+use marrowgate_types::{Committee, Hash, Height, SecretKey, encode};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::code::Seal;
+use self::files::{Part, Stage};
+use self::gather::Gatherer;
+use self::share::{Judge, Sharing};
+pub use self::shelf::{Item, Need};
+pub use self::store::{BlockStore, Lookup};
+pub use self::talk::{Holding, Supply, Talk};
+use self::upkeep::Upkeep;
+use crate::io::Io;
+use crate::peers::Peers;
+use crate::{Action, Allowance, Config, Halt, Job, JobKind, Message, Peer, Place};
+
+/// The most questions of one peer, and of all followers, that are being answered.
+const MAX_PEER_READS: usize = 32;
+const MAX_FOLLOWER_READS: usize = 32;
+/// What all followers together are sent of old blocks.
+const FOLLOWER_BYTES_PER_S: u64 = 64 << 20;
+
+/// The part of a replica that looks after the archive.
+pub(crate) struct Archive {
+    pub(crate) store: BlockStore,
+    /// Only a producer has one.
+    judge: Option<Judge>,
+    upkeep: Upkeep,
+    sharing: Sharing,
+    gatherer: Gatherer,
+    random: ChaCha8Rng,
+    /// The uptime at the last pass.
+    now_ms: u64,
+    /// The segments below this are final.
+    frontier: u64,
+    questions: Vec<(Peer, Talk)>,
+    reads: BTreeMap<Peer, usize>,
+    answers: Vec<(Peer, Talk)>,
+    served: Allowance,
+}
+
+/// Runs a job whose result comes back to the archive.
+fn run<T: Send + 'static>(
+    io: &mut Io<'_>,
+    kind: JobKind,
+    work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
+    then: impl FnOnce(&mut Archive, T) + Send + 'static,
+) {
+    io.act(Action::Run(Job::new(kind, work, |replica, done| then(&mut replica.archive, done))));
+}
+
+impl Archive {
+    pub(crate) fn new(store: BlockStore, config: &Config) -> Self {
+        let mut random = ChaCha8Rng::from_seed(Hash::of(&encode(&("archive", config.entropy))).0);
+        let key: Option<SecretKey> = config.sign_votes.then(|| config.key.clone());
+        let final_quorum = Committee::new(&config.genesis).final_quorum();
+        let judge = store.shelf.me.map(|me| Judge { store: store.clone(), me, key, final_quorum });
+        let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
+        let mut archive = Self {
+            upkeep: Upkeep::new(random.next_u64() % segments),
+            store,
+            judge,
+            random,
+            sharing: Sharing::default(),
+            gatherer: Gatherer::default(),
+            now_ms: 0,
+            frontier: 0,
+            questions: Vec::new(),
+            reads: BTreeMap::new(),
+            answers: Vec::new(),
+            served: Allowance::default(),
+        };
+        archive.store.shelf.wholes().into_iter().for_each(|it| archive.share_if_unshared(it));
+        archive
+    }
+
+    /// The segments of which this node lacks its share, and those that wait for others' shares.
+    pub(crate) fn backlog(&self) -> (u64, u64) {
+        // Blocks that a state sync has just skipped come only once their segment is complete.
+        let (shelf, first_logged) = (&self.store.shelf, self.store.log.heights().start().0);
+        let skipped = first_logged > *shelf.heights_of(self.frontier).start();
+        let lacking = self.upkeep.lacking() + usize::from(skipped && shelf.share().count() > 0);
+        (lacking as u64, self.sharing.count() as u64)
+    }
+
+    /// Fetches what a client is waiting for.
+    pub(crate) fn recall(&mut self, needs: Vec<Need>, uptime_ms: u64) {
+        for need in needs.into_iter().filter(|need| !self.store.shelf.cache.has(need.item)) {
+            self.gatherer.want(need, true, uptime_ms);
+        }
+    }
+
+    /// Takes in a message, and says whether it could have come from an honest peer.
+    pub(crate) fn receive(&mut self, from: Peer, talk: Talk) -> bool {
+        match talk {
+            Talk::Holding(segment, holding) => self.sharing.take(from, segment, holding),
+            Talk::Answer(item, it) => return self.gatherer.take(&self.store.shelf, from, item, it),
+            question => self.questions.push((from, question)),
+        }
+        true
+    }
+
+    /// Does what is due. Only a node that has `caught_up` spends its links on its past.
+    pub(crate) fn pass(
+        &mut self,
+        io: &mut Io<'_>,
+        peers: &Peers,
+        finalized: Height,
+        caught_up: bool,
+    ) {
+        (self.now_ms, self.frontier) =
+            (io.uptime_ms, self.store.shelf.segment_of(finalized.next()));
+        for (from, question) in std::mem::take(&mut self.questions) {
+            self.answer(io, peers, from, question);
+        }
+        for (to, answer) in self.answers.drain(..).filter(|(to, _)| peers.links.contains_key(to)) {
+            io.send(vec![to], &Message::Archive(answer));
+        }
+        let sources = match self.judge {
+            Some(_) => peers.producers(),
+            None => peers.upstream().map(|(peer, _)| peer).into_iter().collect(),
+        };
+        self.upkeep.seal(io, &self.store, finalized);
+        if caught_up {
+            self.upkeep.fill(io, &self.store, &mut self.gatherer);
+            self.upkeep.scrub(io, &self.store);
+        }
+        if let Some(judge) = &self.judge {
+            self.sharing.pass(io, judge, &sources);
+        }
+        self.gatherer.pass(io, &self.store.shelf, &sources, &mut self.random);
+    }
+
+    /// Goes on with a segment whose files a job has tried to write.
+    fn wrote(&mut self, segment: u64) {
+        self.upkeep.fill_if_lacking(&self.store, segment);
+        self.share_if_unshared(segment);
+    }
+
+    fn share_if_unshared(&mut self, segment: u64) {
+        let shelf = &self.store.shelf;
+        let unshared = shelf.stage(segment).is_some_and(|stage| stage < Stage::Shared);
+        if self.judge.is_some() && unshared && shelf.holds(segment, Part::Whole) {
+            self.sharing.add(segment);
+        }
+    }
+
+    fn answer(&mut self, io: &mut Io<'_>, peers: &Peers, from: Peer, question: Talk) {
+        let is_colleague = self.judge.is_some() && from.producer().is_some();
+        let is_fed = peers.links.get(&from).is_some_and(|link| link.gives == Place::Fed);
+        let followers = self.reads.iter().filter(|(peer, _)| peer.producer().is_none());
+        let has_turn = is_colleague
+            || is_fed
+                && followers.map(|(_, reads)| reads).sum::<usize>() < MAX_FOLLOWER_READS
+                && self.served.due_ms() <= self.now_ms;
+        let (segment, shelf) = (question.segment(), self.store.shelf.clone());
+        if !has_turn || segment >= self.frontier || self.reads.get(&from) >= Some(&MAX_PEER_READS) {
+            return self.answers.push(match question {
+                Talk::Ask { item, .. } => (from, Talk::Answer(item, Supply::Nothing)),
+                _ => (from, Talk::Holding(segment, None)),
+            });
+        }
+        *self.reads.entry(from).or_default() += 1;
+        let key = self.judge.as_ref().and_then(|judge| judge.key.clone());
+        let work = move || {
+            let Talk::Ask { item, whole, urgent } = question else {
+                let holding = talk::holding(&shelf, key.as_ref(), segment);
+                return Ok((Talk::Holding(segment, holding), None));
+            };
+            Ok(match talk::supply(&shelf, item, whole, is_colleague) {
+                Ok(supply) => (Talk::Answer(item, supply), None),
+                Err(need) => (Talk::Answer(item, Supply::Nothing), Some((need, urgent))),
+            })
+        };
+        run(io, JobKind::Recall, work, move |archive, (answer, lacking)| {
+            archive.reads.entry(from).and_modify(|reads| *reads -= 1);
+            archive.reads.retain(|_, reads| *reads > 0);
+            if !is_colleague {
+                let bytes = borsh::object_length(&answer).unwrap_or(0) as u64;
+                archive.served.spend(archive.now_ms, bytes, FOLLOWER_BYTES_PER_S);
+                if let Some((need, urgent)) = lacking {
+                    archive.gatherer.want(need, urgent, archive.now_ms);
+                }
+            }
+            archive.answers.push((from, answer));
+        });
+    }
+}

@@ -1,0 +1,184 @@
+//! A producer's way from a segment's table to deleting its whole.
+//!
+//! It polls the others, one segment at a time. Their signatures make the seal. The whole may go once
+//! a final quorum hold their own pieces, which outlasts the liars among them, and somebody holds
+//! every other piece. If a seat stays absent, one producer stands in for it. If that one does not,
+//! the next does, and in the end every producer keeps the piece itself. So no rule depends on the
+//! producers' agreeing about who is absent, and a disagreement only keeps more.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use marrowgate_types::{ProducerId, SecretKey};
+
+use super::code::Code;
+use super::files::{Part, Stage};
+use super::store::BlockStore;
+use super::talk::{Holding, Talk, holding};
+use crate::io::Io;
+use crate::{JobKind, LogError, Message, Peer};
+
+/// How long a poll waits for its last answers.
+const POLL_MS: u64 = 2_000;
+/// How long a seat may be absent before its piece is kept by another, in the time of so many
+/// segments. As many wholes wait meanwhile.
+const PATIENCE_SEGMENTS: u64 = 8;
+/// How many stand-ins are waited for, one after the other.
+const STAND_INS: u64 = 2;
+
+type Answers = BTreeMap<ProducerId, Holding>;
+
+#[derive(Default)]
+struct Pending {
+    due_ms: u64,
+    polls: u32,
+    /// Since when a final quorum have held their pieces.
+    quorate_ms: Option<u64>,
+}
+
+struct Poll {
+    segment: u64,
+    awaited: BTreeSet<Peer>,
+    until_ms: u64,
+    answers: Answers,
+}
+
+#[derive(Default)]
+pub(super) struct Sharing {
+    pending: BTreeMap<u64, Pending>,
+    poll: Option<Poll>,
+    judging: bool,
+    /// No poll is due before this.
+    idle_until_ms: u64,
+}
+
+/// Who judges the answers.
+#[derive(Clone)]
+pub(super) struct Judge {
+    pub(super) store: BlockStore,
+    pub(super) me: ProducerId,
+    pub(super) key: Option<SecretKey>,
+    pub(super) final_quorum: usize,
+}
+
+enum Verdict {
+    TooFew,
+    Quorate,
+    Done,
+}
+
+impl Sharing {
+    /// Sees to a segment whose whole is here.
+    pub(super) fn add(&mut self, segment: u64) {
+        self.pending.entry(segment).or_default();
+        self.idle_until_ms = 0;
+    }
+
+    /// The segments that are whole here only because they are not yet safe elsewhere.
+    pub(super) fn count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(super) fn take(&mut self, from: Peer, segment: u64, holding: Option<Holding>) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.segment == segment) {
+            poll.awaited.remove(&from);
+            poll.answers.extend(from.producer().zip(holding));
+        }
+    }
+
+    pub(super) fn pass(&mut self, io: &mut Io<'_>, judge: &Judge, others: &[Peer]) {
+        if self.poll.is_none() && !self.judging && io.reached(self.idle_until_ms) {
+            let next = self.pending.iter().min_by_key(|(_, pending)| pending.due_ms);
+            self.idle_until_ms = next.map_or(u64::MAX, |(_, pending)| pending.due_ms);
+            if let Some((&segment, _)) = next.filter(|_| io.reached(self.idle_until_ms)) {
+                io.send(others.to_vec(), &Message::Archive(Talk::Poll(segment)));
+                let (awaited, until_ms) =
+                    (others.iter().copied().collect(), io.uptime_ms + POLL_MS);
+                self.poll = Some(Poll { segment, awaited, until_ms, answers: Answers::new() });
+            }
+        }
+        let ended = |poll: &mut Poll| poll.awaited.is_empty() || io.reached(poll.until_ms);
+        let Some(Poll { segment, answers, .. }) = self.poll.take_if(ended) else { return };
+        let (now_ms, slot_ms) = (io.uptime_ms, io.params.block_time_ms);
+        let segment_ms = judge.store.shelf.segment_blocks * slot_ms;
+        let waited_ms = self.pending[&segment].quorate_ms.map_or(0, |since_ms| now_ms - since_ms);
+        let (judge, turns) = (judge.clone(), waited_ms / (PATIENCE_SEGMENTS * segment_ms));
+        self.judging = true;
+        let work = move || Ok(judge.judge(segment, answers, turns)?);
+        super::run(io, JobKind::Archive, work, move |archive, verdict| {
+            let Self { pending, judging, .. } = &mut archive.sharing;
+            *judging = false;
+            let Some(it) = pending.get_mut(&segment) else { return };
+            it.due_ms = now_ms + (slot_ms << it.polls.min(16)).min(2 * segment_ms);
+            it.polls += 1;
+            match verdict {
+                Verdict::TooFew => it.quorate_ms = None,
+                Verdict::Quorate => _ = it.quorate_ms.get_or_insert(now_ms),
+                Verdict::Done => _ = pending.remove(&segment),
+            }
+        });
+    }
+}
+
+impl Judge {
+    /// Takes a segment as far as `answers` allow, after `turns` of waiting for absent seats.
+    fn judge(&self, segment: u64, mut answers: Answers, turns: u64) -> Result<Verdict, LogError> {
+        let shelf = &self.store.shelf;
+        let own = holding(shelf, self.key.as_ref(), segment).zip(shelf.own_seal(segment));
+        let Some((own, (mut seal, was))) = own else { return Ok(Verdict::TooFew) };
+        let all = answers.len();
+        answers.retain(|_, answer| answer.digest == own.digest);
+        if all - answers.len() >= shelf.code.vouchers {
+            tracing::error!(segment, "the others pack these blocks differently: report this");
+        }
+        answers.insert(self.me, own);
+        if was == Stage::Tabled {
+            let signatures = answers.iter().map(|(&id, answer)| (id, answer.signature));
+            seal.signatures = signatures.take(shelf.code.vouchers).collect();
+            if seal.signatures.len() < shelf.code.vouchers {
+                return Ok(Verdict::TooFew);
+            }
+        }
+        let present = answers.iter().filter(|(id, answer)| answer.pieces.contains(id));
+        let present: Vec<_> = present.map(|(&id, _)| id).collect();
+        let unheld = unheld(shelf.code, &answers);
+        let verdict = match () {
+            () if !shelf.code.divides() => Verdict::Done,
+            () if present.len() < self.final_quorum => Verdict::TooFew,
+            () if unheld.is_empty() => Verdict::Done,
+            () => Verdict::Quorate,
+        };
+        let stage = if matches!(verdict, Verdict::Done) { Stage::Shared } else { Stage::Sealed };
+        if stage > was {
+            shelf.save_seal(&seal, stage)?;
+        }
+        if matches!(verdict, Verdict::Quorate) {
+            let mine =
+                unheld.into_iter().filter(|&it| self.stands_in(segment, it, &present, turns));
+            mine.for_each(|piece| shelf.want(segment, Part::Piece(piece)));
+        }
+        self.store.release(segment)?;
+        Ok(verdict)
+    }
+
+    /// The choice moves with the segment, so that the burden is spread.
+    fn stands_in(
+        &self,
+        segment: u64,
+        piece: ProducerId,
+        present: &[ProducerId],
+        turns: u64,
+    ) -> bool {
+        let absent_before = piece.index() - present.partition_point(|&id| id < piece);
+        let chosen = |turn: u64| {
+            let place = segment + absent_before as u64 + turn * (present.len() as u64 / 2);
+            present[place as usize % present.len()]
+        };
+        turns > STAND_INS || (0..turns).any(|turn| chosen(turn) == self.me)
+    }
+}
+
+/// The pieces that nobody says it holds.
+fn unheld(code: Code, answers: &Answers) -> Vec<ProducerId> {
+    let held: BTreeSet<_> = answers.values().flat_map(|answer| &answer.pieces).collect();
+    (0..).map(ProducerId).take(code.pieces).filter(|id| !held.contains(id)).collect()
+}

@@ -1,0 +1,297 @@
+//! What this node holds of each segment, what it ought to hold, and reading it.
+//!
+//! Every read is checked against the segment's table. A file that fails, or in which a bit had to be
+//! corrected, is *spoilt*: it is still read, but no longer counts as held, so it is made again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use marrowgate_disk::{Disk, DiskError};
+use marrowgate_types::{ChainId, Committee, Height, ProducerId};
+use parking_lot::Mutex;
+
+use super::cache::Cache;
+use super::code::{Code, Piece, Seal, Stripe};
+use super::files::{self, PARTIAL, Part, Read, Stage};
+use crate::{Config, LogError};
+
+/// Something that this node lacks, and can ask its peers for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Need {
+    pub(super) item: Item,
+    /// What proves a stripe. A seal proves itself.
+    pub(super) stripe: Option<Stripe>,
+}
+
+/// A segment's seal, or one of its stripes.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+pub struct Item {
+    pub(super) segment: u64,
+    pub(super) stripe: Option<u32>,
+}
+
+impl Need {
+    pub(super) fn seal(segment: u64) -> Self {
+        Self { item: Item { segment, stripe: None }, stripe: None }
+    }
+
+    /// Stripe number `index` of a segment, if it has one.
+    pub(super) fn stripe(seal: &Seal, index: u32) -> Option<Self> {
+        let item = Item { segment: seal.table.segment, stripe: Some(index) };
+        Some(Self { item, stripe: Some(*seal.table.stripes.get(index as usize)?) })
+    }
+}
+
+#[derive(Debug, Default)]
+struct Catalog {
+    files: BTreeSet<(u64, Part)>,
+    spoilt: BTreeSet<(u64, Part)>,
+    /// Wanted beside this node's usual share: an absent producer's piece, or the whole of a segment
+    /// that is damaged in the log.
+    extra: BTreeSet<(u64, Part)>,
+    /// The segments that have come to lack something since this was last taken.
+    changed: BTreeSet<u64>,
+}
+
+fn parts(files: &BTreeSet<(u64, Part)>, segment: u64) -> impl DoubleEndedIterator<Item = Part> {
+    files.range((segment, Part::Whole)..(segment + 1, Part::Whole)).map(|&(_, part)| part)
+}
+
+#[derive(Debug)]
+pub(super) struct Shelf {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) chain: ChainId,
+    pub(super) code: Code,
+    pub(super) me: Option<ProducerId>,
+    pub(super) is_archive: bool,
+    pub(super) segment_blocks: u64,
+    pub(super) cache: Cache,
+    catalog: Mutex<Catalog>,
+}
+
+impl Shelf {
+    pub(super) fn open(disk: Arc<dyn Disk>, config: &Config) -> Result<Self, LogError> {
+        let mut catalog = Catalog::default();
+        for name in disk.list().map_err(LogError::io("the archive"))? {
+            catalog.files.extend(Part::parse(&name));
+            if name.ends_with(PARTIAL) {
+                disk.remove(&name).map_err(LogError::io(&name))?;
+            }
+        }
+        let committee = Committee::new(&config.genesis);
+        Ok(Self {
+            disk,
+            chain: committee.chain(),
+            code: Code::new(&committee),
+            me: committee.id_of(config.key.address()),
+            is_archive: config.settings.archive == Some(true),
+            segment_blocks: config.segment_blocks,
+            cache: Cache::default(),
+            catalog: Mutex::new(catalog),
+        })
+    }
+
+    pub(super) fn segment_of(&self, height: Height) -> u64 {
+        height.0.saturating_sub(1) / self.segment_blocks
+    }
+
+    pub(super) fn heights_of(&self, segment: u64) -> RangeInclusive<u64> {
+        segment * self.segment_blocks + 1..=(segment + 1) * self.segment_blocks
+    }
+
+    /// The files of a segment, spoilt ones included.
+    pub(super) fn parts(&self, segment: u64) -> Vec<Part> {
+        parts(&self.catalog.lock().files, segment).collect()
+    }
+
+    pub(super) fn holds(&self, segment: u64, part: Part) -> bool {
+        let catalog = self.catalog.lock();
+        catalog.files.contains(&(segment, part)) && !catalog.spoilt.contains(&(segment, part))
+    }
+
+    pub(super) fn sound_pieces(&self, segment: u64) -> BTreeSet<ProducerId> {
+        let held = self.parts(segment).into_iter().filter(|&part| self.holds(segment, part));
+        held.filter_map(Part::piece).collect()
+    }
+
+    pub(super) fn stage(&self, segment: u64) -> Option<Stage> {
+        match parts(&self.catalog.lock().files, segment).next_back()? {
+            Part::Seal(stage) => Some(stage),
+            Part::Whole | Part::Piece(_) => None,
+        }
+    }
+
+    /// The stage of a segment whose seal's file is sound.
+    pub(super) fn sound_stage(&self, segment: u64) -> Option<Stage> {
+        self.stage(segment).filter(|&stage| self.holds(segment, Part::Seal(stage)))
+    }
+
+    /// The segments whose whole is on disk.
+    pub(super) fn wholes(&self) -> Vec<u64> {
+        let files = &self.catalog.lock().files;
+        files.iter().filter(|(_, part)| *part == Part::Whole).map(|&(segment, _)| segment).collect()
+    }
+
+    /// The first segment from `segment` on that has any file, or else the first of all.
+    pub(super) fn next_held(&self, segment: u64) -> Option<u64> {
+        let files = &self.catalog.lock().files;
+        Some(files.range((segment, Part::Whole)..).next().or(files.first())?.0)
+    }
+
+    /// Whether this node keeps every segment whole.
+    pub(super) fn keeps_wholes(&self) -> bool {
+        self.is_archive || self.me.is_some() && !self.code.divides()
+    }
+
+    /// What this node keeps of every segment, beside its seal.
+    pub(super) fn share(&self) -> impl Iterator<Item = Part> + use<> {
+        let piece = self.me.filter(|_| self.code.divides()).map(Part::Piece);
+        self.keeps_wholes().then_some(Part::Whole).into_iter().chain(piece)
+    }
+
+    /// The whole and the pieces that this node ought to hold, and does not.
+    pub(super) fn lacking(&self, segment: u64) -> Vec<Part> {
+        let catalog = self.catalog.lock();
+        let spoilt = parts(&catalog.spoilt, segment).filter(|it| !matches!(it, Part::Seal(_)));
+        let wanted = self.share().chain(parts(&catalog.extra, segment));
+        let absent = wanted.filter(|&part| !catalog.files.contains(&(segment, part)));
+        absent.chain(spoilt).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether the segment's seal is yet to come. A producer collects the signatures itself.
+    pub(super) fn lacks_seal(&self, segment: u64) -> bool {
+        let least = if self.me.is_some() { Stage::Tabled } else { Stage::Sealed };
+        self.sound_stage(segment) < Some(least) && !self.parts(segment).is_empty()
+    }
+
+    pub(super) fn lacks_any(&self, segment: u64) -> bool {
+        !self.lacking(segment).is_empty() || self.lacks_seal(segment)
+    }
+
+    pub(super) fn want(&self, segment: u64, part: Part) {
+        let mut catalog = self.catalog.lock();
+        if catalog.extra.insert((segment, part)) {
+            catalog.changed.insert(segment);
+        }
+    }
+
+    pub(super) fn is_wanted(&self, segment: u64, part: Part) -> bool {
+        self.catalog.lock().extra.contains(&(segment, part))
+    }
+
+    /// Stops wanting the wholes that stood in for the log's blocks before `segment`.
+    pub(super) fn unwant_wholes_before(&self, segment: u64) {
+        self.catalog.lock().extra.retain(|&(at, part)| at >= segment || part != Part::Whole);
+    }
+
+    pub(super) fn take_changed(&self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.catalog.lock().changed)
+    }
+
+    /// Notes a file that has just been given its name.
+    pub(super) fn add(&self, segment: u64, part: Part) {
+        let mut catalog = self.catalog.lock();
+        catalog.files.insert((segment, part));
+        catalog.spoilt.remove(&(segment, part));
+    }
+
+    pub(super) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {
+        let mut catalog = self.catalog.lock();
+        catalog.files.remove(&(segment, part));
+        catalog.spoilt.remove(&(segment, part));
+        drop(catalog);
+        let name = part.name(segment);
+        self.disk.remove(&name).map_err(LogError::io(&name))
+    }
+
+    /// Saves a seal, in place of the segment's last.
+    pub(super) fn save_seal(&self, seal: &Seal, stage: Stage) -> Result<(), LogError> {
+        let segment = seal.table.segment;
+        files::write_seal(&*self.disk, seal, stage)?;
+        self.add(segment, Part::Seal(stage));
+        let others = self.parts(segment).into_iter();
+        let mut others = others.filter(|&it| matches!(it, Part::Seal(other) if other != stage));
+        others.try_for_each(|part| self.remove(segment, part))
+    }
+
+    /// What was read of a file, if it could be. Any trouble with a file spoils it.
+    fn checked<T>(&self, segment: u64, part: Part, read: Read<T>) -> Option<T> {
+        if !matches!(read, Ok((_, false))) {
+            let mut catalog = self.catalog.lock();
+            // A file that was deleted meanwhile is not damaged.
+            if catalog.files.contains(&(segment, part)) && catalog.spoilt.insert((segment, part)) {
+                let (file, error) =
+                    (part.name(segment), read.as_ref().err().map(|it| it.to_string()));
+                tracing::warn!(file, error, "making a damaged file again: check the disk's health");
+                catalog.changed.insert(segment);
+            }
+        }
+        Some(read.ok()?.0)
+    }
+
+    /// This node's own seal of a segment, which may lack signatures.
+    pub(super) fn own_seal(&self, segment: u64) -> Option<(Seal, Stage)> {
+        let stage = self.stage(segment)?;
+        let read = files::read_seal(&*self.disk, segment, stage);
+        Some((self.checked(segment, Part::Seal(stage), read)?, stage))
+    }
+
+    /// A seal whose table can be trusted: this node's own, or one that it has fetched.
+    pub(super) fn seal(&self, segment: u64) -> Result<Arc<Seal>, Need> {
+        let own = || self.own_seal(segment).map(|(seal, _)| Arc::new(seal));
+        self.cache.seal(segment).or_else(own).ok_or(Need::seal(segment))
+    }
+
+    /// A stripe, from the whole or from what has been fetched.
+    pub(super) fn stripe(&self, need: Need) -> Option<Arc<Vec<u8>>> {
+        self.cache.stripe(need.item).or_else(|| {
+            let bytes = Arc::new(self.stored_stripe(need)?);
+            self.cache.keep_stripe(need.item, bytes.clone());
+            Some(bytes)
+        })
+    }
+
+    pub(super) fn stored_stripe(&self, need: Need) -> Option<Vec<u8>> {
+        self.read(need, Part::Whole, |stripe, bytes| stripe.is(&bytes).then_some(bytes))
+    }
+
+    /// The pieces of a stripe that are here.
+    pub(super) fn pieces(&self, need: Need) -> BTreeMap<ProducerId, Piece> {
+        let read = |part: Part| {
+            let id = part.piece()?;
+            self.read(need, part, |stripe, bytes| {
+                Some((
+                    id,
+                    borsh::from_slice(&bytes).ok().filter(|it| self.code.admits(stripe, id, it))?,
+                ))
+            })
+        };
+        self.parts(need.item.segment).into_iter().filter_map(read).collect()
+    }
+
+    fn read<T>(
+        &self,
+        Need { item: Item { segment, stripe: index }, stripe }: Need,
+        part: Part,
+        check: impl FnOnce(Stripe, Vec<u8>) -> Option<T>,
+    ) -> Option<T> {
+        let (index, stripe) = index.zip(stripe).filter(|_| self.parts(segment).contains(&part))?;
+        let read = files::read_stripe(&*self.disk, self.code, (segment, part), index, stripe.len);
+        let wrong = || DiskError::Damaged { name: part.name(segment), offset: 0 };
+        let read = read.and_then(|(bytes, corrected)| {
+            Ok((check(stripe, bytes).ok_or_else(wrong)?, corrected))
+        });
+        self.checked(segment, part, read)
+    }
+}

@@ -1,0 +1,160 @@
+//! Every block of the chain, wherever this node has it, and deleting what it need not keep.
+
+use std::sync::Arc;
+
+use marrowgate_disk::Disk;
+use marrowgate_types::Height;
+
+use super::code::STRIPE_BYTES;
+use super::compact::unpack;
+use super::files::{Part, Stage};
+use super::shelf::{Need, Shelf};
+use crate::checkpoints::Manifest;
+use crate::log::Window;
+use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
+
+/// The result of looking for a block.
+#[derive(Debug)]
+pub enum Lookup<T> {
+    /// It has been read.
+    Found(T),
+    /// It is not here. If it is final, an [`Event::Recall`](crate::Event::Recall) of this brings it
+    /// nearer. Look again and send that again until it is found.
+    Elsewhere(Vec<Need>),
+}
+
+/// The block log, and the archive behind it. Reading blocks, so do it off the replica's thread.
+#[derive(Debug, Clone)]
+pub struct BlockStore {
+    pub(super) log: BlockLog,
+    pub(super) shelf: Arc<Shelf>,
+    window: Window,
+}
+
+impl BlockStore {
+    pub(crate) fn open(
+        disk: &Arc<dyn Disk>,
+        log: BlockLog,
+        config: &Config,
+    ) -> Result<Self, LogError> {
+        let settings = &config.settings;
+        let window =
+            settings.keep_blocks.map_or(Window::Bytes(settings.window_bytes), Window::Blocks);
+        Ok(Self { log, shelf: Arc::new(Shelf::open(disk.clone(), config)?), window })
+    }
+
+    /// The recent blocks alone.
+    pub fn log(&self) -> &BlockLog {
+        &self.log
+    }
+
+    /// Whether this node is to keep every block.
+    pub fn is_archive(&self) -> bool {
+        self.shelf.is_archive
+    }
+
+    /// Whether the block at `height` is on this node's own disk.
+    pub fn holds(&self, height: Height) -> bool {
+        let segment = self.shelf.segment_of(height);
+        self.shelf.holds(segment, Part::Whole) && self.shelf.stage(segment).is_some()
+            || self.log.holds(height) && !self.shelf.is_wanted(segment, Part::Whole)
+    }
+
+    /// The confirmed block at `height`. One that has left the log has no certificate.
+    pub fn block(&self, height: Height) -> Result<Lookup<LoggedBlock>, LogError> {
+        self.find(height, self.log.block(height), |block| block)
+    }
+
+    /// The same without its batches, which is quicker while it is in the log.
+    pub fn summary(&self, height: Height) -> Result<Lookup<Summary>, LogError> {
+        self.find(height, self.log.summary(height), |logged| {
+            let LoggedBlock { reference, block, outcome, certificate, .. } = logged;
+            Summary { reference, block, outcome, certificate }
+        })
+    }
+
+    fn find<T>(
+        &self,
+        height: Height,
+        logged: Result<Option<T>, LogError>,
+        convert: impl FnOnce(LoggedBlock) -> T,
+    ) -> Result<Lookup<T>, LogError> {
+        let segment = self.shelf.segment_of(height);
+        match logged {
+            Ok(Some(found)) => return Ok(Lookup::Found(found)),
+            Ok(None) => {}
+            Err(error) if !error.is_damage() => return Err(error),
+            Err(_) if self.shelf.is_wanted(segment, Part::Whole) => {}
+            Err(error) => {
+                tracing::warn!(%error, %height, "mending a damaged block from the archive");
+                self.shelf.want(segment, Part::Whole);
+            }
+        }
+        Ok(match self.archived(height) {
+            Ok(block) => Lookup::Found(convert(block)),
+            Err(needs) => Lookup::Elsewhere(needs),
+        })
+    }
+
+    /// A final block from behind the log, or what is needed to read it.
+    pub(crate) fn archived(&self, height: Height) -> Result<LoggedBlock, Vec<Need>> {
+        let shelf = &self.shelf;
+        let segment = shelf.segment_of(height);
+        let seal = shelf.seal(segment).map_err(|need| vec![need])?;
+        let index = height.0.checked_sub(*shelf.heights_of(segment).start());
+        let span = index.and_then(|index| seal.table.span(index as usize)).ok_or_else(Vec::new)?;
+        let stripes = span.start / STRIPE_BYTES..span.end.div_ceil(STRIPE_BYTES);
+        let (mut bytes, mut needs) = (Vec::new(), Vec::new());
+        for need in stripes.clone().filter_map(|index| Need::stripe(&seal, index as u32)) {
+            match shelf.stripe(need) {
+                Some(stripe) => bytes.extend_from_slice(&stripe),
+                None => needs.push(need),
+            }
+        }
+        if !needs.is_empty() {
+            shelf.cache.make_room_for_block(stripes.len());
+            return Err(needs);
+        }
+        let packed = bytes.get(span.start % STRIPE_BYTES..).and_then(|it| it.get(..span.len()));
+        let block = packed.and_then(|packed| unpack(shelf.chain, packed).ok());
+        block.filter(|block| block.reference.height == height).ok_or(needs)
+    }
+
+    /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
+    /// The blocks after a `leased` state stay. It writes nothing, so it works on a full disk.
+    pub(crate) fn make_room(
+        &self,
+        manifest: &Manifest,
+        leased: Option<Height>,
+    ) -> Result<(), LogError> {
+        let shelf = &self.shelf;
+        if let Some(oldest) = manifest.finals.first() {
+            let base = leased.unwrap_or(oldest.block.height).min(oldest.block.height);
+            self.log.trim(self.window, base, oldest.segment, |heights| {
+                let (first, last) = heights.into_inner();
+                (shelf.segment_of(first)..=shelf.segment_of(last)).all(|it| self.is_behind_log(it))
+            })?;
+        }
+        shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
+        let wholes = if shelf.keeps_wholes() { Vec::new() } else { shelf.wholes() };
+        wholes.into_iter().try_for_each(|segment| self.release(segment))
+    }
+
+    /// Whether this node does its part for a segment without the log. Followers have none to do.
+    fn is_behind_log(&self, segment: u64) -> bool {
+        let has_table = self.shelf.sound_stage(segment).is_some();
+        self.shelf.share().all(|part| has_table && self.shelf.holds(segment, part))
+    }
+
+    /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.
+    pub(super) fn release(&self, segment: u64) -> Result<(), LogError> {
+        let shelf = &self.shelf;
+        let safe = if shelf.me.is_some() { Stage::Shared } else { Stage::Sealed };
+        let done = shelf.sound_stage(segment) >= Some(safe)
+            && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
+        if done && !shelf.keeps_wholes() && !shelf.is_wanted(segment, Part::Whole) {
+            shelf.remove(segment, Part::Whole)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! What nodes say to each other about old blocks, and how each question is answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Claim, Committee, Hash, ProducerId, SecretKey, Signature};
+
+use super::code::{self, Piece, Seal};
+use super::files::Stage;
+use super::shelf::{Item, Need, Shelf};
+use crate::limits::fill_message;
+use crate::{BadMessage, Peer};
+
+/// A message about the archive.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each case names its fields")]
+pub enum Talk {
+    /// Between producers: what do you hold of this segment?
+    Poll(u64),
+    /// The answer, unless the sender has no table of the segment.
+    Holding(u64, Option<Holding>),
+    /// Asks for a seal or a stripe. A producer gets pieces unless it asks for the `whole`. A follower
+    /// gets what its upstream holds or can fetch, and sooner if a client is waiting.
+    Ask { item: Item, whole: bool, urgent: bool },
+    /// What was asked for, or why not.
+    Answer(Item, Supply),
+}
+
+/// A producer's word on one segment.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    pub(super) digest: Hash,
+    pub(super) signature: Signature,
+    /// The pieces that are durable on its disk.
+    pub pieces: BTreeSet<ProducerId>,
+}
+
+/// The answer to [`Talk::Ask`].
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Supply {
+    /// The sender does not have it, or is busy. An upstream is fetching it meanwhile.
+    Nothing,
+    /// A seal with enough signatures.
+    Seal(Arc<Seal>),
+    /// A stripe.
+    Whole(Arc<Vec<u8>>),
+    /// Pieces of a stripe.
+    Pieces(BTreeMap<ProducerId, Piece>),
+}
+
+impl Talk {
+    /// Checks everything but the signatures and the hashes, and returns the signatures.
+    pub(crate) fn claims(
+        &self,
+        committee: &Committee,
+        from: Peer,
+        is_producer: bool,
+    ) -> Result<Vec<Claim>, BadMessage> {
+        let colleague = from.producer().filter(|_| is_producer);
+        let claims = match self {
+            Self::Poll(_) | Self::Holding(_, None) => colleague.map(|_| Vec::new()),
+            Self::Holding(_, Some(Holding { digest, signature, .. })) => colleague
+                .and_then(|signer| code::claim(committee, *digest, (signer, *signature)))
+                .map(|claim| vec![claim]),
+            Self::Answer(..) if is_producer && colleague.is_none() => None,
+            Self::Answer(item, Supply::Seal(seal)) => {
+                seal.claims(committee).filter(|_| Need::seal(seal.table.segment).item == *item)
+            }
+            Self::Ask { .. } | Self::Answer(..) => Some(Vec::new()),
+        };
+        claims.ok_or(BadMessage::Malformed("a message about old blocks is not in order"))
+    }
+
+    /// The segment that it is about.
+    pub(super) fn segment(&self) -> u64 {
+        match self {
+            Self::Poll(segment) | Self::Holding(segment, _) => *segment,
+            Self::Ask { item, .. } | Self::Answer(item, _) => item.segment,
+        }
+    }
+}
+
+/// This producer's word on a segment. Without a `key` it is unsigned, as only a simulator allows.
+pub(super) fn holding(shelf: &Shelf, key: Option<&SecretKey>, segment: u64) -> Option<Holding> {
+    let digest = shelf.own_seal(segment)?.0.table.digest();
+    let signature =
+        key.map_or(Signature::ZERO, |key| key.sign(&code::statement(shelf.chain, digest)));
+    Some(Holding { digest, signature, pieces: shelf.sound_pieces(segment) })
+}
+
+/// What this node can supply of `item`, or else what it would have to fetch first.
+pub(super) fn supply(shelf: &Shelf, item: Item, whole: bool, pieces: bool) -> Result<Supply, Need> {
+    let Some(index) = item.stripe else {
+        let own = || shelf.own_seal(item.segment).filter(|(_, stage)| *stage >= Stage::Sealed);
+        let seal = shelf.cache.seal(item.segment).or_else(|| Some(Arc::new(own()?.0)));
+        return seal.map(Supply::Seal).ok_or(Need::seal(item.segment));
+    };
+    let Some(need) = Need::stripe(&*shelf.seal(item.segment)?, index) else {
+        return Ok(Supply::Nothing);
+    };
+    let as_whole = || shelf.stripe(need).map(Supply::Whole);
+    let as_pieces = || {
+        let held = fill_message(pieces.then(|| shelf.pieces(need))?, |(_, it)| it.bytes.len());
+        (!held.is_empty()).then(|| Supply::Pieces(held.into_iter().collect()))
+    };
+    if whole { as_whole().or_else(as_pieces) } else { as_pieces().or_else(as_whole) }.ok_or(need)
+}

@@ -1,0 +1,185 @@
+//! Coming to hold this node's share of every final segment, and keeping it sound.
+//!
+//! A segment that lacks something is first tried from the log. What the log cannot give is filled in
+//! from peers, the newest first, and tried again less and less often. The two run beside each other,
+//! so a long past to fetch never holds up the sealing of new blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use marrowgate_types::Height;
+
+use super::build::{Fill, scrub, seal_from_log};
+use super::files::Part;
+use super::gather::Gatherer;
+use super::shelf::Need;
+use super::store::BlockStore;
+use super::{Archive, run};
+use crate::JobKind;
+use crate::io::Io;
+
+/// How long a fill waits for a seal, and for a stripe.
+const SEAL_PATIENCE_MS: u64 = 3_000;
+const STRIPE_PATIENCE_MS: u64 = 60_000;
+/// The wait before a failed fill is tried again doubles from the first to the longest.
+const RETRY_MS: u64 = 500;
+const LONGEST_RETRY_MS: u64 = 600_000;
+/// Scrubbing reads one segment in so many slots at most, and at this rate. A year's pieces of 60
+/// producers then take about two weeks.
+const SCRUB_SLOTS: u64 = 2;
+const SCRUB_BYTES_PER_S: u64 = 2 << 20;
+
+#[derive(Default)]
+struct Retry {
+    due_ms: u64,
+    failures: u32,
+}
+
+struct Filling {
+    segment: u64,
+    /// Absent while a job has it.
+    waiting: Option<(Fill, Vec<Need>)>,
+    progress_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// The segments below this are final, and have been looked at.
+    frontier: u64,
+    untried: BTreeSet<u64>,
+    sealing: Option<u64>,
+    unfilled: BTreeMap<u64, Retry>,
+    filling: Option<Filling>,
+    /// No fill is due before this.
+    idle_until_ms: u64,
+    next_to_scrub: u64,
+    /// Absent while a job scrubs.
+    scrub_due_ms: Option<u64>,
+}
+
+impl Upkeep {
+    /// Scrubbing starts at `segment`, so that a node which often restarts reaches all in time.
+    pub(super) fn new(segment: u64) -> Self {
+        Self { next_to_scrub: segment, scrub_due_ms: Some(0), ..Self::default() }
+    }
+
+    /// The final segments of which this node lacks some of its share.
+    pub(super) fn lacking(&self) -> usize {
+        let under_way = usize::from(self.sealing.is_some());
+        self.untried.len() + self.unfilled.len() + under_way
+    }
+
+    pub(super) fn seal(&mut self, io: &mut Io<'_>, store: &BlockStore, finalized: Height) {
+        let shelf = &store.shelf;
+        let frontier = self.frontier.max(shelf.segment_of(finalized.next()));
+        let new = std::mem::replace(&mut self.frontier, frontier)..frontier;
+        let changed = shelf.take_changed().into_iter().filter(|&segment| segment < frontier);
+        self.untried.extend(new.chain(changed).filter(|&segment| shelf.lacks_any(segment)));
+        let filling = self.filling.as_ref().map(|filling| filling.segment);
+        while self.sealing.is_none()
+            && let Some(&segment) = self.untried.iter().find(|&&it| Some(it) != filling)
+        {
+            self.untried.remove(&segment);
+            let is_whole =
+                shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_some();
+            if is_whole || !shelf.heights_of(segment).all(|it| store.log.holds(Height(it))) {
+                self.fill_if_lacking(store, segment);
+                continue;
+            }
+            self.unfilled.remove(&segment);
+            self.sealing = Some(segment);
+            let store = store.clone();
+            let work = move || Ok(seal_from_log(&store.shelf, &store.log, segment)?);
+            run(io, JobKind::Archive, work, move |archive, ()| {
+                archive.upkeep.sealing = None;
+                archive.wrote(segment);
+            });
+        }
+    }
+
+    pub(super) fn fill_if_lacking(&mut self, store: &BlockStore, segment: u64) {
+        if store.shelf.lacks_any(segment) {
+            self.unfilled.entry(segment).or_default();
+            self.idle_until_ms = 0;
+        } else {
+            self.unfilled.remove(&segment);
+        }
+    }
+
+    pub(super) fn fill(&mut self, io: &mut Io<'_>, store: &BlockStore, gatherer: &mut Gatherer) {
+        let now_ms = io.uptime_ms;
+        if self.filling.is_none() && io.reached(self.idle_until_ms) {
+            let due = self.unfilled.iter().rfind(|(_, retry)| retry.due_ms <= now_ms);
+            self.filling = due.map(|(&segment, _)| {
+                let waiting = Some((Fill::new(segment), Vec::new()));
+                Filling { segment, waiting, progress_ms: now_ms }
+            });
+            if self.filling.is_none() {
+                let dues = self.unfilled.values().map(|retry| retry.due_ms);
+                self.idle_until_ms = dues.min().unwrap_or(u64::MAX);
+                io.reached(self.idle_until_ms);
+            }
+        }
+        let Some(Filling { segment, waiting, progress_ms }) = &mut self.filling else { return };
+        let Some((fill, needs)) = waiting.take() else { return };
+        let (segment, shelf) = (*segment, store.shelf.clone());
+        let Some(next) = needs.first().filter(|next| !shelf.cache.has(next.item)) else {
+            *progress_ms = now_ms;
+            return run(
+                io,
+                JobKind::Archive,
+                move || Ok(fill.step(&shelf)?),
+                move |archive, it| {
+                    archive.stepped(segment, it);
+                },
+            );
+        };
+        let patience_ms = next.stripe.map_or(SEAL_PATIENCE_MS, |_| STRIPE_PATIENCE_MS);
+        if !io.reached(*progress_ms + patience_ms) {
+            let absent = needs.iter().filter(|need| !shelf.cache.has(need.item));
+            absent.for_each(|&need| gatherer.want(need, false, now_ms));
+            *waiting = Some((fill, needs));
+            return;
+        }
+        let retry = self.unfilled.entry(segment).or_default();
+        retry.due_ms = now_ms + (RETRY_MS << retry.failures.min(16)).min(LONGEST_RETRY_MS);
+        retry.failures += 1;
+        run(
+            io,
+            JobKind::Archive,
+            move || Ok(fill.abandon(&shelf)?),
+            |archive, ()| {
+                archive.upkeep.filling = None;
+            },
+        );
+    }
+
+    pub(super) fn scrub(&mut self, io: &mut Io<'_>, store: &BlockStore) {
+        let Some(segment) = store.shelf.next_held(self.next_to_scrub) else { return };
+        if self.scrub_due_ms.take_if(|due_ms| io.reached(*due_ms)).is_some() {
+            self.next_to_scrub = segment + 1;
+            let (shelf, now_ms) = (store.shelf.clone(), io.uptime_ms);
+            let least_ms = SCRUB_SLOTS * io.params.block_time_ms;
+            run(
+                io,
+                JobKind::Archive,
+                move || Ok(scrub(&shelf, segment)),
+                move |archive, bytes| {
+                    let rest_ms = least_ms.max(1_000 * bytes / SCRUB_BYTES_PER_S);
+                    archive.upkeep.scrub_due_ms = Some(now_ms + rest_ms);
+                },
+            );
+        }
+    }
+}
+
+impl Archive {
+    fn stepped(&mut self, segment: u64, unfinished: Option<(Fill, Vec<Need>)>) {
+        match (&mut self.upkeep.filling, unfinished) {
+            (Some(filling), Some(waiting)) => filling.waiting = Some(waiting),
+            (filling, _) => {
+                *filling = None;
+                self.wrote(segment);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Which files of the log are kept, and deleting the others. No writer waits for a deletion.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use marrowgate_types::Height;
+
+use super::listing::{Listing, Mark};
+use super::{BlockLog, Entry, LogError};
+
+/// Against a window of bytes, a block counts as at least this. That bounds the index's memory.
+const LEAST_BLOCK_BYTES: u64 = 16 << 10;
+
+/// How much of the log is kept when nothing else needs it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Window {
+    Bytes(u64),
+    Blocks(u64),
+}
+
+/// What one complete file of the log holds.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Extent {
+    bytes: u64,
+    /// From the lowest to the highest confirmed block with a record in it.
+    heights: Option<RangeInclusive<Height>>,
+}
+
+impl Extent {
+    pub(super) fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
+        let bytes = listing.bytes.max(bodies(listing) * LEAST_BLOCK_BYTES);
+        files.insert(segment, Self { bytes, heights: None });
+        for mark in &listing.marks {
+            let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
+            for segment in [body.segment, segment] {
+                files.entry(segment).and_modify(|extent| extent.include(block.height));
+            }
+        }
+    }
+
+    fn include(&mut self, height: Height) {
+        let (first, last) =
+            self.heights.take().map_or((height, height), RangeInclusive::into_inner);
+        self.heights = Some(first.min(height)..=last.max(height));
+    }
+}
+
+fn bodies(listing: &Listing) -> u64 {
+    listing.marks.iter().filter(|mark| matches!(mark, Mark::Body(..))).count() as u64
+}
+
+impl BlockLog {
+    /// Deletes the files before `needed` whose blocks are outside the window, below `checkpoint`,
+    /// and `archived`.
+    pub(crate) fn trim(
+        &self,
+        window: Window,
+        checkpoint: Height,
+        needed: u64,
+        archived: impl Fn(RangeInclusive<Height>) -> bool,
+    ) -> Result<(), LogError> {
+        let (head, files) = (*self.heights().end(), self.0.files.lock().clone());
+        let mut later_bytes: u64 = files.values().map(|extent| extent.bytes).sum();
+        let mut after_unarchived = false;
+        for (&segment, Extent { bytes, heights }) in files.range(..needed) {
+            later_bytes -= bytes;
+            let top = heights.as_ref().map_or(Height::ZERO, |heights| *heights.end());
+            let in_window = match window {
+                Window::Bytes(most) => later_bytes < most,
+                Window::Blocks(most) => top.0.saturating_add(most) > head.0,
+            };
+            if in_window || top >= checkpoint {
+                break;
+            }
+            // The certificate that makes a file's last blocks final may be in the next.
+            let stays = heights.clone().map_or(after_unarchived, |heights| !archived(heights));
+            if std::mem::replace(&mut after_unarchived, stays) || stays {
+                continue;
+            }
+            self.0.files.lock().remove(&segment);
+            heights.iter().for_each(|it| self.0.index.write().forget_in(segment, it.clone()));
+            self.0.segments.files.remove(segment)?;
+            self.0.listings.remove(segment)?;
+        }
+        Ok(())
+    }
+}

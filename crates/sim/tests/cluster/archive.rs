@@ -1,0 +1,266 @@
+//! Old blocks: sealed, shared among the producers, deleted, and got back.
+
+use std::sync::Arc;
+
+use marrowgate_disk::{Disk, MemDisk};
+use marrowgate_replica::{Lookup, Message, Supply, Talk};
+use marrowgate_sim::{Lie, Line};
+use marrowgate_types::{Height, Units};
+
+use crate::ALICE;
+use crate::net::Net;
+
+/// Nodes that keep as little as they can, with segments of 4 blocks and some traffic.
+fn frugal(producers: usize, followers: usize) -> Net {
+    let mut net = Net::set_up(producers, followers, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
+    });
+    let call = net.deploy_loop(Units(50_000));
+    let call = net.sign(call);
+    net.run_slots(2);
+    net.submit(0, vec![call]);
+    net.pay(0, ALICE, 50);
+    net.run_slots(24);
+    net
+}
+
+fn count(net: &Net, at: usize, prefix: &str) -> usize {
+    net.files(at, prefix).len()
+}
+
+/// Gets a block at a node, as its API would, and says how long that took.
+fn recall_ms(net: &mut Net, at: usize, height: u64) -> u64 {
+    let start_ms = net.now_ms();
+    while !net.recall(at, Height(height)).unwrap() {
+        assert!(net.now_ms() < start_ms + 20_000, "node {at} cannot get block {height}");
+        net.run_ms(20);
+    }
+    net.now_ms() - start_ms
+}
+
+fn recall_all(net: &mut Net, at: usize, last: u64) {
+    (1..=last).for_each(|height| _ = recall_ms(net, at, height));
+}
+
+fn until_settled(net: &mut Net, at: usize) {
+    let has_share = |net: &Net| net.view(at).ready && net.view(at).counters.lacking_segments == 0;
+    net.until("it is ready", 30_000, |net| net.view(at).ready);
+    net.run_slots(1);
+    net.until("it has its share", 120_000, has_share);
+}
+
+#[test]
+fn with_1_to_7_producers_and_no_archive_every_node_gives_every_deleted_block() {
+    for producers in [1, 2, 3, 4, 7] {
+        let mut net = frugal(producers, 2);
+        for at in 0..producers + 2 {
+            assert!(net.replica(at).block_log().oldest() > Height(16), "node {at} of {producers}");
+            let wholes = count(&net, at, "whole-");
+            match (at < producers, producers > 3) {
+                (true, true) => assert!(wholes <= 1 && count(&net, at, "piece-") >= 5),
+                (true, false) => assert!(wholes >= 5),
+                (false, _) => assert_eq!(wholes + count(&net, at, "piece-"), 0),
+            }
+            recall_all(&mut net, at, 20);
+        }
+    }
+}
+
+#[test]
+fn any_of_60_producers_gives_an_old_block_in_2_s_with_21_lying_and_19_down() {
+    let mut net = Net::set_up(60, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        (setup.settings.keep_blocks, setup.params.block_time_ms) = (Some(1), 2_000);
+    });
+    // Together these fill more than a stripe.
+    for _ in 0..3 {
+        net.pay(0, ALICE, 5_000);
+        net.run_slots(1);
+    }
+    net.until("the first wholes are gone", 60_000, |net| {
+        (0..60).all(|at| net.replica(at).block_log().oldest() > Height(8))
+            && (0..60)
+                .all(|at| net.files(at, "whole-").iter().all(|it| it.as_str() > "whole-000000001"))
+    });
+    let upstream = net.identity(net.view(60).peers[0].peer);
+    let others: Vec<_> = (0..60).filter(|&at| at != upstream && at != 7).collect();
+    others[..19].iter().for_each(|&at| net.kill(at));
+    others[19..40].iter().for_each(|&at| net.nodes[at].lie = Some(Lie::ServesBadData));
+    net.nodes.iter_mut().for_each(|node| node.line = Line::ORDINARY);
+    for at in [7, 60] {
+        let slowest_ms = (1..=8).map(|height| recall_ms(&mut net, at, height)).max().unwrap();
+        println!("node {at}: {slowest_ms} ms");
+        assert!((1..2_000).contains(&slowest_ms), "{slowest_ms} ms");
+    }
+}
+
+#[test]
+fn producers_wiped_one_after_another_get_their_shares_back() {
+    let mut net = frugal(4, 0);
+    for at in 0..4 {
+        let before: Vec<_> = net.files(at, "piece-").into_iter().take(5).collect();
+        let bytes =
+            |net: &Net| before.iter().map(|it| net.nodes[at].disk.read(it).unwrap()).collect();
+        let held: Vec<_> = bytes(&net);
+        net.replace_disk(at, MemDisk::new());
+        net.start(at);
+        until_settled(&mut net, at);
+        assert!(bytes(&net) == held);
+    }
+    (0..2).for_each(|at| net.kill(at));
+    recall_all(&mut net, 2, 20);
+}
+
+#[test]
+fn nothing_is_deleted_while_a_seat_is_absent_until_another_stands_in() {
+    let mut net = frugal(4, 0);
+    net.kill(3);
+    let first = net.final_height(0) / 4 + 1;
+    let held = |net: &Net, name: String| (0..3).filter(|&at| count(net, at, &name) > 0).count();
+    net.run_slots(24);
+    assert_eq!(held(&net, format!("whole-{first:09}")), 3);
+    assert_eq!(held(&net, format!("piece-{first:09}-3")), 0);
+    net.until("the wholes are gone", 60_000, |net| held(net, format!("whole-{first:09}")) == 0);
+    assert_eq!(held(&net, format!("piece-{first:09}-3")), 1);
+    net.start(3);
+    until_settled(&mut net, 3);
+    assert_eq!(count(&net, 3, &format!("piece-{first:09}-3")), 1);
+}
+
+#[test]
+fn a_liar_that_claims_every_piece_makes_nobody_delete_a_whole() {
+    let mut net = frugal(4, 0);
+    let first = net.final_height(0) / 4 + 1;
+    net.tamper = Some(Box::new(|from, _, message| match message {
+        Message::Archive(Talk::Holding(segment, mut holding)) if from == 3 => {
+            holding
+                .iter_mut()
+                .for_each(|it| it.pieces.extend((0..4).map(marrowgate_types::ProducerId)));
+            Some(Message::Archive(Talk::Holding(segment, holding)))
+        }
+        Message::Archive(Talk::Holding(segment, _)) => {
+            Some(Message::Archive(Talk::Holding(segment, None)))
+        }
+        other => Some(other),
+    }));
+    net.run_slots(150);
+    assert!((0..3).all(|at| count(&net, at, &format!("whole-{first:09}")) == 1));
+}
+
+#[test]
+fn rot_in_a_piece_or_a_seal_is_found_and_mended_without_any_read() {
+    let mut net = frugal(4, 0);
+    let disk = net.nodes[1].disk.clone();
+    let (pieces, seals) = (net.files(1, "piece-"), net.files(1, "shared-"));
+    let good: Vec<_> = pieces[..4].iter().map(|name| disk.read(name).unwrap()).collect();
+    disk.spoil(&pieces[0], 200);
+    disk.flip_bit(&pieces[1], 200);
+    disk.remove(&pieces[2]).unwrap();
+    disk.spoil(&seals[3], 60);
+    net.until("all is mended", 120_000, |net| {
+        pieces[..4].iter().map(|name| disk.read(name).unwrap()).eq(good.clone())
+            && count(net, 1, "seal-000000003") == 1
+    });
+    [0, 3].into_iter().for_each(|at| net.kill(at));
+    recall_all(&mut net, 1, 16);
+}
+
+#[test]
+fn a_new_archive_gets_the_whole_history_through_a_follower_that_keeps_none() {
+    let mut net = frugal(4, 2);
+    net.replace_disk(5, MemDisk::new());
+    let config = &mut net.nodes[5].config;
+    (config.settings.archive, config.seeds) = (Some(true), vec!["4".into()]);
+    // The first answer for each stripe is a wrong one.
+    let mut lied = std::collections::BTreeSet::new();
+    net.tamper = Some(Box::new(move |_, to, message| match message {
+        Message::Archive(Talk::Answer(item, Supply::Whole(_)))
+            if to == 5 && lied.len() < 2 && lied.insert(item) =>
+        {
+            Some(Message::Archive(Talk::Answer(item, Supply::Whole(Arc::new(vec![0; 9])))))
+        }
+        other => Some(other),
+    }));
+    net.start(5);
+    until_settled(&mut net, 5);
+    // The blocks just below its first state come with the rest of their segment.
+    net.run_slots(4);
+    until_settled(&mut net, 5);
+    let last = net.final_height(5);
+    (0..6).for_each(|at| net.kill(at));
+    net.start(5);
+    assert!((1..=last).all(|height| net.recall(5, Height(height)).unwrap()));
+}
+
+#[test]
+fn a_damaged_block_of_the_log_is_mended_from_peers_and_stays_mended() {
+    for at in [0, 4] {
+        let mut net = Net::set_up(4, 1, |setup| setup.segment_blocks = 4);
+        net.pay(0, ALICE, 50);
+        net.run_slots(24);
+        let (disk, name) = (net.nodes[at].disk.clone(), net.files(at, "blocks-").remove(0));
+        let size = disk.open(&name).unwrap().size().unwrap();
+        (size / 4..size / 2).for_each(|offset| disk.spoil(&name, offset));
+        net.audit.damaged(at);
+        assert!((1..=8).any(|height| net.replica(at).block_log().block(Height(height)).is_err()));
+        recall_all(&mut net, at, 8);
+        net.run_slots(24);
+        net.partition([at]);
+        let store = net.replica(at).block_store();
+        assert!((1..=8).map(Height).all(|it| store.holds(it)));
+        assert!((1..=8).all(|it| matches!(store.block(Height(it)), Ok(Lookup::Found(_)))));
+    }
+}
+
+#[test]
+fn a_lone_producer_that_loses_its_state_replays_its_archive() {
+    let mut net = frugal(1, 0);
+    let finalized = net.final_height(0);
+    net.kill(0);
+    net.files(0, "state-").iter().for_each(|name| net.nodes[0].disk.remove(name).unwrap());
+    net.start(0);
+    assert!(net.final_height(0) >= finalized);
+    net.until_paid(ALICE, 50);
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 51);
+}
+
+#[test]
+fn on_a_full_disk_keeping_less_frees_room_and_loses_nothing() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.segment_blocks, setup.settings.archive) = (4, Some(true));
+    });
+    let mut paid = 0;
+    let disk = net.nodes[3].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 4_000_000));
+    while net.nodes[3].halt.is_none() {
+        net.pay(0, ALICE, 200);
+        paid += 200;
+        net.run_slots(1);
+    }
+    disk.set_capacity(Some(disk.used_bytes()));
+    let settings = &mut net.nodes[3].config.settings;
+    (settings.archive, settings.keep_blocks) = (None, Some(10));
+    net.start(3);
+    net.until_paid(ALICE, paid);
+    net.run_slots(20);
+    assert!(net.nodes[3].halt.is_none());
+    recall_all(&mut net, 3, 40);
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_sealing_and_deleting_loses_no_block() {
+    let mut net = frugal(1, 0);
+    for writes in 0..150 {
+        net.pay(0, ALICE, 1);
+        net.nodes[0].disk.fail_after(Some(writes));
+        net.until("it has halted", 60_000, |net| net.nodes[0].halt.is_some());
+        net.crash(0);
+        net.start(0);
+        net.until("it is ready", 10_000, |net| net.view(0).ready);
+    }
+    let last = net.final_height(0);
+    assert!((1..=last).all(|height| net.recall(0, Height(height)).unwrap()));
+    assert!(net.replica(0).block_log().oldest().0 > last - 20);
+}
