@@ -11,3 +11,4 @@ mod harness;
 mod openapi;
 mod payments;
 mod refusals;
+mod strangers;
