@@ -86,7 +86,9 @@ class Clerks:
 
     async def look(self) -> None:
         amount = self.rng.randint(10**9, 10**10)
-        node, rows = await self.insist("dividend", self.fund, self.coins(amount), "--dry-run")
+        node, rows = await self.insist(
+            "dividend", self.fund, self.coins(amount), "--dry-run", key=self.keys[0]
+        )
         self.client.add(rec.Planned(node, amount, rows))
         addresses = sorted(self.addresses)
 
@@ -113,7 +115,9 @@ class Clerks:
         # The last sheet holds addresses that this one has retired, so it must change nothing.
         outdated, self.members = self.commands.sheet("outdated", self.members), members
         for key in self.keys:
-            await self.commands.run(await self.informed_node(), "import", "--yes", self.fund, outdated, key=key)
+            await self.commands.run(
+                await self.informed_node(), "import", "--yes", self.fund, outdated, key=key
+            )
 
         amount, name = rng.randint(10**9, 10**10), os.urandom(6).hex()
         words = ("dividend", self.fund, self.coins(amount), "--id", name, "--tip", self.coins(self.tip))

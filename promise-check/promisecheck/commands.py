@@ -20,12 +20,17 @@ class Commands:
         """The ids of the dividends that have been ordered from each fund, whether paid or not."""
 
     async def run(
-        self, node: int, *words: str | Path, key: Path | None = None, kill_after: float = PATIENCE_S
+        self,
+        node: int,
+        *words: str | Path,
+        key: Path | None = None,
+        kill_after: float = PATIENCE_S,
+        group: str = "treasury",
     ) -> str | None:
         """The command's output, or None if it failed or was killed."""
         target = ("--api", self.client.urls[node], "--key", key or self.key)
         command = await asyncio.create_subprocess_exec(
-            self.program, "treasury", *words, *target, stdout=PIPE, stderr=PIPE
+            self.program, group, *words, *target, stdout=PIPE, stderr=PIPE
         )
         try:
             output, errors = await asyncio.wait_for(command.communicate(), kill_after)
@@ -37,7 +42,7 @@ class Commands:
                 await command.wait()
         if command.returncode != 0:
             with (self.folder / "commands.log").open("ab") as log:
-                log.write(f"node {node}: treasury {' '.join(map(str, words))}\n".encode() + errors)
+                log.write(f"node {node}: {group} {' '.join(map(str, words))}\n".encode() + errors)
             return None
         return output.decode()
 
@@ -47,14 +52,19 @@ class Commands:
         path.write_text("member,address,shares\n" + "".join(rows))
         return path
 
-    async def create(self, name: str, members: list[Member]) -> Treasury:
+    async def create(self, name: str, members: list[Member], keep_place: bool = False) -> Treasury:
+        """The steward's treasuries are reserved at first. Without that, tips decide their turns."""
         sheet = self.sheet(name, members)
         for _ in range(3):
             if output := await self.run(self.sender.node(), "create", sheet, "--json"):
                 made = json.loads(output)
                 addresses = made["treasury"], made["register"], made["ballots"]
                 interfaces = {address: await self.interface(address) for address in addresses}
-                return Treasury(*addresses, members, interfaces)
+                reserved = made["reserved"]
+                if reserved and not keep_place:
+                    undone = await self.run(self.sender.node(), "unreserve", addresses[0], group="contract")
+                    reserved = undone is None
+                return Treasury(*addresses, members, interfaces, reserved)
         sys.stderr.write((self.folder / "commands.log").read_text())
         raise Stalled("`treasury create` failed three times")
 

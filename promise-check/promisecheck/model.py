@@ -12,7 +12,7 @@ from typing import Generic, TypeVar
 from . import abi, api
 from .probe import Work
 from .record import UNLIMITED, Archived, Lookup, Record, Signed, Simulated, Treasury
-from .treasury import APPROVALS, REPEATED, Books, Effect, Proposal, Register, Role, Run
+from .treasury import APPROVALS, REPEATED, Books, Effect, Halts, Proposal, Register, Role, Run
 from .wire import u64, u128
 
 V = TypeVar("V")
@@ -55,12 +55,23 @@ class Life:
     effect: Effect | None = None
     """What a treasury must do."""
     cancelled: bool = False
+    cancels_when_held: int = 0
 
 
 @dataclass
 class Contract:
     lock: str | None = None
-    line: dict[str, None] = field(default_factory=dict)
+    has_board: bool = False
+    line: dict[str, bool] = field(default_factory=dict)
+    """The waiting calls in the order in which they came, and whether each is the board's."""
+
+    def in_order(self) -> list[str]:
+        return sorted(self.line, key=lambda id: not self.line[id])
+
+    def ahead_of(self, id: str, is_boards: bool) -> str | None:
+        boards = (other for other, goes_first in self.line.items() if goes_first)
+        head = next(boards if self.has_board else iter(()), id if is_boards else next(iter(self.line), id))
+        return None if head == id else head
 
 
 def cost_key(call: api.Call) -> object:
@@ -95,7 +106,9 @@ class Model:
         for treasury in self.setup.treasuries:
             self.found(treasury)
         self.named: dict[str, Proposal] = {}
-        """The proposal that each hash in a result has stood for."""
+        """The proposal that each hash in a result has last stood for."""
+        self.hashes: dict[Proposal, str] = {}
+        self.halts: Halts = ()
         self.outputs: dict[str, str] = {}
         self.asked_while_waiting: dict[int, set[str]] = defaultdict(set)
         for info in (read.reply for read in record.all(Lookup) if read.reply):
@@ -117,6 +130,7 @@ class Model:
         self.roles[treasury.fund] = treasury, "fund"
         self.roles[treasury.register] = treasury, "register"
         self.roles[treasury.ballots] = treasury, "ballots"
+        self.contracts[treasury.fund].has_board = self.contracts[treasury.register].has_board = True
         for contract in treasury.interfaces:
             self.books.set(contract, 0, books)
 
@@ -143,6 +157,9 @@ class Model:
 
     def replay(self, archived: Archived) -> None:
         self.time = archived.block.time
+        least_halt = max(3 * self.setup.genesis.params.block_time_ms, 2_000)
+        if (parent := self.blocks.get(self.height - 1)) and self.time - parent.block.time >= least_halt:
+            self.halts += ((parent.block.time, self.time),)
         transactions = [self.record.signed[outcome.id].transaction for outcome in archived.outcomes]
         self.cancels = {
             (transaction.sender, transaction.action.nonce)
@@ -170,7 +187,7 @@ class Model:
         self.credit(self.setup.genesis.fee_account, archived.other_fees)
         if asked := self.asked_while_waiting.get(self.height):
             for contract in self.contracts.values():
-                for place, id in enumerate(contract.line, 1):
+                for place, id in enumerate(contract.in_order(), 1):
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
 
@@ -246,8 +263,10 @@ class Model:
         if life.status == "pending":
             life.reserved = int(call.value) + call.max_units * (self.price + int(call.tip))
             self.credit(transaction.sender, -life.reserved)
+            if call.contract in self.roles:
+                life.cancels_when_held = self.books_at(call.contract, self.height).cancels
         if outcome.status == "waiting":
-            contract.line.setdefault(id)
+            contract.line.setdefault(id, self.is_boards(life, call))
             self.reached["calls that waited"] += life.status == "pending"
             self.reached["longest line"] = max(self.reached["longest line"], len(contract.line))
             return
@@ -261,9 +280,18 @@ class Model:
         if outcome.status == "running":
             contract.lock = id
         else:
+            if life.cancelled and contract.lock == id and call.contract in self.roles:
+                books = self.books_at(call.contract, self.height)
+                self.books.set(call.contract, self.height, replace(books, cancels=books.cancels + 1))
             contract.lock = None if contract.lock == id else contract.lock
             self.land(life, call, outcome)
         self.locked.set(call.contract, self.height, contract.lock is not None)
+
+    def is_boards(self, life: Life, call: api.Call) -> bool:
+        return (
+            self.contracts[call.contract].has_board
+            and life.signed.transaction.sender in self.books_at(call.contract, self.height).register.officers
+        )
 
     def start(self, life: Life, call: api.Call, contract: Contract) -> None:
         id = life.signed.id
@@ -271,12 +299,22 @@ class Model:
         life.contract_balance = self.balance(call.contract) + int(call.value)
         if contract.lock is not None:
             self.depart("nothing_runs_under_a_lock", id, f"ran while {contract.lock} held the lock")
-        elif (head := next(iter(contract.line), id)) != id:
+        elif head := contract.ahead_of(id, contract.line.get(id, self.is_boards(life, call))):
             self.depart("lines_keep_their_order", id, f"ran ahead of {head}")
         if call.contract in self.roles:
             books, held_ms = self.books_at(call.contract, self.height), self.blocks[life.held].block.time
             caller, role = life.signed.transaction.sender, self.roles[call.contract][1]
-            run = Run(role, books, caller, self.height, self.time, held_ms, self.named)
+            run = Run(
+                role,
+                books,
+                caller,
+                self.height,
+                self.time,
+                held_ms,
+                life.cancels_when_held,
+                self.halts,
+                self.named,
+            )
             args = abi.decode_input(self.interface(call.contract), call.method, call.input)
             life.effect = run.effect(call.method, args)
 
@@ -341,6 +379,6 @@ class Model:
         """The docs do not say how a proposal is hashed, only that each action has a hash of its own."""
         if self.named.get(hash, proposal).action != proposal.action:
             self.depart(APPROVALS, id, f"gave the hash {hash} to a second action")
-        if any(named == proposal and other != hash for other, named in self.named.items()):
+        if self.hashes.setdefault(proposal, hash) != hash:
             self.depart(APPROVALS, id, f"gave a second hash, {hash}, to one action")
         self.named[hash] = proposal

@@ -32,6 +32,7 @@ class Treasury(Struct):
     ballots: str
     members: list[Member]
     interfaces: dict[str, api.Interface]
+    reserved: bool
 
 
 class Setup(Struct, tag=True):

@@ -12,11 +12,13 @@ from . import abi, api
 from .abi import Json
 from .commands import Commands
 from .record import Member, Signed, Treasury
-from .wire import Signer
+from .wire import Signer, address
 
 FUNDS = 10**12
 MAX_UNITS = 20_000
 DEADLINE_BLOCKS = 8
+SILENT_MEMBERS = 1_000
+"""They never act, but make a tally or a dividend outlast its first run."""
 
 
 def new_name() -> str:
@@ -51,6 +53,7 @@ class Society:
 
     async def create(self, name: str) -> None:
         members = [Member(id, key.address, self.rng.randint(1, 10_000)) for id, key in self.keys.items()]
+        members += [Member(new_name(), address(os.urandom(32)), 1) for _ in range(SILENT_MEMBERS)]
         self.treasury = await self.commands.create(name, members)
 
     async def set_up(self) -> None:

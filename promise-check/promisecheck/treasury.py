@@ -17,6 +17,8 @@ from .abi import Json, case_of
 from .record import Member
 
 Role = Literal["register", "fund", "ballots"]
+Halts = tuple[tuple[int, int], ...]
+"""The times of the blocks before and after each halt, in order."""
 REPEATED, OVER = "repeated order ids", "approvals of what is over"
 OTHER_TERMS = "refusals of other terms for a paid id"
 APPROVALS = "actions_need_their_approvals"
@@ -36,6 +38,8 @@ class Register:
     revision: int = 0
     term: int = 0
     """How often the officers have changed."""
+    changed_ms: int = 0
+    appointed_ms: int = 0
 
     @cached_property
     def by_address(self) -> dict[str, Member]:
@@ -57,10 +61,16 @@ class Proposal:
     action: str
     term: int
     revision: int | None
-    """The register that a dividend or a grant is for."""
+    """The register that it is for, if it depends on the members."""
+    cancels: int | None
+    """How many of its contract's computations had been cancelled, if it depends on that."""
 
-    def stands(self, register: Register) -> bool:
-        return self.term == register.term and self.revision in (None, register.revision)
+    def stands(self, books: "Books") -> bool:
+        return (
+            self.term == books.register.term
+            and self.revision in (None, books.register.revision)
+            and self.cancels in (None, books.cancels)
+        )
 
 
 @dataclass(frozen=True)
@@ -93,9 +103,13 @@ class Ballot:
     closed: bool = False
     tally: Json = None
 
-    def is_over(self, held_ms: int) -> bool:
+    def is_over(self, held_ms: int, halts: Halts) -> bool:
         deadline = self.question["closes_ms"]
-        return self.closed if deadline is None else bool(held_ms > deadline)
+        if deadline is None:
+            return self.closed
+        for before, after in halts:
+            deadline += (after - before) * (before <= deadline < after)
+        return bool(held_ms > deadline)
 
     def shown(self) -> Json:
         return {"question": self.question, "tally": self.tally, **self.register.summary()}
@@ -109,6 +123,7 @@ class Books:
     approvals: Mapping[Proposal, frozenset[str]] = field(default_factory=dict)
     payments: Mapping[str, Payment] = field(default_factory=dict)
     ballots: Mapping[str, Ballot] = field(default_factory=dict)
+    cancels: int = 0
 
 
 @dataclass(frozen=True)
@@ -134,6 +149,8 @@ class Run:
     height: int
     time_ms: int
     held_ms: int
+    cancels_when_held: int
+    halts: Halts
     named: Mapping[str, Proposal]
     """The proposal that each hash has stood for."""
 
@@ -145,21 +162,33 @@ class Run:
         if method == "tally":
             return self.tally(args["id"])
         if method == "propose":
-            action = next(iter(args.values()))
-            for_all = self.role == "fund" and isinstance(action["kind"], str)
-            revision = self.books.register.revision if for_all else None
-            return self.approve(Proposal(json.dumps(action), self.books.register.term, revision))
+            return self.approve(self.proposal(next(iter(args.values()))))
         proposal = self.named.get(args["proposal"])
         if proposal is None or proposal not in self.books.approvals:
             return self.in_vain(OVER)
         if proposal.term != self.books.register.term:
             return self.in_vain("approvals from before a change of officers")
-        if not proposal.stands(self.books.register):
+        if not proposal.stands(self.books):
             return self.in_vain("approvals of what has lapsed")
         if method == "approve":
             return self.approve(proposal)
         rest = self.books.approvals[proposal] - {self.caller}
         return Effect(APPROVALS, "revocations", self.approved_by(proposal, rest))
+
+    def proposal(self, action: Json) -> Proposal:
+        kind, _ = case_of(action["kind"] if self.role == "fund" else action)
+        register = self.books.register
+        revision = register.revision if kind in ("Dividend", "Grant", "Open", "Amend") else None
+        cancels = None if kind == "SetOfficers" else self.books.cancels
+        return Proposal(json.dumps(action), register.term, revision, cancels)
+
+    def lapsed_in_line(self, proposal: Proposal) -> bool:
+        """Whether what it depends on has changed since a block first held the call."""
+        register, waited = self.books.register, self.held_ms < self.time_ms
+        reads_apart = proposal.revision is not None and self.role != "register"
+        changed_ms = max(register.appointed_ms, register.changed_ms * reads_apart)
+        cancelled = proposal.cancels not in (None, self.cancels_when_held)
+        return cancelled or (waited and self.held_ms <= changed_ms)
 
     def in_vain(self, what: str) -> Effect:
         return Effect(APPROVALS, what, self.books, {"AlreadyDone": {}}, optional=True)
@@ -183,6 +212,8 @@ class Run:
             "ballots": self.put,
         }
         taken = acts[self.role](self.approved_by(proposal, frozenset()), json.loads(proposal.action))
+        if self.lapsed_in_line(proposal) and taken.what not in (REPEATED, OTHER_TERMS, OVER):
+            return Effect(APPROVALS, "approvals that lapsed in line")
         if len(officers) >= threshold or taken.what in (REPEATED, OTHER_TERMS, OVER):
             return taken
         what = "approvals given twice" if officers == earlier else "approvals short of the threshold"
@@ -200,6 +231,7 @@ class Run:
         if kind == "SetOfficers":
             officers, threshold = tuple(terms["addresses"]), terms["threshold"]
             register = replace(register, officers=officers, threshold=threshold, term=register.term + 1)
+            register = replace(register, appointed_ms=self.time_ms)
             return self.done("changes of officers", replace(books, register=register), {"Done": {}})
         members, retired = dict(register.members), set(register.retired)
         for change, to in map(case_of, terms):
@@ -214,6 +246,7 @@ class Run:
         register = replace(
             register, members=members, retired=frozenset(retired), revision=register.revision + 1
         )
+        register = replace(register, changed_ms=self.time_ms)
         return self.done("amendments", replace(books, register=register), {"Done": register.summary()})
 
     def pay(self, books: Books, order: Json) -> Effect:
@@ -234,14 +267,14 @@ class Run:
         ballot = books.ballots.get(terms["id"])
         if kind == "Open" and not ballot:
             ballot = Ballot(terms["question"], books.register)
-            if ballot.is_over(self.held_ms):
+            if ballot.is_over(self.held_ms, self.halts):
                 return self.refuse("refusals to open a ballot too late")
             opened = self.keep("ballots", books, terms["id"], ballot, {"Done": ballot.shown()})
             # The docs do not say what happens if the deadline passed while the call waited.
-            return replace(opened, optional=ballot.is_over(self.time_ms + 1))
-        if not ballot or (ballot.question["closes_ms"] and not ballot.is_over(self.held_ms)):
+            return replace(opened, optional=ballot.is_over(self.time_ms + 1, ()))
+        if not ballot or (ballot.question["closes_ms"] and not ballot.is_over(self.held_ms, self.halts)):
             return self.refuse("refusals to close a ballot early")
-        if kind == "Open" or ballot.is_over(self.held_ms):
+        if kind == "Open" or ballot.is_over(self.held_ms, self.halts):
             return self.in_vain(OVER)
         ballot = replace(ballot, closed=True)
         return self.keep("closings", books, terms["id"], ballot, {"Done": {"closed": True}})
@@ -250,7 +283,7 @@ class Run:
         ballot, now = self.books.ballots.get(id), self.books.register
         if not ballot or choice >= len(ballot.question["choices"]):
             return self.refuse("refusals of a vote for nothing")
-        if ballot.is_over(self.held_ms):
+        if ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of a late vote")
         if self.caller in now.retired:
             return self.refuse("refusals of a retired key")
@@ -260,7 +293,7 @@ class Run:
         what = "changed votes" if member.id in ballot.votes else "votes"
         if now.members.get(member.id) != ballot.register.members[member.id]:
             what = "votes of members amended since"
-        if ballot.is_over(self.time_ms):
+        if ballot.is_over(self.time_ms, self.halts):
             what = "votes that waited past the deadline"
         return self.keep(
             what, self.books, id, replace(ballot, votes={**ballot.votes, member.id: choice}), None
@@ -268,7 +301,7 @@ class Run:
 
     def tally(self, id: str) -> Effect:
         ballot = self.books.ballots.get(id)
-        if not ballot or not ballot.is_over(self.held_ms):
+        if not ballot or not ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of an early tally")
         sides = [
             [ballot.register.members[voter].shares for voter, chosen in ballot.votes.items() if chosen == n]

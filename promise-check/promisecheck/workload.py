@@ -65,7 +65,7 @@ class Workload:
             Member(f"m{n}", member, self.rng.randint(1, 10_000)) for n, member in enumerate(self.members)
         ]
         others = [society.create(f"society{n}") for n, society in enumerate(self.societies)]
-        large = asyncio.create_task(self.commands.create("members", members))
+        large = asyncio.create_task(self.commands.create("members", members, keep_place=True))
         await asyncio.gather(large, self.clerks.create(), *others)
         self.treasury = large.result()
 

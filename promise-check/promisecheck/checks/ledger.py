@@ -107,7 +107,8 @@ def steps_follow_one_another(model: Model) -> Evidence:
         long = life.started is not None and life.started != life.ended
         if last != (life.ended if long and not life.cancelled else None):
             yield f"{id} ended in block {life.ended}, but its last step is in {last}"
-        offered = model.setup.genesis.params.step_units + sum(step.units for _, step in taken)
+        params = model.setup.genesis.params
+        offered = min(8 * params.step_units, params.block_units) + sum(step.units for _, step in taken)
         if life.units - life.size_units > offered:
             yield f"{id} used {life.units - life.size_units} units, but its steps offered {offered}"
 
@@ -150,20 +151,22 @@ def blocks_list_what_they_did(model: Model) -> Evidence:
 def spare_units_go_to_the_highest_tip(model: Model) -> Evidence:
     """A computation gets more than the least step only if all with higher tips end in that block.
 
+    A reserved treasury's come before any tip.
     Only a remainder that is too small for a step of its own may pass one that has no step there.
     """
     least = model.setup.genesis.params.step_units
-    tips: dict[int, dict[str, int]] = defaultdict(dict)
+    tips: dict[int, dict[str, tuple[bool, int]]] = defaultdict(dict)
     for id, life in model.lives.items():
         if life.started and isinstance(call := life.signed.transaction.action, api.Call):
             for height in range(life.started + 1, (life.ended or model.height) + 1):
-                tips[height][id] = int(call.tip)
+                is_reserved = call.contract in model.roles and model.roles[call.contract][0].reserved
+                tips[height][id] = is_reserved, int(call.tip)
     for height, live in tips.items():
         taken = model.blocks[height].block.continuations
         unsated = {id: tip for id, tip in live.items() if model.lives[id].ended != height}
         for step in (step for step in taken if step.units > least and step.computation in live):
             rivals = unsated if step.units >= 2 * least else [other.computation for other in taken]
-            if passed := [id for id in rivals if unsated.get(id, 0) > live[step.computation]]:
+            if passed := [id for id in rivals if unsated.get(id, (False, 0)) > live[step.computation]]:
                 yield f"block {height} gave {step.units} units to {step.computation}, ahead of {passed[0]}"
 
 

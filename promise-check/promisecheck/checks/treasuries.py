@@ -28,14 +28,10 @@ def wrong_results(model: Model, name: str) -> Evidence:
 
 
 def standing_approvals(model: Model, books: Books, served: abi.Json) -> tuple[abi.Json, abi.Json]:
-    """Served and expected. The docs leave open whether a proposal that has lapsed is still listed."""
-    names = {proposal: hash for hash, proposal in model.named.items()}
-    standing = {key: by for key, by in books.approvals.items() if key.stands(books.register)}
-    lapsed = {
-        names.get(key) for key in books.approvals.keys() - standing.keys() if key.term == books.register.term
-    }
-    listed = [(each["id"], sorted(each["approvers"])) for each in served if each["id"] not in lapsed]
-    return sorted(listed), sorted((names.get(key, ""), sorted(by)) for key, by in standing.items())
+    """Served and expected."""
+    standing = {key: by for key, by in books.approvals.items() if key.stands(books)}
+    listed = [(each["id"], sorted(each["approvers"])) for each in served]
+    return sorted(listed), sorted((model.hashes.get(key, ""), sorted(by)) for key, by in standing.items())
 
 
 def wrong_views(model: Model, name: str) -> Evidence:
