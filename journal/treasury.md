@@ -3,6 +3,9 @@
 Units below are counts from `cargo run -p marrowgate-treasury --example costs`. Where a figure is
 marked *early*, it was taken before the prices were final, when a unit was 400 fuel and not 500.
 
+Later entries replace parts of this one: [who a member is](member-identity.md) and
+[what an approval is given on](lapsing-approvals.md).
+
 ## Three contracts
 
 A payout locks its contract for 300 blocks. If the members lived in the same one, nobody could

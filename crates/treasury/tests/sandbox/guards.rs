@@ -2,7 +2,9 @@
 
 use marrowgate_abi::{Interface, Kind};
 use marrowgate_ledger::sandbox::call;
-use marrowgate_treasury::{Ballot, Change, NOBODY, Officers, Payment, Summary};
+use marrowgate_treasury::{
+    Ballot, Change, Chunk, MAX_PIECE_BYTES, NOBODY, Officers, Payment, Summary,
+};
 use marrowgate_types::{Address, Amount, Call, MAX_INPUT_BYTES, encode};
 
 use crate::chain::*;
@@ -120,4 +122,33 @@ fn enough_officers_recover_what_was_sent_to_the_register_and_the_ballots() {
     let balances =
         [treasury.register, treasury.ballots, treasury.fund].map(|it| chain.sandbox.balance(it));
     assert_eq!(balances, [Amount::ZERO, Amount::ZERO, WEALTH + Amount(75)]);
+}
+
+/// Only an amendment that enough officers have approved may outlast a first run.
+#[test]
+fn one_officer_cannot_lock_the_register_whatever_the_input() {
+    let mut chain = Chain::with(&members(100, 8)).with_officers(2);
+    let register = chain.treasury.register;
+    let many = |count: usize, id: &str| vec![Change::Remove { id: id.into() }; count];
+    let moving = Change::MoveBack { id: "aø".repeat(21), from: ANN, address: BOB };
+    let lists = [
+        many(870, ""),
+        many(480, "aø"),
+        many(1, &"aø".repeat(1_440)),
+        many(12_000, ""),
+        vec![moving; 32],
+    ];
+    let mut inputs = vec![encode(&([7u8; 32], 0u32, vec![1u8; MAX_PIECE_BYTES]))];
+    for changes in lists {
+        let amendment = chain.treasury.amend(&changes);
+        inputs.extend([chain.bound(amendment.clone()).input, amendment.input]);
+        inputs.push(encode(&Chunk { index: 0, changes, proof: vec![] }));
+    }
+    let code = chain.sandbox.state().code(register).unwrap().unwrap();
+    for method in Interface::of_module(&code).unwrap().unwrap().methods {
+        for input in &inputs {
+            let receipt = chain.sandbox.call(CAT, call(register, &method.name, input.clone()));
+            assert_eq!(receipt.call().unwrap().steps, 0, "{}: {:?}", method.name, receipt.status);
+        }
+    }
 }

@@ -1,0 +1,70 @@
+# What an approval is given on
+
+Three approvals of a dividend waited behind another payout, an import removed 1,000 members, and the
+dividend paid the new register. The revision was part of the proposal, but the contract filled it in when
+the call *ran*. Likewise a cancel undid only the last approval, so one officer could pay what had just
+been stopped, and an amendment named no revision at all. In each, the officer's signature covered less
+than what they had looked at.
+
+## The basis
+
+An approval now names the register's revision, the officers' term and the contract's count of cancels.
+The ledger keeps that count, since a cancelled call leaves no write. I built only the chosen rows.
+
+| Where the basis goes | Verdict |
+| --- | --- |
+| in the proposal's hash | proposals pending at the upgrade would get new ids, and lapsed ones would pile up |
+| in a changed input of `propose` | waiting calls and users' scripts would no longer decode |
+| in new methods, and beside the recorded approvers | chosen |
+
+Calls of the old methods need one too, because they are the ones waiting at the upgrade. They get the
+basis on which a block first held them: the register records when it last changed, and the ledger pins the
+count of cancels. That leaves only the time before a block holds them, which the new methods cover.
+
+**A wrong guess.** I left the officers' term out of that implied basis, thinking that the guard covered
+it. The model test failed 19 seeds of 300: a first approval waited, the threshold fell, and it paid alone.
+
+Not everything may depend on everything. A withdrawal ignores the register, or every corrected address
+would stop the rent. New officers ignore cancels, or one officer could put off their own removal by
+starting and cancelling a call.
+
+An amendment lapses with any change of the register, so of several pending moves only the first to be
+approved stands. Tying each to the rows that it touches would be kinder, but needs a revision in every row
+and one rule more to explain. An import carries many moves under one approval.
+
+## Stopping a payout
+
+I first planned a proposal in the register whose last approval would end the fund's call. The ledger
+counts the officers' stops itself instead, reading them from the register's storage. That runs no code and
+joins no line, so it also works when the register is the contract that is held.
+
+## Look-alike ids
+
+Refusing a trailing space would have left `2027-q1`, an en dash and a Cyrillic letter. So payments and
+ballots are also indexed by a folded form of their ids.
+
+| Folding by | Verdict |
+| --- | --- |
+| Unicode's normal forms and confusables | their tables are larger than a whole module, and a call pays a unit for each 4 KB |
+| the client alone | other clients pay twice |
+| a short list of what keyboards and pasting produce, with split accents refused | chosen |
+
+`O` and `0`, or `l` and `1`, stay different: folding them would refuse honest sequences of ids. My first
+folding searched a string of twins for each letter, and the largest ballot ran out of its 2,000 units. A
+`match` helped, and opening a ballot now prepays 4,000.
+
+A released fund has ids that are in no index. The next order enters them. One in the old form has prepaid
+for none, so it enters only 40; the commands read how many there are, and prepay for all.
+
+## Too few units
+
+A contract cannot see its budget, so it cannot refuse a payout that will run out. The command does: when
+`--max-units` is below the formula, it simulates the whole call with that many. The other way to run out,
+a register that grew meanwhile, is now a lapse in the first step, which cost 148 units where the whole fee
+was lost before.
+
+## Stranded money
+
+The register knows neither the fund's address nor the ballots', and a released one cannot be told without
+approvals. So the proposal names the recipient, the register pays its own balance and records the name,
+and any officer then has the ballots pay to it. That is one proposal for both contracts.
