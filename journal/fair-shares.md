@@ -31,6 +31,14 @@ A line's place by share includes what its next call may take. Without that, line
 
 The cost: a cheap line beside twelve older lines of large modules ran 707 calls a block, where equal turns gave it 1,470.
 
+## Holes that a review found
+
+| Hole | Cure |
+| --- | --- |
+| A line counted as old as its oldest call. A stranger's own board kept passing one old call, and so held the oldest place for ever | a line is as old as the call that runs next |
+| A huge tip on a call of 0 units is never paid. 3,000 of them, for 0.15 coin, kept a call that tipped a coin a unit waiting 12 blocks | a tip counts only if it is sure to be paid for the module's size |
+| A removed officer's call at the head of the long lane had no right to the reserved place, and kept the board's payout behind it | while that place is free, the head is tried whoever sent it, and the treasury's guard fails it |
+
 ## Equal tips
 
 "Ten untipped jobs after a payout" is cured by ordering equals by age. But then one endless call that offers nothing would hold back every later small one,

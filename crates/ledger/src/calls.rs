@@ -3,7 +3,7 @@
 //! Until it lands, a call changes no balance and no storage. While it is live its contract is
 //! locked, so the balance that it pinned can only have grown, and the landing cannot overdraw.
 
-use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
+use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
 
 use crate::block::Block;
 use crate::execution::{Ending, Execution, frozen_effects};
@@ -40,6 +40,10 @@ impl Block {
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
         let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
+            // A tip may have moved it up a queue, so it pays for the loading even if it cannot start.
+            if call.pins.is_some() && call.tip > Amount::ZERO {
+                progress.fuel = code.least_fuel().min(call.max_units.to_fuel());
+            }
             self.code.module(self.ledger.modules(), code, &mut self.effort)
         })?;
         let mut execution = match prepared {
@@ -53,7 +57,7 @@ impl Block {
         let ending = execution.run(self.first_step, call.max_units)?;
         execution.spend(&mut self.effort);
         let Some(ending) = ending else { return Ok(Some(execution)) };
-        progress.fuel = execution.fuel_used();
+        progress.fuel = progress.fuel.max(execution.fuel_used());
         self.end(call, Entry::Included, progress, execution.host, ending).map(|()| None)
     }
 

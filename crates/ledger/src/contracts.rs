@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use marrowgate_state::{Blob, Store, Tree, Value};
-use marrowgate_types::{Address, Hash, MAX_CODE_BYTES, Params};
+use marrowgate_types::{Address, Fuel, Hash, MAX_CODE_BYTES, Params};
 use marrowgate_vm::{Import, Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
@@ -45,6 +45,11 @@ pub(crate) struct Code {
 }
 
 impl Code {
+    /// The part of every call's start that is for the module's size.
+    pub(crate) fn least_fuel(&self) -> Fuel {
+        Fuel(self.bytes / 8)
+    }
+
     pub(crate) fn new(store: &Store, code: &[u8]) -> Result<Self> {
         Ok(Self { hash: Hash::of(code), bytes: code.len() as u64, blob: store.blob(code)? })
     }

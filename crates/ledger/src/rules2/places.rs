@@ -62,11 +62,16 @@ fn is_idle(world: &mut World, position: usize) -> Result<bool> {
     Ok(true)
 }
 
-/// Whether a place is kept for such a call. A reservation that was made while every place was held
-/// has the first that comes free.
-pub(crate) fn has_own_place(world: &mut World, contract: Address, sender: Address) -> Result<bool> {
-    let Some(position) = world.reservation(contract, sender)? else { return Ok(false) };
+/// Whether the place that is kept for a contract is free. A reservation that was made while every
+/// place was held has the first that comes free.
+pub(super) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool> {
+    let Some(position) = world.charter.reservation(contract) else { return Ok(false) };
     Ok(world.schedule.count() < world.charter.params.max_live && is_idle(world, position)?)
+}
+
+/// Whether a place is kept for such a call, and is free.
+pub(crate) fn has_own_place(world: &mut World, contract: Address, sender: Address) -> Result<bool> {
+    Ok(world.reservation(contract, sender)?.is_some() && is_kept_free(world, contract)?)
 }
 
 /// Whether a place is free that no reservation keeps.

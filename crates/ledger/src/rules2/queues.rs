@@ -1,6 +1,6 @@
 //! Where a line stands in the queues, which follows from its lock and the first call of each lane.
 
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Amount};
 
 use super::rates::{self, RATES};
 use crate::Result;
@@ -15,7 +15,7 @@ pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result
     if let Some(computation) = world.lock(contract)? {
         return world.lines.set_turn(contract, Turn::Locked { computation });
     }
-    let loading = RATES.loading * world.contract(contract)?.code.bytes;
+    let code = world.contract(contract)?.code.clone();
     let mut head = |lane| -> Result<_> {
         let head = world.lines.calls(contract, lane)?.head()?;
         Ok(head.map(|(_, it)| {
@@ -27,11 +27,15 @@ pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result
         Turn::Open { ready: Some((_, share)), .. } => share.served + spent,
         _ => world.lines.header.count,
     };
+    // A line is ranked by the call that runs next. If an older one behind it counted, a board
+    // could keep its line the oldest for ever.
     let ready = board.or(plain).map(|(next, max_units)| {
-        // A line is as old as its oldest call, whichever runs next.
-        let arrival = plain.map_or(next.arrival, |(plain, _)| plain.arrival.min(next.arrival));
-        let due = served + loading + rates::of_first_run(&world.charter.params, max_units);
-        (Rank { arrival, ..next }, Share { served, due })
+        let due = served
+            + RATES.loading * code.bytes
+            + rates::of_first_run(&world.charter.params, max_units);
+        // A tip that may never be paid buys nothing.
+        let tip = if max_units.to_fuel() < code.least_fuel() { Amount::ZERO } else { next.tip };
+        (Rank { tip, ..next }, Share { served, due })
     });
     // A long call would lock the contract against its board.
     let claim = long.filter(|_| board.is_none()).map(|(rank, _)| rank);

@@ -6,7 +6,7 @@
 
 use marrowgate_types::{Address, Hash, Rules};
 
-use super::places::{finds_place, has_open_place, has_own_place};
+use super::places::{finds_place, has_open_place, is_kept_free};
 use super::queues::refile;
 use super::rates;
 use crate::block::Block;
@@ -59,17 +59,20 @@ pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     refile(&mut block.world, contract, 0)
 }
 
-/// Runs the first call of a lane. The caller refiles the line.
-fn run_head(block: &mut Block, contract: Address, lane: Lane) -> Result<()> {
+/// Runs the first call of a lane, and says whether it began. The caller refiles the line.
+fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> Result<bool> {
     let (ticket, parked) = block.head(contract, lane)?;
     let call = &parked.call;
-    if !begin(block, call, &parked.input, lane == Lane::Long)? {
+    let began = begin(block, call, &parked.input, granted)?;
+    if began && block.world.lock(contract)?.is_none() {
+        block.world.open_calls.set(call.key(), None);
+    } else if !began && lane == Lane::Long {
+        return Ok(false);
+    } else if !began {
         block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
         block.park(parked, Lane::Long, Turn::UNFILED)?;
-    } else if block.world.lock(contract)?.is_none() {
-        block.world.open_calls.set(call.key(), None);
     }
-    block.world.lines.remove(contract, ticket).map(drop)
+    block.world.lines.remove(contract, ticket).map(|_| began)
 }
 
 /// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
@@ -80,7 +83,7 @@ fn take_turn(block: &mut Block, contract: Address, length: u64, most: &mut u64) 
         && let Some(line) = block.world.lines.line_mut(contract)?
         && let Some(lane) = line.ready_lane()?
     {
-        run_head(block, contract, lane)?;
+        run_head(block, contract, lane, false)?;
         *most -= 1;
         block.owed_releases = block.owed_releases.saturating_sub(1);
         let length = length + 2 * (block.effort.loading() - loading);
@@ -128,11 +131,16 @@ fn serve_reserved(block: &mut Block) -> Result<()> {
     }
     let length = block.effort.left() / 4 / busy.len().max(1) as u64;
     for contract in busy {
-        if let Turn::Open { claim: Some(_), .. } = block.world.lines.line(contract)?.turn {
-            let sender = block.head(contract, Lane::Long)?.1.call.sender;
-            if has_own_place(&mut block.world, contract, sender)? {
-                run_head(block, contract, Lane::Long)?;
-            }
+        // Whoever sent the first call that waits for a place, it is tried: a removed officer's then
+        // fails, and does not keep the board from the place.
+        let until = block.effort.left().saturating_sub(length);
+        while let Some(Turn::Open { claim: Some(_), .. }) =
+            block.world.lines.rows.get(contract.0)?.map(|it| it.turn)
+            && block.effort.left() >= until.max(1)
+            && is_kept_free(&mut block.world, contract)?
+            && run_head(block, contract, Lane::Long, false)?
+        {
+            refile(&mut block.world, contract, 0)?;
         }
         take_turn(block, contract, length, &mut { u64::MAX })?;
         refile(&mut block.world, contract, 0)?;
@@ -151,7 +159,7 @@ fn grant_places(block: &mut Block) -> Result<()> {
             break;
         }
         block.world.lines.header.age_is_next ^= true;
-        run_head(block, contract, Lane::Long)?;
+        run_head(block, contract, Lane::Long, true)?;
         refile(&mut block.world, contract, 0)?;
     }
     Ok(())

@@ -2,16 +2,23 @@
 
 use marrowgate_ledger::sandbox::{Sandbox, call};
 use marrowgate_ledger::{Cause, Entry, Status, Wait};
-use marrowgate_types::{Action, Address, Call, Params, TxId, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units, encode};
 use proptest::prelude::*;
 
 use crate::authority::{seat, with_board};
 use crate::crowd::crowded;
 use crate::puppet::*;
 
+/// A module whose method `x` never ends, with `bytes` of padding that differ for each `salt`.
+fn spinner(bytes: usize, salt: usize) -> Vec<u8> {
+    let data = format!("{salt:05}{}", "x".repeat(bytes));
+    wat::parse_str(format!(r#"(module (data "{data}") (func (export "x") (loop (br 0))))"#))
+        .unwrap()
+}
+
 /// Queues a new contract of Bob's, and a call to it that never ends.
 fn spin(chain: &mut Sandbox, max_units: u64, tip: u128) -> TxId {
-    let code = wat::parse_str(r#"(module (func (export "x") (loop (br 0))))"#).unwrap();
+    let code = spinner(0, 0);
     let deploy = chain.transaction(bob(), Action::Deploy { code, reads: Vec::new() });
     let contract = Address::of_contract(bob(), deploy.body().nonce);
     chain.submit(deploy);
@@ -222,4 +229,68 @@ fn a_bystander_waits_at_most_a_block_behind_floods_of_slow_calls_and_a_tip_passe
     }
     chain.block();
     assert_eq!(calls.iter().map(|&id| waited(&chain, id).unwrap()).max(), Some(1));
+}
+
+#[test]
+fn a_board_cannot_keep_its_line_the_oldest_by_passing_an_old_call() {
+    let mut chain = Sandbox::with_params(crowded());
+    puppets(&mut chain, 0, 0);
+    let victim = chain.deploy(alice(), &spinner(100_000, 0), &[]);
+    let own = chain.deploy(alice(), &with_board(0, true), &[]);
+    seat(&mut chain, own, &[bob()], 1);
+    let flood = |chain: &mut Sandbox| {
+        for _ in 0..10 {
+            send(chain, bob(), capped(script().forever().on(own), 2_000));
+            spin(chain, 2_000, 0);
+        }
+    };
+    flood(&mut chain);
+    send(&mut chain, alice(), script().on(own));
+    let id = send(&mut chain, alice(), capped(call(victim, "x", Vec::new()), 2_000));
+    for _ in 0..25 {
+        chain.block();
+        flood(&mut chain);
+    }
+    assert!(waited(&chain, id).is_some_and(|blocks| blocks > 0));
+}
+
+#[test]
+fn a_tip_that_would_never_be_paid_passes_nobody() {
+    let mut chain = Sandbox::new();
+    let contract = puppets(&mut chain, 1, 0)[0];
+    let others: Vec<_> =
+        (0..150).map(|it| chain.deploy(bob(), &spinner(200_000, it), &[])).collect();
+    let free = |contract| tipped(capped(call(contract, "x", Vec::new()), 0), 1 << 100);
+    others.iter().for_each(|&it| _ = send(&mut chain, bob(), free(it)));
+    (0..3_000).for_each(|_| _ = spin(&mut chain, 200, 0));
+    let id = send(&mut chain, alice(), tipped(script().on(contract), 1));
+    chain.wait(id);
+    assert_eq!(waited(&chain, id), Some(1));
+    let unknown = chain.call(bob(), tipped(call(others[0], "none", Vec::new()), 7));
+    assert_eq!(unknown.call().unwrap().used, Units(51), "it pays its tip for the module's size");
+}
+
+#[test]
+fn a_removed_officers_call_does_not_keep_the_board_from_its_reserved_place() {
+    let mut chain = Sandbox::with_params(crowded());
+    let keeper = puppets(&mut chain, 1, 0)[0];
+    seat(&mut chain, keeper, &[alice(), bob()], 1);
+    let [fund, ballots] =
+        [true, false].map(|it| chain.deploy(alice(), &with_board(1, it), &[keeper]));
+    chain.fund(fund, Amount(1));
+    chain.reserve(&[fund, ballots]);
+    fill_places(&mut chain, 0);
+    let tally = send(&mut chain, alice(), script().idle(60_000).on(ballots));
+    chain.block();
+    // It fails at once when the fund is empty, as a guard would fail it once he is removed.
+    let stale = send(&mut chain, bob(), script().pay(bob(), 1).idle(9_000).on(fund));
+    chain.block();
+    chain.call(alice(), script().pay(alice(), 1).on(fund));
+    seat(&mut chain, keeper, &[alice()], 1);
+    let payout = send(&mut chain, alice(), script().idle(9_000).on(fund));
+    chain.block();
+    assert_eq!(chain.receipt(payout).unwrap().status, Status::Waiting(Wait::Place));
+    chain.wait(tally);
+    assert_eq!(cause(&chain.wait(stale)).code(), "overdraft");
+    assert_eq!(chain.receipt(payout).unwrap().status, Status::Running);
 }

@@ -35,10 +35,10 @@ impl Contract {
         self.board.len() + self.plain.len() + self.long.len()
     }
 
-    /// The number of its oldest call that needs nothing but its turn.
-    fn oldest_ready(&self) -> Option<u64> {
-        let heads = self.board.front().into_iter().chain(self.plain.front());
-        heads.map(|&(number, _)| number).min().filter(|_| self.locked_by.is_none())
+    /// The number of the call that runs next, if it needs nothing but its turn.
+    fn next_ready(&self) -> Option<u64> {
+        let next = self.board.front().or(self.plain.front());
+        next.map(|&(number, _)| number).filter(|_| self.locked_by.is_none())
     }
 
     /// Takes a call that is tried out of its lane, or gives the one that it has passed.
@@ -68,7 +68,7 @@ impl Lines {
     pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
         let height = block.block.height;
         self.check_spare_units(block, state)?;
-        let ready = self.contracts.iter().filter_map(|(&at, it)| Some((it.oldest_ready()?, at)));
+        let ready = self.contracts.iter().filter_map(|(&at, it)| Some((it.next_ready()?, at)));
         let reserved = ready.clone().filter(|(_, at)| self.reserved.contains(at));
         let mut owed: BTreeSet<_> = reserved.chain(ready.min()).map(|(_, at)| at).collect();
         for receipt in &block.outcome.receipts {
