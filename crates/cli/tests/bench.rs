@@ -16,10 +16,10 @@ fn run(words: &str) -> (Value, String) {
 fn the_demo_pays_every_member_through_a_kill() {
     let (report, story) = run("demo --members 60000");
     assert_eq!((&report["violations"], &report["balances_checked"]), (&0.into(), &60_000.into()));
-    // Alone, it gets 250 units in its first block and 10,000 in each later one, kill or no kill.
+    // Alone, it gets 2,000 units in its first block and 10,000 in each later one, kill or no kill.
     // A step leaves unused what its next operation does not fit, which is at most 10 units here.
     let units = report["payout"]["units"].as_u64().unwrap();
-    let blocks = |units_a_block| 1 + (units - 250).div_ceil(units_a_block);
+    let blocks = |units_a_block| 1 + (units - 2_000).div_ceil(units_a_block);
     assert!((blocks(10_000)..=blocks(9_990)).contains(&report["payout_blocks"].as_u64().unwrap()));
     assert!((440_000..=465_000).contains(&units), "about 7.5 units a member, but {units} in all");
     assert_eq!(report["faults"][0]["action"], "kill");
