@@ -1,0 +1,131 @@
+//! Random stories of imports, moves, approvals, cancels, ballots and payouts, with calls waiting,
+//! in which the contracts must do what a simple model of docs/treasury.md does.
+//!
+//! `SEEDS=500..9000` runs other stories than the usual. A failure prints its seed and its story.
+
+#[path = "../sandbox/chain.rs"]
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod chain;
+mod model;
+mod register;
+mod story;
+mod terms;
+mod world;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::story::Story;
+use crate::terms::Rule;
+use crate::world::{Checked, Contracts, World};
+
+const STEPS: usize = 80;
+/// Reading every statement takes longer than a step does.
+const STEPS_PER_LOOK: usize = 8;
+
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    std::env::var("SEEDS").map_or(usual, |range| {
+        let (from, to) = range.split_once("..").expect("write SEEDS=FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    })
+}
+
+fn tell(story: &mut Story) -> Checked {
+    for _ in 0..STEPS / STEPS_PER_LOOK {
+        (0..STEPS_PER_LOOK).try_for_each(|_| story.step())?;
+        story.world.check_views()?;
+    }
+    story.world.settle()?;
+    story.world.check_views()
+}
+
+fn begin(world: &World, seed: u64) -> Story {
+    let mut story = Story::new(world.clone(), seed);
+    story.set_officers().unwrap();
+    story
+}
+
+/// Tells every story, and fails with the ending of each that goes wrong, and the whole of the shortest.
+fn tell_all(seeds: Range<u64>, begin: impl Fn(u64) -> Story + Sync) -> BTreeSet<(Rule, bool)> {
+    let told = seeds.into_par_iter().map(|seed| {
+        let mut story = begin(seed);
+        (tell(&mut story).err().map(|fault| (seed, fault.story)), story.world.reached)
+    });
+    let (faults, reached): (Vec<_>, Vec<_>) = told.unzip();
+    let faults: Vec<_> = faults.into_iter().flatten().collect();
+    for (seed, story) in &faults {
+        println!("seed {seed} breaks {}", story.lines().last().unwrap());
+    }
+    if let Some((seed, story)) = faults.iter().min_by_key(|(_, story)| story.len()) {
+        panic!("{story}\nin seed {seed}");
+    }
+    reached.into_iter().flatten().collect()
+}
+
+#[test]
+fn the_contracts_do_what_the_docs_say() {
+    let world = World::new(Contracts::Current);
+    let reached = tell_all(seeds(0..200), |seed| begin(&world, seed));
+    let after_waiting = [
+        Rule::LapsesWithOfficers,
+        Rule::LapsesWithRegister,
+        Rule::LapsesWithCancel,
+        Rule::IdUsedOnce,
+        Rule::VoteCounts,
+        Rule::VoteHeldBeforeMove,
+        Rule::TallyIsExact,
+    ];
+    for rule in after_waiting {
+        assert!(reached.contains(&(rule, true)), "no call that waited was decided by {rule:?}");
+    }
+}
+
+/// Before the upgrade, a step is left out if the old contracts get it wrong, or leave it past
+/// mending.
+#[test]
+fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
+    let world = World::new(Contracts::ToUpgrade);
+    tell_all(seeds(0..80), |seed| {
+        let mut story = begin(&world, seed);
+        for _ in 0..seed % 40 {
+            let mut next = story.clone();
+            let agrees = next.step().and_then(|()| next.world.check_views()).is_ok();
+            if agrees && !next.world.is_past_mending() {
+                story = next;
+            }
+        }
+        story.upgrade();
+        story
+    });
+}
+
+#[test]
+fn the_model_catches_each_fault_of_the_first_release() {
+    let world = World::new(Contracts::Released);
+    let mut uncaught = BTreeSet::from([
+        Rule::LapsesWithRegister,
+        Rule::LapsesWithCancel,
+        Rule::OldApprovalsLapsed,
+        Rule::LookAlikeId,
+        Rule::RetiredIsNotPaid,
+        Rule::AddressIsFree,
+        Rule::RetiredCannotVote,
+        Rule::VoteHeldBeforeMove,
+        Rule::StatementsFollowPeople,
+        Rule::VotesFollowPeople,
+    ]);
+    for first in (0..2_000).step_by(20) {
+        let told = (first..first + 20).into_par_iter().map(|seed| tell(&mut begin(&world, seed)));
+        for (seed, fault) in (first..).zip(told.map(Result::err).collect::<Vec<_>>()) {
+            if let Some(fault) = fault.filter(|fault| uncaught.remove(&fault.rule)) {
+                println!("seed {seed} breaks {}", fault.story.lines().last().unwrap());
+            }
+        }
+        if uncaught.is_empty() {
+            return;
+        }
+    }
+    panic!("no story broke {uncaught:?}");
+}

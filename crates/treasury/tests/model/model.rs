@@ -1,0 +1,318 @@
+//! What docs/treasury.md says that each call does. It shares no logic with the contracts.
+//!
+//! A call is judged on the model as it is when the call begins, and gives the model that follows.
+//! Only its own contract's part of that is kept, and only when the call ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use marrowgate_treasury::{Member, Officers, Order, Part, PaymentKind};
+use marrowgate_types::{Address, Amount};
+
+use crate::register::{Person, Register};
+use crate::terms::{Act, Request, Rule, Seen, Verdict};
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Approvals {
+    cancels: u64,
+    all: Vec<(Act, Seen, BTreeSet<Address>)>,
+}
+
+type Rows = BTreeMap<Person, (Member, Amount)>;
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Fund {
+    approvals: Approvals,
+    pub(crate) paid: BTreeMap<String, Order>,
+    /// Each dividend's id and rows, oldest first.
+    pub(crate) dividends: Vec<(String, Rows)>,
+    pub(crate) credits: BTreeMap<Address, Amount>,
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Ballots {
+    approvals: Approvals,
+    pub(crate) opened: BTreeMap<String, Ballot>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Ballot {
+    pub(crate) roll: BTreeMap<Person, u64>,
+    pub(crate) votes: BTreeMap<Person, Vote>,
+    closes_ms: Option<u64>,
+    is_closed: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Vote {
+    key: Address,
+    cast_ms: u64,
+    pub(crate) choice: u8,
+}
+
+impl Ballot {
+    fn is_open_at(&self, ms: u64) -> bool {
+        !self.is_closed && self.closes_ms.is_none_or(|closes_ms| ms <= closes_ms)
+    }
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Model {
+    pub(crate) register: Register,
+    pub(crate) officers: Officers,
+    pub(crate) is_half_loaded: bool,
+    term: u64,
+    revision: u64,
+    approvals: Approvals,
+    pub(crate) fund: Fund,
+    pub(crate) ballots: Ballots,
+}
+
+/// A call's sender and times.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Moment {
+    pub(crate) sender: Address,
+    pub(crate) held_ms: u64,
+    pub(crate) now_ms: u64,
+}
+
+type Judged = Result<(Verdict, Rule), Rule>;
+
+fn require(holds: bool, rule: Rule) -> Result<(), Rule> {
+    holds.then_some(()).ok_or(rule)
+}
+
+impl Model {
+    pub(crate) fn new(officer: Address, sheet: &[Member]) -> Self {
+        let mut register = Register::default();
+        register.import(sheet);
+        Self {
+            register,
+            officers: Officers::sole(officer),
+            is_half_loaded: false,
+            term: 0,
+            revision: 0,
+            approvals: Approvals::default(),
+            fund: Fund::default(),
+            ballots: Ballots::default(),
+        }
+    }
+
+    pub(crate) fn seen(&mut self, part: Part) -> Seen {
+        Seen { term: self.term, revision: self.revision, cancels: self.approvals(part).cancels }
+    }
+
+    /// What the call comes to, by which rule, and the model after it.
+    pub(crate) fn judge(&self, request: &Request, at: Moment) -> (Verdict, Rule, Self) {
+        let mut next = self.clone();
+        match next.run(request, at) {
+            Ok((verdict, rule)) => (verdict, rule, next),
+            Err(rule) => (Verdict::Nothing, rule, self.clone()),
+        }
+    }
+
+    pub(crate) fn land(&mut self, part: Part, next: Self) {
+        match part {
+            Part::Fund => self.fund = next.fund,
+            Part::Ballots => self.ballots = next.ballots,
+            Part::Register => {
+                *self = Self { fund: self.fund.clone(), ballots: self.ballots.clone(), ..next };
+            }
+        }
+    }
+
+    /// Each act that has approvals, and what they saw.
+    pub(crate) fn recorded(&self) -> impl Iterator<Item = (Act, Seen)> {
+        let parts = [&self.approvals, &self.fund.approvals, &self.ballots.approvals];
+        let all = parts.into_iter().flat_map(|approvals| &approvals.all);
+        all.filter(|(.., approvers)| !approvers.is_empty())
+            .map(|(act, seen, _)| (act.clone(), *seen))
+    }
+
+    pub(crate) fn count_cancel(&mut self, part: Part) {
+        self.approvals(part).cancels += 1;
+    }
+
+    pub(crate) fn finish_import(&mut self, sheet: &[Member]) {
+        self.register.import(sheet);
+        (self.is_half_loaded, self.revision) = (false, self.revision + 1);
+    }
+
+    fn approvals(&mut self, part: Part) -> &mut Approvals {
+        match part {
+            Part::Fund => &mut self.fund.approvals,
+            Part::Ballots => &mut self.ballots.approvals,
+            Part::Register => &mut self.approvals,
+        }
+    }
+
+    fn run(&mut self, request: &Request, at: Moment) -> Judged {
+        let is_officer = require(self.officers.addresses.contains(&at.sender), Rule::OnlyOfficers);
+        match request {
+            Request::Approve { act, seen, joins } => {
+                is_officer.and_then(|()| self.approve(act, *seen, *joins, at))
+            }
+            Request::Revoke(act) => {
+                // What it does shows in the next approval.
+                self.approvers(act).0.remove(&at.sender);
+                Ok((Verdict::Nothing, Rule::NeedsProposal))
+            }
+            Request::Vote { ballot, choice, cast_ms, owner } => self.vote(
+                ballot,
+                Vote { key: at.sender, cast_ms: *cast_ms, choice: *choice },
+                *owner,
+                at,
+            ),
+            Request::Tally(id) => {
+                is_officer?;
+                let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
+                require(!ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
+                ballot.is_closed = true;
+                let mut shares = vec![0; 2];
+                for (person, &Vote { choice, .. }) in &ballot.votes {
+                    shares[usize::from(choice)] += u128::from(ballot.roll[person]);
+                }
+                Ok((Verdict::Tallied(shares), Rule::TallyIsExact))
+            }
+        }
+    }
+
+    pub(crate) fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
+        require(then.term == now.term, Rule::LapsesWithOfficers)?;
+        require(then.revision == now.revision || !act.uses_members(), Rule::LapsesWithRegister)?;
+        require(then.cancels == now.cancels, Rule::LapsesWithCancel)
+    }
+
+    /// Those whose approvals of `act` still hold, and the rule by which any others have lapsed.
+    fn approvers(&mut self, act: &Act) -> (&mut BTreeSet<Address>, Option<Rule>) {
+        let now = self.seen(act.part());
+        let all = &mut self.approvals(act.part()).all;
+        let known = all.iter().position(|(known, ..)| known == act).unwrap_or_else(|| {
+            all.push((act.clone(), now, BTreeSet::new()));
+            all.len() - 1
+        });
+        let (_, then, approvers) = &mut all[known];
+        let lapse = Self::still_holds(act, std::mem::replace(then, now), now).err();
+        let lapse = lapse.filter(|_| !std::mem::take(approvers).is_empty());
+        (approvers, lapse)
+    }
+
+    fn approve(&mut self, act: &Act, seen: Seen, joins: bool, at: Moment) -> Judged {
+        self.may_propose(act, at)?;
+        Self::still_holds(act, seen, self.seen(act.part()))?;
+        let threshold = usize::from(self.officers.threshold);
+        let (approvers, lapse) = self.approvers(act);
+        let rule = |otherwise| match lapse {
+            Some(Rule::LapsesWithCancel) => Rule::LapsesWithCancel,
+            Some(_) => Rule::OldApprovalsLapsed,
+            None => otherwise,
+        };
+        require(!joins || !approvers.is_empty(), rule(Rule::NeedsProposal))?;
+        approvers.insert(at.sender);
+        if approvers.len() < threshold {
+            return Ok((Verdict::Pending(approvers.len()), rule(Rule::EnoughApprovals)));
+        }
+        approvers.clear();
+        self.take(act)?;
+        Ok((Verdict::Done, Rule::EnoughApprovals))
+    }
+
+    /// What stops even a first approval.
+    fn may_propose(&self, act: &Act, at: Moment) -> Result<(), Rule> {
+        let is_new = |id: &str, used: Vec<&String>| {
+            require(used.iter().all(|used| *used != id), Rule::IdUsedOnce)?;
+            let is_like = |used: &&String| used.eq_ignore_ascii_case(id);
+            require(id.trim() == id && !used.iter().any(is_like), Rule::LookAlikeId)
+        };
+        match act {
+            Act::Pay(Order { id, kind, .. }) => {
+                is_new(id, self.fund.paid.keys().collect())?;
+                if let PaymentKind::Withdrawal { to } = kind {
+                    return require(
+                        !self.register.retired.contains_key(to),
+                        Rule::RetiredIsNotPaid,
+                    );
+                }
+                require(!self.is_half_loaded, Rule::HalfLoaded)
+            }
+            Act::Open { id, closes_ms } => {
+                is_new(id, self.ballots.opened.keys().collect())?;
+                require(closes_ms.is_none_or(|ms| ms > at.now_ms), Rule::BallotsTime)
+            }
+            Act::Close { id } => {
+                let ballot = self.ballots.opened.get(id).ok_or(Rule::BallotsTime)?;
+                require(!ballot.is_closed && ballot.closes_ms.is_none(), Rule::BallotsTime)
+            }
+            Act::Import { revision, .. } => {
+                require(*revision == self.revision, Rule::LapsesWithRegister)
+            }
+            Act::Move { .. } | Act::SetOfficers(_) => Ok(()),
+        }
+    }
+
+    fn take(&mut self, act: &Act) -> Result<(), Rule> {
+        match act {
+            Act::Pay(order) => self.pay(order),
+            Act::Open { id, closes_ms } => {
+                require(!self.is_half_loaded, Rule::HalfLoaded)?;
+                let roll =
+                    self.register.members.iter().map(|(&who, row)| (who, row.shares)).collect();
+                let ballot = Ballot {
+                    roll,
+                    votes: BTreeMap::new(),
+                    closes_ms: *closes_ms,
+                    is_closed: false,
+                };
+                self.ballots.opened.insert(id.clone(), ballot);
+            }
+            Act::Close { id } => self.ballots.opened.get_mut(id).unwrap().is_closed = true,
+            Act::Move { id, to, back_from } => {
+                require(!self.is_half_loaded, Rule::HalfLoaded)?;
+                let present =
+                    self.register.with_id(id).map(|it| self.register.members[&it].address);
+                require(
+                    back_from.is_none_or(|from| Some(from) == present),
+                    Rule::LapsesWithRegister,
+                )?;
+                require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
+                self.revision += 1;
+            }
+            Act::Import { .. } => (self.is_half_loaded, self.revision) = (true, self.revision + 1),
+            Act::SetOfficers(officers) => {
+                (self.officers, self.term) = (officers.clone(), self.term + 1)
+            }
+        }
+        Ok(())
+    }
+
+    fn pay(&mut self, order: &Order) {
+        let members = &self.register.members;
+        let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
+        let part = |row: &Member| Amount(order.amount.0 * u128::from(row.shares) / total);
+        let credits: Vec<_> = match order.kind {
+            PaymentKind::Withdrawal { to } => vec![(to, order.amount)],
+            PaymentKind::Grant => members.values().map(|row| (row.address, order.amount)).collect(),
+            PaymentKind::Dividend => {
+                let rows = members.iter().map(|(&who, row)| (who, (row.clone(), part(row))));
+                self.fund.dividends.push((order.id.clone(), rows.collect()));
+                members.values().map(|row| (row.address, part(row))).collect()
+            }
+        };
+        for (to, amount) in credits {
+            *self.fund.credits.entry(to).or_default() += amount;
+        }
+        self.fund.paid.insert(order.id.clone(), order.clone());
+    }
+
+    fn vote(&mut self, id: &str, vote: Vote, owner: Option<Person>, at: Moment) -> Judged {
+        let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
+        require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
+        let is_retired = self.register.retired.contains_key(&vote.key);
+        let refusal = if is_retired { Rule::RetiredCannotVote } else { Rule::OnlyRollVotes };
+        let mut voters = owner.into_iter().chain(self.register.voters(vote.key));
+        let voter = voters.find(|it| ballot.roll.contains_key(it)).ok_or(refusal)?;
+        let is_later = |last: &Vote| last.key != vote.key || last.cast_ms <= vote.cast_ms;
+        require(ballot.votes.get(&voter).is_none_or(is_later), Rule::LatestVoteStands)?;
+        ballot.votes.insert(voter, vote);
+        Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))
+    }
+}

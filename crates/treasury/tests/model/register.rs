@@ -1,0 +1,116 @@
+//! The model's members, after "Members" and "The sheet" in docs/treasury.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use marrowgate_treasury::{Member, Replaced};
+use marrowgate_types::Address;
+
+/// Who someone is, whatever their id and address become.
+pub(crate) type Person = usize;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Retired {
+    ByMove,
+    ByImport,
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Register {
+    pub(crate) members: BTreeMap<Person, Member>,
+    /// Those who have left, as they were then.
+    pub(crate) leavers: BTreeMap<Person, Member>,
+    /// Who has each address, or last had it.
+    holders: BTreeMap<Address, Person>,
+    /// Who last gave up each address.
+    givers: BTreeMap<Address, Person>,
+    pub(crate) retired: BTreeMap<Address, Retired>,
+    people: usize,
+    /// Every id that each has had.
+    ids: BTreeSet<(Person, String)>,
+}
+
+impl Register {
+    pub(crate) fn with_id(&self, id: &str) -> Option<Person> {
+        self.members.iter().find(|(_, member)| member.id == id).map(|(&person, _)| person)
+    }
+
+    /// Whether each person has had one id, which nobody else has had.
+    pub(crate) fn ids_name_people(&self) -> bool {
+        let ids: BTreeSet<_> = self.ids.iter().map(|(_, id)| id).collect();
+        ids.len() == self.people && self.ids.len() == self.people
+    }
+
+    /// The member who has this key, or who left the register with it.
+    pub(crate) fn owner_of(&self, key: Address) -> Option<Person> {
+        let person = *self.holders.get(&key)?;
+        let row = self.members.get(&person).or_else(|| self.leavers.get(&person))?;
+        (row.address == key).then_some(person)
+    }
+
+    /// For whom a key may vote: its owner first, and then whoever left the register with it.
+    pub(crate) fn voters(&self, key: Address) -> impl Iterator<Item = Person> + use<> {
+        let left_with_it =
+            |person: &Person| self.leavers.get(person).is_some_and(|it| it.address == key);
+        self.owner_of(key).into_iter().chain(self.givers.get(&key).copied().filter(left_with_it))
+    }
+
+    /// Whether the move was made. Only a move that says so goes back to a retired address.
+    pub(crate) fn relocate(&mut self, id: &str, to: Address, goes_back: bool) -> bool {
+        let Some(person) = self.with_id(id) else { return false };
+        let from = self.members[&person].address;
+        let is_taken = self.members.values().any(|member| member.address == to);
+        let is_barred =
+            self.retired.contains_key(&to) && !(goes_back && self.holders[&to] == person);
+        if from != to && !is_taken && !is_barred {
+            self.retired.remove(&to);
+            self.retired.insert(from, Retired::ByMove);
+            self.givers.insert(from, person);
+            self.seat(person, Member { address: to, ..self.members[&person].clone() });
+        }
+        self.members[&person].address == to
+    }
+
+    pub(crate) fn refuses(&self, sheet: &[Member], replaced: Replaced) -> bool {
+        sheet.iter().any(|row| match self.retired.get(&row.address) {
+            Some(how) => *how == Retired::ByMove || replaced == Replaced::Refuse,
+            None => self.is_lost_key(row) && replaced == Replaced::Refuse,
+        })
+    }
+
+    /// Whether the row moves an id to the address with which that id once left.
+    fn is_lost_key(&self, row: &Member) -> bool {
+        let leaver = self.owner_of(row.address).and_then(|person| self.leavers.get(&person));
+        leaver.is_some_and(|leaver| leaver.id == row.id) && self.with_id(&row.id).is_some()
+    }
+
+    pub(crate) fn import(&mut self, sheet: &[Member]) {
+        let listed: BTreeMap<_, _> = sheet.iter().map(|row| (row.address, &row.id)).collect();
+        let known: BTreeMap<_, _> =
+            self.members.iter().map(|(&person, old)| (old.id.clone(), person)).collect();
+        let staying: BTreeSet<_> = sheet.iter().filter_map(|row| known.get(&row.id)).collect();
+        for (person, old) in std::mem::take(&mut self.members) {
+            if listed.get(&old.address) != Some(&&old.id) {
+                self.givers.insert(old.address, person);
+            }
+            if !staying.contains(&person) {
+                self.leavers.insert(person, old);
+            } else if !listed.contains_key(&old.address) {
+                self.retired.insert(old.address, Retired::ByImport);
+            }
+        }
+        for row in sheet {
+            let returning = self.owner_of(row.address).filter(|it| self.leavers.contains_key(it));
+            let person = known.get(&row.id).copied().or(returning).unwrap_or(self.people);
+            self.people = self.people.max(person + 1);
+            self.retired.remove(&row.address);
+            self.seat(person, row.clone());
+        }
+    }
+
+    fn seat(&mut self, person: Person, row: Member) {
+        self.leavers.remove(&person);
+        self.ids.insert((person, row.id.clone()));
+        self.holders.insert(row.address, person);
+        self.members.insert(person, row);
+    }
+}

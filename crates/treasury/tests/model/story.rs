@@ -1,0 +1,365 @@
+//! Makes up what officers and members do, one block at a time.
+//!
+//! Each story leaves out some kinds of step, so that the rest meet each other often.
+
+use marrowgate_treasury::{
+    Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced, on,
+};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, encode};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::chain::yes_or_no;
+use crate::model::Moment;
+use crate::terms::{Act, Request, Rule, Verdict};
+use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
+
+/// More than any call here takes.
+const ROOM: u64 = 2 * BYSTANDERS as u64;
+const IDS: u8 = 7;
+
+type Step = fn(&mut Story) -> Checked;
+
+/// Each kind of step, and how often it is taken.
+const STEPS: [(Step, usize); 13] = [
+    (Story::import, 4),
+    (Story::relocate, 3),
+    (Story::pay, 4),
+    (Story::open_ballot, 2),
+    (Story::vote, 7),
+    (Story::end_ballot, 3),
+    (Story::vote_behind_a_tally, 1),
+    (Story::approve_again, 6),
+    (Story::revoke, 1),
+    (Story::set_officers, 1),
+    (Story::cancel, 2),
+    (Story::deliver, 2),
+    (Story::wait, 1),
+];
+
+#[derive(Clone)]
+pub(crate) struct Story {
+    pub(crate) world: World,
+    rng: ChaCha8Rng,
+    steps: Vec<Step>,
+    /// Everything that an officer has asked for, with its call of `propose`.
+    acts: Vec<(Act, Call)>,
+    imports: Vec<(Act, ImportPlan, Vec<Member>)>,
+    /// Calls that were signed, and have not reached a node yet.
+    in_the_post: Vec<(Address, Call, Request)>,
+}
+
+impl Story {
+    pub(crate) fn new(world: World, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let kept = STEPS.into_iter().filter(|_| rng.random_bool(0.7));
+        let mut steps: Vec<_> = kept.flat_map(|(step, times)| vec![step; times]).collect();
+        steps.push(Self::wait);
+        Self { world, rng, steps, acts: Vec::new(), imports: Vec::new(), in_the_post: Vec::new() }
+    }
+
+    pub(crate) fn step(&mut self) -> Checked {
+        let step = *self.steps.choose(&mut self.rng).unwrap();
+        step(self)
+    }
+
+    pub(crate) fn upgrade(&mut self) {
+        self.world.log.push("the chain is upgraded".into());
+        self.world.chain.sandbox.upgrade();
+        self.world.contracts = Contracts::Current;
+    }
+
+    fn is_current(&self) -> bool {
+        self.world.contracts == Contracts::Current
+    }
+
+    fn chance(&mut self, of: f64) -> bool {
+        self.rng.random_bool(of)
+    }
+
+    fn key(&mut self) -> Address {
+        key(self.rng.random_range(0..KEYS))
+    }
+
+    fn officer(&mut self) -> Address {
+        let pool =
+            if self.chance(0.95) { &self.world.model.officers.addresses } else { &STAFF[..] };
+        *pool.choose(&mut self.rng).unwrap()
+    }
+
+    /// Few enough that they repeat, and now and then one that only looks the same.
+    fn name(&mut self, letter: char, count: u8) -> String {
+        let name = format!("{letter}{}", self.rng.random_range(0..count));
+        match self.rng.random_range(0..40) {
+            0 => name + " ",
+            1 => name.to_uppercase(),
+            _ => name,
+        }
+    }
+
+    fn ballot(&mut self) -> String {
+        let opened = self.world.model.ballots.opened.keys().filter(|id| !id.starts_with('t'));
+        opened.choose(&mut self.rng).cloned().unwrap_or("b0".into())
+    }
+
+    /// The rows of the members who are not bystanders.
+    fn rows(&self) -> Vec<Member> {
+        self.world.model.register.members.values().skip(BYSTANDERS).cloned().collect()
+    }
+
+    /// Some officers approve in turn: often enough of them, and often not.
+    fn propose(&mut self, act: Act, call: Call) -> Checked {
+        self.acts.push((act.clone(), call.clone()));
+        let mut officers = self.world.model.officers.addresses.clone();
+        officers.shuffle(&mut self.rng);
+        let count = if self.chance(0.6) { self.world.model.officers.threshold.into() } else { 1 };
+        let spare = usize::from(self.chance(0.25));
+        officers.into_iter().take(count + spare).try_for_each(|it| self.approve(it, &act, &call))
+    }
+
+    fn approve_again(&mut self) -> Checked {
+        let recent = &self.acts[self.acts.len().saturating_sub(6)..];
+        let Some((act, call)) = recent.choose(&mut self.rng).cloned() else { return Ok(()) };
+        let officer = self.officer();
+        self.approve(officer, &act, &call)
+    }
+
+    fn approve(&mut self, officer: Address, act: &Act, propose: &Call) -> Checked {
+        let (treasury, part) = (self.world.chain.treasury, act.part());
+        let proposal = self.world.proposal_of(act).filter(|_| self.chance(0.5));
+        let mut call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
+        let seen = self.world.model.seen(part);
+        let request = Request::Approve { act: act.clone(), seen, joins: proposal.is_some() };
+        if self.is_current() && self.chance(0.7) {
+            let basis = self.world.chain.view(call.contract, "basis", ());
+            call = on(call, basis);
+            if proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.15) {
+                self.in_the_post.push((officer, call, request));
+                return Ok(());
+            }
+        }
+        let now_ms = self.world.next_ms();
+        let at = Moment { sender: officer, held_ms: now_ms, now_ms };
+        let is_last = self.world.model.judge(&request, at).0 == Verdict::Done;
+        self.world.send(officer, call, request);
+        match self.imports.iter().rfind(|(known, ..)| known == act && is_last).cloned() {
+            Some((_, plan, sheet)) => self.load(officer, &plan, &sheet),
+            None => self.world.block(),
+        }
+    }
+
+    fn deliver(&mut self) -> Checked {
+        self.in_the_post.shuffle(&mut self.rng);
+        let Some((sender, call, mut request)) = self.in_the_post.pop() else { return Ok(()) };
+        if let Request::Vote { owner, .. } = &mut request {
+            *owner = self.world.model.register.owner_of(sender);
+        }
+        self.world.send(sender, call, request);
+        self.world.block()
+    }
+
+    fn revoke(&mut self) -> Checked {
+        let Some((act, _)) = self.acts.last().cloned() else { return Ok(()) };
+        let Some(id) = self.world.proposal_of(&act) else { return Ok(()) };
+        let (officer, call) = (self.officer(), self.world.chain.treasury.revoke(act.part(), id));
+        self.world.send(officer, call, Request::Revoke(act));
+        self.world.block()
+    }
+
+    pub(crate) fn set_officers(&mut self) -> Checked {
+        let count = self.rng.random_range(1..=STAFF.len());
+        let addresses: Vec<_> = STAFF.sample(&mut self.rng, count).copied().collect();
+        let officers =
+            Officers { addresses, threshold: self.rng.random_range(1..=count.min(3)) as u8 };
+        let call = self.world.chain.treasury.set_officers(&officers);
+        self.propose(Act::SetOfficers(officers), call)
+    }
+
+    fn pay(&mut self) -> Checked {
+        let to = self.key();
+        let kinds = [
+            PaymentKind::Dividend,
+            PaymentKind::Dividend,
+            PaymentKind::Grant,
+            PaymentKind::Withdrawal { to },
+        ];
+        let (id, kind) = (self.name('p', 12), *kinds.choose(&mut self.rng).unwrap());
+        let order = Order { id, kind, amount: Amount(self.rng.random_range(1..3) * 1_000_003) };
+        let call = self.world.chain.treasury.pay(&order, ROOM);
+        self.propose(Act::Pay(order), call)
+    }
+
+    fn relocate(&mut self) -> Checked {
+        let (rows, to) = (self.rows(), self.key());
+        let others = rows.into_iter().filter(|row| row.address != to);
+        let Some(Member { id, address: from, .. }) = others.choose(&mut self.rng) else {
+            return Ok(());
+        };
+        let goes_back = self.world.model.register.retired.contains_key(&to) && self.chance(0.8);
+        let change = match id.clone() {
+            id if goes_back => Change::MoveBack { id, from, address: to },
+            id => Change::Move { id, address: to },
+        };
+        let call = self.world.chain.treasury.amend(&[change]);
+        self.propose(Act::Move { id, to, back_from: goes_back.then_some(from) }, call)
+    }
+
+    fn import(&mut self) -> Checked {
+        let mut rows = self.rows();
+        for _ in 0..self.rng.random_range(1..4) {
+            self.edit(&mut rows);
+        }
+        let replaced = if self.chance(0.25) { Replaced::Restore } else { Replaced::Refuse };
+        let register = &self.world.model.register;
+        let bystanders = register.members.values().take(BYSTANDERS).cloned();
+        let sheet: Vec<_> = bystanders.chain(rows.clone()).collect();
+        let plan = ImportPlan::between(&self.world.chain.register(), &sheet, replaced);
+        self.world.log.push(format!("a sheet with {replaced:?} has {rows:?}"));
+        let refusal = plan.as_ref().err().map(ToString::to_string);
+        if refusal.is_some() != register.refuses(&rows, replaced) {
+            return Err(self
+                .world
+                .fault(Rule::AddressIsFree, format_args!("the plan: {refusal:?}")));
+        }
+        let Some(plan) = plan.ok().filter(|plan| !plan.review().rows.is_empty()) else {
+            return Ok(());
+        };
+        // The first release cannot load a corrected id as it is planned today.
+        let leaves = |change: &Change| matches!(change, Change::Leave { .. });
+        if !self.is_current() && plan.removals().any(|chunk| chunk.changes.iter().any(leaves)) {
+            return Ok(());
+        }
+        let revision = self.world.model.seen(Part::Register).revision;
+        let act = Act::Import { plan: Hash::of(&encode(&plan.action())), revision };
+        let call = self.world.chain.treasury.begin_import(&plan);
+        self.imports.push((act.clone(), plan, sheet));
+        self.propose(act, call)
+    }
+
+    fn edit(&mut self, rows: &mut Vec<Member>) {
+        let (id, address) = (format!("m{}", self.rng.random_range(0..IDS)), self.key());
+        let is_new_id = rows.iter().all(|row| row.id != id);
+        let is_free = rows.iter().all(|row| row.address != address);
+        let shares = self.rng.random_range(0..1_000);
+        let [one, other] = [0; 2].map(|_| self.rng.random_range(0..rows.len().max(1)));
+        match self.rng.random_range(0..8) {
+            0..=2 if is_new_id && is_free => rows.push(Member { id, address, shares }),
+            _ if rows.is_empty() => {}
+            3 => _ = rows.remove(one),
+            4 if is_free => rows[one].address = address,
+            5 if is_new_id => rows[one].id = id,
+            6 => {
+                (rows[one].address, rows[other].address) = (rows[other].address, rows[one].address)
+            }
+            _ => rows[one].shares = shares,
+        }
+    }
+
+    /// Loads in the block of the last approval, or with the register half loaded for a while.
+    fn load(&mut self, officer: Address, plan: &ImportPlan, sheet: &[Member]) -> Checked {
+        let mut chunks: Vec<_> = self.world.chain.treasury.chunks(plan).collect();
+        let is_vote = |request: &Request| matches!(request, Request::Vote { .. });
+        // The docs leave open whom a key stands for while its row is on its way.
+        let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
+        if no_vote_waits && self.chance(0.3) {
+            let last = chunks.split_off(chunks.len() - 1);
+            for chunk in std::mem::replace(&mut chunks, last) {
+                self.world.chain.send(officer, chunk);
+            }
+            self.world.block()?;
+            self.pay()?;
+        }
+        for chunk in chunks {
+            self.world.chain.send(officer, chunk);
+        }
+        self.world.block()?;
+        self.world.log.push(format!("loaded {:?}", &sheet[BYSTANDERS..]));
+        self.world.model.finish_import(sheet);
+        Ok(())
+    }
+
+    fn open_ballot(&mut self) -> Checked {
+        let (id, slots) = (self.name('b', 5), self.rng.random_range(2..25));
+        let closes_ms =
+            self.chance(0.5).then(|| self.world.next_ms() + slots * SLOT_MS + SLOT_MS / 2);
+        let call = self.world.chain.treasury.open_ballot(&id, &yes_or_no(closes_ms));
+        self.propose(Act::Open { id, closes_ms }, call)
+    }
+
+    fn vote(&mut self) -> Checked {
+        let member = self.rows().choose(&mut self.rng).map(|row| row.address);
+        let retired = self.world.model.register.retired.keys().copied().choose(&mut self.rng);
+        let any = self.key();
+        let sender = [member, member, retired, None].choose(&mut self.rng).unwrap().unwrap_or(any);
+        let (ballot, choice, cast_ms) =
+            (self.ballot(), self.rng.random_range(0..2), self.world.next_ms());
+        let (treasury, is_dated) =
+            (self.world.chain.treasury, self.is_current() && self.chance(0.7));
+        let call = if is_dated {
+            treasury.cast(&ballot, choice, cast_ms)
+        } else {
+            treasury.vote(&ballot, choice)
+        };
+        let owner = self.world.model.register.owner_of(sender);
+        let request = Request::Vote { ballot, choice, cast_ms, owner };
+        if is_dated && self.chance(0.2) {
+            self.in_the_post.push((sender, call, request));
+        } else {
+            self.world.send(sender, call, request);
+        }
+        self.world.block()
+    }
+
+    fn end_ballot(&mut self) -> Checked {
+        let (id, treasury, officer) = (self.ballot(), self.world.chain.treasury, self.officer());
+        if self.chance(0.4) {
+            return self.propose(Act::Close { id: id.clone() }, treasury.close_ballot(&id));
+        }
+        self.world.send(officer, treasury.tally(&id, ROOM), Request::Tally(id));
+        self.world.block()
+    }
+
+    /// The vote waits, and meanwhile someone is moved. Chance alone seldom lines this up.
+    fn vote_behind_a_tally(&mut self) -> Checked {
+        let (id, treasury) = (format!("t{}", self.acts.len()), self.world.chain.treasury);
+        let open = treasury.open_ballot(&id, &yes_or_no(None));
+        self.propose(Act::Open { id: id.clone(), closes_ms: None }, open)?;
+        self.propose(Act::Close { id: id.clone() }, treasury.close_ballot(&id))?;
+        let officer = self.officer();
+        self.world.send(officer, treasury.tally(&id, ROOM), Request::Tally(id));
+        self.world.block().and_then(|()| self.vote()).and_then(|()| self.relocate())
+    }
+
+    /// A sender cancels a call, or the board stops one, or someone who is not on it tries to.
+    fn cancel(&mut self) -> Checked {
+        let part = *[Part::Fund, Part::Fund, Part::Ballots].choose(&mut self.rng).unwrap();
+        let running = self.world.running(part).filter(|_| self.chance(0.8));
+        let any = self.world.open.keys().choose(&mut self.rng).copied();
+        let Some(id) = running.or(any) else { return Ok(()) };
+        let receipt = self.world.chain.sandbox.receipt(id).unwrap().clone();
+        let Officers { addresses, threshold } = self.world.model.officers.clone();
+        let contract = self.world.chain.treasury.address_of(part);
+        let stop = Action::Stop { contract, computation: id };
+        let (senders, action, ends) = match self.rng.random_range(0..4) {
+            0 if running.is_some() && self.is_current() => {
+                (addresses[..threshold.into()].to_vec(), stop, true)
+            }
+            1 if running.is_some() && self.is_current() => {
+                (STAFF.into_iter().filter(|it| !addresses.contains(it)).collect(), stop, false)
+            }
+            _ => (vec![receipt.sender], Action::Cancel { nonce: receipt.nonce }, true),
+        };
+        self.world.log.push(format!("{senders:?} send {action:?}"));
+        for sender in senders {
+            self.world.chain.sandbox.send(sender, action.clone());
+        }
+        self.world.open.get_mut(&id).unwrap().may_be_ended = ends;
+        self.world.block()?;
+        self.world.expect(Rule::BoardCanStop, ends && self.world.open.contains_key(&id), false)
+    }
+
+    fn wait(&mut self) -> Checked {
+        (0..self.rng.random_range(1..12)).try_for_each(|_| self.world.block())
+    }
+}

@@ -1,0 +1,122 @@
+//! The words in which calls are put to the model, and in which it answers.
+
+use marrowgate_treasury::{Officers, Order, Part, PaymentKind};
+use marrowgate_types::{Address, Hash};
+
+use crate::register::Person;
+
+/// What officers can approve.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) enum Act {
+    Pay(Order),
+    Open {
+        id: String,
+        closes_ms: Option<u64>,
+    },
+    Close {
+        id: String,
+    },
+    /// With `back_from`, it asks for a retired address.
+    Move {
+        id: String,
+        to: Address,
+        back_from: Option<Address>,
+    },
+    Import {
+        plan: Hash,
+        revision: u64,
+    },
+    SetOfficers(Officers),
+}
+
+impl Act {
+    pub(crate) fn part(&self) -> Part {
+        match self {
+            Self::Pay(_) => Part::Fund,
+            Self::Open { .. } | Self::Close { .. } => Part::Ballots,
+            Self::Move { .. } | Self::Import { .. } | Self::SetOfficers(_) => Part::Register,
+        }
+    }
+
+    pub(crate) fn uses_members(&self) -> bool {
+        match self {
+            Self::Pay(order) => !matches!(order.kind, PaymentKind::Withdrawal { .. }),
+            Self::Open { .. } | Self::Move { .. } | Self::Import { .. } => true,
+            Self::Close { .. } | Self::SetOfficers(_) => false,
+        }
+    }
+}
+
+/// What an officer saw.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Seen {
+    pub(crate) term: u64,
+    pub(crate) revision: u64,
+    pub(crate) cancels: u64,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Request {
+    /// With `joins`, it names a proposal, and cannot begin one.
+    Approve {
+        act: Act,
+        seen: Seen,
+        joins: bool,
+    },
+    Revoke(Act),
+    /// `owner` had the key when a block first held the vote.
+    Vote {
+        ballot: String,
+        choice: u8,
+        cast_ms: u64,
+        owner: Option<Person>,
+    },
+    Tally(String),
+}
+
+impl Request {
+    pub(crate) fn part(&self) -> Part {
+        match self {
+            Self::Approve { act, .. } | Self::Revoke(act) => act.part(),
+            Self::Vote { .. } | Self::Tally(_) => Part::Ballots,
+        }
+    }
+}
+
+/// What a call comes to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Nothing,
+    Pending(usize),
+    Done,
+    Tallied(Vec<u128>),
+}
+
+/// The rule that decides a call, or that a view must follow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rule {
+    OnlyOfficers,
+    EnoughApprovals,
+    LapsesWithOfficers,
+    LapsesWithRegister,
+    LapsesWithCancel,
+    OldApprovalsLapsed,
+    NeedsProposal,
+    HalfLoaded,
+    IdUsedOnce,
+    LookAlikeId,
+    RetiredIsNotPaid,
+    AddressIsFree,
+    BallotsTime,
+    VoteCounts,
+    VoteHeldBeforeMove,
+    RetiredCannotVote,
+    OnlyRollVotes,
+    LatestVoteStands,
+    TallyIsExact,
+    StatementsFollowPeople,
+    VotesFollowPeople,
+    RegisterEqualsSheet,
+    MoneyIsExact,
+    BoardCanStop,
+}
