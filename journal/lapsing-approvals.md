@@ -47,14 +47,15 @@ ballots are also indexed by a folded form of their ids.
 | --- | --- |
 | Unicode's normal forms and confusables | their tables are larger than a whole module, and a call pays a unit for each 4 KB |
 | the client alone | other clients pay twice |
-| a short list of what keyboards and pasting produce, with split accents refused | chosen |
+| a short list of what keyboards and pasting produce, with split accents on Latin letters refused | built first. A review paid eleven pairs twice, among them decomposed Cyrillic, Greek, Hangul and kana, and `Ł` for `ł` |
+| the same, with Unicode's tables for composing and for case | chosen. They add 30 KB, which is 8 units a call |
 
 `O` and `0`, or `l` and `1`, stay different: folding them would refuse honest sequences of ids. My first
 folding searched a string of twins for each letter, and the largest ballot ran out of its 2,000 units. A
 `match` helped, and opening a ballot now prepays 4,000.
 
 A released fund has ids that are in no index. The next order enters them. One in the old form has prepaid
-for none, so it enters only 40; the commands read how many there are, and prepay for all.
+for none, so it enters only 16; the commands read how many there are, and prepay for all.
 
 ## Too few units
 
@@ -67,4 +68,12 @@ was lost before.
 
 The register knows neither the fund's address nor the ballots', and a released one cannot be told without
 approvals. So the proposal names the recipient, the register pays its own balance and records the name,
-and any officer then has the ballots pay to it. That is one proposal for both contracts.
+and any officer then has the ballots pay to it. That is one proposal for both contracts. At first it named
+no amounts and was never used up, so a review had one officer send a later million after an approved five.
+
+## What the first release did not record
+
+I first let whatever was pending or waiting at the upgrade stand until the next change. A review showed both
+of the original faults surviving that way. Lapsing everything would break a chain that is stopped in the
+middle of its work. So each is judged by the evidence that there is, and lapses when in doubt: a waiting
+dividend by the snapshot that the dividend ahead of it kept, and a move by its member's departures.

@@ -19,7 +19,7 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::approvals::Approvals;
 use treasury_core::labels::{self, UNPAID_BACKLOG};
-use treasury_core::layout::{RECOVER_TO, Register};
+use treasury_core::layout::{RECOVERY, Register};
 
 use crate::votes::Roll;
 
@@ -40,6 +40,8 @@ const BALLOT_COUNT: Value<u32> = Value::new(b'n');
 const POLLS: Map<String, Poll> = Map::new(b'i');
 /// The deadlines that halts had moved when their ballots were tallied. The ledger forgets old halts.
 const MOVED_DEADLINES: Map<u32, u64> = Map::new(b't');
+/// The number of the last recovery that was paid.
+const RECOVERED: Value<u64> = Value::new(b'x');
 
 /// The little that a vote needs to know of a ballot.
 #[data]
@@ -150,9 +152,12 @@ mod methods {
     /// Pays out money that was sent here, to where the officers have agreed in the register.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn recover() -> Amount {
-        let to = RECOVER_TO.at(REGISTER.0).get().or_fail("the officers have approved no recovery");
-        transfer(&to, context().balance);
-        context().balance
+        let unpaid = RECOVERY.at(REGISTER.0).get().filter(|it| RECOVERED.get() != Some(it.1));
+        let (recovery, number) =
+            unpaid.or_fail("the officers have approved no recovery that is unpaid");
+        RECOVERED.set(&number);
+        transfer(&recovery.to, recovery.from_ballots);
+        recovery.from_ballots
     }
 
     #[view]

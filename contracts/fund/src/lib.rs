@@ -10,7 +10,7 @@ use marrowgate_treasury_types::{
     Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
     ProposalId, Row, StatementLine, Who, share_of,
 };
-use treasury_core::approvals::Approvals;
+use treasury_core::approvals::{Approvals, Lapse};
 use treasury_core::labels::{self, UNPAID_BACKLOG};
 use treasury_core::layout::Register;
 
@@ -84,6 +84,9 @@ mod methods {
                 None
             }
         };
+        if basis.is_none() && revision.is_some_and(may_have_changed_unrecorded) {
+            Lapse::Members.fail();
+        }
         APPROVALS.decide(FundAction { order, revision }, basis, |action| {
             let paid = Paid(pay(action.order));
             emit(&paid);
@@ -156,6 +159,19 @@ const NO_SUCH_DIVIDEND: &str = "no dividend with this id has been paid";
 
 fn officers_only() {
     REGISTER.require_officer();
+}
+
+/// Whether the first release's code may have brought the register to `revision` while this call
+/// waited. It recorded no times, but the dividend that the call waited behind kept the register.
+fn may_have_changed_unrecorded(revision: u64) -> bool {
+    let context = context();
+    if context.held_ms == context.time_ms || REGISTER.counts().changed_ms > 0 {
+        return false;
+    }
+    let newest_first = (0..DIVIDEND_COUNT.get().unwrap_or(0)).rev();
+    let mut dividends = newest_first.filter_map(|number| PAYMENTS.get(&DIVIDENDS.get(&number)?));
+    let ahead = dividends.find(|dividend| dividend.time_ms <= context.held_ms);
+    ahead.is_some_and(|dividend| paid_from(&dividend).summary().revision != revision)
 }
 
 fn check_payee(to: &Address) {

@@ -13,11 +13,11 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Basis, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk, MAX_AMENDMENTS,
     MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Proposal, ProposalId,
-    RegisterAction, Summary, Who,
+    Recovery, RegisterAction, Summary, Who,
 };
 use treasury_core::Added;
 use treasury_core::approvals::Approvals;
-use treasury_core::layout::{Departure, FORMER, RECOVER_TO, Register, TERM, Term};
+use treasury_core::layout::{Departure, FORMER, RECOVERY, Register, TERM, Term};
 
 use crate::members::Edit;
 
@@ -193,7 +193,7 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
             require!(fits, "an amendment has 1 to {MAX_AMENDMENTS} changes: import a sheet");
         }
         RegisterAction::SetOfficers(officers) => check_officers(officers),
-        RegisterAction::Recover { to } => {
+        RegisterAction::Recover(Recovery { to, .. }) => {
             require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
         }
     }
@@ -216,9 +216,9 @@ fn take(action: RegisterAction) -> Summary {
             TERM.set(&Term { number: REGISTER.term().number + 1, officers, since_ms });
             REGISTER.summary()
         }
-        RegisterAction::Recover { to } => {
-            transfer(&to, context().balance);
-            RECOVER_TO.set(&to);
+        RegisterAction::Recover(recovery) => {
+            transfer(&recovery.to, recovery.from_register);
+            RECOVERY.set(&(recovery, RECOVERY.get().map_or(1, |(_, count)| count + 1)));
             REGISTER.summary()
         }
     }

@@ -99,22 +99,10 @@ impl Edit {
             if self.counts.inherited {
                 return first_number(&id);
             }
-            match last.filter(|last| REGISTER.cause(last) == Cause::Left) {
-                Some(leaver) => {
-                    let number = leaver.number();
-                    if leaver.id != id {
-                        add_aliases(
-                            number,
-                            [Person::departed(&leaver), Person { number, id: id.clone() }],
-                        );
-                    }
-                    number
-                }
-                None => {
-                    self.counts.numbers += 1;
-                    self.counts.numbers
-                }
-            }
+            last.and_then(|last| self.returning(&id, &address, &last)).unwrap_or_else(|| {
+                self.counts.numbers += 1;
+                self.counts.numbers
+            })
         });
         self.summary.members += 1;
         self.summary.total_shares += u128::from(shares);
@@ -133,6 +121,25 @@ impl Edit {
             FORMER.insert(&trace.address, &last);
         }
         Some(trace.number)
+    }
+
+    /// The member who comes back if `id` is added at an address that `last` was the last to leave.
+    fn returning(&self, id: &String, address: &Address, last: &Departure) -> Option<u64> {
+        // Others may have had the address since this id left from it.
+        if let Some(own) =
+            TRACES.get(&key_of(id)).filter(|it| it.address == *address && !it.is_back)
+        {
+            return Some(own.number);
+        }
+        let leaver = (REGISTER.cause(last) == Cause::Left).then(|| Person::departed(last))?;
+        let (number, old_key) = (leaver.number, key_of(&leaver.id));
+        if leaver.id != *id {
+            if let Some(trace) = TRACES.get(&old_key).filter(|it| it.number == number) {
+                TRACES.insert(&old_key, &Trace { is_back: true, ..trace });
+            }
+            add_aliases(number, [leaver, Person { number, id: id.clone() }]);
+        }
+        Some(number)
     }
 
     /// Fails the call unless member `id` may have `address`. Returns who had it last.
@@ -154,7 +161,7 @@ impl Edit {
         let (address, holding) = find(id);
         let (key, number) = (key_of(id), self.vacate(&address, &holding, cause, awaited_in));
         ADDRESSES.remove(&key);
-        TRACES.insert(&key, &Trace { number, address, awaited_in });
+        TRACES.insert(&key, &Trace { number, address, awaited_in, is_back: false });
         self.summary.members -= 1;
         self.summary.total_shares -= u128::from(holding.shares);
     }
@@ -202,7 +209,10 @@ fn mark(address: &Address, cause: Cause) {
         last.cause != Cause::Moved,
         "a move retired this address, and only a move brings it back"
     );
-    FORMER.insert(address, &Departure { cause, ..last });
+    // Without a detail, a restored address would pass for the one that its member left with.
+    let blank = Detail { number: last.number(), time_ms: 0, awaited_in: None };
+    let detail = Added(Some(last.detail.0.unwrap_or(blank)));
+    FORMER.insert(address, &Departure { cause, detail, ..last });
 }
 
 fn find(id: &str) -> (Address, Holding) {

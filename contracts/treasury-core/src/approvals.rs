@@ -11,12 +11,15 @@ use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal, ProposalId,
-    RegisterAction, proposal_id,
+    BallotAction, Basis, Cause, Change, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal,
+    ProposalId, RegisterAction, proposal_id,
 };
 
 use crate::Added;
-use crate::layout::{Register, Term};
+use crate::layout::{FORMER, Register, Term};
+
+/// As many as fit the units that any approval prepays.
+const MOST_DEPARTURES_READ: usize = 150;
 
 /// What officers approve.
 pub trait Action: BorshSerialize + BorshDeserialize {
@@ -29,6 +32,11 @@ pub trait Action: BorshSerialize + BorshDeserialize {
     /// The revision that it names itself.
     fn revision(&self) -> Option<u64> {
         None
+    }
+
+    /// Whether the first release may have made a change that overtook it. It recorded no order.
+    fn may_be_overtaken(&self) -> bool {
+        false
     }
 
     /// Whether it ends with a cancelled computation of its contract.
@@ -64,6 +72,17 @@ impl Action for RegisterAction {
         if let Self::Import { revision, .. } = self { Some(*revision) } else { None }
     }
 
+    /// A move may be, if its member has ever left an address, or if that would take long to tell.
+    fn may_be_overtaken(&self) -> bool {
+        let Self::Amend(changes) = self else { return false };
+        let moves = |member: &String| {
+            changes.iter().any(|it| matches!(it, Change::Move { id, .. } | Change::MoveBack { id, .. } if id == member))
+        };
+        let mut departures = FORMER.heads::<(Cause, String)>().iter();
+        departures.by_ref().take(MOST_DEPARTURES_READ).any(|(_, (_, id))| moves(&id))
+            || departures.next().is_some()
+    }
+
     /// Any one officer can cause a cancel, and must not be able to put off their own removal.
     fn lapses_on_cancel(&self) -> bool {
         matches!(self, Self::Amend(_))
@@ -72,14 +91,18 @@ impl Action for RegisterAction {
 
 /// What has changed under an approval.
 #[derive(Clone, Copy)]
-enum Lapse {
+pub enum Lapse {
+    /// The officers.
     Officers,
+    /// The register.
     Members,
+    /// The count of cancels.
     Cancel,
 }
 
 impl Lapse {
-    fn fail(self) -> ! {
+    /// Ends the call, and says why.
+    pub fn fail(self) -> ! {
         let cause = match self {
             Self::Officers => "the officers have changed",
             Self::Members => "the register has changed",
@@ -125,9 +148,15 @@ impl Present {
         Basis { term, ..self.earlier(register_has_changed, origin().cancels_when_held) }
     }
 
-    /// The first release recorded no basis. Its approvals have the one that it ended with.
-    fn of_recorded(&self, Added(recorded): Added<Basis>) -> Basis {
-        recorded.unwrap_or_else(|| self.earlier(self.changed_ms > 0, 0))
+    /// The same for recorded approvals. The first release recorded no basis, so its approvals have
+    /// the one that it ended with, unless they may have been overtaken before.
+    fn lapse_of_recorded<A: Action>(
+        &self,
+        action: &A,
+        Added(given): Added<Basis>,
+    ) -> Option<Lapse> {
+        let at_upgrade = || self.earlier(self.changed_ms > 0 || action.may_be_overtaken(), 0);
+        self.lapse(action, given.unwrap_or_else(at_upgrade))
     }
 
     fn earlier(&self, register_has_changed: bool, cancels: u64) -> Basis {
@@ -176,7 +205,7 @@ impl<A: Action> Approvals<A> {
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
         let mut approvers = known
-            .filter(|(_, basis)| present.lapse(&action, present.of_recorded(*basis)).is_none())
+            .filter(|(_, basis)| present.lapse_of_recorded(&action, *basis).is_none())
             .map_or(vec![], |(proposal, _)| proposal.approvers);
         if !approvers.contains(&context.caller) {
             approvers.push(context.caller);
@@ -197,7 +226,7 @@ impl<A: Action> Approvals<A> {
     pub fn action(&self, id: ProposalId) -> A {
         let present = Present::of(self.register);
         let (Proposal { action, .. }, basis) = self.recorded(&(present.term.number, id));
-        present.lapse(&action, present.of_recorded(basis)).map_or(action, |lapse| lapse.fail())
+        present.lapse_of_recorded(&action, basis).map_or(action, |lapse| lapse.fail())
     }
 
     /// Takes back the caller's approval. A proposal that nobody approves is removed.
@@ -218,9 +247,7 @@ impl<A: Action> Approvals<A> {
         let present = Present::of(self.register);
         let entries = self.proposals.iter_from(&(present.term.number, after.unwrap_or_default()));
         entries
-            .filter(|(_, (it, basis))| {
-                present.lapse(&it.action, present.of_recorded(*basis)).is_none()
-            })
+            .filter(|(_, (it, basis))| present.lapse_of_recorded(&it.action, *basis).is_none())
             .map(|(_, (proposal, _))| proposal)
             .filter(|proposal| Some(proposal.id) != after)
             .take(MAX_PROPOSALS_PER_PAGE)

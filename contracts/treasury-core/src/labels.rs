@@ -9,7 +9,7 @@ use marrowgate_treasury_types::{check_label, likeness};
 use crate::layout::{IdKey, key_of};
 
 /// As many of the first release's ids as a call can enter that has prepaid for none.
-pub const UNPAID_BACKLOG: usize = 40;
+pub const UNPAID_BACKLOG: usize = 16;
 
 const TAKEN: Map<IdKey, String> = Map::new(b'k');
 /// The first id that is not entered yet, or none once all are. It is unset before the first check.

@@ -6,7 +6,7 @@
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Summary, Who};
+use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Recovery, Summary, Who};
 
 use crate::Added;
 use crate::identity::Person;
@@ -25,8 +25,8 @@ pub const ALIASES: Map<u64, Vec<Person>> = Map::new(b'e');
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
 /// The officers. The ledger reads them too, as the board of all three contracts.
 pub const TERM: Value<Term> = Value::new(b'o');
-/// Where the officers have agreed to send money that is stranded in the ballots.
-pub const RECOVER_TO: Value<Address> = Value::new(b'f');
+/// The latest recovery that the officers have approved, and how many they have.
+pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 
 /// The [`key_of`] an id.
 pub type IdKey = [u8; 16];
@@ -88,6 +88,8 @@ pub struct Trace {
     pub address: Address,
     /// The spell in which adding the id brings them back.
     pub awaited_in: Option<u64>,
+    /// Whether they have come back under another id.
+    pub is_back: bool,
 }
 
 /// What the register counts beside its summary.

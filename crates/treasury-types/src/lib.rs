@@ -27,7 +27,7 @@ pub use import::{
 pub use name::{BadName, check_label, check_name, check_text, likeness};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
 pub use register::{
-    Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, RegisterAction, Summary, Who,
+    Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };
 
 use marrowgate_sdk::prelude::*;

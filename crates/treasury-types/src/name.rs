@@ -1,12 +1,15 @@
 //! Names that people read: the ids of members, payments and ballots, and a ballot's choices.
 //!
 //! Nothing unseen may begin or end a name, and two that look alike have the same [`likeness`].
-//! Unicode's tables of normal forms and of confusable letters would double a module, whose size
-//! every vote pays for. So this knows the look-alikes that keyboards and pasting produce.
+//! Unicode's tables of decompositions and of confusable letters would double a module, whose size
+//! every vote pays for. So this joins accents to their letters, and otherwise knows the look-alikes
+//! that keyboards and pasting produce.
 
 use core::fmt;
 
 use marrowgate_sdk::prelude::*;
+use unicode_normalization::char::{canonical_combining_class, compose};
+use unicode_normalization::{IsNormalized, is_nfc_quick};
 
 use crate::MAX_ID_BYTES;
 
@@ -19,8 +22,8 @@ pub enum BadName {
     Control,
     /// It begins or ends with a space or an invisible character.
     Blank,
-    /// It holds a letter and its accent as two characters.
-    Decomposed,
+    /// It holds a second encoding of a letter, or accents out of their order.
+    Irregular,
 }
 
 impl fmt::Display for BadName {
@@ -31,7 +34,7 @@ impl fmt::Display for BadName {
             Self::Blank => {
                 f.write_str("may not begin or end with a space or an invisible character")
             }
-            Self::Decomposed => f.write_str("must write a letter and its accent as one character"),
+            Self::Irregular => f.write_str("must be in Unicode's normal form C: type it anew"),
         }
     }
 }
@@ -51,11 +54,7 @@ pub fn check_label(id: &str) -> Result<(), BadName> {
 /// Whether `text` can be told from others by its [`likeness`].
 pub fn check_text(text: &str, most_bytes: usize) -> Result<(), BadName> {
     check_visible(text, most_bytes)?;
-    let mut pairs = text.chars().zip(text.chars().skip(1));
-    let is_split = |(letter, accent): (char, char)| {
-        letter.is_ascii_alphabetic() && matches!(accent, '\u{300}'..='\u{36F}')
-    };
-    if pairs.any(is_split) { Err(BadName::Decomposed) } else { Ok(()) }
+    if is_nfc_quick(text.chars()) == IsNormalized::No { Err(BadName::Irregular) } else { Ok(()) }
 }
 
 fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
@@ -79,31 +78,54 @@ fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
 }
 
 /// What is left of `text` without its case, its invisible characters, the width of its spaces,
-/// dashes and letters, and the alphabet of letters that several share.
+/// dashes and letters, the way in which accents are stored, and the alphabet of letters that
+/// several share.
 pub fn likeness(text: &str) -> String {
+    if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return text.to_ascii_lowercase();
+    }
     let mut likeness = String::with_capacity(text.len());
     for word in text.split(char::is_whitespace) {
         let is_seen = |c: &char| !c.is_control() && !is_invisible(*c) && !selects_a_form(*c);
-        let mut letters = word.chars().filter(is_seen).map(plain).peekable();
-        if letters.peek().is_some() && !likeness.is_empty() {
+        let letters = composed(word.chars().filter(is_seen));
+        if !letters.is_empty() && !likeness.is_empty() {
             likeness.push(' ');
         }
-        likeness.extend(letters);
+        likeness.extend(letters.into_iter().map(plain));
     }
     likeness
 }
 
+/// Joins each accent to the letter before it, where Unicode has one character for the two.
+fn composed(text: impl Iterator<Item = char>) -> Vec<char> {
+    let (mut letters, mut base) = (Vec::new(), 0);
+    for c in text {
+        let joined = letters.get(base).filter(|_| c >= '\u{300}').and_then(|&it| compose(it, c));
+        if let Some(joined) = joined {
+            letters[base] = joined;
+            continue;
+        }
+        if c < '\u{300}' || canonical_combining_class(c) == 0 {
+            base = letters.len();
+        }
+        letters.push(c);
+    }
+    letters
+}
+
+/// Unicode's default ignorable characters, and a few more that show as nothing.
 fn is_invisible(c: char) -> bool {
     matches!(
         c,
-        '\u{AD}' | '\u{34F}' | '\u{61C}' | '\u{115F}' | '\u{1160}' | '\u{180E}' | '\u{2800}'
-    ) || matches!(c, '\u{200B}'..='\u{200F}' | '\u{2060}'..='\u{206F}')
-        || matches!(c, '\u{3164}' | '\u{FEFF}' | '\u{FFA0}')
+        '\u{AD}' | '\u{34F}' | '\u{61C}' | '\u{115F}' | '\u{1160}' | '\u{17B4}' | '\u{17B5}'
+    ) || matches!(c, '\u{180B}'..='\u{180F}' | '\u{200B}'..='\u{200F}' | '\u{202A}'..='\u{202E}')
+        || matches!(c, '\u{2060}'..='\u{206F}' | '\u{2800}' | '\u{3164}' | '\u{FEFF}' | '\u{FFA0}')
+        || matches!(c, '\u{FFF0}'..='\u{FFFB}' | '\u{1BCA0}'..='\u{1BCA3}' | '\u{1D173}'..='\u{1D17A}')
 }
 
 /// These are unseen too, but end many an emoji.
 fn selects_a_form(c: char) -> bool {
-    matches!(c, '\u{FE00}'..='\u{FE0F}' | '\u{E0100}'..='\u{E01EF}')
+    matches!(c, '\u{FE00}'..='\u{FE0F}' | '\u{E0000}'..='\u{E0FFF}')
 }
 
 fn plain(c: char) -> char {
@@ -114,9 +136,7 @@ fn plain(c: char) -> char {
         '\u{2010}'..='\u{2015}' | '\u{2212}' | '\u{FE58}' | '\u{FE63}' => return '-',
         '‘' | '’' | 'ʼ' => return '\'',
         '“' | '”' => return '"',
-        'À'..='Ö' | 'Ø'..='Þ' | 'Α'..='Ω' | 'А'..='Я' => shifted(0x20),
-        'Ѐ'..='Џ' => shifted(0x50),
-        _ => c,
+        _ => c.to_lowercase().next().unwrap_or(c),
     };
     // Cyrillic and Greek letters that look like a Latin one, or whose capitals do.
     match small {
@@ -152,7 +172,15 @@ mod tests {
         {
             assert_eq!(likeness(twin), "top q-1", "{twin:?}");
         }
-        assert_eq!(likeness("ÅRET Да"), likeness("året да"));
+        for (one, twin) in [
+            ("ÅRET Да Říjen Łódź", "året да říjen łódź"),
+            ("май Μάιος", "маи\u{306} Μα\u{301}ιος"),
+            ("배당 ボ", "\u{1107}\u{1162}\u{1103}\u{1161}\u{11BC} ホ\u{3099}"),
+            ("Cổ ậ", "Co\u{302}\u{309} a\u{323}\u{302}"),
+            ("Q1", "Q\u{FFF9}\u{180B}\u{17B4}1\u{E0020}"),
+        ] {
+            assert_eq!(likeness(one), likeness(twin));
+        }
         for (one, other) in
             [("1 23", "12 3"), ("sí", "si"), ("да", "нет"), ("q1", "ql"), ("👍", "👎")]
         {
@@ -172,7 +200,7 @@ mod tests {
             ("Q1\u{A0}", BadName::Blank),
             ("Q1\r", BadName::Control),
             ("a\u{202E}b", BadName::Control),
-            ("Zoe\u{308}", BadName::Decomposed),
+            ("\u{212B}ret", BadName::Irregular),
         ] {
             assert_eq!(check_label(bad), Err(cause), "{bad:?}");
         }

@@ -47,7 +47,8 @@ pub enum Change {
     /// Adds a row whose id and address are both free. The address must not be retired.
     ///
     /// It is the member whom a [`Change::Remove`] has just taken out under this id, or else the one
-    /// who left the register from this address, or else a new member.
+    /// who left the register with this id and address, or else the last to leave it from this
+    /// address, or else a new member.
     Add(Member),
     /// Takes a member out, and frees their address. They have left unless the same import or
     /// amendment adds their id again.
@@ -116,10 +117,19 @@ pub enum RegisterAction {
     /// Replaces the officers. Every pending proposal lapses.
     SetOfficers(Officers),
     /// Pays out money that was sent to the register, and lets the ballots do likewise.
-    Recover {
-        /// Who gets it.
-        to: Address,
-    },
+    Recover(Recovery),
+}
+
+/// Money that was sent to the register and the ballots by mistake, and where it goes.
+#[data]
+#[derive(Copy)]
+pub struct Recovery {
+    /// Who gets it.
+    pub to: Address,
+    /// What the register pays, with the last approval.
+    pub from_register: Amount,
+    /// What the ballots then pay, once, when any officer asks.
+    pub from_ballots: Amount,
 }
 
 /// The register as a whole.

@@ -6,7 +6,7 @@ use marrowgate_types::{Action, Address, Amount, Call, Units, encode};
 
 use crate::{
     BallotAction, Change, Chunk, Digest, ImportPlan, Officers, Order, PaymentKind, ProposalId,
-    Question, RegisterAction, units,
+    Question, Recovery, RegisterAction, units,
 };
 
 const REGISTER_CODE: &[u8] = include_bytes!("../wasm/register.wasm");
@@ -82,9 +82,9 @@ impl Treasury {
         call(self.register, "publish", &(root, index, piece), units::CHUNK)
     }
 
-    /// Approves paying `to` whatever was sent to the register and the ballots.
-    pub fn recover(&self, to: Address) -> Call {
-        call(self.register, "propose", &RegisterAction::Recover { to }, units::PROPOSAL)
+    /// Approves paying out what was sent to the register and the ballots.
+    pub fn recover(&self, recovery: Recovery) -> Call {
+        call(self.register, "propose", &RegisterAction::Recover(recovery), units::PROPOSAL)
     }
 
     /// Pays out the ballots' part of a recovery that has been approved.

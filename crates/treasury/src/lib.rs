@@ -29,8 +29,9 @@ pub use import::{Sender, create, deploy, import, load_import, plan_import, propo
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
     FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member, NOBODY,
-    Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Question, RegisterAction,
-    Row, Standing, StatementLine, Summary, Tally, Who, check_label, check_name, likeness, share_of,
+    Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Question, Recovery,
+    RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who, check_label, check_name,
+    likeness, share_of,
 };
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};

@@ -120,7 +120,7 @@ fn a_question_that_cannot_be_answered_is_refused() {
         (with_choices(&["Yes", "yes"]), "looks like another"),
         (with_choices(&["Yes", "Y\u{435}s"]), "looks like another"),
         (with_choices(&["a b", "a\u{a0}b"]), "looks like another"),
-        (with_choices(&["s\u{ed}", "si\u{301}"]), "as one character"),
+        (with_choices(&["s\u{ed}", "si\u{301}"]), "looks like another"),
         (Question { text: "?".repeat(1_025), ..yes_or_no(None) }, "a question takes 1 to"),
         (yes_or_no(Some(1)), "already passed"),
     ] {

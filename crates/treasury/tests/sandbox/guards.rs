@@ -3,7 +3,7 @@
 use marrowgate_abi::{Interface, Kind};
 use marrowgate_ledger::sandbox::call;
 use marrowgate_treasury::{
-    Ballot, Change, Chunk, MAX_PIECE_BYTES, NOBODY, Officers, Payment, Summary,
+    Ballot, Change, Chunk, MAX_PIECE_BYTES, NOBODY, Officers, Payment, Recovery, Summary,
 };
 use marrowgate_types::{Address, Amount, Call, MAX_INPUT_BYTES, encode};
 
@@ -115,13 +115,20 @@ fn enough_officers_recover_what_was_sent_to_the_register_and_the_ballots() {
     let treasury = chain.treasury;
     chain.sandbox.fund(treasury.register, Amount(5));
     chain.sandbox.fund(treasury.ballots, Amount(70));
-    crate::approvals::first_approval::<Summary>(&mut chain, ANN, treasury.recover(treasury.fund));
+    let recovery =
+        Recovery { to: treasury.fund, from_register: Amount(5), from_ballots: Amount(70) };
+    crate::approvals::first_approval::<Summary>(&mut chain, ANN, treasury.recover(recovery));
     chain.refuses(ANN, treasury.recover_from_ballots(), "approved no recovery");
-    chain.done::<Summary>(BOB, treasury.recover(treasury.fund));
+    // What comes later was not approved.
+    [treasury.register, treasury.ballots]
+        .into_iter()
+        .for_each(|it| chain.sandbox.fund(it, Amount(900)));
+    chain.done::<Summary>(BOB, treasury.recover(recovery));
     assert_eq!(chain.run::<Amount>(CAT, treasury.recover_from_ballots()), Amount(70));
+    chain.refuses(CAT, treasury.recover_from_ballots(), "approved no recovery");
     let balances =
         [treasury.register, treasury.ballots, treasury.fund].map(|it| chain.sandbox.balance(it));
-    assert_eq!(balances, [Amount::ZERO, Amount::ZERO, WEALTH + Amount(75)]);
+    assert_eq!(balances, [Amount(900), Amount(900), WEALTH + Amount(75)]);
 }
 
 /// Only an amendment that enough officers have approved may outlast a first run.

@@ -110,6 +110,24 @@ fn a_reused_id_is_a_new_member_and_the_leaver_keeps_their_past() {
 }
 
 #[test]
+fn a_leaver_comes_back_with_their_id_and_address_though_another_had_that_meanwhile() {
+    let mut chain = paid_and_asked();
+    chain.amend(&[Change::Remove { id: "007".into() }]);
+    for address in [OLD, BOB] {
+        chain
+            .amend(&[Change::Remove { id: "bob".into() }, Change::Add(member("bob", address, 10))]);
+    }
+    chain.amend(&[Change::Add(member("007", OLD, 90))]);
+    assert_eq!(chain.statement(id("007")), [("d".into(), 90)]);
+
+    // Once they are back under another id, the old id and address bring nobody back.
+    chain.amend(&[Change::Remove { id: "007".into() }, Change::Add(member("7", OLD, 90))]);
+    chain.amend(&[Change::Remove { id: "7".into() }, Change::Add(member("7", NEW, 90))]);
+    chain.amend(&[Change::Add(member("007", OLD, 1))]);
+    assert_eq!((chain.statement(id("007")), chain.statement(id("7")).len()), (vec![], 1));
+}
+
+#[test]
 fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
     let mut chain = paid_and_asked();
     let treasury = chain.treasury;

@@ -9,7 +9,7 @@ use marrowgate_treasury::{
     Summary, Tally, Treasury, Who, units,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
-use marrowgate_types::{Action, Address, Amount, Call, Params, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Units, encode};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -137,6 +137,62 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
     assert_eq!(chain.view::<Vec<Payment>>(treasury.fund, "dividends", 0u32).len(), 2);
     chain.done::<Payment>(CAT, chain.bound(treasury.approve(Part::Fund, pending, 0)));
     assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
+}
+
+#[test]
+fn an_old_waiting_dividend_lapses_if_the_released_code_changed_the_register_meanwhile() {
+    let all = members(20_000, 8);
+    let before = released(&all);
+    // The larger amendment is still frozen at the upgrade.
+    for removed in [1, 32] {
+        let (mut chain, treasury) = (before.clone(), before.treasury);
+        let [_, waiting] =
+            ["d", "e"].map(|id| chain.send(ANN, treasury.dividend(id, Amount(1 << 80), 20_000)));
+        let changes: Vec<_> =
+            all[..removed].iter().map(|it| Change::Remove { id: it.id.clone() }).collect();
+        chain.send(ANN, treasury.amend(&changes));
+        chain.sandbox.block();
+        chain.sandbox.upgrade();
+        chain.fails(waiting, "the register has changed");
+    }
+}
+
+#[test]
+fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_stands() {
+    let mut chain = paid_and_voted().with_officers(2);
+    let treasury = chain.treasury;
+    let moving = |id: &str, address| treasury.amend(&[Change::Move { id: id.into(), address }]);
+    let abandoned = first_approval::<Summary>(&mut chain, ANN, moving("007", NEWER));
+    first_approval::<Summary>(&mut chain, ANN, moving("007", NEW));
+    chain.done::<Summary>(BOB, moving("007", NEW));
+    let pending = first_approval::<Summary>(&mut chain, ANN, moving("bob", CAT));
+    chain.sandbox.upgrade();
+    chain.refuses(CAT, treasury.approve(Part::Register, abandoned, 0), "lapsed");
+    chain.done::<Summary>(CAT, treasury.approve(Part::Register, pending, 0));
+}
+
+#[test]
+fn a_restored_address_does_not_vote_for_an_old_leaver_who_left_with_another() {
+    let mut chain = paid_and_voted();
+    chain.import(&chain.plan(&[member("007", NEW, 90), member("bob", BOB, 10)]));
+    chain.amend(&[Change::Remove { id: "007".into() }]);
+    chain.sandbox.upgrade();
+    chain.amend(&[Change::Restore { address: OLD }]);
+    chain.refuses(OLD, chain.treasury.vote("b", 1), "nobody who was a member");
+    assert_is_007(&mut chain, NEW);
+}
+
+#[test]
+fn a_waiting_vote_of_a_moved_member_fits_the_units_that_the_first_release_prepaid() {
+    let (id, ballot) = ("m".repeat(64), "b".repeat(64));
+    let mut chain = released(&[member(&id, OLD, 1), member(&"l".repeat(64), BOB, 1)]);
+    let treasury = chain.treasury;
+    chain.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
+    chain.amend(&[Change::Move { id, address: NEW }, Change::Remove { id: "l".repeat(64) }]);
+    chain.sandbox.upgrade();
+    chain.run_all(
+        [NEW, BOB].map(|key| (key, Call { max_units: Units(150), ..treasury.vote(&ballot, 0) })),
+    );
 }
 
 #[test]

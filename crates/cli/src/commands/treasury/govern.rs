@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use marrowgate_treasury::{
-    BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId,
+    BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId, Recovery,
     RegisterAction, Who, proposed_import, strands,
 };
 use marrowgate_types::{Address, Hash};
@@ -75,7 +75,7 @@ struct Pending {
 enum Subject {
     Payment(Order),
     Import(RegisterAction),
-    Recovery,
+    Recovery(Recovery),
     Register,
     Ballot,
 }
@@ -142,7 +142,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Payment(order) => {
             desk.pay(&order, pay::approval(&desk.books, &order, Some(id)).await?).await
         }
-        Subject::Recovery => rescue::approve_recovery(&desk, call).await,
+        Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
         Subject::Register => desk.decide(call, sheet::describe).await,
         Subject::Ballot => desk.decide(call, ballot::describe).await,
     }
@@ -223,10 +223,8 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
             RegisterAction::SetOfficers(Officers { addresses, threshold }) => {
                 format!("new officers: {threshold} of {addresses:?}")
             }
-            RegisterAction::Recover { to } => {
-                let whose = if to == books.reader.treasury().fund { "" } else { "NOT " };
-                let words = format!("recover stranded money to {to}, which is {whose}the treasury");
-                return (words, Subject::Recovery);
+            RegisterAction::Recover(recovery) => {
+                return (rescue::summarise(books, recovery), Subject::Recovery(recovery));
             }
         };
         (words, Subject::Register)

@@ -34,7 +34,7 @@ pub(super) async fn show(Show { read }: Show, global: &Global) -> anyhow::Result
         .add("ballots", treasury.ballots.to_string());
     notes.add_money("balance", books.balance(treasury.fund).await?, books.params.decimals);
     notes.add("reserved", books.client.contract(treasury.fund).await?.reserved);
-    let stranded = rescue::stranded(&books).await?;
+    let stranded = rescue::total(rescue::stranded(&books).await?);
     if stranded > Amount::ZERO {
         notes.add_money("stranded", stranded, books.params.decimals);
         notes.text.add("", "it was sent to the register or the ballots: run `treasury recover`");

@@ -1,8 +1,8 @@
 //! `stop` and `recover`: what the officers do together when something has gone wrong.
 
 use anyhow::{Context, ensure};
-use marrowgate_treasury::Summary;
-use marrowgate_types::{Address, Amount, TxId};
+use marrowgate_treasury::{Recovery, Summary};
+use marrowgate_types::{Address, Amount, Call, TxId};
 
 use super::books::Books;
 use super::desk::{Desk, SendArgs};
@@ -42,33 +42,44 @@ pub(super) async fn stop(args: Stop, global: &Global) -> anyhow::Result<()> {
 
 pub(super) async fn recover(Recover { send }: Recover, global: &Global) -> anyhow::Result<()> {
     let desk = send.open(global).await?;
-    ensure!(
-        stranded(&desk.books).await? > Amount::ZERO,
-        "the register and the ballots hold nothing"
-    );
-    approve_recovery(&desk, desk.treasury.recover(desk.treasury.fund)).await
+    let recovery = stranded(&desk.books).await?;
+    ensure!(total(recovery) > Amount::ZERO, "the register and the ballots hold nothing");
+    approve_recovery(&desk, recovery, desk.treasury.recover(recovery)).await
 }
 
-/// What was sent to the register and the ballots by mistake.
-pub(super) async fn stranded(books: &Books) -> anyhow::Result<Amount> {
+/// The recovery of all that the register and the ballots hold.
+pub(super) async fn stranded(books: &Books) -> anyhow::Result<Recovery> {
     let treasury = books.reader.treasury();
-    Ok(books.balance(treasury.register).await? + books.balance(treasury.ballots).await?)
+    let (from_register, from_ballots) =
+        (books.balance(treasury.register).await?, books.balance(treasury.ballots).await?);
+    Ok(Recovery { to: treasury.fund, from_register, from_ballots })
 }
 
-/// Sends an approval of a recovery. The last empties the register, and then has the ballots follow.
+pub(super) fn total(recovery: Recovery) -> Amount {
+    Amount(recovery.from_register.0.saturating_add(recovery.from_ballots.0))
+}
+
+/// A recovery in a few words.
+pub(super) fn summarise(books: &Books, recovery: Recovery) -> String {
+    let (coins, to) = (books.coins(total(recovery)), recovery.to);
+    let whose = if to == books.reader.treasury().fund { "" } else { "NOT " };
+    format!("recover {coins} of stranded money to {to}, which is {whose}the treasury")
+}
+
+/// Sends an approval of a recovery. The last has the register pay, and then the ballots.
 pub(super) async fn approve_recovery(
     desk: &Desk<'_>,
-    approval: marrowgate_types::Call,
+    recovery: Recovery,
+    approval: Call,
 ) -> anyhow::Result<()> {
-    let (books, decimals) = (&desk.books, desk.books.params.decimals);
-    let in_register = books.balance(desk.treasury.register).await?;
     let approved = desk.confirm(desk.on_basis(approval).await?).await?;
-    let recovered = |in_ballots: Amount, notes: &mut Notes| {
-        notes.add("decision", "done").add_money("recovered", in_register + in_ballots, decimals);
-    };
-    if desk.is_taken::<Summary>(&approved) {
-        desk.send(desk.treasury.recover_from_ballots(), recovered).await
-    } else {
-        desk.report(&desk.session.join(approved.id).await?, desk.if_taken(|_: Summary, _| ()))
+    if !desk.is_taken::<Summary>(&approved) {
+        return desk
+            .report(&desk.session.join(approved.id).await?, desk.if_taken(|_: Summary, _| ()));
     }
+    let recovered = |_: Amount, notes: &mut Notes| {
+        notes.add("decision", "done");
+        notes.add_money("recovered", total(recovery), desk.books.params.decimals);
+    };
+    desk.send(desk.treasury.recover_from_ballots(), recovered).await
 }
