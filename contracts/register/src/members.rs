@@ -96,10 +96,10 @@ impl Edit {
             if let Err(why) = check_name(&id) {
                 fail!("a member's id {why}");
             }
-            if self.counts.inherited {
-                return first_number(&id);
-            }
             last.and_then(|last| self.returning(&id, &address, &last)).unwrap_or_else(|| {
+                if self.counts.inherited {
+                    return first_number(&id);
+                }
                 self.counts.numbers += 1;
                 self.counts.numbers
             })

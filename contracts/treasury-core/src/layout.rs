@@ -155,7 +155,7 @@ impl Register {
         let Some((summary, Added(counts))) = SUMMARY.at(self.0).get() else {
             return Default::default();
         };
-        let inherited = summary.unfinished_import().is_some();
+        let inherited = summary.unfinished_import().is_some_and(|import| import.loaded > 0);
         (summary, counts.unwrap_or(Counts { inherited, ..Counts::default() }))
     }
 

@@ -107,6 +107,18 @@ fn a_member_whom_a_half_loaded_import_had_taken_out_is_the_same_when_added() {
 }
 
 #[test]
+fn an_id_that_is_corrected_in_place_of_a_half_loaded_import_keeps_its_past() {
+    let mut chain = paid_and_voted();
+    let (treasury, kept) = (chain.treasury, [member("007", OLD, 90), member("bob", BOB, 10)]);
+    let abandoned = chain.plan(&[&kept[..], &members(200, 8)].concat());
+    chain.sandbox.call(ANN, treasury.begin_import(&abandoned));
+    chain.run_all(treasury.chunks(&abandoned).take(1).map(|chunk| (ANN, chunk)));
+    chain.sandbox.upgrade();
+    chain.import(&chain.plan(&[member("7", OLD, 90), member("bob", BOB, 10)]));
+    assert_is_007(&mut chain, OLD);
+}
+
+#[test]
 fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop() {
     let mut chain = released(&members(10_000, 8)).with_officers(2);
     let treasury = chain.treasury;
