@@ -156,11 +156,16 @@ impl Client {
         Backoff { patience, halt_patience, failing_since: None, pause: FIRST_PAUSE }
     }
 
+    /// The same for one request, whose first try counts too: a paused node fails it only slowly.
+    pub(crate) fn backoff_from_now(&self) -> Backoff {
+        Backoff { failing_since: Some(Instant::now()), ..self.backoff() }
+    }
+
     pub(crate) async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let mut backoff = self.backoff();
+        let mut backoff = self.backoff_from_now();
         loop {
             match attempt().await {
                 Ok(answer) => return Ok(answer),

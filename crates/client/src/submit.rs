@@ -60,7 +60,7 @@ impl Client {
         transactions: &[Transaction],
         mut indexes: Vec<usize>,
     ) -> Result<()> {
-        let mut backoff = self.backoff();
+        let mut backoff = self.backoff_from_now();
         // After a lost reply the node may hold what it now seems to refuse.
         let mut in_doubt = false;
         loop {
@@ -83,7 +83,7 @@ impl Client {
                     matches!(code, ErrorCode::HistoryUnavailable | ErrorCode::Internal)
                 });
             if indexes.len() < before {
-                backoff = self.backoff();
+                backoff = self.backoff_from_now();
             }
             match backoff.after(error) {
                 Ok(pause) => sleep(pause).await,

@@ -6,6 +6,8 @@
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
+mod gather;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,13 +41,17 @@ enum Submission {
     Many(Vec<JsonTransaction>),
 }
 
-/// While the pool is full, requests are refused before their signatures cost anything.
+/// The way in for transactions.
 #[derive(Default)]
-pub(super) struct Gate(Mutex<Option<(Instant, Problem)>>);
+pub(super) struct Gate {
+    /// While the pool is full, requests are refused before their signatures cost anything.
+    closed: Mutex<Option<(Instant, Problem)>>,
+    queues: gather::Queues,
+}
 
 impl Gate {
     fn pass(&self) -> Reply<()> {
-        match &*self.0.lock() {
+        match &*self.closed.lock() {
             Some((until, problem)) if Instant::now() < *until => Err(problem.clone().into()),
             _ => Ok(()),
         }
@@ -53,7 +59,7 @@ impl Gate {
 
     fn close(&self, problem: &Problem) {
         let pause = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
-        *self.0.lock() = Some((Instant::now() + pause, problem.clone()));
+        *self.closed.lock() = Some((Instant::now() + pause, problem.clone()));
     }
 }
 
@@ -105,14 +111,14 @@ pub(super) async fn submit(
     let unmet = standing.require(demand, crate::now()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     // The payload stays charged for the transactions that were decoded from it.
-    let (decoded, _payload) = if payload.bytes.len() <= INLINE_BYTES {
+    let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
         (decode(&api, &payload, is_lone)?, payload)
     } else {
         has_room(&api)?;
         let shared = api.0.clone();
-        api.lanes.signatures.run(move || Ok((decode(&shared, &payload, is_lone)?, payload))).await?
+        let decoding = move || Ok((decode(&shared, &payload, is_lone)?, payload));
+        Box::pin(api.lanes.signatures.run(decoding)).await?
     };
-    let mut checked = check_signatures(&api, decoded).await?;
     if let Some(doubt) = &doubt {
         checked.refuse_calls(doubt);
     }
@@ -172,28 +178,6 @@ fn decode(api: &Api, payload: &Payload, is_lone: bool) -> Reply<Checked> {
     Ok(Checked { verdicts, valid })
 }
 
-/// Refuses the transactions whose chain id or signature is wrong.
-async fn check_signatures(api: &Api, decoded: Checked) -> Reply<Checked> {
-    if let Ok(claims) = api.node.verifier().transactions(&decoded.valid)
-        && api.checker.all_hold(claims).await
-    {
-        return Ok(decoded);
-    }
-    let (Checked { mut verdicts, valid: sized }, verifier) = (decoded, api.node.verifier().clone());
-    let find_the_bad = move || {
-        let (checks, mut valid) = (verifier.check_transactions(&sized), Vec::new());
-        let provisional = verdicts.iter_mut().filter(|one| one.id.is_some());
-        for ((one, transaction), check) in provisional.zip(sized).zip(checks) {
-            match check {
-                Ok(()) => valid.push(transaction),
-                Err(refusal) => one.verdict = Verdict::Refused(problem(&refusal)),
-            }
-        }
-        Ok(Checked { verdicts, valid })
-    };
-    api.lanes.signatures.run(find_the_bad).await
-}
-
 /// Gives transactions to the replica, and returns once those that it takes are on disk. With a
 /// `doubt`, the state that they are judged on may be older than their sender's last receipt.
 async fn hand_over(
@@ -201,9 +185,6 @@ async fn hand_over(
     transactions: Vec<Transaction>,
     doubt: Option<Problem>,
 ) -> Reply<Vec<Verdict>> {
-    if transactions.is_empty() {
-        return Ok(Vec::new());
-    }
     let stub = |transaction: &Transaction| {
         let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
         Stub {
@@ -215,7 +196,7 @@ async fn hand_over(
         }
     };
     let stubs: Vec<_> = transactions.iter().map(stub).collect();
-    let answers = api.node.submit(transactions).await;
+    let answers = gather::take(api, transactions).await;
     let verdict = |answer: Result<(), Refusal>| {
         answer.map_or_else(|refusal| Verdict::Refused(problem(&refusal)), |()| Verdict::Accepted)
     };
@@ -231,10 +212,10 @@ async fn hand_over(
     if !verdicts.iter().any(|(verdict, _)| is_refused_for_good(verdict)) {
         return Ok(verdicts.into_iter().map(|(verdict, _)| verdict).collect());
     }
-    api.read_from(api.current_snapshot().await?, move |_, snapshot| {
+    let review = move |_: &Api, snapshot: &Snapshot| {
         look_up_each(verdicts, |(verdict, stub)| review(snapshot, verdict, stub, doubt.as_ref()))
-    })
-    .await
+    };
+    Box::pin(async { api.read_from(api.current_snapshot().await?, review).await }).await
 }
 
 fn is_refused_for_good(verdict: &Verdict) -> bool {
