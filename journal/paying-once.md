@@ -11,8 +11,12 @@ helped no script. Two like transfers are also a legitimate wish, so the command 
 | **A name, from which the nonce comes** (`--id`) | It holds across machines, with no state but the chain's. |
 | **A note on the sender's machine** | The default, since it needs nothing of the user. |
 
-The note is written and synced before the transaction leaves, and its command holds a lock on it. That
-lock tells a rerun from a parallel run: eight like transfers started together are still eight payments.
+The note is written and synced before the transaction leaves, and its command holds a lock on it. At first a held
+lock simply meant a parallel run, since eight like transfers started together were eight payments in the
+released version. But a command that hangs in another terminal holds its lock too, and a trial paid
+twice that way. Now the second command gives the first three slots from its start. If that ends in time
+both pay, and otherwise the second refuses. The same trial paid twice when standard output was a full
+disk, so the note goes only after the result is printed.
 `--wait none` removes its note once a node has the transfer, since its user was told so.
 
 What a rerun does when the earlier payment turns out to have landed was the hard choice. Paying again is

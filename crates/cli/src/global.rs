@@ -27,6 +27,9 @@ pub(crate) struct Global {
     /// The client from which this command shows things, if that accepts stale answers.
     #[arg(skip)]
     pub(crate) may_be_stale: OnceLock<Client>,
+    /// Set once the command has printed its result.
+    #[arg(skip)]
+    pub(crate) has_printed: OnceLock<()>,
     /// The key file that signs
     #[arg(long, global = true, env = "MARROWGATE_KEY", value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
@@ -74,6 +77,8 @@ impl Global {
             // A reader such as `head` has had all that it wants.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             written => written.context("cannot write to standard output"),
-        }
+        }?;
+        self.has_printed.get_or_init(|| ());
+        Ok(())
     }
 }

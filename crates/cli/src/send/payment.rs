@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_client::{Error, NonceUse};
 use marrowgate_treasury::likeness;
 use marrowgate_types::{Action, Hash, Nonce, Transaction, encode};
+use tokio::time::sleep;
 
 use super::unresolved::{Payment, Record};
 use super::{Session, Until};
@@ -17,6 +18,9 @@ use crate::show;
 
 /// How long a node that is not current may keep a command from naming the earlier payment.
 const LOOK_PATIENCE: Duration = Duration::from_secs(3);
+/// A payment is overdue after this long, or this many slots if that is longer.
+const USUAL_WAIT: Duration = Duration::from_secs(6);
+const USUAL_SLOTS: u32 = 3;
 
 /// The nonce of an attempt at the payment with this name. Changing this would pay old names again.
 ///
@@ -56,9 +60,10 @@ impl Session<'_> {
         }
         let record = Record::keep(self.global, &transaction, intent)?;
         let sent = self.send_until(transaction, until).await;
-        let error = sent.as_ref().err().and_then(anyhow::Error::downcast_ref);
-        if !matches!(error, Some(Error::OutcomeUnknown { .. })) {
-            self.resolved.lock().expect("no thread panics with it").push(record);
+        match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
+            Ok(_) => self.resolved.lock().expect("no thread panics with it").push(record),
+            Err(Some(Error::OutcomeUnknown { .. })) => {}
+            Err(_) => record.resolve(),
         }
         sent
     }
@@ -70,12 +75,20 @@ impl Session<'_> {
         intent: &str,
     ) -> anyhow::Result<Option<TransactionInfo>> {
         let ours = (self.client.genesis().await?.chain(), self.signer.address(), intent);
-        for record in Record::abandoned(self.global)? {
+        for record in Record::all(self.global)? {
             let Payment { id, chain, sender, nonce, ref intent } = record.payment;
             if (chain, sender, intent.as_str()) != ours {
                 continue;
             }
-            let made = self.outcome_of(&record.payment).await.with_context(|| {
+            let is_in_hand = self.outlasts_a_usual_wait(&record).await;
+            if record.is_resolved() {
+                continue;
+            }
+            let outcome = match is_in_hand {
+                true => Err(anyhow!("the command that sent it is still running")),
+                false => self.outcome_of(&record.payment).await,
+            };
+            let made = outcome.with_context(|| {
                 format!(
                     "nothing was sent, because the same payment is unresolved: transaction {id} \
                      ({intent}) may still take effect. Wait for it with `marrowgate status {id}`, \
@@ -94,6 +107,16 @@ impl Session<'_> {
             return Ok(Some(made));
         }
         Ok(None)
+    }
+
+    /// Like payments that are started side by side are each meant, so one gives another the time
+    /// that a payment usually takes. Returns whether its command is still running after that.
+    async fn outlasts_a_usual_wait(&self, record: &Record) -> bool {
+        let usual = USUAL_WAIT.max(Duration::from_millis(self.params.block_time_ms) * USUAL_SLOTS);
+        while record.is_in_hand() && record.age() < usual {
+            sleep(Duration::from_millis(20)).await;
+        }
+        record.is_in_hand()
     }
 
     /// The payment if it was made, `None` if it never will be, and otherwise why that is not known.
@@ -145,10 +168,16 @@ impl Session<'_> {
     }
 }
 
-/// By now the command has printed what became of these payments.
+/// A payment is resolved only once its sender has been told of it.
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        self.resolved.get_mut().into_iter().flat_map(|it| it.drain(..)).for_each(Record::resolve);
+        if self.global.has_printed.get().is_some() {
+            self.resolved
+                .get_mut()
+                .into_iter()
+                .flat_map(|it| it.drain(..))
+                .for_each(Record::resolve);
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! The record of payments whose outcome their sender has not seen.
 //!
 //! Each is a file, which is on disk before the payment is sent. The command that sends it holds a
-//! lock on that file. So a file that nobody holds was left by a command that gave up or was killed,
-//! and commands that run side by side are still separate payments.
+//! lock on that file. So a file that nobody holds was left by a command that gave up or was killed.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use marrowgate_types::{Address, ChainId, Nonce, Transaction, TxId};
@@ -26,11 +26,11 @@ pub(crate) struct Payment {
     pub(crate) intent: String,
 }
 
-/// A payment's file, and a lock on it.
+/// A payment's file.
 pub(crate) struct Record {
     pub(crate) payment: Payment,
     path: PathBuf,
-    _lock: File,
+    file: File,
 }
 
 /// Where records are kept: with the user's other state, or beside the key for one who has no home.
@@ -56,15 +56,15 @@ impl Record {
         for folder in folders(global) {
             written = written.or_else(|_| write(&folder, id, &text));
         }
-        let (path, _lock) = written.context(
+        let (path, file) = written.context(
             "nothing was sent, because there is nowhere to note the payment until its outcome is \
              known: set XDG_STATE_HOME to a folder that you can write to, or give --id",
         )?;
-        Ok(Self { payment, path, _lock })
+        Ok(Self { payment, path, file })
     }
 
-    /// The records that no running command holds.
-    pub(crate) fn abandoned(global: &Global) -> anyhow::Result<Vec<Self>> {
+    /// Every record on this machine.
+    pub(crate) fn all(global: &Global) -> anyhow::Result<Vec<Self>> {
         let entries = folders(global).flat_map(fs::read_dir).flatten().flatten();
         let paths = entries.map(|entry| entry.path());
         let mut records = Vec::new();
@@ -74,18 +74,31 @@ impl Record {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 opened => opened.with_context(unreadable)?,
             };
-            // Its command removes the file before it lets go of it.
-            if file.try_lock_shared().is_ok() && path.exists() {
-                let payment = serde_json::from_reader(&file).with_context(unreadable)?;
-                records.push(Self { payment, path, _lock: file });
-            }
+            let payment =
+                serde_json::from_reader(BufReader::new(&file)).with_context(unreadable)?;
+            records.push(Self { payment, path, file });
         }
         Ok(records)
     }
 
-    /// The record of the payment `id`, if its command has left one.
+    /// The record of the payment `id`, if there is one.
     pub(crate) fn of(global: &Global, id: TxId) -> anyhow::Result<Option<Self>> {
-        Ok(Self::abandoned(global)?.into_iter().find(|record| record.payment.id == id))
+        Ok(Self::all(global)?.into_iter().find(|record| record.payment.id == id))
+    }
+
+    /// Whether the command that sends it is still running.
+    pub(crate) fn is_in_hand(&self) -> bool {
+        matches!(self.file.try_lock_shared(), Err(TryLockError::WouldBlock))
+    }
+
+    /// Whether its outcome has been seen. A command removes the file before it lets go of it.
+    pub(crate) fn is_resolved(&self) -> bool {
+        !self.path.exists()
+    }
+
+    pub(crate) fn age(&self) -> Duration {
+        let written = self.file.metadata().and_then(|metadata| metadata.modified());
+        written.ok().and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX)
     }
 
     /// Removes the record, once its sender has been told the outcome. If that fails, they are told

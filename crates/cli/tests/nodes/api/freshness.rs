@@ -18,15 +18,15 @@ fn as_json(transaction: &Transaction) -> Option<String> {
 
 #[tokio::test]
 async fn a_node_that_is_cut_off_shows_what_it_has_as_stale_and_denies_nothing() {
-    let net = Network::start(&Plan { relays: true, ..plan(3, 1) });
+    let net = Network::start(&Plan { relays: true, ..plan(4, 1) });
     let (contract, to) = (net.deploy_load().await, user(1).address());
-    net.devnet.partition(&[&[0, 1], &[2], &[3]]);
+    net.devnet.partition(&[&[0, 1, 2], &[3], &[4]]);
     let paid = net.send(pay(to, 5_000)).await;
     let spends = Body { sender: to, ..net.body(0, pay(contract, 1)) }.sign(&user(1)).unwrap();
     let expires = Some(marrowgate_node::now());
     let late = Body { expires, ..net.body(1, pay(to, 1)) }.sign(net.devnet.key()).unwrap();
     let vote = net.sign(call(contract, "count", vec![], 1_000));
-    for node in [2, 3] {
+    for node in [3, 4] {
         net.until_cut_off(node).await;
         let status = net.http_at(node, "/v1/status", None).await.1;
         assert!(status["ready"] == false && status["reason"].to_string().contains("cut off"));
@@ -56,16 +56,16 @@ async fn a_node_that_is_cut_off_shows_what_it_has_as_stale_and_denies_nothing() 
         assert_eq!(once.allow_stale().account(to).await.unwrap().balance, Amount(0));
         assert!(once.stale_age() > Some(Duration::from_secs(3)));
     }
-    let shown = net.json(&format!("balance {to} --api {}", net.apis(&[3])));
+    let shown = net.json(&format!("balance {to} --api {}", net.apis(&[4])));
     assert_eq!((&shown["balance"], &shown["stale"]), (&json!("0"), &json!(true)));
-    let decided = format!("contract call {contract} count --timeout 1s --api {}", net.apis(&[3]));
+    let decided = format!("contract call {contract} count --timeout 1s --api {}", net.apis(&[4]));
     net.run(&decided).assert_error("cut off");
-    let moved = net.json(&format!("balance {to} --api {}", net.apis(&[3, 2, 1])));
+    let moved = net.json(&format!("balance {to} --api {}", net.apis(&[4, 3, 1])));
     assert_eq!((&moved["balance"], moved.get("stale")), (&json!("5000"), None));
 
     net.devnet.heal();
-    assert_eq!(net.client(3).account(to).await.unwrap().balance, Amount(5_000));
-    net.client(2).health().await.unwrap();
+    assert_eq!(net.client(4).account(to).await.unwrap().balance, Amount(5_000));
+    net.client(3).health().await.unwrap();
 }
 
 #[tokio::test]

@@ -62,6 +62,7 @@ fn a_transfer_that_a_dead_node_holds_is_cancelled_through_another() {
         .unwrap();
     let pending = || (net.devnet.node(1).status()?.pending == 1).then_some(());
     crate::support::until("the follower to hold it", pending);
+    net.run(&pay).assert_error("still running");
     drop(killed);
     net.devnet.node(1).kill().unwrap();
 
@@ -134,4 +135,14 @@ fn a_transfer_to_where_money_would_be_stranded_is_refused() {
     net.run(&to("ballots")).assert_error("ballots");
     net.run(&format!("transfer {} 1", Address([0; 32]))).assert_error("zero address");
     net.json(&to("treasury"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_transfer_whose_result_could_not_be_printed_is_not_made_again() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let (pay, full) = (format!("transfer {shop} 10"), std::fs::File::create("/dev/full").unwrap());
+    Ran::of(net.command(&pay).stdout(full)).assert_error("standard output");
+    net.json(&pay);
+    assert_eq!(net.coins(shop), 10);
 }
