@@ -15,6 +15,7 @@ use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Phase, R
 
 pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
 pub(crate) use self::chain::{Chain, ChainBlock};
+use crate::segments::Location;
 use crate::{Halt, Header};
 
 /// The most candidates, and the most dead blocks, that are kept.
@@ -28,9 +29,9 @@ const MAX_SOUGHT: usize = 4;
 pub(crate) struct Tree {
     pub(crate) chain: Chain,
     candidates: BTreeMap<BlockHash, Candidate>,
-    /// Blocks that conflict with the final one but have a later round. A lock may still name them,
-    /// so a peer may need to see for itself that they are dead.
-    dead: BTreeMap<BlockHash, (Round, Option<Arc<Block>>)>,
+    /// Blocks that conflict with the final one but have a later round or a greater height. A lock
+    /// may still name one, and a peer then needs its ancestors to see for itself that it is dead.
+    dead: BTreeMap<BlockHash, Dead>,
     /// The certified blocks that consensus has last asked for. They stay wanted, however old.
     sought: VecDeque<BlockRef>,
     /// The certificates of the latest confirmed and final blocks known, whether held or not.
@@ -40,6 +41,21 @@ pub(crate) struct Tree {
     pub(crate) final_due: Option<Arc<Certificate>>,
     /// Whether anything has happened since the replica last looked for work in the tree.
     pub(crate) changed: bool,
+}
+
+#[derive(Debug)]
+struct Dead {
+    round: Round,
+    height: Height,
+    /// Its header, if that has been seen.
+    block: Option<Arc<Block>>,
+    stored: Stored,
+}
+
+impl Dead {
+    fn outlasts(&self, finalized: &BlockRef) -> bool {
+        self.round > finalized.round || self.height > finalized.height
+    }
 }
 
 fn keep_later(best: &mut Option<Arc<Certificate>>, new: &Arc<Certificate>) {
@@ -118,17 +134,22 @@ impl Tree {
         self.dead.contains_key(&hash)
     }
 
-    fn bury(&mut self, hash: BlockHash, round: Round, block: Option<Arc<Block>>) {
-        if round > self.chain.finalized().block.round && self.dead.len() < MAX_CANDIDATES {
-            self.dead.insert(hash, (round, block));
+    fn bury(&mut self, hash: BlockHash, dead: Dead) {
+        if dead.outlasts(&self.chain.finalized().block) && self.dead.len() < MAX_CANDIDATES {
+            self.dead.insert(hash, dead);
         }
+    }
+
+    /// Where the log has dead blocks, which a restart must find again.
+    pub(crate) fn dead_bodies(&self) -> impl Iterator<Item = Location> {
+        self.dead.values().filter_map(|dead| dead.stored.location())
     }
 
     /// The block `hash`, if it is a candidate or dead.
     pub(crate) fn header(&self, hash: BlockHash) -> Option<Header> {
         Some(match self.get(hash) {
             Some(it) => Header { block: it.block.clone(), certificate: it.certificate.clone() },
-            None => Header { block: self.dead.get(&hash)?.1.clone()?, certificate: None },
+            None => Header { block: self.dead.get(&hash)?.block.clone()?, certificate: None },
         })
     }
 
@@ -221,11 +242,12 @@ impl Tree {
     /// Drops those that conflict with the final block.
     pub(crate) fn sweep(&mut self, mut passed: impl FnMut(&Candidate)) -> Result<(), Halt> {
         let (finalized, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
-        self.dead.retain(|_, (round, _)| *round > finalized.round);
+        self.dead.retain(|_, dead| dead.outlasts(&finalized));
         self.sought.retain(|block| block.round > finalized.round);
         for block in self.sought.clone().into_iter().filter(|it| it.height <= finalized.height) {
             if !self.knows(block.hash) {
-                self.bury(block.hash, block.round, None);
+                let BlockRef { round, height, hash, .. } = block;
+                self.bury(hash, Dead { round, height, block: None, stored: Stored::No });
             }
         }
         self.final_due.take_if(|due| self.chain.find(due.block.hash).is_none());
@@ -239,7 +261,8 @@ impl Tree {
             if stranded && parent != finalized.hash || round <= finalized.round {
                 dropped.insert(hash);
                 let candidate = self.candidates.remove(&hash).expect("it was listed");
-                self.bury(hash, round, Some(candidate.block.clone()));
+                let (block, stored) = (Some(candidate.block.clone()), candidate.stored);
+                self.bury(hash, Dead { round, height, block, stored });
                 if hash != finalized.hash && !candidate.is_dormant() {
                     passed(&candidate);
                 }

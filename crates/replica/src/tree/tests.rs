@@ -117,3 +117,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_dead_branch_is_kept_down_to_the_final_height_however_early_its_rounds() {
+    // Block 3 is final at height 1. Blocks 1, 2 and 4 are a branch that ends in a later round.
+    let mut forest = Forest::new(&[0, 1, 0, 2]);
+    forest.confirm(3);
+    forest.finalize(3);
+    forest.tree.sweep(|_| {}).unwrap();
+    let served = |at| forest.tree.header(forest.reference(at).hash).is_some();
+    assert_eq!([1, 2, 4].map(served), [false, true, true]);
+    assert_eq!(forest.tree.dead_bodies().count(), 2);
+}
