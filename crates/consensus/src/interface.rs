@@ -81,8 +81,15 @@ pub trait Chain {
 pub enum Holding {
     /// The block, one of its batches or one of its ancestors has not arrived.
     Missing,
-    /// Everything has arrived, and is being executed or synced.
+    /// Everything has arrived, and is being executed.
     Executing,
+    /// The block is valid and executed, and is being synced to disk.
+    Syncing {
+        /// The block, with the state root that the caller computed.
+        block: BlockRef,
+        /// The block's time.
+        time: Timestamp,
+    },
     /// The block is valid and executed. It, its batches and its ancestors are synced to disk.
     Held {
         /// The block, with the state root that the caller computed.
@@ -92,6 +99,16 @@ pub enum Holding {
     },
     /// The block is invalid, or conflicts with a final block.
     Invalid,
+}
+
+impl Holding {
+    /// The block and its time, once it has been executed.
+    pub(crate) fn executed(self) -> Option<(BlockRef, Timestamp)> {
+        match self {
+            Self::Syncing { block, time } | Self::Held { block, time } => Some((block, time)),
+            Self::Missing | Self::Executing | Self::Invalid => None,
+        }
+    }
 }
 
 /// Something for the caller to do.

@@ -73,6 +73,9 @@ pub struct Consensus {
     turn: Turn,
     /// The furthest round asked for from the current one, sent or not.
     asked: Round,
+    /// Whether the current round has timed out for want of its leader's block.
+    blames_leader: bool,
+    is_running_ahead: bool,
 
     due: Due,
     /// The blocks fetched since `due.fetch` was set.
@@ -109,6 +112,8 @@ impl Consensus {
             peers: Peers::new(me, committee.size()),
             turn: Turn::Waiting,
             asked: Round::ZERO,
+            blames_leader: false,
+            is_running_ahead: false,
             due: Due::default(),
             fetching: Vec::new(),
             settled: false,

@@ -3,6 +3,12 @@
 //! A round is *entered* on a proof, *starts* when its slot does, and *times out* when it has made
 //! no progress for a while. Timers run on a clock that never goes back, so a wall clock that is
 //! set back delays nothing but the producer's own proposals.
+//!
+//! There are two time-outs, and both follow what rounds have lately taken. The wait for a proposal
+//! is short, since it is what a dead leader costs. Once the proposal is here the round no longer
+//! needs its leader, and giving up on it would only repeat the work, so that wait is long.
+
+use std::collections::VecDeque;
 
 use marrowgate_types::{Params, Phase, Round, Timestamp};
 
@@ -11,9 +17,17 @@ use crate::Entry;
 /// Milliseconds since the producer started.
 pub(crate) type Ms = u64;
 
-/// The first time-out is a quarter of a slot, within these bounds. The lower one covers a disk
-/// sync and a busy scheduler, which do not shrink with the slot.
+/// Until it has been measured, the wait for a proposal is a quarter of a slot, within these bounds.
+/// The lower one covers a trip and a busy scheduler, which do not shrink with the slot.
 const TIMEOUT_MS: std::ops::RangeInclusive<Ms> = 150..=500;
+/// The wait for each later step. The lower bound covers a lost packet that TCP must time out on.
+const STEP_MS: std::ops::RangeInclusive<Ms> = 500..=2_000;
+/// A producer that is itself at work on the block waits a slot more, and at least this.
+const LEAST_WORK_MS: Ms = 1_000;
+/// The rounds that a measure remembers, and the least that it needs.
+const ROUNDS_MEASURED: std::ops::RangeInclusive<usize> = 8..=32;
+/// A time-out is twice the usual time and this much.
+const SLACK_MS: Ms = 50;
 /// Time-outs double with every second failure, this many times at most.
 const MAX_TIMEOUT_DOUBLINGS: u64 = 6;
 /// The same while no majority can lead. It is low, since a recovery needs a few rounds to pass.
@@ -28,7 +42,7 @@ const MAX_WAIT_DOUBLINGS: u32 = 4;
 pub(crate) struct Timing {
     pub(crate) slot_ms: Ms,
     pub(crate) timeout_ms: Ms,
-    /// How often a waiting producer repeats its status.
+    /// How often a waiting producer repeats a request.
     pub(crate) beat_ms: Ms,
 }
 
@@ -63,6 +77,36 @@ impl Clock {
     }
 }
 
+/// How long one kind of wait has taken in the latest rounds.
+#[derive(Debug, Clone, Default)]
+struct Measure(VecDeque<Ms>);
+
+impl Measure {
+    fn add(&mut self, ms: Ms) {
+        self.0.push_back(ms);
+        self.0.drain(..self.0.len().saturating_sub(*ROUNDS_MEASURED.end()));
+    }
+
+    /// A time-out that fits nine rounds in ten twice over. The slowest tenth is left out, so that a
+    /// few slow leaders cannot make everyone patient.
+    fn timeout(&self) -> Option<Ms> {
+        let mut waits = Vec::from(self.0.clone());
+        let usual = (waits.len() >= *ROUNDS_MEASURED.start()).then(|| waits.len() * 9 / 10 - 1)?;
+        Some(2 * *waits.select_nth_unstable(usual).1 + SLACK_MS)
+    }
+}
+
+/// What a round that has started is waiting for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    /// Something that only its leader can give.
+    Leader,
+    /// Batches or votes.
+    Others,
+    /// This producer's own work, which the others have to do too.
+    Work,
+}
+
 /// How far the current round has got.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -89,6 +133,15 @@ pub(crate) struct Pacing {
     /// The round whose block should be final before the next is proposed, and how long to wait.
     awaited: Option<(Round, Ms)>,
     wait_doublings: u32,
+    /// What the round was waiting for at the last poll.
+    pub(crate) waits_for: Awaited,
+    proposals: Measure,
+    /// The longest step of each round that made a block, and of the current one so far.
+    steps: Measure,
+    longest_step_ms: Ms,
+    /// The two time-outs, before any failure.
+    pub(crate) proposal_ms: Ms,
+    pub(crate) step_ms: Ms,
 }
 
 impl Pacing {
@@ -103,6 +156,12 @@ impl Pacing {
             futile: 0,
             awaited: None,
             wait_doublings: 0,
+            waits_for: Awaited::Leader,
+            proposals: Measure::default(),
+            steps: Measure::default(),
+            longest_step_ms: 0,
+            proposal_ms: timing.timeout_ms,
+            step_ms: *STEP_MS.start(),
         }
     }
 
@@ -111,6 +170,7 @@ impl Pacing {
     pub(crate) fn enter(&mut self, entry: Entry, now: Ms, able: bool) {
         if matches!(&entry, Entry::Certified(proof) if proof.phase >= Phase::Confirm) {
             self.failures /= 2;
+            self.adapt();
             self.awaited = None;
         } else if self.stage == Stage::TimedOut {
             self.failures += u64::from(able);
@@ -119,6 +179,40 @@ impl Pacing {
         self.futile = if able { 0 } else { self.futile + u64::from(self.stage == Stage::TimedOut) };
         (self.round, self.entry) = (entry.round(), entry);
         (self.entered_at, self.stage) = (now, Stage::Idle);
+        (self.waits_for, self.longest_step_ms) = (Awaited::Leader, 0);
+    }
+
+    /// Fits the time-outs to the latest rounds, of which one has just made a block.
+    fn adapt(&mut self) {
+        self.steps.add(self.longest_step_ms);
+        if let Some(ms) = self.steps.timeout() {
+            self.step_ms = ms.clamp(*STEP_MS.start(), *STEP_MS.end());
+        }
+        if let Some(ms) = self.proposals.timeout() {
+            let least_ms = (self.timing.timeout_ms / 2).max(*TIMEOUT_MS.start());
+            self.proposal_ms = ms.clamp(least_ms, self.step_ms);
+        }
+    }
+
+    /// Notes that the round's proposal has come. One that comes after the time-out counts as that
+    /// late, so that a slower network raises the time-out.
+    pub(crate) fn measure_proposal(&mut self, now: Ms) {
+        self.proposals.add(match self.stage {
+            Stage::Idle => 0,
+            Stage::Started { progress, .. } => now - progress,
+            Stage::TimedOut => self.proposal_ms,
+        });
+    }
+
+    /// How long a producer that is waiting stays quiet. The others must hear it before they time
+    /// out, or they would take it for dead.
+    pub(crate) fn beat_ms(&self) -> Ms {
+        match (self.stage, self.waits_for) {
+            (Stage::Started { .. }, Awaited::Leader) => self.proposal_ms / 2,
+            // A round that has timed out may stay so for as long as a partition lasts.
+            (Stage::TimedOut, _) => 2 * self.timing.beat_ms,
+            _ => self.step_ms / 3,
+        }
     }
 
     /// Makes the next block wait for the one of `round` to be final.
@@ -145,17 +239,32 @@ impl Pacing {
     pub(crate) fn progress(&mut self, now: Ms) {
         self.stage = match self.stage {
             Stage::Idle => Stage::Started { since: now, progress: now },
-            Stage::Started { since, .. } => Stage::Started { since, progress: now },
+            Stage::Started { since, progress } => {
+                if self.waits_for == Awaited::Others {
+                    self.longest_step_ms = self.longest_step_ms.max(now - progress);
+                }
+                Stage::Started { since, progress: now }
+            }
             Stage::TimedOut => Stage::TimedOut,
         };
     }
 
-    /// How long a round may go without progress. Executing a block may take a slot more.
-    pub(crate) fn timeout(&self, executing: bool, able: bool) -> Ms {
+    /// Gives a round that has started its whole time-out again.
+    pub(crate) fn restart_wait(&mut self, now: Ms) {
+        if let Stage::Started { progress, .. } = &mut self.stage {
+            *progress = now;
+        }
+    }
+
+    /// How long a round may go without progress.
+    pub(crate) fn timeout(&self, able: bool) -> Ms {
         let futile = if able { 0 } else { (self.futile / 2).min(MAX_FUTILE_DOUBLINGS) };
         let doublings = (self.failures / 2).min(MAX_TIMEOUT_DOUBLINGS).max(futile);
-        let grown = self.timing.timeout_ms << doublings;
-        grown + if executing { self.timing.slot_ms } else { 0 }
+        match self.waits_for {
+            Awaited::Leader => self.proposal_ms << doublings,
+            Awaited::Others => self.step_ms << doublings,
+            Awaited::Work => (self.step_ms << doublings) + self.timing.slot_ms.max(LEAST_WORK_MS),
+        }
     }
 
     /// How many rounds to move on after a time-out. Longer strides cross a run of leaders who

@@ -2,7 +2,7 @@
 //!
 //! 1. The leader takes the highest anchor it knows and the highest prepared block that descends
 //!    from it, and proposes a child of that block (see `machine::leading`).
-//! 2. *Prepare* a valid block that you hold, if its anchor is at least your hard lock, and either
+//! 2. *Prepare* a valid block that you have run, if its anchor is at least your hard lock, and either
 //!    its parent is at least your soft lock or your soft lock conflicts with the anchor.
 //! 3. *Confirm* a prepared block that you hold, if its anchor is at least your hard lock.
 //!    Soft-lock it.
@@ -94,11 +94,9 @@ impl<C: Chain> Rules<'_, C> {
     }
 
     fn rule_2_prepare(&self, proposed: &Proposed) -> Option<AllowedVote> {
-        let Holding::Held { block, time } = self.chain.holding(proposed.hash) else { return None };
-        let Holding::Held { time: parent_time, .. } = self.chain.holding(proposed.parent.hash)
-        else {
-            return None;
-        };
+        // A prepared block that a power cut loses is just dropped. Only a lock needs it on disk.
+        let (block, time) = self.chain.holding(proposed.hash).executed()?;
+        let (_, parent_time) = self.chain.holding(proposed.parent.hash).executed()?;
         let earliest = self.timing.next_slot_start(parent_time);
         let timely = (earliest..=self.now.after_ms(self.timing.slot_ms)).contains(&time);
         let anchor = self.anchor_past_hard_lock(&proposed.parent, Some(proposed))?;

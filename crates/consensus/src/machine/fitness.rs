@@ -6,6 +6,7 @@
 use marrowgate_types::{ProducerId, Round};
 
 use super::Consensus;
+use crate::peers::Peer;
 use crate::{Fitness, Readiness, leader};
 
 /// A producer whose last vote is more than this many blocks old is behind, however new the round.
@@ -15,6 +16,11 @@ impl Consensus {
     /// Reports that the link to `peer` has closed.
     pub fn lost(&mut self, peer: ProducerId) {
         self.peers[peer].silent = peer != self.me;
+    }
+
+    /// How many of the producers that can vote are not needed to make a block final, if any can be.
+    pub fn spare_voters(&self) -> Option<usize> {
+        self.peers.count(Peer::can_vote).checked_sub(self.committee.final_quorum())
     }
 
     /// How `producer` looks from here.
@@ -51,7 +57,7 @@ impl Consensus {
         !self.peers[id].can_lead() || self.peers[id].bench.holds(self.round()) || self.lags(id, 0)
     }
 
-    /// Benches the leader of a round that has timed out for want of its block. One that is silent
+    /// Benches the leader of a round that has failed for want of its block. One that is silent
     /// is passed over anyway, and leads again as soon as it is back.
     pub(super) fn bench_leader(&mut self) {
         let (round, able) = (self.round(), self.majority_can_lead());

@@ -164,6 +164,9 @@ impl Consensus {
         }
         self.actions.push(Action::Validate(block.clone()));
         if block.round == self.round() {
+            if from != self.me {
+                self.pacing.measure_proposal(self.clock.ms);
+            }
             self.progress();
         }
     }

@@ -47,9 +47,7 @@ impl Consensus {
         self.status_changed = false;
         self.announce_backing();
         self.actions.push(Action::Broadcast(self.status()));
-        // A round that has timed out may stay so for as long as a partition lasts.
-        let beats = if self.pacing.stage == Stage::TimedOut { 2 } else { 1 };
-        self.due.status = self.after(beats * self.timing.beat_ms);
+        self.due.status = self.after(self.pacing.beat_ms());
     }
 
     pub(super) fn pull(&mut self) {

@@ -6,16 +6,19 @@ use marrowgate_types::Round;
 
 use super::{Consensus, Turn};
 use crate::entry::furthest;
-use crate::pacing::{FINALITY_LAG_BLOCKS, Stage};
+use crate::pacing::{Awaited, FINALITY_LAG_BLOCKS, Stage};
 use crate::peers::Peer;
 use crate::{Ask, Chain, Entry, Holding, Readiness, Standing, leader};
 
 impl Consensus {
     pub(super) fn enter(&mut self, entry: Entry) {
         if entry.round() > self.round() {
+            if std::mem::take(&mut self.blames_leader) && matches!(entry, Entry::Asked(_)) {
+                self.bench_leader();
+            }
             self.pacing.enter(entry, self.clock.ms, self.majority_can_lead());
             (self.turn, self.asked) = (Turn::Waiting, Round::ZERO);
-            self.due.status = self.clock.ms + self.timing.beat_ms;
+            self.due.status = self.clock.ms + self.pacing.beat_ms();
         }
     }
 
@@ -31,10 +34,41 @@ impl Consensus {
         if self.pacing.stage == Stage::Idle {
             self.peers.roll_call.get_or_insert(self.clock.ms);
         }
-        if self.pacing.stage != Stage::TimedOut {
-            self.due.status = self.clock.ms + self.timing.beat_ms;
-        }
         self.pacing.progress(self.clock.ms);
+        if self.proposals.contains_key(&self.round()) {
+            self.pacing.waits_for = Awaited::Others;
+        }
+        if self.pacing.stage != Stage::TimedOut {
+            self.due.status = self.clock.ms + self.pacing.beat_ms();
+        }
+    }
+
+    /// Works out what the round is waiting for. The leader's time begins only when this producer
+    /// could have proposed in its place.
+    fn note_wait(&mut self, chain: &impl Chain, tip: Holding) {
+        let round = self.round();
+        let proposed = self.proposals.get(&round).map(|proposed| chain.holding(proposed.hash));
+        let is_gone = self.peers[leader(&self.committee, round)].silent;
+        let waits_for = match (proposed, tip) {
+            (Some(Holding::Executing | Holding::Syncing { .. }), _)
+            | (None, Holding::Executing | Holding::Syncing { .. }) => Awaited::Work,
+            (Some(Holding::Missing), _) if is_gone => Awaited::Leader,
+            (Some(_), _) | (None, Holding::Missing) => Awaited::Others,
+            (None, _) if self.next_parent().round == round => Awaited::Others,
+            (None, _) if self.is_running_ahead => Awaited::Work,
+            (None, _) => Awaited::Leader,
+        };
+        let before = std::mem::replace(&mut self.pacing.waits_for, waits_for);
+        if before != waits_for && before != Awaited::Leader && proposed.is_none() {
+            self.pacing.restart_wait(self.clock.ms);
+            self.due.status = self.due.status.min(self.clock.ms + self.pacing.beat_ms());
+        }
+    }
+
+    /// Reports whether the caller is running the steps that the next block must begin with. The
+    /// leader is then probably doing the same.
+    pub fn set_running_ahead(&mut self, is_running: bool) {
+        self.is_running_ahead = is_running;
     }
 
     /// Starts the round, times it out and closes the roll call, when their times come.
@@ -51,29 +85,22 @@ impl Consensus {
                 self.progress();
             }
         }
-        if let Stage::Started { since, progress } = self.pacing.stage {
-            let proposed = self.proposals.get(&self.round());
-            let block = proposed.map_or(tip, |proposed| chain.holding(proposed.hash));
-            let proposed = proposed.is_some();
-            let timeout =
-                self.pacing.timeout(block == Holding::Executing, self.majority_can_lead());
-            if self.reached(progress + timeout) {
-                self.pacing.stage = Stage::TimedOut;
-                self.peers.close_roll_call(since);
-                let awaits_leader = match proposed {
-                    true => block == Holding::Missing,
-                    false => matches!(tip, Holding::Held { .. }),
-                };
-                if awaits_leader {
-                    self.bench_leader();
-                }
-            }
+        self.note_wait(chain, tip);
+        if let Stage::Started { since, progress } = self.pacing.stage
+            && self.reached(progress + self.pacing.timeout(self.majority_can_lead()))
+        {
+            self.pacing.stage = Stage::TimedOut;
+            self.peers.close_roll_call(since);
+            self.blames_leader = match self.proposals.get(&self.round()) {
+                Some(proposed) => chain.holding(proposed.hash) == Holding::Missing,
+                None => self.pacing.waits_for == Awaited::Leader,
+            };
         }
         if self.pacing.stage == Stage::Idle && self.doubts_leader() {
             self.reached(self.pacing.entered_at + self.timing.timeout_ms);
         }
         if let Some(since) = self.peers.roll_call
-            && self.reached(since + self.timing.timeout_ms)
+            && self.reached(since + self.pacing.step_ms)
         {
             self.peers.close_roll_call(since);
         }
@@ -139,7 +166,7 @@ impl Consensus {
     }
 
     pub(super) fn finality_is_possible(&self) -> bool {
-        self.peers.count(Peer::can_vote) >= self.committee.final_quorum()
+        self.spare_voters().is_some()
     }
 
     /// A fast majority that prepares each block before the slower producers have confirmed the last

@@ -254,3 +254,29 @@ fn a_leader_whose_links_have_closed_costs_nothing() {
     sim.run(SLOT_MS);
     assert!(sim.watch.confirmed_at[known] % SLOT_MS < 100);
 }
+
+#[test]
+fn no_round_fails_at_short_slots_on_slow_uneven_links() {
+    for (delay_ms, execute_ms) in [(20..110, 5), (20..50, 300), (200..300, 5)] {
+        let mut sim = Sim::running(20, 200, 14);
+        sim.nodes.iter_mut().for_each(|node| node.execute_ms = execute_ms);
+        sim.delay_ms = delay_ms.clone();
+        sim.run(60_000);
+        let before = sim.watch.finalized;
+        sim.run(60_000);
+        let after = sim.watch.finalized;
+        let (blocks, rounds) = (after.height.0 - before.height.0, after.round.0 - before.round.0);
+        assert!(blocks >= 50 && blocks == rounds, "{delay_ms:?}: {blocks} in {rounds} rounds");
+    }
+}
+
+#[test]
+fn once_the_network_is_measured_a_leader_that_falls_silent_costs_under_350_ms() {
+    let mut sim = Sim::running(60, SLOT_MS, 15);
+    sim.run(10 * SLOT_MS);
+    run_to_just_before_a_slot(&mut sim);
+    sim.stop(next_leader(&sim));
+    sim.run(SLOT_MS);
+    let block = sim.tree.0[&sim.watch.finalized.hash];
+    assert!((250..=350).contains(&(block.time.0 % SLOT_MS)), "{block:?}");
+}

@@ -331,12 +331,15 @@ impl marrowgate_consensus::Chain for Tree {
             return if self.is_dead(hash) { Holding::Invalid } else { Holding::Missing };
         };
         let Block { round, height, time, .. } = *candidate.block;
-        match (candidate.held(), &candidate.stage) {
-            (Some((Executed { state, .. }, _)), _) => {
+        match &candidate.stage {
+            Stage::Executed(Executed { state, .. }) => {
                 let block = BlockRef { round, height, hash, state_root: state.root() };
-                Holding::Held { block, time }
+                match candidate.stored {
+                    Stored::At(_) => Holding::Held { block, time },
+                    Stored::No | Stored::Writing => Holding::Syncing { block, time },
+                }
             }
-            (_, Stage::Invalid(_)) => Holding::Invalid,
+            Stage::Invalid(_) => Holding::Invalid,
             _ if candidate.batches().is_some() && candidate.stored != Stored::No => {
                 Holding::Executing
             }
