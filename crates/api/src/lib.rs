@@ -10,6 +10,7 @@ mod contract;
 mod freshness;
 pub mod limits;
 mod problem;
+mod producers;
 pub mod schema;
 mod status;
 mod submit;
@@ -28,6 +29,7 @@ pub use contract::{
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use problem::{ErrorCode, Problem};
+pub use producers::{ProducerInfo, Producers};
 pub use status::{
     Failure, Outcome, Outcomes, OutcomesRequest, StopCount, TransactionInfo, TxStatus, Waiting,
 };

@@ -205,6 +205,11 @@ impl Client {
         self.post(&format!("/v1/contracts/{contract}/simulate"), call, RUN_TIMEOUT).await
     }
 
+    /// Each producer's health as the node sees it, whether or not the node is ready.
+    pub async fn producers(&self) -> Result<marrowgate_api::Producers> {
+        self.get("/v1/producers").await
+    }
+
     /// The proofs of double votes that the node keeps.
     pub async fn double_votes(&self) -> Result<Vec<DoubleVote>> {
         Ok(self.get::<DoubleVotes>("/v1/double-votes").await?.double_votes)

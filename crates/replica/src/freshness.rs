@@ -86,6 +86,13 @@ pub struct Pulse {
     word: Option<Word>,
 }
 
+impl Pulse {
+    /// The sender's clock, and the receiver's as of one round trip before the pulse arrives.
+    pub(crate) fn clocks(&self) -> Option<(Timestamp, Timestamp)> {
+        Some((self.stamp, self.echo?))
+    }
+}
+
 /// What one peer has said.
 #[derive(Debug, Default)]
 struct Witness {

@@ -42,6 +42,7 @@ mod peers;
 mod recovery;
 mod replica;
 mod segments;
+mod stages;
 mod tree;
 mod verify;
 mod view;
@@ -64,6 +65,9 @@ pub use message::{
 };
 pub use pace::{Allowance, Pace};
 pub use replica::Replica;
+pub use stages::{StageTimes, WaitStage};
 pub use verify::Verifier;
-pub use view::{Activity, Counters, PeerView, Relation, Tip, Update, View};
+pub use view::{
+    Activity, Condition, Counters, PeerView, ProducerView, Relation, Tip, Update, View,
+};
 pub use votes::create_producer;

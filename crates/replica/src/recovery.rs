@@ -50,10 +50,13 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
 
     let mut tree = Tree::new(chain);
     let needed = manifest.all().next_back().map_or(0, |checkpoint| checkpoint.segment);
-    for (at, round) in bodies.into_iter().rev() {
-        if round > finalized.round
+    // The ancestors of a block that is later than the final one may be of any round.
+    let has_later = bodies.iter().any(|&(_, round)| round > finalized.round);
+    for (at, _) in bodies.into_iter().rev() {
+        if has_later
             && at.segment >= needed
             && let Some(block) = intact(log.body(at))?
+            && (block.round > finalized.round || block.height > finalized.height)
         {
             tree.add(Candidate::new(block, Stage::Dormant, Stored::At(at)));
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
-use marrowgate_types::{BlockRef, Certificate, Height, ProducerId, Round, Vote};
+use marrowgate_types::{BlockRef, Certificate, Committee, Height, ProducerId, Round, Vote};
 
-use crate::{AsOf, Endpoint, LoggedBlock, Peer};
+use crate::{AsOf, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
 
 /// A block with the state that it leads to.
 #[derive(Debug, Clone)]
@@ -41,6 +41,12 @@ pub struct View {
     pub confirmed: Tip,
     /// The last final block.
     pub finalized: Tip,
+    /// The producers who vote on the next block.
+    pub committee: Arc<Committee>,
+    /// How each of them is doing, by id.
+    pub producers: Vec<ProducerView>,
+    /// A producer's times for each [stage](WaitStage) of the wait.
+    pub stages: Option<[StageTimes; WaitStage::ALL.len()]>,
     /// Its links.
     pub peers: Vec<PeerView>,
     /// Proof of a double vote, for each producer that was seen to cast one.
@@ -50,6 +56,12 @@ pub struct View {
 }
 
 impl View {
+    /// How many more producers are healthy than `quorum` needs.
+    pub fn margin(&self, quorum: usize) -> i32 {
+        let healthy = self.producers.iter().filter(|it| it.condition == Condition::Healthy);
+        healthy.count() as i32 - quorum as i32
+    }
+
     /// Whether clients may read its chain. Otherwise it serves nothing but its status.
     pub fn is_readable(&self) -> bool {
         self.ready || self.activity == Activity::CutOff
@@ -95,6 +107,54 @@ impl fmt::Display for Activity {
             }
             Self::CutOff => write!(f, "cut off, or the chain has stopped"),
             Self::Current => write!(f, "current"),
+        }
+    }
+}
+
+/// One producer, as a node sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProducerView {
+    /// What is wrong with it, if anything.
+    pub condition: Condition,
+    /// The last block that it is known to have.
+    pub height: Option<Height>,
+    /// Its rounds that the chain has skipped since this node started.
+    pub missed_turns: u64,
+    /// How long after a proposal its first vote usually arrives.
+    pub vote_delay_ms: Option<u64>,
+    /// The last round trip to it.
+    pub round_trip_ms: Option<u64>,
+    /// How far its clock is ahead of the time that the producers keep together.
+    pub clock_error_ms: Option<i64>,
+}
+
+/// What is wrong with a producer, if anything.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Condition {
+    /// It votes in good time.
+    Healthy,
+    /// It has no link to this producer, or says nothing on it.
+    Unreachable,
+    /// It has restarted, and its votes do not count in full yet.
+    Recovering,
+    /// It is not voting on the latest blocks.
+    Behind,
+    /// Its votes or its blocks come late.
+    Slow,
+    /// It has missed its last turn, which is all that a follower can tell.
+    Absent,
+}
+
+impl Condition {
+    /// Its name in the API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Healthy => "healthy",
+            Self::Unreachable => "unreachable",
+            Self::Recovering => "recovering",
+            Self::Behind => "behind",
+            Self::Slow => "slow",
+            Self::Absent => "absent",
         }
     }
 }

@@ -13,6 +13,7 @@ mod genesis;
 mod init;
 mod key;
 mod node;
+mod producers;
 mod status;
 mod top_up;
 mod transfer;
@@ -46,6 +47,8 @@ pub(crate) enum Command {
     Transfer(transfer::Args),
     /// Show the state of the chain, or of one transaction
     Status(status::Args),
+    /// Show each producer's health, and how many more may fail
+    Producers,
     /// Cancel your computation or waiting call
     Cancel(cancel::Args),
     /// Raise the prepaid units or the tip of your waiting or running call
@@ -73,6 +76,7 @@ impl Command {
             Command::Genesis(args) => genesis::run(args, global),
             Command::Balance(args) => block_on(balance::run(args, global)),
             Command::Transfer(args) => block_on(transfer::run(args, global)),
+            Command::Producers => block_on(producers::run(global)),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),

@@ -167,3 +167,28 @@ fn of_two_nodes_with_one_key_one_stops_and_asks_for_its_operator() {
     assert_eq!(status.code(), Some(78));
     network.pay_through(1, Wait::FINAL);
 }
+
+#[test]
+fn producers_names_the_one_that_is_down_and_gives_the_margin_as_do_the_metrics() {
+    let network = Network::launch(4, 0, |_| ());
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    let until_margin = |margin: i64| {
+        let seen = || json(dir, &format!("producers --api {}", node.api()));
+        until("the margin", || Some(seen()).filter(|seen| seen["margin"] == margin))
+    };
+    until_margin(1);
+    network.devnet.node(2).kill().unwrap();
+    let down = until("the loss", || {
+        Some(until_margin(0)["producers"][2].clone()).filter(|it| it["missed_turns"] != 0)
+    });
+    let name = &network.devnet.genesis().producers[2].name;
+    assert_eq!((text(&down["name"]), &down["healthy"]), (name.as_str(), &false.into()));
+    let metrics = block_on(network.client(0).metrics()).unwrap();
+    for line in [
+        format!("marrowgate_producer_healthy{{producer=\"{name}\"}} 0"),
+        "marrowgate_wait_stage_seconds_count{stage=\"prepare\"} ".into(),
+        "marrowgate_clock_error_seconds ".into(),
+    ] {
+        assert!(metrics.contains(&line), "{line} is not in {metrics}");
+    }
+}

@@ -17,6 +17,7 @@ mod freshness;
 mod lanes;
 mod metrics;
 mod patience;
+mod producers;
 mod reply;
 mod request;
 mod runs;
@@ -201,6 +202,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(status::status))
         .routes(routes!(status::health))
         .routes(routes!(status::genesis))
+        .routes(routes!(producers::producers))
         .routes(routes!(submit::submit))
         .routes(routes!(metrics::metrics))
         .merge(freshness::document(reads))

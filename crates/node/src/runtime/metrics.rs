@@ -4,10 +4,11 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use marrowgate_replica::{Activity, Relation, View};
-use marrowgate_types::{Committee, Genesis};
+use marrowgate_replica::{Activity, Relation, StageTimes, View, WaitStage};
+use marrowgate_types::Genesis;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use tokio::sync::watch;
 
@@ -16,7 +17,6 @@ use crate::figures::{self, Figure};
 #[derive(Debug)]
 pub(super) struct Gauges {
     pub(super) genesis: Arc<Genesis>,
-    pub(super) committee: Committee,
     pub(super) data: PathBuf,
     pub(super) views: watch::Receiver<Arc<View>>,
 }
@@ -25,6 +25,8 @@ impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let view = self.views.borrow().clone();
         figures::write_gauges(&mut encoder, [self.chain(&view), self.disk()].concat())?;
+        super::producers::write(&mut encoder, &self.genesis, &view)?;
+        write_stages(&mut encoder, &view)?;
         totals(&view).into_iter().try_for_each(|(name, help, value)| {
             figures::write(&mut encoder, name, help, ConstCounter::new(value))
         })
@@ -34,11 +36,11 @@ impl Collector for Gauges {
 impl Gauges {
     fn chain(&self, view: &View) -> Vec<Figure> {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
-        let (committee, counters) = (&self.committee, view.counters);
+        let (committee, counters) = (&view.committee, view.counters);
         vec![
             ("ready", "1 while the node is current", (view.activity == Activity::Current).into()),
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
-            ("voting", "1 while the node may vote", view.voting.into()),
+            ("voting", "1 while its votes reach the latest blocks", view.voting.into()),
             ("round", "The node's round", view.round.0),
             ("confirmed_height", "The last confirmed block", view.confirmed.block.height.0),
             ("final_height", "The last final block", view.finalized.block.height.0),
@@ -85,6 +87,24 @@ impl Gauges {
             ("disk_size_bytes", "The size of that disk", bytes(disk.f_blocks)),
         ]
     }
+}
+
+fn write_stages(encoder: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result {
+    let Some(stages) = &view.stages else { return Ok(()) };
+    let help = "The parts of a block's way from the start of its slot until it is final here";
+    let mut family =
+        encoder.encode_descriptor("wait_stage_seconds", help, None, MetricType::Histogram)?;
+    let seconds = |ms: u64| ms as f64 / 1e3;
+    for ((_, name), times) in WaitStage::ALL.into_iter().zip(stages) {
+        let bounds = StageTimes::BOUNDS_MS.map(seconds).into_iter().chain([f64::MAX]);
+        let buckets: Vec<_> = bounds.zip(times.blocks).collect();
+        let (sum, count) = (seconds(times.total_ms), times.blocks.iter().sum());
+        let labels = [("stage", name)];
+        family
+            .encode_family(&labels)?
+            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+    }
+    Ok(())
 }
 
 fn totals(view: &View) -> [Figure; 8] {

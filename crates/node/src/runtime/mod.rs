@@ -21,6 +21,7 @@ mod driver;
 mod jobs;
 mod log;
 mod metrics;
+mod producers;
 mod room;
 
 use std::io;
@@ -290,7 +291,6 @@ impl Parts<'_> {
         transport.register_metrics(ours);
         ours.register_collector(Box::new(Gauges {
             genesis: genesis.clone(),
-            committee: committee.clone(),
             data: self.home.data(),
             views: views.clone(),
         }));

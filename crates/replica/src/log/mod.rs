@@ -145,8 +145,8 @@ struct Shared {
 }
 
 impl BlockLog {
-    /// Opens the log, and lists the bodies that are later than its last final block. New records
-    /// go to segment `at_least` or a later one.
+    /// Opens the log, and lists the bodies that are later than its last final block, or lie in
+    /// segment `at_least` or a later one. New records go there too.
     pub(crate) fn open(
         disk: &Arc<dyn Disk>,
         at_least: u64,
@@ -167,7 +167,7 @@ impl BlockLog {
                     Mark::Confirmed(_) => {}
                     Mark::Final(at, block) => {
                         index.finalize(block, Some(at));
-                        bodies.retain(|&(_, round)| round > block.round);
+                        bodies.retain(|&(at, round)| round > block.round || at.segment >= at_least);
                     }
                 }
             }

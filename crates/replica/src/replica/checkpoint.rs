@@ -99,6 +99,7 @@ impl Replica {
         };
         let side = self.tree.candidates().filter(|(_, candidate)| !forgettable(candidate));
         let side = side.filter_map(|(_, candidate)| candidate.stored.location());
+        let side = side.chain(self.tree.dead_bodies());
         (save_final || save_confirmed).then(|| Plan {
             manifest: manifest.clone(),
             finalized: save_final.then(|| finalized.clone()),

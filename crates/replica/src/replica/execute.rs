@@ -37,6 +37,12 @@ pub(super) struct Execution {
     pub(super) linked_height: Height,
 }
 
+impl Execution {
+    pub(super) fn is_running_ahead(&self) -> bool {
+        self.ahead.as_ref().is_some_and(|ahead| !ahead.done)
+    }
+}
+
 /// The continuations of the next block.
 struct Ahead {
     parent: BlockHash,

@@ -43,6 +43,9 @@ impl Replica {
     pub(super) fn disconnected(&mut self, peer: Peer) {
         if self.peers.links.remove(&peer).is_some() {
             self.fetcher.forget(peer, self.uptime_ms);
+            if let (Some(producer), Some(peer)) = (&mut self.producer, peer.producer()) {
+                producer.consensus.lost(peer);
+            }
         }
     }
 

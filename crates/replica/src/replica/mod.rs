@@ -21,10 +21,12 @@ macro_rules! io {
 
 mod archive;
 mod checkpoint;
+mod clocks;
 mod commit;
 mod conflict;
 mod execute;
 mod fetch;
+mod health;
 mod links;
 mod mempool;
 mod overlay;
@@ -33,7 +35,6 @@ mod pulse;
 mod readiness;
 mod serve;
 mod sync;
-mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -96,7 +97,7 @@ pub struct Replica {
     sync: Option<sync::Sync>,
     readiness: readiness::Readiness,
     conflict: conflict::Conflict,
-    turns: turns::Turns,
+    health: health::Health,
     pulses: pulse::Pulses,
     heartbeat: links::Heartbeat,
 }
@@ -120,7 +121,7 @@ impl Replica {
         let mut replica = Self {
             producer: producer.transpose()?,
             conflict: conflict::Conflict::default(),
-            turns: turns::Turns::new(&committee, tree.chain.confirmed().block, now),
+            health: health::Health::new(&committee, tree.chain.confirmed().block, now),
             verifier: Verifier {
                 committee,
                 params: params.clone(),
@@ -223,6 +224,9 @@ impl Replica {
             as_of: self.pulses.as_of,
             producer: self.me.producer(),
             voting: self.is_voting(),
+            committee: self.verifier.committee.clone(),
+            producers: self.producer_views(),
+            stages: self.producer.as_ref().map(|producer| producer.stages.times),
             hindrance: consensus.and_then(|consensus| consensus.hindrance()),
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
@@ -234,7 +238,7 @@ impl Replica {
                 pool_transactions: self.mempool.load().transactions,
                 outbox_bytes: self.mempool.backlog_bytes(),
                 pool_bytes: self.mempool.load().bytes,
-                missed_turns: self.me.producer().map_or(0, |me| self.turns.missed_by(me)),
+                missed_turns: self.me.producer().map_or(0, |me| self.health.missed_by(me)),
                 ..self.counters
             },
         }
@@ -301,7 +305,10 @@ impl Replica {
                 }
             }
             Message::Status(status) => link.status = status,
-            Message::Pulse(pulse) => self.hear_pulse(from, pulse),
+            Message::Pulse(pulse) => {
+                self.read_clock(from, &pulse);
+                self.hear_pulse(from, pulse);
+            }
             Message::UpToDate if from_upstream => self.follower.up_to_date = true,
             Message::UpToDate => {}
             Message::Batches(batches) if from_upstream || self.producer.is_some() => {
@@ -356,8 +363,12 @@ impl Replica {
     }
 
     fn publish(&mut self, update: Update) {
-        if let Update::Confirmed(logged) = &update {
-            self.turns.count(&self.verifier.committee, &logged.block, logged.reference);
+        match (&update, &mut self.producer) {
+            (Update::Confirmed(logged), _) => {
+                self.health.confirmed(&self.verifier.committee, logged)
+            }
+            (Update::Final(block), Some(producer)) => producer.committed(block, self.uptime_ms),
+            _ => {}
         }
         self.act(Action::Publish(update));
     }

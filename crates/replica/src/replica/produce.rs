@@ -2,23 +2,30 @@
 
 use std::sync::Arc;
 
-use marrowgate_consensus::{self as consensus, Consensus, Hindrance, Signer};
+use marrowgate_consensus::{self as consensus, Chain, Consensus, Hindrance, Holding, Signer};
 use marrowgate_disk::Disk;
 use marrowgate_types::{
-    Block, BlockRef, Committee, Hash, ProducerId, Round, Rules, Timestamp, Units, Vote, encode,
+    Block, BlockHash, BlockRef, Committee, Hash, Phase, ProducerId, Round, Rules, Timestamp, Units,
+    Vote, encode,
 };
 use parking_lot::Mutex;
 
 use super::Replica;
+use super::clocks::Clocks;
+use crate::limits::blocks_in;
+use crate::stages::Stages;
 use crate::tree::Tree;
 use crate::votes::{VoteFile, load_proofs, save_proofs};
-use crate::{Activity, Config, Halt, JobKind, Message, Peer};
+use crate::{Activity, Config, Halt, JobKind, Lane, Message, Packet, Peer, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
 /// are too heavy for the machines, the chain then slows down instead of stopping.
 const MAX_HALVINGS: usize = 4;
-/// A producer counts as voting while its last vote is within this many blocks of the latest.
-const VOTE_LAG_BLOCKS: u64 = 2;
+/// A producer counts as voting while its last vote is on the last block or the one before, or
+/// within this much of the chain, and its word of the chain is no older than a slot and this.
+const VOTE_LAG_MS: u64 = 1_000;
+/// Votes are sent twice while no more than one producer in this many can be spared.
+const FEW_TO_SPARE: usize = 20;
 /// A recovery that is held up for this many slots, and at least this long, is reported.
 const PATIENT_SLOTS: u64 = 5;
 const LEAST_PATIENCE_MS: u64 = 5_000;
@@ -26,6 +33,10 @@ const REMINDER_GAP_MS: u64 = 30_000;
 
 pub(super) struct Producer {
     pub(super) consensus: Consensus,
+    pub(super) clocks: Clocks,
+    pub(super) stages: Stages,
+    /// The latest proposal, until it has been executed.
+    unexecuted: Option<(Round, BlockHash)>,
     id: ProducerId,
     votes: Arc<Mutex<VoteFile>>,
     /// The block that is to be built as soon as its continuations have run.
@@ -76,7 +87,33 @@ impl Producer {
         for certificate in tree.best_final.iter().chain(&tree.best_confirmed) {
             consensus.learn(now, certificate.clone());
         }
-        Ok(Self { consensus, id, votes: Arc::new(Mutex::new(votes)), turn: None, hindered: None })
+        Ok(Self {
+            consensus,
+            clocks: Clocks::new(committee, id),
+            stages: Stages::default(),
+            unexecuted: None,
+            id,
+            votes: Arc::new(Mutex::new(votes)),
+            turn: None,
+            hindered: None,
+        })
+    }
+
+    /// Notes that clients may now be told that `block` is final.
+    pub(super) fn committed(&mut self, block: &BlockRef, uptime_ms: u64) {
+        self.stages.end(block.round, WaitStage::Commit, uptime_ms);
+    }
+
+    fn time_execution(&mut self, tree: &Tree, uptime_ms: u64) {
+        let Some((round, hash)) = self.unexecuted else { return };
+        let holding = tree.holding(hash);
+        if holding != Holding::Missing {
+            self.stages.end(round, WaitStage::Batches, uptime_ms);
+        }
+        if !matches!(holding, Holding::Missing | Holding::Executing) {
+            self.stages.end(round, WaitStage::Execution, uptime_ms);
+            self.unexecuted = None;
+        }
     }
 
     /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
@@ -104,8 +141,39 @@ impl Replica {
         if let consensus::Message::Proofs { certificates, .. } = &message {
             certificates.iter().for_each(|certificate| self.compare_final(certificate));
         }
+        if let consensus::Message::Vote(vote) = &message {
+            self.time_vote(vote);
+        }
         if let Some(producer) = &mut self.producer {
-            producer.consensus.receive(self.now, from, message);
+            producer.consensus.receive(producer.clocks.time(self.now), from, message);
+        }
+    }
+
+    fn time_vote(&mut self, vote: &Vote) {
+        let proposed_at = |producer: &Producer| producer.stages.proposed_at(vote.block.round);
+        if let Some(at_ms) = self.producer.as_ref().and_then(proposed_at) {
+            self.health.voted(vote, self.uptime_ms - at_ms);
+        }
+    }
+
+    /// With nobody to spare, a phase waits for every vote, and so for TCP to repeat any lost one.
+    /// A copy on another connection seldom meets the same loss.
+    fn send_vote(&mut self, vote: Vote) {
+        self.time_vote(&vote);
+        let producer = self.producer.as_mut().expect("only a producer votes");
+        let stage = match vote.phase {
+            Phase::Prepare => WaitStage::VoteSync,
+            Phase::Confirm => WaitStage::Prepare,
+            Phase::Finalize => WaitStage::Confirm,
+        };
+        producer.stages.end(vote.block.round, stage, self.uptime_ms);
+        let few = self.verifier.committee.size() / FEW_TO_SPARE;
+        let is_needed = producer.consensus.spare_voters().is_some_and(|spare| spare <= few);
+        let (to, message) = (self.peers.producers(), consensus::Message::Vote(vote));
+        let packet = Message::Consensus(message).packet();
+        let copy = is_needed.then(|| Packet { lane: Lane::CatchUp, ..packet.clone() });
+        for packet in [packet].into_iter().chain(copy).filter(|_| !to.is_empty()) {
+            self.act(crate::Action::Send { to: to.clone(), packet });
         }
     }
 
@@ -113,19 +181,25 @@ impl Replica {
     pub(super) fn is_voting(&self) -> bool {
         let Some(Producer { consensus, .. }) = &self.producer else { return false };
         let latest = self.target().map_or(0, |target| target.height.0);
-        let recent = |vote: Vote| vote.block.height.0 + VOTE_LAG_BLOCKS >= latest;
+        let lag_blocks = blocks_in(&self.params, VOTE_LAG_MS, 1);
+        let recent = |vote: Vote| vote.block.height.0 + lag_blocks >= latest;
+        let is_fresh = |age_ms| age_ms <= self.params.block_time_ms + VOTE_LAG_MS;
         consensus.is_sure()
             && self.activity() == Activity::Current
+            && self.pulses.as_of.age_ms(self.now).is_some_and(is_fresh)
             && consensus.last_vote().is_some_and(recent)
     }
 
     pub(super) fn produce(&mut self) -> Result<(), Halt> {
         loop {
             let Some(producer) = &mut self.producer else { return Ok(()) };
-            let actions = producer.consensus.poll(self.now, &self.tree);
+            let now = producer.clocks.time(self.now);
+            producer.time_execution(&self.tree, self.uptime_ms);
+            producer.consensus.set_running_ahead(self.execution.is_running_ahead());
+            let actions = producer.consensus.poll(now, &self.tree);
             let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * self.params.block_time_ms);
             producer.report_hindrance(self.uptime_ms, patience_ms);
-            let wait_ms = producer.consensus.deadline().ms_since(self.now).max(1);
+            let wait_ms = producer.consensus.deadline().ms_since(now).max(1);
             self.reached(self.uptime_ms.saturating_add(wait_ms));
             actions.into_iter().try_for_each(|action| self.carry_out(action))?;
             if self.build().is_none() {
@@ -142,6 +216,7 @@ impl Replica {
                 let linked = self.peers.matching(|peer, _| peer == Peer::Producer(to));
                 self.send(linked, &Message::Consensus(message));
             }
+            Action::Broadcast(consensus::Message::Vote(vote)) => self.send_vote(vote),
             Action::Broadcast(message) => {
                 self.send(self.peers.producers(), &Message::Consensus(message));
             }
@@ -155,9 +230,17 @@ impl Replica {
             Action::Build { round, parent, time } => {
                 producer.turn = Some(Turn { round, parent, time })
             }
-            Action::Validate(block) => self.tree.add_proposed(block),
+            Action::Validate(block) => {
+                let slot_start = Timestamp(block.time.0 - block.time.0 % self.params.block_time_ms);
+                let late_ms = producer.clocks.time(self.now).ms_since(slot_start);
+                producer.stages.proposed(block.round, late_ms, self.uptime_ms);
+                producer.unexecuted = Some((block.round, block.hash()));
+                self.tree.add_proposed(block);
+            }
             Action::Fetch { block, .. } => self.tree.seek(block),
-            Action::Confirmed(certificate) | Action::Final(certificate) => {
+            Action::Confirmed(certificate) => self.tree.certify(&certificate)?,
+            Action::Final(certificate) => {
+                producer.stages.end(certificate.block.round, WaitStage::Finalize, self.uptime_ms);
                 self.tree.certify(&certificate)?;
             }
             Action::DoubleVote(proof) => {

@@ -10,6 +10,7 @@ mod floods;
 mod followers;
 mod forks;
 mod freshness;
+mod health;
 mod messages;
 mod net;
 mod restores;

@@ -1,0 +1,51 @@
+//! The producers' health, as one node sees it.
+
+use marrowgate_types::{Height, ProducerId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Every producer's health, and how many more may fail.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Producers {
+    /// The node's confirmed height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The node's id, if it is a producer. A follower sees only what the chain shows, and so
+    /// notices a failure only once that producer's turn has passed.
+    #[schema(value_type = Option<u16>)]
+    pub seen_by: Option<ProducerId>,
+    /// Whether the node is not current itself, so that the fault may be its own.
+    pub stale: bool,
+    /// How many more healthy producers may fail with blocks still becoming final. Below 0, too few
+    /// are healthy already.
+    pub margin: i32,
+    /// The same for blocks being confirmed.
+    pub block_margin: i32,
+    /// The producers, in the order of their ids.
+    pub producers: Vec<ProducerInfo>,
+}
+
+/// One producer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProducerInfo {
+    /// Its place in the genesis.
+    #[schema(value_type = u16)]
+    pub id: ProducerId,
+    /// Its name in the genesis.
+    pub name: String,
+    /// Whether it votes in good time.
+    pub healthy: bool,
+    /// `healthy`, or else why not: `unreachable`, `recovering`, `behind`, `slow` or `absent`.
+    pub condition: String,
+    /// The last block that it is known to have.
+    #[schema(value_type = Option<u64>)]
+    pub height: Option<Height>,
+    /// Its rounds that the chain has skipped since the node started.
+    pub missed_turns: u64,
+    /// How long after a proposal its first vote usually arrives.
+    pub vote_delay_ms: Option<u64>,
+    /// The last round trip to it.
+    pub round_trip_ms: Option<u64>,
+    /// How far its clock is ahead of the time that the producers keep together.
+    pub clock_error_ms: Option<i64>,
+}

@@ -1,0 +1,68 @@
+//! `marrowgate producers`.
+
+use std::fmt::{self, Display};
+
+use marrowgate_client::api::{ProducerInfo, Producers};
+
+use crate::Global;
+use crate::send::connect;
+use crate::show::printable;
+
+pub(crate) async fn run(global: &Global) -> anyhow::Result<()> {
+    let producers = connect(global).await?.producers().await?;
+    global.print(&producers, Report(&producers))
+}
+
+struct Report<'a>(&'a Producers);
+
+fn cells(it: &ProducerInfo) -> [String; 7] {
+    let known = |text: Option<String>| text.unwrap_or("-".into());
+    let ms = |ms: Option<u64>| known(ms.map(|ms| format!("{ms} ms")));
+    [
+        printable(&it.name),
+        it.condition.clone(),
+        known(it.height.map(|height| height.to_string())),
+        it.missed_turns.to_string(),
+        ms(it.vote_delay_ms),
+        ms(it.round_trip_ms),
+        known(it.clock_error_ms.map(|ms| format!("{ms:+} ms"))),
+    ]
+}
+
+fn margin(margin: i32, what: &str) -> String {
+    match margin {
+        ..0 => format!("{} more must be healthy for {what}", -margin),
+        0 => format!("none may fail, or {what} will stop"),
+        _ => format!("{margin} more may fail, and {what} will go on"),
+    }
+}
+
+impl Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let heads =
+            ["producer", "state", "block", "missed turns", "vote delay", "round trip", "clock"];
+        let rows = [heads.map(String::from)].into_iter().chain(self.0.producers.iter().map(cells));
+        let rows: Vec<_> = rows.collect();
+        let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+        for row in &rows {
+            let padded = row
+                .iter()
+                .enumerate()
+                .map(|(column, cell)| format!("{cell:width$}", width = width(column).unwrap_or(0)));
+            writeln!(f, "{}", padded.collect::<Vec<_>>().join("  ").trim_end())?;
+        }
+        if self.0.stale {
+            writeln!(
+                f,
+                "\nThis node is not current, so the fault may be its own: ask another too."
+            )?;
+        } else if self.0.seen_by.is_none() {
+            writeln!(
+                f,
+                "\nThis is a follower, which sees only missed turns: a producer knows more."
+            )?;
+        }
+        let (finality, blocks) = (self.0.margin, self.0.block_margin);
+        write!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))
+    }
+}

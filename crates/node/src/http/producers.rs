@@ -1,0 +1,35 @@
+//! The producers' health.
+
+use marrowgate_api::{ProducerInfo, Producers};
+use marrowgate_replica::{Condition, ProducerView};
+use marrowgate_types::{Producer, ProducerId};
+
+use super::App;
+use super::reply::{Reply, json};
+
+/// Each producer's health as this node sees it, and how many more may fail. It is served also while
+/// the node is not ready.
+#[utoipa::path(get, path = "/v1/producers", responses((status = OK, body = Producers)))]
+pub(super) async fn producers(api: App) -> Reply {
+    let view = api.node.view();
+    let describe = |(id, (named, seen)): (u16, (&Producer, &ProducerView))| ProducerInfo {
+        id: ProducerId(id),
+        name: named.name.clone(),
+        healthy: seen.condition == Condition::Healthy,
+        condition: seen.condition.name().into(),
+        height: seen.height,
+        missed_turns: seen.missed_turns,
+        vote_delay_ms: seen.vote_delay_ms,
+        round_trip_ms: seen.round_trip_ms,
+        clock_error_ms: seen.clock_error_ms,
+    };
+    let producers = (0..).zip(api.node.genesis().producers.iter().zip(&view.producers));
+    Ok(json(&Producers {
+        height: view.confirmed.block.height,
+        seen_by: view.producer,
+        stale: api.standing().health().stale,
+        margin: view.margin(view.committee.final_quorum()),
+        block_margin: view.margin(view.committee.majority()),
+        producers: producers.map(describe).collect(),
+    }))
+}

@@ -1,0 +1,93 @@
+//! The metrics of every producer's health, as this node sees it.
+
+use std::fmt;
+
+use marrowgate_replica::{Condition, ProducerView, View};
+use marrowgate_types::Genesis;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, LabelValueEncoder};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+
+use crate::figures;
+
+/// A producer's name as a label, in which quotes and backslashes must be escaped.
+struct Name<'a>(&'a str);
+
+impl prometheus_client::encoding::EncodeLabelValue for Name<'_> {
+    fn encode(&self, encoder: &mut LabelValueEncoder<'_>) -> fmt::Result {
+        let escaped = self.0.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        fmt::Write::write_str(encoder, &escaped)
+    }
+}
+
+fn seconds(ms: impl Into<i128>) -> ConstGauge<f64> {
+    ConstGauge::new(ms.into() as f64 / 1e3)
+}
+
+pub(super) fn write(
+    out: &mut DescriptorEncoder<'_>,
+    genesis: &Genesis,
+    view: &View,
+) -> fmt::Result {
+    for (name, help, quorum) in [
+        (
+            "final_margin",
+            "Producers that may yet fail before finality stops",
+            view.committee.final_quorum(),
+        ),
+        (
+            "block_margin",
+            "Producers that may yet fail before blocks stop",
+            view.committee.majority(),
+        ),
+    ] {
+        figures::write(out, name, help, ConstGauge::new(i64::from(view.margin(quorum))))?;
+    }
+    if let Some(error_ms) = view.producer.and_then(|me| view.producers[me.index()].clock_error_ms) {
+        let help = "How far this node's clock is ahead of the time that the producers keep";
+        figures::write(out, "clock_error_seconds", help, seconds(error_ms))?;
+    }
+    let mut each = Each { out, genesis, view };
+    each.write("producer_healthy", "1 if it votes in good time", |it| {
+        Some(ConstGauge::new(i64::from(it.condition == Condition::Healthy)))
+    })?;
+    each.write("producer_height", "The last block that it is known to have", |it| {
+        Some(ConstGauge::new(i64::try_from(it.height?.0).ok()?))
+    })?;
+    each.write("producer_missed_turns", "Its rounds that the chain has skipped", |it| {
+        Some(ConstCounter::new(it.missed_turns))
+    })?;
+    each.write("producer_vote_delay_seconds", "From a proposal to its first vote", |it| {
+        it.vote_delay_ms.map(seconds)
+    })?;
+    each.write("producer_round_trip_seconds", "The last round trip to it", |it| {
+        it.round_trip_ms.map(seconds)
+    })?;
+    each.write("producer_clock_error_seconds", "How far its clock is ahead", |it| {
+        it.clock_error_ms.map(seconds)
+    })
+}
+
+struct Each<'a, 'b> {
+    out: &'a mut DescriptorEncoder<'b>,
+    genesis: &'a Genesis,
+    view: &'a View,
+}
+
+impl Each<'_, '_> {
+    /// Writes one metric for every producer of which it is known.
+    fn write<M: EncodeMetric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        metric: impl Fn(&ProducerView) -> Option<M>,
+    ) -> fmt::Result {
+        let all = self.genesis.producers.iter().zip(&self.view.producers);
+        let known: Vec<_> = all.filter_map(|(named, it)| Some((named, metric(it)?))).collect();
+        let Some((_, first)) = known.first() else { return Ok(()) };
+        let mut family = self.out.encode_descriptor(name, help, None, first.metric_type())?;
+        known.iter().try_for_each(|(named, metric)| {
+            metric.encode(family.encode_family(&[("producer", Name(&named.name))])?)
+        })
+    }
+}

@@ -1,0 +1,181 @@
+//! The time that the producers keep together, so that a wrong clock delays nobody.
+//!
+//! A producer measures every other's clock against its own. A time is ruled out if a majority of
+//! all producers say that it is too early, or too late. Of the clocks that are left, it follows the
+//! slowest that is not behind the last block. So a minority cannot move the chain's time at all
+//! while the rest are up, and can never move it forward.
+
+use marrowgate_types::{Committee, ProducerId, Timestamp};
+
+use super::Replica;
+use crate::{Peer, Pulse};
+
+/// A longer round trip tells too little, and may span a pause or a jump of the clock.
+const MAX_ROUND_TRIP_MS: u64 = 1_000;
+/// Clocks that are this close agree.
+const AGREEMENT_MS: u64 = 20;
+/// A measurement is dropped at this age.
+const MAX_AGE_MS: u64 = 10_000;
+/// A clock that is this far out is reported, once it has been so for a while.
+const WRONG_MS: u64 = 500;
+const PATIENCE_MS: u64 = 2_000;
+const REMINDER_GAP_MS: u64 = 300_000;
+
+/// One measurement of another producer.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Reading {
+    /// How far its clock is ahead of this node's.
+    ahead_ms: i64,
+    pub(super) round_trip_ms: u64,
+    uptime_ms: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Clocks {
+    me: ProducerId,
+    majority: usize,
+    readings: Vec<Option<Reading>>,
+    /// How far the producers' time is ahead of this node's clock.
+    correction_ms: i64,
+    /// For each producer whose clock is wrong, the uptime at which to report it.
+    reports: Vec<Option<u64>>,
+}
+
+impl Clocks {
+    pub(super) fn new(committee: &Committee, me: ProducerId) -> Self {
+        let (readings, reports) = (vec![None; committee.size()], vec![None; committee.size()]);
+        Self { me, majority: committee.majority(), readings, correction_ms: 0, reports }
+    }
+
+    /// The producers' time when this node's clock shows `now`.
+    pub(super) fn time(&self, now: Timestamp) -> Timestamp {
+        Timestamp(now.0.saturating_add_signed(self.correction_ms))
+    }
+
+    pub(super) fn reading(&self, producer: ProducerId) -> Option<Reading> {
+        self.readings[producer.index()]
+    }
+
+    /// How far a producer's clock is ahead of the producers' time, if that is known.
+    pub(super) fn error_ms(&self, producer: ProducerId) -> Option<i64> {
+        let ahead_ms = if producer == self.me { 0 } else { self.reading(producer)?.ahead_ms };
+        Some(ahead_ms.saturating_sub(self.correction_ms))
+    }
+
+    /// Takes a peer's clock, `theirs`, which came at `now` with an `echo` of this node's.
+    fn measure(
+        &mut self,
+        peer: ProducerId,
+        (theirs, echo): (Timestamp, Timestamp),
+        now: Timestamp,
+        uptime_ms: u64,
+    ) {
+        let round_trip_ms = now.0.abs_diff(echo.0);
+        let then = Timestamp(now.0.saturating_sub(round_trip_ms / 2));
+        if let Some(ahead_ms) = theirs.0.checked_signed_diff(then.0)
+            && round_trip_ms <= MAX_ROUND_TRIP_MS
+        {
+            // Either way may have taken nearly the whole trip.
+            let agrees = ahead_ms.unsigned_abs() <= round_trip_ms / 2 + AGREEMENT_MS;
+            let ahead_ms = if agrees { 0 } else { ahead_ms };
+            self.readings[peer.index()] = Some(Reading { ahead_ms, round_trip_ms, uptime_ms });
+        }
+    }
+
+    /// Chooses the clock to follow. Without a majority's readings it keeps the last choice.
+    fn agree(&mut self, now: Timestamp, last_block: Timestamp, uptime_ms: u64) {
+        for reading in &mut self.readings {
+            reading.take_if(|reading| reading.uptime_ms + MAX_AGE_MS < uptime_ms);
+        }
+        let others = self.readings.iter().flatten().map(|reading| reading.ahead_ms);
+        let mut clocks: Vec<_> = others.chain([0]).collect();
+        clocks.sort_unstable();
+        let Some(spare) = clocks.len().checked_sub(self.majority) else { return };
+        let left = &clocks[spare..self.majority];
+        let possible = |&&ahead_ms: &&i64| {
+            now.0.saturating_add_signed(ahead_ms).saturating_add(WRONG_MS) >= last_block.0
+        };
+        self.correction_ms = *left.iter().find(possible).unwrap_or(&left[left.len() - 1]);
+    }
+
+    /// How wrong a producer's clock is, if it is time to say so.
+    fn report(&mut self, producer: ProducerId, uptime_ms: u64) -> Option<i64> {
+        let error_ms = self.error_ms(producer).filter(|it| it.unsigned_abs() >= WRONG_MS);
+        let report = &mut self.reports[producer.index()];
+        *report = error_ms.map(|_| report.unwrap_or(uptime_ms + PATIENCE_MS));
+        report.take_if(|due_ms| *due_ms <= uptime_ms)?;
+        *report = Some(uptime_ms + REMINDER_GAP_MS);
+        error_ms
+    }
+}
+
+impl Replica {
+    /// Measures another producer's clock by its pulse, and names whichever clock is wrong.
+    pub(super) fn read_clock(&mut self, from: Peer, pulse: &Pulse) {
+        let (Some(producer), Some(peer)) = (&mut self.producer, from.producer()) else { return };
+        let Some(exchange) = pulse.clocks() else { return };
+        let (clocks, last_block) = (&mut producer.clocks, self.tree.chain.confirmed().state.time());
+        clocks.measure(peer, exchange, self.now, self.uptime_ms);
+        clocks.agree(self.now, last_block, self.uptime_ms);
+        let describe = |error_ms: i64| {
+            let way = if error_ms > 0 { "fast" } else { "slow" };
+            format!("{} ms {way}", error_ms.unsigned_abs())
+        };
+        if let Some(error) = clocks.report(clocks.me, self.uptime_ms).map(describe) {
+            tracing::warn!(
+                "this node's clock is {error}. It keeps the other producers' time meanwhile: check \
+                 that NTP is running"
+            );
+        }
+        if let Some(error) = clocks.report(peer, self.uptime_ms).map(describe) {
+            let name = &self.config.genesis.producers[peer.index()].name;
+            tracing::warn!("the clock of producer {name:?} is {error}: tell its operator");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+    const TRUE: Timestamp = Timestamp(1_800_000_000_000);
+
+    /// How wrong the time is that the first of `producers` keeps, when those that it hears have
+    /// clocks that are wrong by `errors_ms`.
+    fn kept(producers: usize, errors_ms: &[i64]) -> i64 {
+        let (readings, reports) = (vec![None; producers], vec![None; producers]);
+        let (me, majority) = (ProducerId(0), producers / 2 + 1);
+        let mut clocks = Clocks { me, majority, readings, correction_ms: 0, reports };
+        let clock = |error_ms: i64| Timestamp(TRUE.0.saturating_add_signed(error_ms));
+        let now = clock(errors_ms[0]);
+        for (id, &error_ms) in (0..).zip(errors_ms).skip(1) {
+            let exchange = (clock(error_ms - 20), Timestamp(now.0 - 40));
+            clocks.measure(ProducerId(id), exchange, now, 0);
+        }
+        clocks.agree(now, clock(-1_000), 0);
+        clocks.time(now).0.checked_signed_diff(TRUE.0).unwrap()
+    }
+
+    #[test]
+    fn a_minority_of_wrong_clocks_moves_nobodys_time() {
+        for wrong_ms in [3_000, -3_000, 300, -300, HOUR_MS, -HOUR_MS] {
+            assert_eq!(kept(4, &[0, 0, 0, wrong_ms]), 0);
+            assert_eq!(kept(4, &[wrong_ms, 0, 0, 0]), 0);
+            assert_eq!(kept(5, &[wrong_ms, wrong_ms, 0, 0, 0]), 0);
+        }
+    }
+
+    #[test]
+    fn the_last_block_decides_an_even_split() {
+        for wrong_ms in [-10_000, -HOUR_MS, 10_000, HOUR_MS] {
+            assert_eq!(kept(4, &[0, 0, wrong_ms, wrong_ms]), 0);
+            assert_eq!(kept(4, &[wrong_ms, wrong_ms, 0, 0]), 0);
+        }
+    }
+
+    #[test]
+    fn liars_who_outnumber_the_rest_of_a_bare_majority_cannot_move_the_time_forward() {
+        assert_eq!(kept(7, &[0, HOUR_MS, HOUR_MS, i64::MAX / 4]), 0);
+    }
+}

@@ -1,0 +1,119 @@
+//! How each producer is doing, as this node sees it.
+//!
+//! Missed turns are read from the chain, in which every round that is skipped is a leader's turn.
+//! So all nodes count the same, and a producer too slow to notice its own turn is counted too.
+//! A follower knows no more than the chain shows. A producer also hears the others' votes.
+
+use marrowgate_consensus::{Fitness, leader};
+use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Vote};
+
+use super::Replica;
+use crate::limits::heartbeat_ms;
+use crate::{Condition, LoggedBlock, Peer, ProducerView};
+
+/// A producer is slow if its votes take this much longer than twice the usual time.
+const SLOW_MS: u64 = 250;
+/// A producer that is not heard for this many heartbeats is unreachable.
+const SILENT_HEARTBEATS: u64 = 4;
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Seen {
+    missed_turns: u64,
+    /// Whether it has missed a turn since its last block, or its last vote in a certificate.
+    absent: bool,
+    /// The last block that the chain shows it to have made or voted for.
+    height: Option<Height>,
+    /// A running mean of the time from a proposal to its prepare vote.
+    vote_delay_ms: Option<u64>,
+    /// The round of the last vote in that mean.
+    timed: Round,
+}
+
+#[derive(Debug)]
+pub(super) struct Health {
+    /// Turns from before the node started are not counted.
+    since: Timestamp,
+    last: BlockRef,
+    seen: Vec<Seen>,
+}
+
+impl Health {
+    pub(super) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
+        let seen = vec![Seen::default(); committee.size()];
+        Self { since, last, seen }
+    }
+
+    /// Takes the next confirmed block.
+    pub(super) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock) {
+        let (block, last) = (&logged.block, std::mem::replace(&mut self.last, logged.reference));
+        let skipped = (block.parent == last.hash).then_some(last.round.next().0..block.round.0);
+        for round in skipped.into_iter().flatten() {
+            let seen = &mut self.seen[leader(committee, Round(round)).index()];
+            seen.missed_turns += u64::from(block.time >= self.since);
+            seen.absent = true;
+        }
+        let voters = logged.certificate.iter().flat_map(|it| &it.signatures).map(|(id, _)| *id);
+        for id in voters.chain([block.producer]) {
+            if let Some(seen) = self.seen.get_mut(id.index()) {
+                (seen.absent, seen.height) = (false, Some(block.height));
+            }
+        }
+    }
+
+    /// Takes a vote that has arrived, or has left this node, `delay_ms` after its proposal came.
+    pub(super) fn voted(&mut self, vote: &Vote, delay_ms: u64) {
+        let Seen { vote_delay_ms, timed, .. } = &mut self.seen[vote.voter.index()];
+        if vote.block.round > *timed {
+            *timed = vote.block.round;
+            *vote_delay_ms = Some(vote_delay_ms.map_or(delay_ms, |mean| (3 * mean + delay_ms) / 4));
+        }
+    }
+
+    pub(super) fn missed_by(&self, producer: ProducerId) -> u64 {
+        self.seen[producer.index()].missed_turns
+    }
+
+    fn slow_ms(&self) -> u64 {
+        let mut delays: Vec<_> = self.seen.iter().filter_map(|it| it.vote_delay_ms).collect();
+        delays.sort_unstable();
+        2 * delays.get(delays.len().saturating_sub(1) / 2).unwrap_or(&0) + SLOW_MS
+    }
+}
+
+impl Replica {
+    pub(super) fn producer_views(&self) -> Vec<ProducerView> {
+        let slow_ms = self.health.slow_ms();
+        self.verifier.committee.ids().map(|id| self.producer_view(id, slow_ms)).collect()
+    }
+
+    fn producer_view(&self, id: ProducerId, slow_ms: u64) -> ProducerView {
+        let Seen { missed_turns, absent, height, vote_delay_ms, .. } = self.health.seen[id.index()];
+        let mut view = ProducerView {
+            condition: if absent { Condition::Absent } else { Condition::Healthy },
+            height,
+            missed_turns,
+            vote_delay_ms,
+            round_trip_ms: None,
+            clock_error_ms: None,
+        };
+        let Some(producer) = &self.producer else { return view };
+        let (is_me, link) =
+            (self.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
+        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.params);
+        let is_heard = is_me || link.is_some_and(|it| it.heard_ms + silent_ms > self.uptime_ms);
+        view.condition = match producer.consensus.fitness(id) {
+            _ if !is_heard => Condition::Unreachable,
+            Fitness::Recovering => Condition::Recovering,
+            Fitness::Behind => Condition::Behind,
+            _ if is_me && !self.readiness.ready => Condition::Behind,
+            Fitness::Silent | Fitness::Benched => Condition::Slow,
+            Fitness::Fit if vote_delay_ms > Some(slow_ms) => Condition::Slow,
+            Fitness::Fit => Condition::Healthy,
+        };
+        let own = is_me.then(|| self.tree.chain.confirmed().block.height);
+        view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
+        view.round_trip_ms = producer.clocks.reading(id).map(|reading| reading.round_trip_ms);
+        view.clock_error_ms = producer.clocks.error_ms(id);
+        view
+    }
+}

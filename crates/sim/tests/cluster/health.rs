@@ -1,0 +1,72 @@
+//! A producer with a wrong clock or a slow machine delays nobody, and is named by the others.
+
+use marrowgate_replica::{Condition, Update};
+
+use crate::net::Net;
+
+const SLOT_MS: u64 = 2_000;
+
+fn at_the_users_pace(producers: usize, followers: usize) -> Net {
+    let mut net = Net::with(producers, followers, |params, _| params.block_time_ms = SLOT_MS);
+    net.run_slots(2);
+    net
+}
+
+/// How long after the true start of each of the next slots node 0 has a new final block.
+fn delays(net: &mut Net, slots: u64) -> Vec<u64> {
+    net.run_ms(SLOT_MS - net.now().0 % SLOT_MS + SLOT_MS - 100);
+    let delay = |_| {
+        let (start, before) = (net.now_ms() + 100, net.final_height(0));
+        net.until("a block is final", 10 * SLOT_MS, |net| net.final_height(0) > before);
+        let delay_ms = net.now_ms().saturating_sub(start);
+        net.run_ms(SLOT_MS - (net.now().0 + 100) % SLOT_MS);
+        delay_ms
+    };
+    (0..slots).map(delay).collect()
+}
+
+#[test]
+fn wrong_clocks_delay_no_block_and_every_producer_measures_them() {
+    for (wrong, skew_ms) in [(3..4, 3_000), (3..4, 3_600_000), (2..4, -10_000), (2..4, -3_600_000)]
+    {
+        let mut net = at_the_users_pace(4, 0);
+        wrong.clone().for_each(|at| net.nodes[at].skew_ms = skew_ms);
+        net.run_slots(2);
+        let (turns, delays) = (net.view(0).producers[3].missed_turns, delays(&mut net, 12));
+        assert!(delays.iter().all(|&delay_ms| delay_ms < 150), "{skew_ms}: {delays:?}");
+        assert_eq!(net.view(0).producers[3].missed_turns, turns);
+        for (seer, seen) in [(0, 0), (0, 3), (3, 0), (3, 3)] {
+            let expected_ms = if wrong.contains(&seen) { skew_ms } else { 0 };
+            let error_ms = net.view(seer).producers[seen].clock_error_ms.unwrap();
+            assert!(error_ms.abs_diff(expected_ms) < 50, "{seer} sees {seen} {error_ms} ms out");
+        }
+        let is_in_the_future = |update: &Update| matches!(update, Update::Confirmed(it) if it.block.time > net.now().after_ms(SLOT_MS));
+        assert!(!net.updates(0).iter().any(is_in_the_future));
+    }
+}
+
+#[test]
+fn a_slow_producer_delays_no_block_and_is_named() {
+    let mut net = at_the_users_pace(7, 0);
+    net.nodes[4].job_ms = 3_000;
+    net.run_slots(8);
+    let delays = delays(&mut net, 30);
+    assert!(delays.iter().filter(|&&delay_ms| delay_ms >= 150).count() <= 1, "{delays:?}");
+    let view = net.view(0);
+    let unwell = (0..7).filter(|&at| view.producers[at].condition != Condition::Healthy);
+    assert_eq!((unwell.collect::<Vec<_>>(), view.margin(5)), (vec![4], 1));
+}
+
+#[test]
+fn a_dead_producer_is_named_at_once_by_a_producer_and_after_its_turn_by_a_follower() {
+    let mut net = at_the_users_pace(4, 1);
+    net.kill(2);
+    net.run_ms(100);
+    assert_eq!(net.view(0).producers[2].condition, Condition::Unreachable);
+    net.run_slots(5);
+    assert_eq!(net.view(4).producers[2].condition, Condition::Absent);
+    assert_eq!([0, 4].map(|at| net.view(at).margin(3)), [0, 0]);
+    net.start(2);
+    net.run_slots(6);
+    assert_eq!([0, 2, 4].map(|at| net.view(at).margin(3)), [1, 1, 1]);
+}
