@@ -15,7 +15,8 @@ often outside the `#[contract]` module, and a `const fn` cannot leave a trace at
 
 The second build took 8 s the first time and 0.3 s after a change, on a busy machine. A plain
 `cargo build` does not check. A collection that is made at run time has no record, so it is refused: a
-marker text is linked only if the constructor survives as code.
+marker text is linked only if the constructor survives as code. Two collections from one macro or
+helper function leave identical records, so a site that is not in a constant's own value is refused too.
 
 ## A value read as a shorter type
 

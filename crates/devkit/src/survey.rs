@@ -26,6 +26,11 @@ pub enum BadStorage {
          declare each collection as a `const`"
     )]
     MadeAtRunTime,
+    #[error(
+        "the code at {0} may make several collections, whose prefixes cannot be checked: write \
+         `const NAME: … = …::new(PREFIX)` for each, or mark the `const fn` `#[track_caller]`"
+    )]
+    Indirect(String),
 }
 
 /// Where a collection is declared.
@@ -44,12 +49,19 @@ pub(crate) fn check(module: &[u8], dir: &Path) -> Result<(), BadStorage> {
         return Err(BadStorage::MadeAtRunTime);
     }
     let sites = Vec::from_iter(after(RECORD).filter_map(Site::read).collect::<BTreeSet<_>>());
+    // Two collections that one place makes with one prefix would leave the same record.
+    if let Some(site) =
+        sites.iter().find(|it| it.source(dir).is_some_and(|it| name_in(&it).is_none()))
+    {
+        return Err(BadStorage::Indirect(site.to_string()));
+    }
     let shared = sites.chunk_by(|a, b| a.prefix == b.prefix).find(|sites| sites.len() > 1);
     shared.map_or(Ok(()), |sites| {
-        let collections = sites.iter().map(|site| match site.name(dir) {
-            Some(name) => format!("{name} ({site})"),
-            None => format!("the collection at {site}"),
-        });
+        let collections =
+            sites.iter().map(|site| match site.source(dir).as_deref().and_then(name_in) {
+                Some(name) => format!("{name} ({site})"),
+                None => format!("the collection at {site}"),
+            });
         Err(BadStorage::SharedPrefix {
             prefix: sites[0].prefix,
             collections: collections.collect(),
@@ -67,18 +79,25 @@ impl<'a> Site<'a> {
         Some(Self { prefix, file, line, column })
     }
 
-    /// The name in the `const NAME: Type =` that stands before the site.
-    fn name(&self, dir: &Path) -> Option<String> {
+    /// Its file up to the site, if that can be read.
+    fn source(&self, dir: &Path) -> Option<String> {
         // The path is relative to the workspace, which may begin above the project.
         let read = |root: &Path| std::fs::read_to_string(root.join(self.file)).ok();
         let source = dir.canonicalize().ok()?.ancestors().find_map(read)?;
         let mut lines = source.split_inclusive('\n');
         let mut before: String = lines.by_ref().take(self.line as usize - 1).collect();
         before.extend(lines.next()?.chars().take(self.column as usize - 1));
-        let words: Vec<_> = before.split_whitespace().collect();
-        let declares = |pair: &&[&str]| ["const", "static"].contains(&pair[0]);
-        Some(words.windows(2).rfind(declares)?[1].split_once(':')?.0.to_owned())
+        Some(before)
     }
+}
+
+/// The name of the `const` or `static` whose value is being written where `source` ends.
+fn name_in(source: &str) -> Option<&str> {
+    let declaration = &source[source.rfind("const ").max(source.rfind("static "))?..];
+    let (head, value) = declaration.split_once('=')?;
+    let name = head.split_once(' ')?.1.split_once(':')?.0.trim();
+    let is_name = name.chars().all(|c| c.is_alphanumeric() || c == '_');
+    (is_name && !value.contains(';')).then_some(name)
 }
 
 impl fmt::Display for Site<'_> {

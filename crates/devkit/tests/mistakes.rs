@@ -47,6 +47,14 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
     }
     let refusal = with("", "Value::new(n).set(&n)").unwrap_err().to_string();
     assert!(refusal.contains("declare each collection as a `const`"), "{refusal}");
+    for maker in [
+        "const fn make(p: u8) -> Value<u8> { Value::new(p) }
+         const A: Value<u8> = make(1); const B: Value<u8> = make(1);",
+        "macro_rules! all { ($($n:ident)*) => { $(const $n: Value<u8> = Value::new(1);)* } } all!(A B);",
+    ] {
+        let refusal = with(maker, "A.set(&n); B.set(&n)").unwrap_err().to_string();
+        assert!(refusal.contains("may make several collections"), "{refusal}");
+    }
     let apart = "const BIDS: Value<u8> = Value::new(b'c');
         const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
     with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();
