@@ -120,17 +120,23 @@ pub enum Large {
     Shares { before: u128, after: u128 },
     #[error("it removes {old:?} and adds {new:?} at another address. Is the id mistyped?")]
     LikeIds { old: String, new: String },
+    #[error(
+        "member {to:?} is moved to the address of member {from:?}. If ids were renumbered, import \
+         the removals first, and the new ids after that"
+    )]
+    PassedAddress { from: String, to: String },
 }
 
 impl Review {
-    /// Pairs rows as the register does: by id, and those that are left by address.
+    /// Pairs rows as the register does: by id, and by address those that are left or renumbered.
     pub(crate) fn of(register: &Register, sheet: &[Member]) -> Self {
         let mut unmatched: HashMap<_, _> = register.members.iter().map(|it| (&it.id, it)).collect();
         let (mut rows, mut new_ids) = (Vec::new(), Vec::new());
         let changed =
             |old: &Member, new: &Member| RowChange::Changed { old: old.clone(), new: new.clone() };
+        let renumbered = renumbered(register, sheet, &unmatched);
         for new in sheet {
-            match unmatched.remove(&new.id) {
+            match (!renumbered.contains(&new.id)).then(|| unmatched.remove(&new.id)).flatten() {
                 Some(old) if old == new => {}
                 Some(old) => rows.push(changed(old, new)),
                 None => new_ids.push(new),
@@ -180,8 +186,22 @@ impl Review {
         } else if before > 0 && (is_tenfold || (of >= 100 && moves_a_tenth)) {
             Some(Large::Shares { before, after })
         } else {
-            self.like_ids()
+            self.passed_address().or_else(|| self.like_ids())
         }
+    }
+
+    fn passed_address(&self) -> Option<Large> {
+        let given_up: HashMap<_, _> = self
+            .rows
+            .iter()
+            .filter_map(RowChange::before)
+            .map(|old| (old.address, &old.id))
+            .collect();
+        self.rows.iter().find_map(|row| {
+            let (old, new) = row.before().zip(row.after())?;
+            let from = given_up.get(&new.address).filter(|_| old.address != new.address)?;
+            Some(Large::PassedAddress { from: (*from).clone(), to: new.id.clone() })
+        })
     }
 
     fn like_ids(&self) -> Option<Large> {
@@ -211,6 +231,40 @@ impl Review {
         let kept = register.members.iter().filter(|member| !gone.contains(&member.id));
         kept.cloned().chain(edits.1).collect()
     }
+}
+
+/// The ids that pass from one member to another, as when 1 and 2 become 2 and 3.
+///
+/// They lie on a chain that begins with a new id at a member's address, follows that member's id
+/// to its address in the sheet, and so on, and ends where a member leaves or has left.
+fn renumbered<'a>(
+    register: &'a Register,
+    sheet: &'a [Member],
+    present: &HashMap<&String, &Member>,
+) -> HashSet<&'a String> {
+    let holders: HashMap<_, _> = register.members.iter().map(|it| (it.address, &it.id)).collect();
+    let listed: HashMap<_, _> = sheet.iter().map(|it| (&it.id, it.address)).collect();
+    let vacated = |cause| {
+        register
+            .former
+            .iter()
+            .filter(move |it| it.cause == cause)
+            .filter(|it| !holders.contains_key(&it.address))
+    };
+    let left: HashSet<_> = vacated(Cause::Left).map(|it| it.address).collect();
+    // An unfinished import has taken these out to move them, so their ids are not new.
+    let moving: HashSet<_> = vacated(Cause::Removed).map(|it| &it.id).collect();
+    let chain = |first: &Member| {
+        let (mut ids, mut address) = (Vec::new(), first.address);
+        while let Some(&id) = holders.get(&address) {
+            let Some(&next) = listed.get(id) else { return ids };
+            ids.push(id);
+            address = next;
+        }
+        if left.contains(&address) { ids } else { Vec::new() }
+    };
+    let is_new = |row: &&Member| !present.contains_key(&row.id) && !moving.contains(&row.id);
+    sheet.iter().filter(is_new).flat_map(chain).collect()
 }
 
 fn order(row: &RowChange) -> (Reverse<u64>, Option<&String>) {

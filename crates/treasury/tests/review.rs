@@ -65,3 +65,14 @@ fn a_change_is_large_when_it_is_unlike_a_registers_ordinary_life() {
     let like = Large::LikeIds { old: "0000000".into(), new: "000000".into() };
     assert_eq!(edited(5, 1, |it| *it = member("000000", "other", 10)), Some(like));
 }
+
+#[test]
+fn renumbered_members_are_known_by_their_addresses_and_a_doubtful_renumbering_is_large() {
+    let old = [member("1", "a", 90), member("2", "b", 10)];
+    let new = [member("2", "a", 90), member("3", "b", 10)];
+    let rows = review(&old, &new).rows;
+    let pairs: Vec<_> = rows.iter().map(|row| row.before().zip(row.after()).unwrap()).collect();
+    assert_eq!(pairs, [(&old[0], &new[0]), (&old[1], &new[1])]);
+    let passed = Large::PassedAddress { from: "2".into(), to: "1".into() };
+    assert_eq!(review(&old, &[member("1", "b", 90)]).large(), Some(passed));
+}

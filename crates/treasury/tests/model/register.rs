@@ -85,8 +85,11 @@ impl Register {
 
     pub(crate) fn import(&mut self, sheet: &[Member]) {
         let listed: BTreeMap<_, _> = sheet.iter().map(|row| (row.address, &row.id)).collect();
-        let known: BTreeMap<_, _> =
+        let mut known: BTreeMap<_, _> =
             self.members.iter().map(|(&person, old)| (old.id.clone(), person)).collect();
+        for id in sheet.iter().flat_map(|row| self.renumbered_from(row, sheet)) {
+            known.remove(&id);
+        }
         let staying: BTreeSet<_> = sheet.iter().filter_map(|row| known.get(&row.id)).collect();
         for (person, old) in std::mem::take(&mut self.members) {
             if listed.get(&old.address) != Some(&&old.id) {
@@ -105,6 +108,22 @@ impl Register {
             self.retired.remove(&row.address);
             self.seat(person, row.clone());
         }
+    }
+
+    /// The ids that pass to other members, on the chain that `first` begins if its id is new.
+    fn renumbered_from(&self, first: &Member, sheet: &[Member]) -> Vec<String> {
+        let (mut ids, mut row) = (Vec::new(), first);
+        let is_new = self
+            .owner_of(first.address)
+            .is_some_and(|it| self.members.get(&it).is_some_and(|it| it.id != first.id))
+            && self.with_id(&first.id).is_none();
+        while let Some(person) = self.owner_of(row.address).filter(|_| is_new) {
+            let id = self.members.get(&person).map(|member| &member.id);
+            let Some(next) = sheet.iter().find(|row| Some(&row.id) == id) else { return ids };
+            ids.push(next.id.clone());
+            row = next;
+        }
+        Vec::new()
     }
 
     fn seat(&mut self, person: Person, row: Member) {
