@@ -5,7 +5,7 @@
 //! set back delays nothing but the producer's own proposals.
 //!
 //! There are two time-outs, and both follow what rounds have lately taken. The wait for a proposal
-//! is short, since it is what a dead leader costs. Once the proposal is here the round no longer
+//! is short, since it is what a dead leader costs. Once the block is here the round no longer
 //! needs its leader, and giving up on it would only repeat the work, so that wait is long.
 
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ pub(crate) type Ms = u64;
 const TIMEOUT_MS: std::ops::RangeInclusive<Ms> = 150..=500;
 /// The wait for each later step. The lower bound covers a lost packet that TCP must time out on.
 const STEP_MS: std::ops::RangeInclusive<Ms> = 500..=2_000;
+/// Batches get a proposal's time, which covers a round trip, and this for the caller to ask.
+const FETCH_MS: Ms = 100;
 /// A producer that is itself at work on the block waits a slot more, and at least this.
 const LEAST_WORK_MS: Ms = 1_000;
 /// The rounds that a measure remembers, and the least that it needs.
@@ -99,9 +101,11 @@ impl Measure {
 /// What a round that has started is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Awaited {
-    /// Something that only its leader can give.
+    /// Its proposal.
     Leader,
-    /// Batches or votes.
+    /// Its batches, which a leader who lies or dies may have given to nobody.
+    Batches,
+    /// Votes.
     Others,
     /// This producer's own work, which the others have to do too.
     Work,
@@ -209,6 +213,7 @@ impl Pacing {
     pub(crate) fn beat_ms(&self) -> Ms {
         match (self.stage, self.waits_for) {
             (Stage::Started { .. }, Awaited::Leader) => self.proposal_ms / 2,
+            (Stage::Started { .. }, Awaited::Batches) => self.proposal_ms * 2 / 3,
             // A round that has timed out may stay so for as long as a partition lasts.
             (Stage::TimedOut, _) => 2 * self.timing.beat_ms,
             _ => self.step_ms / 3,
@@ -262,6 +267,7 @@ impl Pacing {
         let doublings = (self.failures / 2).min(MAX_TIMEOUT_DOUBLINGS).max(futile);
         match self.waits_for {
             Awaited::Leader => self.proposal_ms << doublings,
+            Awaited::Batches => (self.proposal_ms + FETCH_MS) << doublings,
             Awaited::Others => self.step_ms << doublings,
             Awaited::Work => (self.step_ms << doublings) + self.timing.slot_ms.max(LEAST_WORK_MS),
         }

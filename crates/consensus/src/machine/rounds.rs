@@ -43,24 +43,34 @@ impl Consensus {
         }
     }
 
+    /// Whether this producer has voted for a block that cannot be prepared as things stand, since so
+    /// many others have given up on it without voting. Its own long wait would then hold them up.
+    fn too_many_lack_the_block(&self) -> bool {
+        let round = self.round();
+        let lacking = self.peers.asks(round).filter(|ask| self.last_voted(ask.asker) < round);
+        self.pacing.waits_for == Awaited::Others
+            && lacking.count() + self.committee.majority() > self.committee.size()
+    }
+
     /// Works out what the round is waiting for. The leader's time begins only when this producer
     /// could have proposed in its place.
     fn note_wait(&mut self, chain: &impl Chain, tip: Holding) {
         let round = self.round();
         let proposed = self.proposals.get(&round).map(|proposed| chain.holding(proposed.hash));
-        let is_gone = self.peers[leader(&self.committee, round)].silent;
         let waits_for = match (proposed, tip) {
             (Some(Holding::Executing | Holding::Syncing { .. }), _)
             | (None, Holding::Executing | Holding::Syncing { .. }) => Awaited::Work,
-            (Some(Holding::Missing), _) if is_gone => Awaited::Leader,
+            (Some(Holding::Missing), _) => Awaited::Batches,
             (Some(_), _) | (None, Holding::Missing) => Awaited::Others,
             (None, _) if self.next_parent().round == round => Awaited::Others,
             (None, _) if self.is_running_ahead => Awaited::Work,
             (None, _) => Awaited::Leader,
         };
         let before = std::mem::replace(&mut self.pacing.waits_for, waits_for);
-        if before != waits_for && before != Awaited::Leader && proposed.is_none() {
-            self.pacing.restart_wait(self.clock.ms);
+        if before != waits_for && before != Awaited::Leader {
+            if proposed.is_none() {
+                self.pacing.restart_wait(self.clock.ms);
+            }
             self.due.status = self.due.status.min(self.clock.ms + self.pacing.beat_ms());
         }
     }
@@ -87,14 +97,14 @@ impl Consensus {
         }
         self.note_wait(chain, tip);
         if let Stage::Started { since, progress } = self.pacing.stage
-            && self.reached(progress + self.pacing.timeout(self.majority_can_lead()))
+            && (self.reached(progress + self.pacing.timeout(self.majority_can_lead()))
+                || self.too_many_lack_the_block()
+                    && self.reached(progress + self.pacing.proposal_ms))
         {
             self.pacing.stage = Stage::TimedOut;
             self.peers.close_roll_call(since);
-            self.blames_leader = match self.proposals.get(&self.round()) {
-                Some(proposed) => chain.holding(proposed.hash) == Holding::Missing,
-                None => self.pacing.waits_for == Awaited::Leader,
-            };
+            self.blames_leader =
+                matches!(self.pacing.waits_for, Awaited::Leader | Awaited::Batches);
         }
         if self.pacing.stage == Stage::Idle && self.doubts_leader() {
             self.reached(self.pacing.entered_at + self.timing.timeout_ms);

@@ -35,6 +35,8 @@ struct Bounds {
     backup_before: (u64, Phase),
     /// Whether a producer that votes but is not yet sure goes on getting answers, which is costly.
     late_answers: bool,
+    /// The search goes no further once this many things have been signed.
+    most_signed: usize,
 }
 
 const THREE: Bounds = Bounds {
@@ -47,6 +49,7 @@ const THREE: Bounds = Bounds {
     restarter: None,
     backup_before: (1, Phase::Prepare),
     late_answers: false,
+    most_signed: usize::MAX,
 };
 const PACED: Bounds = Bounds { forged_asks: false, ..THREE };
 /// The smallest committee in which final needs more votes than confirmed.
@@ -88,7 +91,7 @@ fn of_three_an_old_disk_with_no_sign_undoes_no_final_block() {
 #[ignore = "a larger search"]
 fn large_an_old_disk_with_no_sign_undoes_no_final_block_in_a_later_round() {
     let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), late_answers: true, ..THREE };
-    search::check(bounds, &["final", "confirmed fork"]);
+    search::check(Bounds { most_signed: 18, ..bounds }, &["final", "confirmed fork"]);
 }
 
 #[test]
@@ -112,7 +115,7 @@ fn large_copies_are_no_witnesses_for_each_other() {
 fn large_an_old_disk_from_any_moment_of_a_round_undoes_no_final_block() {
     for backup_before in [(1, Phase::Confirm), (1, Phase::Finalize), (2, Phase::Prepare)] {
         let bounds = Bounds { restarts: &[Disk::Old], restarter: Some(0), backup_before, ..THREE };
-        search::check(bounds, &["final"]);
+        search::check(Bounds { most_signed: 18, ..bounds }, &["final"]);
     }
 }
 

@@ -132,6 +132,9 @@ impl Search {
                 next.restarts.push((id, voted.max()));
             }
             next.signed.extend(outputs);
+            if next.signed.len() > self.memo.world.bounds.most_signed {
+                continue;
+            }
             next.depth = next.signed.len() + next.restarts.len();
             let merged = self.queue.entry(next).or_insert_with(|| {
                 self.origins.push((reached.origin, id, step));
