@@ -10,14 +10,14 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use marrowgate_api::{ErrorCode, Problem};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -28,6 +28,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+
+use super::front::Front;
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -69,7 +71,7 @@ impl Bounds {
 
 /// What all connections share.
 struct House {
-    router: TowerToHyperService<Router>,
+    front: Front,
     limit: usize,
     residents: Arc<Semaphore>,
     visitors: Arc<Semaphore>,
@@ -122,10 +124,10 @@ impl Seat {
     }
 }
 
-/// Serves `router` until `stop`, and then until the requests under way are answered.
+/// Serves `front` until `stop`, and then until the requests under way are answered.
 pub(super) async fn serve(
     listener: TcpListener,
-    router: Router,
+    front: Front,
     max_connections: usize,
     stop: CancellationToken,
 ) {
@@ -137,7 +139,7 @@ pub(super) async fn serve(
         tracing::info!(open_files, connections, "the limit on open files bounds the clients");
     }
     let house = Arc::new(House {
-        router: TowerToHyperService::new(router),
+        front,
         limit: bounds.residents,
         residents: Arc::new(Semaphore::new(bounds.residents)),
         visitors: Arc::new(Semaphore::new(bounds.visitors)),
@@ -191,9 +193,8 @@ async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
         if !stays {
             request.extensions_mut().insert(Visitor);
         }
-        let reply = house.router.call(request);
         async move {
-            let mut response = reply.await?;
+            let mut response = house.front.answer(request).await;
             if !stays {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -209,11 +210,13 @@ async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
         .writev(true)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(answer));
     let (mut connection, stop) = (pin!(connection), house.stop.child_token());
+    // In a set of its own this is polled only when it is woken, and not with every request.
+    let mut farewell: FuturesUnordered<_> =
+        [stop.run_until_cancelled(seat.unwanted(house))].into_iter().collect();
     tokio::select! {
         biased;
         ended = &mut connection => return ended.ok(),
-        () = seat.unwanted(house) => {}
-        () = stop.cancelled() => {}
+        _ = farewell.next() => {}
     }
     connection.as_mut().graceful_shutdown();
     connection.await.ok()

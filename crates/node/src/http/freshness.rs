@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
@@ -247,22 +247,26 @@ async fn mark_stale(response: Response, age_ms: u64) -> Reply {
 /// Says in a reply's headers what it rests on. The heights are from after it was made, and a read's
 /// age is from before, so that neither flatters it.
 pub(super) fn label(api: &Api, headers: &mut HeaderMap) {
+    headers.reserve(5);
     let health = api.standing().health();
     let heights = |it: Arc<Snapshot>| (it.height(Level::Confirmed), it.height(Level::Final));
     let (height, final_height) =
         api.history.latest().map_or((health.height, health.final_height), heights);
-    headers.insert(header::CHAIN, api.chain_header.clone());
-    headers.insert(header::HEIGHT, height.0.into());
-    headers.insert(header::FINAL_HEIGHT, final_height.0.into());
-    if !headers.contains_key(header::AGE_MS) {
+    headers.insert(const { HeaderName::from_static(header::CHAIN) }, api.chain_header.clone());
+    headers.insert(const { HeaderName::from_static(header::HEIGHT) }, height.0.into());
+    headers.insert(const { HeaderName::from_static(header::FINAL_HEIGHT) }, final_height.0.into());
+    if !headers.contains_key(const { HeaderName::from_static(header::AGE_MS) }) {
         label_age(health, headers);
     }
 }
 
 fn label_age(Health { age_ms, stale, .. }: Health, headers: &mut HeaderMap) {
-    headers.insert(header::AGE_MS, age_ms.into());
+    headers.insert(const { HeaderName::from_static(header::AGE_MS) }, age_ms.into());
     if stale {
-        headers.insert(header::STALE, HeaderValue::from_static("true"));
+        headers.insert(
+            const { HeaderName::from_static(header::STALE) },
+            HeaderValue::from_static("true"),
+        );
     }
 }
 

@@ -14,6 +14,7 @@ pub(crate) mod describe;
 mod events;
 mod feed;
 mod freshness;
+mod front;
 mod lanes;
 mod metrics;
 mod patience;
@@ -165,9 +166,10 @@ pub(crate) async fn serve(
         node,
     });
     let blocks = Arc::new(api.node.blocks().clone());
+    let front = front::Front::new(api.clone(), router(&api));
     tokio::select! {
         ended = api.history.follow(disk, chain, blocks, api.node.watch()) => ended,
-        () = connections::serve(listener, router(&api), api.settings.max_connections, stop) => Ok(()),
+        () = connections::serve(listener, front, api.settings.max_connections, stop) => Ok(()),
         never = freshness::track(&api) => never,
         never = api.pins.expire() => never,
         never = activity::record(&api) => never,

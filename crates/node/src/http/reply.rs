@@ -21,7 +21,7 @@ use utoipa::openapi::{self, Content, OpenApi, Ref};
 use super::lanes::Budget;
 use super::patience::Fetching;
 use super::request::names_binary;
-use super::{App, freshness};
+use super::{Api, App, freshness};
 use crate::history::HistoryError;
 
 const BUSY_RETRY_MS: u64 = 100;
@@ -177,17 +177,23 @@ async fn charge(response: Response, budget: &Budget) -> Reply {
     }
     let _charge = budget.take(size)?;
     let (parts, body) = response.into_parts();
-    let bytes = axum::body::to_bytes(body, size).await.map_err(Refused::internal)?;
+    let bytes = Box::pin(axum::body::to_bytes(body, size)).await.map_err(Refused::internal)?;
     Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Charged { bytes, _charge }))))
 }
 
 /// Wraps every route.
 pub(super) async fn finish(api: App, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let mut response = charge(next.run(request).await, &api.lanes.replies).await.into_response();
+    let response = next.run(request).await;
+    complete(&api, route.as_ref().map_or("other", MatchedPath::as_str), response).await
+}
+
+/// What is done to every reply.
+pub(super) async fn complete(api: &Api, route: &str, response: Response) -> Response {
+    let mut response = charge(response, &api.lanes.replies).await.into_response();
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    freshness::label(&api, response.headers_mut());
-    api.metrics.count_request(route.as_ref().map_or("other", |r| r.as_str()), response.status());
+    freshness::label(api, response.headers_mut());
+    api.metrics.count_request(route, response.status());
     response
 }
 

@@ -1,0 +1,42 @@
+//! Where a request first lands.
+//!
+//! Nearly all of a busy node's requests send a transaction. Those go straight to their handler, past
+//! the router and its layers, each of which costs every request an allocation and a copy.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::handler::Handler;
+use axum::http::header::ORIGIN;
+use axum::http::{Method, Request};
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+
+use super::{Api, reply, submit};
+
+const SUBMIT: &str = "/v1/transactions";
+
+pub(super) struct Front {
+    api: Arc<Api>,
+    router: TowerToHyperService<Router>,
+}
+
+impl Front {
+    pub(super) fn new(api: Arc<Api>, router: Router) -> Self {
+        Self { api, router: TowerToHyperService::new(router) }
+    }
+
+    pub(super) async fn answer(&self, request: Request<Incoming>) -> Response {
+        let is_submission = request.method() == Method::POST && request.uri().path() == SUBMIT;
+        // A page from another origin needs the router's word that it is allowed.
+        if !is_submission || request.headers().contains_key(ORIGIN) {
+            let Ok(response) = Box::pin(self.router.call(request)).await;
+            return response;
+        }
+        let response = submit::submit.call(request.map(Body::new), self.api.clone()).await;
+        reply::complete(&self.api, SUBMIT, response).await
+    }
+}
