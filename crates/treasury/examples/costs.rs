@@ -31,6 +31,7 @@ fn main() {
     let (count, id_bytes) = (argument(1, 400_000), argument(2, 8) as usize);
     let (members, mut chain) = (members(count, id_bytes), Chain::empty());
     let (treasury, plan) = (chain.treasury, ImportPlan::first(&members).unwrap());
+    let plan = plan.fitted(Params::default().first_run_units());
 
     measure(&mut chain, "begin an import", ANN, treasury.begin_import(&plan));
     let weigh = |call| {

@@ -4,6 +4,7 @@ use borsh::BorshSerialize;
 use marrowgate_treasury_types::MAX_AMENDMENTS;
 use marrowgate_types::{Action, Address, Amount, Call, Units, encode};
 
+use crate::packing::chunk_units;
 use crate::{
     BallotAction, Change, Chunk, Digest, ImportPlan, Officers, Order, PaymentKind, ProposalId,
     Question, Recovery, RegisterAction, units,
@@ -74,12 +75,12 @@ impl Treasury {
 
     /// Loads one chunk.
     pub fn load(&self, chunk: &Chunk) -> Call {
-        call(self.register, "load", chunk, units::CHUNK)
+        call(self.register, "load", chunk, chunk_units(&chunk.changes))
     }
 
     /// Shows the other officers a piece of the import with this root, or removes it if it is empty.
     pub fn publish(&self, root: Digest, index: u32, piece: &[u8]) -> Call {
-        call(self.register, "publish", &(root, index, piece), units::CHUNK)
+        call(self.register, "publish", &(root, index, piece), units::PIECE)
     }
 
     /// Approves paying out what was sent to the register and the ballots.

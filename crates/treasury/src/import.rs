@@ -5,7 +5,7 @@
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_types::{Action, Address, Call, Transaction, TxId, encode};
+use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
 
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
@@ -14,8 +14,8 @@ use crate::{
     Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury, on,
 };
 
-/// How many chunks are signed and in flight at once. They fill ten blocks, and about 100 MB.
-const WINDOW_CHUNKS: usize = 100_000;
+/// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
+const WINDOW_CHUNKS: usize = 20_000;
 
 /// A key, the node that it sends through, and how long to wait.
 #[derive(Clone, Copy)]
@@ -75,20 +75,32 @@ impl Sender<'_> {
 
 /// Deploys a treasury that has no members, with the signer as its only officer.
 pub async fn deploy(sender: Sender<'_>) -> Result<Treasury, Error> {
-    let mut deployments = Vec::new();
+    // Each transaction needs earlier ones. Those that are sent together nearly always keep their
+    // order, and then take one block in place of three, but nothing promises that.
+    match deploy_in_stages(sender, &[5]).await {
+        Err(Error::Failed { .. }) => deploy_in_stages(sender, &[1, 2, 2]).await,
+        deployed => deployed,
+    }
+}
+
+async fn deploy_in_stages(sender: Sender<'_>, stages: &[usize]) -> Result<Treasury, Error> {
+    let mut transactions = Vec::new();
     let treasury = Treasury::deploy(|action| {
         let transaction = sender.signer.sign(action)?;
         let contract = Address::of_contract(sender.signer.address(), transaction.body().nonce);
-        deployments.push(transaction);
+        transactions.push(transaction);
         Ok::<_, Error>(contract)
     })?;
-    // The other two name the register, which must exist by then.
-    for stage in [&deployments[..1], &deployments[1..]] {
-        sender.in_passing().send_all(stage, drop).await?;
+    transactions.extend(sender.sign(treasury.init(&Officers::sole(sender.signer.address())))?);
+    for &stage in stages {
+        sender.send_all(&Vec::from_iter(transactions.drain(..stage)), drop).await?;
     }
-    let init = treasury.init(&Officers::sole(sender.signer.address()));
-    sender.send_all(&sender.sign(init)?, drop).await?;
     Ok(treasury)
+}
+
+/// The units of a call's first run on this chain.
+async fn first_run(client: &Client) -> Result<Units, Error> {
+    Ok(client.genesis().await?.params.first_run_units())
 }
 
 /// Deploys a treasury and loads `members`. `progress` hears how many chunks of how many are in.
@@ -97,7 +109,7 @@ pub async fn create(
     members: &[Member],
     progress: impl FnMut(u64, u64),
 ) -> Result<Treasury, Error> {
-    let plan = ImportPlan::first(members)?;
+    let plan = ImportPlan::first(members)?.fitted(first_run(sender.client).await?);
     let treasury = deploy(sender.in_passing()).await?;
     import(sender, treasury, &plan, progress).await?;
     Ok(treasury)
@@ -120,9 +132,12 @@ pub async fn plan_import(
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (register, unfinished) = read_register(&reader).await?;
     let plan = ImportPlan::between(&register, sheet, replaced)?;
+    let first_run = first_run(client).await?;
     Ok(match unfinished {
-        Some((import, loaded)) => Some(plan.resuming(&import, &loaded)),
-        None => Some(plan).filter(|plan| plan.difference() != Difference::default()),
+        Some((import, loaded)) => Some(plan.resuming_or_fitted(&import, &loaded, first_run)),
+        None => {
+            Some(plan.fitted(first_run)).filter(|plan| plan.difference() != Difference::default())
+        }
     })
 }
 
@@ -139,7 +154,8 @@ pub async fn proposed_import(
     let (register, _) = read_register(reader).await?;
     let sheet = Review::sheet_from(&register, edits);
     let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).ok();
-    Ok(plan.filter(|plan| plan.action() == *action))
+    let first_run = first_run(reader.client()).await?;
+    Ok(plan.map(|plan| plan.fitted(first_run)).filter(|plan| plan.action() == *action))
 }
 
 /// The register at one revision, and its unfinished import with the chunks that are loaded.

@@ -12,6 +12,7 @@ mod error;
 mod export;
 mod import;
 pub mod load;
+mod packing;
 mod plan;
 mod reader;
 mod retirement;

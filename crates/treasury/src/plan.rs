@@ -3,24 +3,23 @@
 //! A plan depends only on the register and the set of members, not on the order of rows. So officers who each
 //! import their own copy of a sheet approve the same root.
 //!
-//! Chunks of one kind are of equal size and in a fixed order. So when some are loaded, the difference that is
+//! Changes are in a fixed order, and [cut](crate::packing) in a fixed way. So when some are loaded, the difference that is
 //! left falls into exactly the chunks that are not, and an import resumes with no local record.
 
 use std::collections::{HashMap, HashSet};
 
 use marrowgate_treasury_types::{Digest, leaf_of, parent_of, proof_len};
-use marrowgate_types::Address;
+use marrowgate_types::{Address, Units};
 
+use crate::packing::Packing;
 use crate::retirement::{Replaced, Retirements};
 use crate::{
     BadName, Change, Chunk, Former, Import, LoadedChunk, Member, NOBODY, RegisterAction, Review,
     RowChange, check_name,
 };
 
-/// As many changes as fit a least step, with the longest ids and the deepest tree.
-const CHANGES_PER_CHUNK: usize = 5;
-/// The same for the costlier changes, which write the record of a former address.
-const FORMER_PER_CHUNK: usize = 3;
+/// An import of no more changes is cut as the first release cut it. It loads in a block either way.
+const FEW_CHANGES: usize = 2_000;
 const PADDING: Digest = [0; 32];
 
 /// Why a list of members cannot be a register.
@@ -77,6 +76,8 @@ pub struct ImportPlan {
     additions: Vec<Vec<Change>>,
     review: Review,
     is_resumed: bool,
+    /// Whether nobody has left an address, or will by this import.
+    is_fresh: bool,
     /// The index of each chunk of `removals` and then of `additions`.
     indexes: Vec<u32>,
     tree: Tree,
@@ -131,22 +132,55 @@ impl ImportPlan {
         });
         (difference.retired, difference.restored) = (retired.len() as u64, restored.len() as u64);
         removals.extend(restored.into_iter().map(|address| Change::Restore { address }));
-        let removals = in_chunks(removals, FORMER_PER_CHUNK);
-        let mut additions = in_chunks(additions, CHANGES_PER_CHUNK);
         let retirements = retired.into_iter().map(|address| Change::Retire { address });
-        additions.extend(in_chunks(retirements, FORMER_PER_CHUNK));
-        let tree = Tree::new(removals.iter().chain(&additions).map(|it| leaf_of(it)).collect());
-        let indexes = (0..tree.chunks).collect();
-        Ok(Self {
+        let uncut = Self {
             revision: register.revision,
             difference,
-            removals,
-            additions,
+            is_fresh: register.former.is_empty() && removals.is_empty(),
+            removals: vec![removals],
+            additions: vec![additions.chain(retirements).collect()],
             review,
             is_resumed: false,
-            indexes,
-            tree,
-        })
+            indexes: Vec::new(),
+            tree: Tree::new(Vec::new()),
+        };
+        Ok(uncut.packed(Packing::Small))
+    }
+
+    /// The same changes as a new import for a chain whose first runs have this many units. A large
+    /// one then takes fewer calls.
+    #[must_use]
+    pub fn fitted(self, first_run: Units) -> Self {
+        let changes: usize = self.removals.iter().chain(&self.additions).map(Vec::len).sum();
+        let packing = Packing::Fitted { first_run, is_fresh: self.is_fresh };
+        if changes > FEW_CHANGES { self.packed(packing) } else { self }
+    }
+
+    /// The rest of `import`, however that was cut, or else [`Self::fitted`].
+    #[must_use]
+    pub fn resuming_or_fitted(
+        self,
+        import: &Import,
+        loaded: &[LoadedChunk],
+        first_run: Units,
+    ) -> Self {
+        let packing = Packing::Fitted { first_run, is_fresh: self.is_fresh };
+        let mut plan = self.resuming(import, loaded);
+        if !plan.is_resumed {
+            plan = plan.packed(packing).resuming(import, loaded);
+        }
+        if plan.is_resumed { plan } else { plan.packed(Packing::Small).fitted(first_run) }
+    }
+
+    fn packed(self, packing: Packing) -> Self {
+        let is_retirement = |change: &Change| matches!(change, Change::Retire { .. });
+        let (retirements, others): (Vec<_>, Vec<_>) =
+            self.additions.into_iter().flatten().partition(is_retirement);
+        let removals = packing.chunks(self.removals.into_iter().flatten());
+        let mut additions = packing.chunks(others);
+        additions.extend(packing.chunks(retirements));
+        let tree = Tree::new(removals.iter().chain(&additions).map(|it| leaf_of(it)).collect());
+        Self { removals, additions, indexes: (0..tree.chunks).collect(), tree, ..self }
     }
 
     /// Continues `import`, of which `loaded` are loaded, if this plan is exactly the rest of it.
@@ -214,12 +248,6 @@ impl ImportPlan {
             proof: self.tree.proof(index),
         })
     }
-}
-
-fn in_chunks(changes: impl IntoIterator<Item = Change>, size: usize) -> Vec<Vec<Change>> {
-    let mut changes = changes.into_iter();
-    let next = || Some(changes.by_ref().take(size).collect::<Vec<_>>());
-    std::iter::from_fn(next).take_while(|chunk| !chunk.is_empty()).collect()
 }
 
 /// The register refuses these too, but only after it has been left half loaded.

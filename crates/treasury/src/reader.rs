@@ -60,6 +60,10 @@ impl Reader {
         }
     }
 
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// The three contracts.
     pub fn treasury(&self) -> Treasury {
         self.treasury

@@ -13,8 +13,7 @@ pub(crate) const PROPOSAL: Units = Units(2_000);
 /// Opening a ballot also compares its choices.
 pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
-/// A chunk fits a least step. The rest is for texts that are unusually costly to decode.
-pub(crate) const CHUNK: Units = Units(600);
+pub(crate) const PIECE: Units = Units(600);
 const PER_OLD_ID: u64 = 120;
 const PER_CHANGE: u64 = 100;
 const PAYOUT_PER_HUNDRED: u64 = 770;

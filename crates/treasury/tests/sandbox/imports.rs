@@ -4,13 +4,21 @@ use marrowgate_treasury::{
     BadMembers, Change, Chunk, Decision, Difference, ImportPlan, LoadedChunk, MAX_ID_BYTES, Member,
     RegisterAction, Summary,
 };
-use marrowgate_treasury_types::{leaf_of, parent_of, proof_len};
+use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Address, Amount, Call, Params, Units, encode};
 use proptest::prelude::*;
 
 use crate::chain::*;
 
 const MOST_CHUNKS: usize = 100;
+/// Enough members for an import to be fitted to a first run.
+const MANY: usize = 2_001;
+/// What the 16 more levels of a tree for ten million take to read and hash.
+const LONGER_PROOF: Units = Units(50);
+
+fn first_run() -> Units {
+    Params::default().first_run_units()
+}
 
 /// Sheets from a small pool of ids and addresses, so that members trade them.
 pub(crate) fn sheets() -> impl Strategy<Value = Vec<Member>> {
@@ -196,22 +204,60 @@ fn an_amendment_is_made_whole_or_not_at_all() {
 fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short_call() {
     // Checking UTF-8 costs most where the widths of the characters alternate.
     for letters in ["a", "ø", "語", "𐐀", "aø", "a語", "a𐐀", "aaaaaaaaaaaaaaaø"] {
-        let (mut chain, mut all) = (Chain::empty(), members(30, 2));
-        for member in &mut all {
-            let id: String = member.id.chars().chain(letters.chars().cycle()).take(64).collect();
-            member.id = id[..id.floor_char_boundary(MAX_ID_BYTES)].into();
-        }
-        let first = all[..15].to_vec();
-        let moved = first.iter().zip(&all[15..]);
-        let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() });
-        let richer = first.iter().map(|old| Member { shares: old.shares + 1, ..old.clone() });
-        let (moved, richer) = (moved.collect(), richer.collect());
-        for sheet in [first.clone(), moved, first, richer] {
-            let plan = chain.plan(&sheet);
-            for Chunk { changes, .. } in plan.removals().chain(plan.additions()) {
-                let units = units_in_a_large_import(&mut chain, changes);
-                assert!(units <= Params::default().first_run_units(), "{letters}: {units}");
+        for id_bytes in [8, MAX_ID_BYTES] {
+            let (mut chain, mut all) = (Chain::empty(), members(2 * MANY as u64, 5));
+            let named = |mark: &str, old: &Member| {
+                let id: String = mark
+                    .chars()
+                    .chain(old.id.chars())
+                    .chain(letters.chars().cycle())
+                    .take(64)
+                    .collect();
+                Member { id: id[..id.floor_char_boundary(id_bytes)].into(), ..old.clone() }
+            };
+            let renamed = all[..MANY].iter().map(|old| named("r", old)).collect();
+            all.iter_mut().for_each(|member| *member = named("", member));
+            let first = all[..MANY].to_vec();
+            let moved = first.iter().zip(&all[MANY..]);
+            let moved = moved.map(|(old, new)| Member { address: new.address, ..old.clone() });
+            let richer = first.iter().map(|old| Member { shares: old.shares + 1, ..old.clone() });
+            let (moved, richer) = (moved.collect(), richer.collect());
+            for sheet in [first.clone(), moved, first.clone(), richer, renamed, first] {
+                let plan = chain.plan(&sheet).fitted(first_run());
+                chain.sandbox.call(ANN, chain.treasury.begin_import(&plan));
+                let units = chain.run_all(chain.treasury.chunks(&plan).map(|call| (ANN, call)));
+                println!("{letters} {id_bytes} {units}");
+                assert!(Units(units) + LONGER_PROOF <= first_run(), "{letters}: {units}");
+                assert_eq!(chain.members().len(), MANY);
             }
+        }
+    }
+}
+
+#[test]
+fn a_large_import_resumes_however_it_was_cut() {
+    let (all, leavers) = (members(3 * MANY as u64, 8), 700);
+    let (old, new) = (&all[..MANY], &all[leavers..]);
+    for (before, sheet) in [(&[][..], new), (old, new)] {
+        for is_fitted in [false, true] {
+            let mut chain = Chain::with(before);
+            let (treasury, small) = (chain.treasury, chain.plan(sheet));
+            let whole = if is_fitted { small.fitted(first_run()) } else { small };
+            chain.sandbox.call(ANN, treasury.begin_import(&whole));
+            // The second round leaves fewer changes than are ever fitted.
+            for (round, one_in) in [2, 9].into_iter().enumerate() {
+                let import = chain.summary().import.unwrap();
+                let loaded: Vec<LoadedChunk> = chain.view(treasury.register, "loaded_chunks", 0u32);
+                let rest = chain.plan(sheet).resuming_or_fitted(&import, &loaded, first_run());
+                assert_eq!((rest.is_resumed(), rest.action()), (true, whole.action()), "{round}");
+                let some = treasury.chunks(&rest).enumerate().filter(|(at, _)| at % one_in != 0);
+                chain.run_all(some.map(|(_, call)| (ANN, call)));
+            }
+            let import = chain.summary().import.unwrap();
+            let loaded: Vec<LoadedChunk> = chain.view(treasury.register, "loaded_chunks", 0u32);
+            chain.import(&chain.plan(sheet).resuming_or_fitted(&import, &loaded, first_run()));
+            assert_eq!(chain.summary().import.unwrap().root, import.root);
+            assert_holds(&chain, sheet);
         }
     }
 }
@@ -227,17 +273,4 @@ fn ids_that_extend_one_another_load_in_short_calls() {
     chain.sandbox.call(ANN, treasury.begin_import(&plan));
     let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
     assert!(units <= Params::default().step_units.0);
-}
-
-/// Loads a chunk as one of ten million members' worth.
-fn units_in_a_large_import(chain: &mut Chain, changes: Vec<Change>) -> Units {
-    let (treasury, chunks) = (chain.treasury, 10_000_000 / changes.len() as u32);
-    let proof = vec![[7; 32]; proof_len(chunks)];
-    let root = proof.iter().fold(leaf_of(&changes), |node, next| parent_of(&node, next));
-    let revision = chain.summary().revision;
-    let input = encode(&RegisterAction::Import { revision, root, chunks });
-    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-    let receipt = chain.sandbox.call(ANN, treasury.load(&Chunk { index: 0, changes, proof }));
-    assert_eq!(receipt.failure(), None);
-    receipt.call().unwrap().used
 }

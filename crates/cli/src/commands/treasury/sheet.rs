@@ -65,6 +65,7 @@ pub(super) struct Import {
 pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> anyhow::Result<()> {
     let plan = ImportPlan::first(&read(&sheet, &[])?)?;
     let session = Session::open(global, &wait).await?;
+    let plan = plan.fitted(session.params.first_run_units());
     let treasury =
         session.unless_stalled(&Notify::new(), treasury::deploy(sender(&session))).await?;
     eprintln!("deployed. If loading is interrupted, {}", remedy(treasury, &sheet));

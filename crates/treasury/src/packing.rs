@@ -1,0 +1,75 @@
+//! How an import's changes are cut into chunks.
+//!
+//! A chunk should be as large as a first run allows, since each brings a proof and starts the module.
+//! One that is larger locks the register for a block, which would make a large import take hours.
+//!
+//! Where a chunk ends depends on its own changes alone. So the changes of any chunks, put together,
+//! fall into the same chunks again, and an import can be resumed.
+
+use marrowgate_types::Units;
+
+use crate::Change;
+
+/// What a chunk takes beside its changes, in the deepest tree.
+const OVERHEAD: Units = Units(200);
+/// The most that one change takes.
+const DEAREST: Units = Units(150);
+/// The register limits its input, and a proof needs room too.
+const MOST_BYTES: usize = 3_500;
+
+/// A way of cutting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Packing {
+    /// Three changes that write the record of a former address, or five others. The first release
+    /// knew only this, so its imports can be approved and resumed.
+    Small,
+    /// As many as fit a first run.
+    Fitted {
+        first_run: Units,
+        /// Whether nobody has ever left an address, which makes an addition cheaper.
+        is_fresh: bool,
+    },
+}
+
+impl Packing {
+    /// `changes` must not mix those that write the record of a former address with the others.
+    pub(crate) fn chunks(self, changes: impl IntoIterator<Item = Change>) -> Vec<Vec<Change>> {
+        let (mut chunks, mut chunk, mut units, mut bytes) = (Vec::new(), Vec::new(), OVERHEAD, 0);
+        for change in changes {
+            let is_cheap = matches!(change, Change::Add(_) | Change::SetShares { .. });
+            let mut is_full = chunk.len() + 1 >= if is_cheap { 5 } else { 3 };
+            if let Self::Fitted { first_run, is_fresh } = self {
+                units += most_units(&change, is_fresh);
+                bytes += borsh::object_length(&change).expect("a change has a length");
+                is_full &= units + DEAREST > first_run || bytes > MOST_BYTES;
+            }
+            chunk.push(change);
+            if is_full {
+                chunks.push(std::mem::take(&mut chunk));
+                (units, bytes) = (OVERHEAD, 0);
+            }
+        }
+        chunks.extend(Some(chunk).filter(|last| !last.is_empty()));
+        chunks
+    }
+}
+
+/// The most that a chunk of these changes takes.
+pub(crate) fn chunk_units(changes: &[Change]) -> Units {
+    // Twice that, since a member with many earlier ids costs more than a plan can know.
+    let each = changes.iter().map(|change| 2 * most_units(change, false).0);
+    OVERHEAD + Units(each.sum())
+}
+
+/// A test holds these against the ids that are costliest to decode.
+fn most_units(change: &Change, is_fresh: bool) -> Units {
+    let (fixed, per_ten_bytes, id) = match change {
+        Change::Add(new) if is_fresh => (27, 4, &*new.id),
+        Change::Add(new) => (75, 11, &*new.id),
+        Change::SetShares { id, .. } => (19, 5, &**id),
+        Change::Remove { id } | Change::Leave { id } => (45, 8, &**id),
+        Change::Move { .. } | Change::MoveBack { .. } => return DEAREST,
+        Change::Retire { .. } | Change::Restore { .. } => (40, 0, ""),
+    };
+    Units(fixed + (id.len() as u64 * per_ten_bytes).div_ceil(10))
+}
