@@ -4,19 +4,29 @@
 //! a node forget a block that it holds. Every entry up to the final height is of a final block. Heights
 //! are missing where a state sync skipped them or damage took them.
 
-use std::collections::BTreeMap;
+mod entries;
+
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Timestamp};
 
+use self::entries::Entries;
 use crate::segments::Location;
+
+const TOP: Height = Height(u64::MAX);
+
+/// Enough of a hash to tell apart the blocks that were confirmed at one height.
+fn short(hash: BlockHash) -> u64 {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
 
 /// One confirmed block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub(crate) block: BlockRef,
-    pub(super) parent: BlockHash,
+    /// The start of its parent's hash.
+    parent: u64,
     pub(crate) time: Timestamp,
     /// The record of the block itself.
     pub(crate) body: Location,
@@ -34,14 +44,14 @@ impl Entry {
         body: Location,
         confirmation: Location,
     ) -> Self {
-        let Block { parent, time, .. } = *block;
+        let (parent, time) = (short(block.parent), block.time);
         Self { block: reference, parent, time, body, confirmation, finality: None }
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Index {
-    entries: BTreeMap<Height, Entry>,
+    entries: Entries,
     finalized: Height,
     /// The confirmed block. Final entries lie above it only while a node that lost its state
     /// catches up.
@@ -58,8 +68,8 @@ impl Index {
     }
 
     pub(super) fn oldest(&self) -> Height {
-        let first = self.entries.range(self.trimmed.next()..).next();
-        first.map_or(self.head.next(), |(&first, _)| first.min(self.head.next()))
+        let first = self.entries.range(self.trimmed.next()..=self.head).next();
+        first.map_or(self.head.next(), |entry| entry.block.height)
     }
 
     pub(super) fn finalized(&self) -> Height {
@@ -67,12 +77,12 @@ impl Index {
     }
 
     pub(super) fn get(&self, height: Height) -> Option<Entry> {
-        self.entries.get(&height).copied()
+        self.entries.get(height)
     }
 
-    /// The entries from the highest down.
-    pub(super) fn downward(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().rev()
+    /// The highest entry that matches.
+    pub(super) fn last(&self, matches: impl FnMut(&Entry) -> bool) -> Option<Entry> {
+        self.entries.range(Height::ZERO..=TOP).rfind(matches)
     }
 
     /// Makes `entry` the head, in place of any other branch.
@@ -82,7 +92,7 @@ impl Index {
             Some(known) => entry.finality = known.finality,
             None => self.forget_above(height),
         }
-        self.entries.insert(height, entry);
+        self.entries.insert(entry);
         // A fork switch stays within the unbroken range.
         let unbroken = (self.gap.next()..=self.head.next()).contains(&height);
         self.head = height;
@@ -93,18 +103,14 @@ impl Index {
 
     /// Makes `block` final. Lower entries that it cannot be traced to may be of another branch.
     pub(super) fn finalize(&mut self, block: BlockRef, certificate: Option<Location>) {
-        let Some(entry) = self.entries.get_mut(&block.height).filter(|it| it.block == block) else {
-            return;
-        };
-        entry.finality = certificate.or(entry.finality);
+        let Some(entry) = self.get(block.height).filter(|it| it.block == block) else { return };
+        self.entries.insert(Entry { finality: certificate.or(entry.finality), ..entry });
         if block.height > self.finalized {
-            let mut next = block.hash;
-            let pending = self.entries.range(self.finalized.next()..=block.height).rev();
-            let mut untraced = pending
-                .skip_while(|(_, it)| it.block.hash == std::mem::replace(&mut next, it.parent));
-            if let Some((&last, _)) = untraced.next() {
-                self.forget_up_to(last);
-            }
+            let (mut next, pending) = (short(block.hash), self.finalized.next()..=block.height);
+            let is_untraced =
+                |it: &Entry| short(it.block.hash) != std::mem::replace(&mut next, it.parent);
+            let untraced = self.entries.range(pending).rfind(is_untraced);
+            untraced.into_iter().for_each(|last| self.forget_up_to(last.block.height));
             self.finalized = block.height;
         }
     }
@@ -118,13 +124,13 @@ impl Index {
 
     /// Forgets the entries above `height` that are not final.
     pub(super) fn forget_above(&mut self, height: Height) {
-        self.entries.split_off(&height.max(self.finalized).next());
+        self.entries.remove(height.max(self.finalized).next()..=TOP, |_| true);
     }
 
     /// Forgets the entries up to `height` that are not final.
     pub(super) fn forget_up_to(&mut self, height: Height) {
         if height > self.finalized {
-            self.entries.extract_if(self.finalized.next()..=height, |_, _| true).for_each(drop);
+            self.entries.remove(self.finalized.next()..=height, |_| true);
             self.find_gap();
         }
     }
@@ -133,13 +139,13 @@ impl Index {
     pub(super) fn forget_in(&mut self, segment: u64, heights: RangeInclusive<Height>) {
         self.trimmed = self.trimmed.max(*heights.end());
         let is_in = |it: &Entry| it.body.segment == segment || it.confirmation.segment == segment;
-        let gone = self.entries.extract_if(heights, |_, entry| is_in(entry));
-        let last = gone.map(|(height, _)| height).filter(|&height| height <= self.head).last();
+        let gone = self.entries.remove(heights, is_in);
+        let last = gone.into_iter().rfind(|&height| height <= self.head);
         self.gap = self.gap.max(last.unwrap_or_default());
     }
 
     fn find_gap(&mut self) {
-        let held = self.entries.range(..=self.head).rev().map(|(height, _)| height.0);
+        let held = self.entries.range(Height::ZERO..=self.head).rev().map(|it| it.block.height.0);
         let unbroken = held.zip((1..=self.head.0).rev()).take_while(|(held, next)| held == next);
         self.gap = Height(self.head.0 - unbroken.count() as u64);
     }

@@ -12,7 +12,7 @@ use marrowgate_types::{BlockRef, Certificate, Round, encode};
 use super::{Body, Confirmation, Entry, LogError, intact, tag};
 use crate::segments::{Location, Numbered, Segments};
 
-const FORMAT: Format = Format { magic: *b"MGBI", version: 1 };
+const FORMAT: Format = Format { magic: *b"MGBI", version: 2 };
 
 /// A record that says something about the chain.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -38,7 +38,7 @@ impl Listing {
     ) -> Result<Self, LogError> {
         let bytes = segments.open(segment)?.size()?;
         let saved = match load_record(&*listings.disk, &listings.name(segment), FORMAT) {
-            Err(DiskError::Damaged { .. }) => None,
+            Err(DiskError::Damaged { .. } | DiskError::Version { .. }) => None,
             loaded => loaded?.and_then(|record| borsh::from_slice::<Self>(&record).ok()),
         };
         if let Some(listing) = saved.filter(|listing| listing.bytes == bytes) {

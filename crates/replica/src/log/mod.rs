@@ -203,9 +203,8 @@ impl BlockLog {
 
     /// The latest final block whose state has one of these roots.
     pub(crate) fn final_with_root(&self, roots: &[Hash]) -> Option<Entry> {
-        let index = self.0.index.read();
-        let is_it = |it: &&Entry| it.finality.is_some() && roots.contains(&it.block.state_root);
-        index.downward().find(is_it).copied()
+        let is_it = |it: &Entry| it.finality.is_some() && roots.contains(&it.block.state_root);
+        self.0.index.read().last(is_it)
     }
 
     /// The confirmed block at `height` and its time.
