@@ -2,9 +2,10 @@
 //!
 //! The node is not told. Its files only grow or are replaced whole, and a file that is open stays
 //! readable after it is deleted. So the copy opens a folder's files at a moment when the lists that
-//! name them stand still, and then takes its time.
+//! name them stand still, and then takes its time. Old blocks have too many files to hold open. They
+//! are deleted only once another file stands in for them, so they are copied until no new one appears.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind::NotFound, Read};
 use std::path::{Path, PathBuf};
@@ -19,6 +20,11 @@ const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
 const LISTS: [&str; 3] = ["checkpoints", "state-manifest", "catalog"];
 /// A copy's vote record must name no block that the copy lacks.
 const VOTES: &str = "votes";
+/// The files that those name, and the inbox.
+const LISTED: [&str; 3] = ["state-", "run-", "inbox-"];
+/// The log and its index. The last files of the log are held open, as a checkpoint needs them.
+const LOG: [&str; 2] = ["blocks-", "index-"];
+const LAST_LOG_FILES: usize = 256;
 const ATTEMPTS: usize = 1_000;
 /// How much is written between syncs. The node's own syncs may queue behind the copy's.
 const SYNC_BYTES: u64 = 16 << 20;
@@ -75,7 +81,7 @@ pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
         replace_file(mark, &[]).map_err(at(mark))?;
     }
     let mut copy = Backup::default();
-    // The receipt index must not be ahead of the blocks.
+    // The receipt index must not be ahead of the blocks. The index by account is made again.
     for part in ["", "history", "chain"] {
         copy.folder(&data.join(part), &folder.join(part))?;
     }
@@ -92,8 +98,19 @@ impl Backup {
         if let Some(votes) = open(&from.join(VOTES))? {
             self.file(votes, &to.join(VOTES))?;
         }
-        for (name, file) in open_all(from)? {
+        let (held, mut others) = open_recent(from)?;
+        let mut seen: BTreeSet<_> = others.iter().cloned().collect();
+        for (name, file) in held {
             self.file(file, &to.join(name))?;
+        }
+        while !others.is_empty() {
+            for name in others {
+                open(&from.join(&name))?
+                    .into_iter()
+                    .try_for_each(|it| self.file(it, &to.join(&name)))?;
+            }
+            others = names(from)?;
+            others.retain(|it| !is_listed(it) && !is_of(it, &LOG) && seen.insert(it.clone()));
         }
         sync_name(&to.join(VOTES)).map_err(at(to))
     }
@@ -133,16 +150,27 @@ fn names(folder: &Path) -> Result<Vec<String>> {
     Ok(names.filter(|name| name != VOTES && name != UNFINISHED_MARK && !is_partial(name)).collect())
 }
 
-/// Opens the folder's files, among them all that its lists name.
-fn open_all(folder: &Path) -> Result<BTreeMap<String, File>> {
+fn is_of(name: &str, prefixes: &[&str]) -> bool {
+    prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
+fn is_listed(name: &str) -> bool {
+    LISTS.contains(&name) || is_of(name, &LISTED)
+}
+
+/// Opens the folder's lists, all that they name and the end of the log, and names the other files.
+fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<String>)> {
     let lists = || LISTS.map(|name| fs::read(folder.join(name)).ok());
     for _ in 0..ATTEMPTS {
-        let (before, mut files) = (lists(), BTreeMap::new());
-        for name in names(folder)? {
+        let (before, mut others, mut files) = (lists(), names(folder)?, BTreeMap::new());
+        others.sort_unstable();
+        let log = others.iter().filter(|name| name.starts_with(LOG[0]));
+        let last: BTreeSet<_> = log.rev().take(LAST_LOG_FILES).cloned().collect();
+        for name in others.extract_if(.., |name| is_listed(name) || last.contains(name)) {
             files.extend(open(&folder.join(&name))?.map(|file| (name, file)));
         }
         if lists() == before {
-            return Ok(files);
+            return Ok((files, others));
         }
     }
     Err(BackupError::Restless(folder.into()))
