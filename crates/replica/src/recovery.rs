@@ -41,6 +41,7 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
     let ledger = &Ledger::new(genesis, Store::new(disk.clone(), options)?);
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
+    blocks.doubt_above(log_final);
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
@@ -147,7 +148,9 @@ fn replay(
         // A lone producer has no peer to give it a state, or a block that its log has lost.
         let archived = || {
             let alone = ledger.genesis().producers.len() == 1;
-            let found = alone.then(|| blocks.archived(parent.height.next()))?.ok()?;
+            let found = (alone && parent.height < log.finalized())
+                .then(|| blocks.archived(parent.height.next()))?
+                .ok()?;
             Some((found.reference, (found.block, found.batches)))
         };
         let found = entry.map(|entry| entry.block).zip(logged).or_else(archived);

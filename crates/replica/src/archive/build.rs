@@ -59,7 +59,7 @@ pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Resu
     let (table, known) = (write_blocks(shelf, log, &mut output)?, shelf.own_seal(segment));
     let (seal, stage) = match (table, known) {
         (Some(table), Some((seal, stage))) if seal.table == table => (seal, stage),
-        (Some(table), None | Some((_, Stage::Tabled))) => {
+        (Some(table), _) if shelf.sound_stage(segment) < Some(Stage::Sealed) => {
             (Seal { table, signatures: Default::default() }, Stage::Tabled)
         }
         _ => return output.discard(shelf),

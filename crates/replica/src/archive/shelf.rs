@@ -179,6 +179,12 @@ impl Shelf {
         !self.lacking(segment).is_empty() || self.lacks_seal(segment)
     }
 
+    /// Has the segments from `first` on made again once they are final.
+    pub(super) fn doubt_from(&self, first: u64) {
+        let Catalog { files, spoilt, .. } = &mut *self.catalog.lock();
+        spoilt.extend(files.range((first, Part::Whole)..));
+    }
+
     pub(super) fn want(&self, segment: u64, part: Part) {
         let mut catalog = self.catalog.lock();
         if catalog.extra.insert((segment, part)) {

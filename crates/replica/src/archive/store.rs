@@ -43,6 +43,12 @@ impl BlockStore {
         Ok(Self { log, shelf: Arc::new(Shelf::open(disk.clone(), config)?), window })
     }
 
+    /// Stops counting on what lies beyond the last block that is known to be final. A copy of a
+    /// running node may have that, and a chain that is restored from copies may go on differently.
+    pub(crate) fn doubt_above(&self, finalized: Height) {
+        self.shelf.doubt_from(self.shelf.segment_of(finalized.next()));
+    }
+
     /// The recent blocks alone.
     pub fn log(&self) -> &BlockLog {
         &self.log

@@ -11,11 +11,12 @@ pub(super) use crate::catch_up::Download as Sync;
 use crate::catch_up::{Imported, Target};
 use crate::checkpoints::Checkpoint;
 use crate::tree::Chain;
-use crate::{JobKind, Peer, Request, Response, Status, Tip, Update};
+use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip, Update};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
-/// An empty node has no history to keep whole, so it syncs once the chain is this long.
+/// An empty node has no history to keep whole, so it syncs once the chain is this long, unless its
+/// operator has raised the usual gap.
 const EMPTY_GAP_BLOCKS: u64 = 64;
 /// After this many failures to fetch one block, the node takes it that nobody has it. It takes fewer
 /// if no peer even claims to.
@@ -36,7 +37,7 @@ impl Replica {
     fn is_worth_syncing(&self, height: Height) -> bool {
         let confirmed = self.tree.chain.confirmed().block.height;
         let mut gap = self.config.settings.sync_gap_blocks;
-        if confirmed == Height::ZERO {
+        if confirmed == Height::ZERO && gap <= Settings::default().sync_gap_blocks {
             gap = gap.min(EMPTY_GAP_BLOCKS);
         }
         // The chain moves on while a state is fetched, so a second jump could be followed by a third.

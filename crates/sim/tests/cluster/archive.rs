@@ -106,6 +106,7 @@ fn producers_wiped_one_after_another_get_their_shares_back() {
         net.replace_disk(at, MemDisk::new());
         net.start(at);
         until_settled(&mut net, at);
+        net.until("it votes again", 30_000, |net| net.view(at).voting);
         assert!(bytes(&net) == held);
     }
     (0..2).for_each(|at| net.kill(at));
@@ -263,4 +264,23 @@ fn a_power_cut_at_any_write_of_sealing_and_deleting_loses_no_block() {
     let last = net.final_height(0);
     assert!((1..=last).all(|height| net.recall(0, Height(height)).unwrap()));
     assert!(net.replica(0).block_log().oldest().0 > last - 20);
+}
+
+#[test]
+fn a_restored_chain_that_goes_on_differently_keeps_no_segment_of_the_lost_one() {
+    let mut net = frugal(1, 0);
+    let (copy, restored) = (net.nodes[0].disk.snapshot(), net.final_height(0));
+    // Another process goes on from there, and a copy takes its archive's files last.
+    let mut lost = frugal(1, 0);
+    lost.pay(0, ALICE, 7);
+    lost.run_slots(12);
+    for name in [lost.files(0, "whole-"), lost.files(0, "shared-")].concat() {
+        copy.replace(&name, &lost.nodes[0].disk.read(&name).unwrap().unwrap()).unwrap();
+    }
+    net.replace_disk(0, copy);
+    net.start(0);
+    assert_eq!(net.confirmed_height(0), restored);
+    net.run_slots(30);
+    assert!(net.replica(0).block_log().oldest().0 > restored + 12);
+    recall_all(&mut net, 0, restored + 12);
 }
