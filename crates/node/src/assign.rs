@@ -1,10 +1,11 @@
 //! Genesis parameters and settings that are given as `NAME=VALUE`.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use marrowgate_types::{Params, Units};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 /// A `NAME=VALUE` with an unknown name, or a value of the wrong kind.
@@ -15,18 +16,66 @@ pub struct BadAssignment {
     reason: String,
 }
 
-/// The default parameters with `block_time`, and then each `PARAM=VALUE` in `assignments`.
+/// A named set of genesis parameters.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Profile {
+    /// 2 s blocks, in which a payout to 400,000 members spans about 300.
+    #[default]
+    Default,
+    /// 200 ms blocks, with room for that payout in a few seconds.
+    ///
+    /// It cuts the wait to about a quarter. It is not the default because every live computation
+    /// then steps ten times as often, which costs as much more processor time and disk, and because
+    /// the default's pace is the one that was asked for. Choose it where members wait on payments
+    /// and the producers are within about 100 ms of each other. See `journal/wait.md`.
+    Fast,
+}
+
+impl Profile {
+    fn params(self) -> Params {
+        match self {
+            Self::Default => Params::default(),
+            Self::Fast => {
+                Params { block_time_ms: 200, block_units: Units(100_000), ..Params::default() }
+            }
+        }
+    }
+}
+
+impl FromStr for Profile {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "default" => Ok(Self::Default),
+            "fast" => Ok(Self::Fast),
+            _ => Err(format!("there is no profile {text:?}: choose default or fast")),
+        }
+    }
+}
+
+impl TryFrom<String> for Profile {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+/// The parameters of `profile` with `block_time`, and then each `PARAM=VALUE` in `assignments`.
 ///
 /// Unless it is set, `ordinary_units` shrinks with the block time, so that a full block still takes
 /// the same share of its slot.
 pub fn genesis_params(
+    profile: Profile,
     block_time: Option<Duration>,
     assignments: &[String],
 ) -> Result<Params, BadAssignment> {
-    let defaults = Params::default();
+    let (defaults, start) = (Params::default(), profile.params());
     let as_ms = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
-    let block_time_ms = block_time.map_or(defaults.block_time_ms, as_ms);
-    let mut base = Params { block_time_ms, ..defaults.clone() };
+    let block_time_ms = block_time.map_or(start.block_time_ms, as_ms);
+    let mut base = Params { block_time_ms, ..start };
     let chosen = assign(&base, assignments)?;
     let share_ms = chosen.block_time_ms.min(defaults.block_time_ms);
     let scaled = defaults.ordinary_units.0 * share_ms / defaults.block_time_ms;
@@ -77,7 +126,7 @@ mod tests {
 
     fn with(block_time_ms: u64, assignments: &[&str]) -> Result<Params, BadAssignment> {
         let assignments: Vec<_> = assignments.iter().map(|&text| text.to_owned()).collect();
-        genesis_params(Some(Duration::from_millis(block_time_ms)), &assignments)
+        genesis_params(Profile::Default, Some(Duration::from_millis(block_time_ms)), &assignments)
     }
 
     #[test]
@@ -88,6 +137,17 @@ mod tests {
         assert_eq!(with(8_000, &[]).unwrap().ordinary_units, full);
         let set = with(200, &[&format!("ordinary_units={full}")]).unwrap();
         assert_eq!(set.ordinary_units, full);
+    }
+
+    #[test]
+    fn a_profile_keeps_the_promised_pace_of_steps_and_yields_to_what_is_set() {
+        let (fast, usual) = (genesis_params(Profile::Fast, None, &[]).unwrap(), Params::default());
+        assert_eq!(fast, Params { block_units: fast.block_units, ..with(200, &[]).unwrap() });
+        assert!(fast.block_units > usual.block_units);
+        assert_eq!(fast.step_gap_blocks, usual.step_gap_blocks);
+        let slower = Some(Duration::from_millis(500));
+        let set = genesis_params(Profile::Fast, slower, &["block_units=50000".into()]).unwrap();
+        assert_eq!((set.block_time_ms, set.block_units), (500, Units(50_000)));
     }
 
     #[test]

@@ -14,7 +14,7 @@ mod runtime;
 mod settings;
 mod transport;
 
-pub use assign::{BadAssignment, assign, genesis_params};
+pub use assign::{BadAssignment, Profile, assign, genesis_params};
 pub use backup::{Backup, BackupError, backup};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use marrowgate_node::Profile;
 use marrowgate_testkit::bench::{Fault, Harm, Load, Moment, Network, Payout, Scenario, When};
 
 use super::bench;
@@ -16,19 +17,23 @@ pub(crate) struct Args {
     /// How many producers to start
     #[arg(long, value_name = "N", default_value_t = 4)]
     producers: usize,
+    /// A set of genesis parameters: default, or fast for 200 ms blocks and payouts in seconds
+    #[arg(long, value_name = "NAME")]
+    profile: Option<Profile>,
     /// The length of a slot. 2s is the real pace
     #[arg(long, value_name = "D", default_value = "200ms", value_parser = humantime::parse_duration)]
     block_time: Duration,
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let Args { members, producers, block_time } = args;
+    let Args { members, producers, profile, block_time } = args;
     let at = |moment| When { moment, delay: Duration::ZERO };
     let nodes = vec![producers.saturating_sub(1)];
     let kill = Fault { at: at(Moment::Midway), action: Harm::Kill, nodes, length: 15 * block_time };
     let network = Network {
         producers,
         followers: 0,
+        profile: profile.unwrap_or_default(),
         block_time: Some(block_time),
         set: Vec::new(),
         settings: Vec::new(),

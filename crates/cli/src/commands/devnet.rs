@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use marrowgate_node::{assign, genesis_params, stop_signal};
+use marrowgate_node::{Profile, assign, genesis_params, stop_signal};
 use marrowgate_testkit::devnet::{Devnet, DevnetError, Manifest, Plan, START_TIME, write_homes};
+use marrowgate_types::Params;
 
 use crate::Global;
 
@@ -24,6 +25,9 @@ pub(crate) struct Args {
     /// How many nodes only follow [default: 0]
     #[arg(long, value_name = "N")]
     followers: Option<usize>,
+    /// A set of genesis parameters: default, or fast for 200 ms blocks and payouts in seconds
+    #[arg(long, value_name = "NAME")]
+    profile: Option<Profile>,
     /// The length of a slot [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_time: Option<Duration>,
@@ -43,13 +47,17 @@ pub(crate) struct Args {
 }
 
 impl Args {
+    fn params(&self) -> anyhow::Result<Params> {
+        Ok(genesis_params(self.profile.unwrap_or_default(), self.block_time, &self.set)?)
+    }
+
     fn plan(&self) -> anyhow::Result<Plan> {
         let followers = self.followers.unwrap_or(0);
         let producers = self.producers.unwrap_or(match self.hosts.len() {
             0 => DEFAULT_PRODUCERS,
             hosts => hosts.saturating_sub(followers),
         });
-        let mut plan = Plan::new(producers, followers, genesis_params(self.block_time, &self.set)?);
+        let mut plan = Plan::new(producers, followers, self.params()?);
         plan.base_port = self.base_port;
         plan.settings = assign(&plan.settings, &self.setting)?;
         Ok(plan)
@@ -64,6 +72,7 @@ impl Args {
             self.producers.is_none_or(|asked| asked == producers)
                 && self.followers.is_none_or(|asked| asked == followers)
                 && self.block_time.is_none_or(|asked| asked == block_time)
+                && (self.profile.is_none() || self.params()? == *fixed)
                 && assign(fixed, &self.set)? == *fixed,
             "{} holds a devnet that differs from these options ({producers} producers, {followers} \
              followers, {}): leave them out to continue it, or choose another folder",

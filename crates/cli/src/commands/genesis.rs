@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use marrowgate_node::{
-    Endpoint, Home, Settings, assign, genesis_params, now, read_genesis, write_genesis,
+    Endpoint, Home, Profile, Settings, assign, genesis_params, now, read_genesis, write_genesis,
 };
 use marrowgate_types::{Address, Allocation, Amount, BlockHash, Committee, Genesis, Producer};
 use serde_json::json;
@@ -47,6 +47,9 @@ struct Assemble {
     /// An account's money at the start. No more is ever made. May be repeated
     #[arg(long, required = true, value_name = "ADDRESS=COINS")]
     fund: Vec<String>,
+    /// A set of genesis parameters: default, or fast for 200 ms blocks and payouts in seconds
+    #[arg(long, value_name = "NAME")]
+    profile: Option<Profile>,
     /// The length of a slot [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_time: Option<Duration>,
@@ -91,7 +94,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
     ensure!(!args.out.exists(), "{} exists: choose another with --out", args.out.display());
     let cards = args.cards.iter().map(|path| Card::read(path)).collect::<Result<Vec<_>, _>>()?;
-    let params = genesis_params(args.block_time, &args.set)?;
+    let params = genesis_params(args.profile.unwrap_or_default(), args.block_time, &args.set)?;
     let allocate = |text: &String| {
         allocation(text, params.decimals).with_context(|| format!("cannot fund {text:?}"))
     };

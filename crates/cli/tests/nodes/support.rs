@@ -90,8 +90,11 @@ impl Network {
         followers: usize,
         adjust: impl FnOnce(&mut Plan),
     ) -> Self {
-        let mut plan =
-            Plan::new(producers, followers, genesis_params(Some(BLOCK_TIME), &[]).unwrap());
+        let mut plan = Plan::new(
+            producers,
+            followers,
+            genesis_params(Default::default(), Some(BLOCK_TIME), &[]).unwrap(),
+        );
         adjust(&mut plan);
         Self::start(&plan)
     }

@@ -43,7 +43,10 @@ pub struct Network {
     /// How many followers. They are numbered after the producers.
     #[serde(default)]
     pub followers: usize,
-    /// The length of a slot, if not 2 s.
+    /// The genesis parameters to start from.
+    #[serde(default)]
+    pub profile: marrowgate_node::Profile,
+    /// The length of a slot, if not the profile's.
     #[serde(default, with = "humantime_serde")]
     pub block_time: Option<Duration>,
     /// Genesis parameters, each as `PARAM=VALUE`.

@@ -52,8 +52,9 @@ impl Target<'_> {
 }
 
 fn plan(scenario: &Scenario) -> anyhow::Result<Plan> {
-    let Network { producers, followers, block_time, ref set, ref settings } = scenario.network;
-    let mut plan = Plan::new(producers, followers, genesis_params(block_time, set)?);
+    let Network { producers, followers, profile, block_time, ref set, ref settings } =
+        scenario.network;
+    let mut plan = Plan::new(producers, followers, genesis_params(profile, block_time, set)?);
     plan.relays = scenario.faults.iter().any(|fault| fault.action == Harm::Partition);
     plan.settings = assign(&plan.settings, settings)?;
     Ok(plan)
