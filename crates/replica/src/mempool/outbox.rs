@@ -184,12 +184,12 @@ impl Outbox {
             while queue.may_go(
                 (all || queue.held_up_ms.is_some() || queue.weight >= limit)
                     && around.batches.may_send(class.kind()),
-                class.kind() == BatchKind::Urgent || window.room_bytes(class.in_background()) > 0,
+                class.kind() == BatchKind::Urgent || window.has_room(class.in_background()),
                 now_ms,
             ) {
-                // With several flights in the window, the line is not idle while one lands.
-                let share =
-                    (window.size_bytes() / 2).checked_div(spreader.copies(around, queue.bytes));
+                let share = window
+                    .flight_bytes(class.in_background())
+                    .checked_div(spreader.copies(around, queue.bytes));
                 let most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
                 let transactions = queue.take(limit, most_bytes);
                 let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
@@ -218,12 +218,13 @@ impl Outbox {
                 && queue.may_go(
                     true,
                     class.kind() == BatchKind::Urgent
-                        || self.window.room_bytes(class.in_background()) > 0,
+                        || self.window.has_room(class.in_background()),
                     now_ms,
                 )
             {
                 let before = queue.bytes;
-                let transactions = queue.take(batch_weight(params), FORWARD_BYTES);
+                let most_bytes = self.window.flight_bytes(class.in_background()).min(FORWARD_BYTES);
+                let transactions = queue.take(batch_weight(params), most_bytes);
                 let bytes = before - queue.bytes;
                 self.forwarded.spend(now_ms, bytes as u64, forwarded_bytes_per_s(params));
                 self.window.send(transactions[0].id().0, bytes, class.in_background(), now_ms);

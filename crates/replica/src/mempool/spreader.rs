@@ -178,7 +178,7 @@ impl Spreader {
         if self.repair_ms.take_if(|due_ms| around.io.reached(*due_ms)).is_none() {
             return;
         }
-        let (mut room, mut finished) = (window.room_bytes(false), true);
+        let (mut room, mut finished) = (window.room_bytes(), true);
         for batch in around.batches.own(0).collect::<Vec<_>>() {
             let sent = self.sent.get(&batch.hash()).copied().unwrap_or(0);
             let lacking = self.recipients.iter().filter(|(_, it)| it.joining > sent);

@@ -51,7 +51,7 @@ impl Window {
         self.quickest_ms + QUEUE_MS
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
+    fn size_bytes(&self) -> usize {
         self.landed_bytes.max(LEAST_BYTES)
     }
 
@@ -60,11 +60,26 @@ impl Window {
         self.size_bytes() * ms as usize / self.horizon_ms() as usize
     }
 
-    /// What may still be sent. The background yields to the rest, but always has one flight.
-    pub(super) fn room_bytes(&self, in_background: bool) -> usize {
-        let counted = self.flights.iter().filter(|it| in_background || !it.in_background);
-        let room = self.size_bytes().saturating_sub(counted.map(|it| it.bytes).sum());
-        room.max((in_background && !self.flights.iter().any(|it| it.in_background)).into())
+    /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
+    /// always has one flight.
+    pub(super) fn has_room(&self, in_background: bool) -> bool {
+        if !in_background {
+            return self.room_bytes() > 0;
+        }
+        let bytes: usize = self.flights.iter().map(|flight| flight.bytes).sum();
+        bytes + self.flight_bytes(true) < self.size_bytes()
+            || !self.flights.iter().any(|it| it.in_background)
+    }
+
+    /// What may still be sent in the foreground.
+    pub(super) fn room_bytes(&self) -> usize {
+        let flights = self.flights.iter().filter(|flight| !flight.in_background);
+        self.size_bytes().saturating_sub(flights.map(|flight| flight.bytes).sum())
+    }
+
+    /// The most that one flight should take. With several, the line is not idle while one lands.
+    pub(super) fn flight_bytes(&self, in_background: bool) -> usize {
+        self.size_bytes() / if in_background { 4 } else { 2 }
     }
 
     /// Whether flights take longer than the links would need if they kept up.
@@ -132,7 +147,7 @@ mod tests {
                 window.receipt(Peer::Producer(ProducerId(1)), name);
             }
             window.update(now_ms, 1);
-            while window.room_bytes(false) > 0 {
+            while window.has_room(false) {
                 free_us = u64::max(free_us, now_ms * 1_000) + (BYTES * 1_000 / bytes_per_ms) as u64;
                 let name = marrowgate_types::Hash::of(&free_us.to_le_bytes()).0;
                 window.send(name, BYTES, false, now_ms);
@@ -159,9 +174,9 @@ mod tests {
     fn the_background_takes_no_room_from_the_rest_and_is_not_shut_out() {
         let mut window = Window::default();
         window.send([1; 32], LEAST_BYTES, false, 0);
-        assert_eq!([false, true].map(|it| window.room_bytes(it)), [0, 1]);
+        assert_eq!([false, true].map(|it| window.has_room(it)), [false, true]);
         window.update(LOST_MS, 1);
         window.send([2; 32], LEAST_BYTES, true, LOST_MS);
-        assert_eq!([false, true].map(|it| window.room_bytes(it)), [LEAST_BYTES, 0]);
+        assert_eq!([false, true].map(|it| window.has_room(it)), [true, false]);
     }
 }
