@@ -50,6 +50,8 @@ plant unsynced-final Served replica/src/log/write.rs 's/^        appender.sync()
 plant unchecked-steps VotingRules replica/src/replica/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
+plant shut-window Throughput replica/src/mempool/window.rs \
+    's/^        self.landed_bytes.max(LEAST_BYTES)/if self.latest_ms > 1_000 { 1 } else { self.landed_bytes.max(LEAST_BYTES) }/; s/self.quickest_ms.min(took_ms), took_ms/self.quickest_ms.min(took_ms), self.latest_ms.max(took_ms)/'
 plant stale-feed Wire replica/src/overlay/feed.rs 's/it.hash() == certificate.block.hash/tree.chain.confirmed().block == certificate.block/'
 plant skipped-replay Halt replica/src/recovery.rs 's/block.time, transactions)/block.time, transactions.skip(1))/'
 plant forgotten-vote-lock VotingRules consensus/src/rules.rs \

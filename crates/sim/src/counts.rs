@@ -28,6 +28,8 @@ seen! {
     Delayed: "message delayed",
     Lost: "message lost",
     Duplicated: "message duplicated",
+    ThinLine: "thin or lossy line under a burst",
+    Throughput: "throughput shown after thin lines",
     Partition: "two-way partition",
     OneWayPartition: "one-way partition",
     Pause: "pause",

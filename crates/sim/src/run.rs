@@ -191,7 +191,9 @@ impl Run {
         self.repair(Repair::OwnDisks)?;
         let machines = (0..self.cluster.nodes.len()).map(Repair::Machine);
         let repairs = machines.chain((0..size).map(Repair::Restart));
-        repairs.chain([Repair::Weather, Repair::Network]).try_for_each(|it| self.repair(it))?;
+        repairs
+            .chain([Repair::Weather, Repair::Network, Repair::Lines])
+            .try_for_each(|it| self.repair(it))?;
         let honest =
             |&at: &usize| self.cluster.nodes[at].lie.is_none() && !self.cluster.nodes[at].has_twin;
         let honest: Vec<_> = (0..size).filter(honest).collect();
@@ -226,6 +228,7 @@ impl Run {
         let cluster = &mut self.cluster;
         honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
         self.check_history(&honest, height)?;
+        self.demand_throughput(&honest)?;
         let cluster = &mut self.cluster;
         cluster.audit.count_forks();
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());

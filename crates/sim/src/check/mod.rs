@@ -57,6 +57,8 @@ pub enum Checker {
     Halt,
     /// Once all is healed, every node catches up and new transactions become final.
     Progress,
+    /// After thin lines, a steady load through any node is final without delay.
+    Throughput,
     /// Nothing panics.
     Panic,
 }

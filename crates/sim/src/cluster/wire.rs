@@ -54,6 +54,22 @@ impl Cluster {
         side.into_iter().for_each(|at| self.nodes[at].side = true);
     }
 
+    /// Lifts every line's limits. What was queued for one comes through at once, in its order.
+    pub fn free_lines(&mut self) {
+        let (mut delivering, mut arriving) = (Vec::new(), Vec::new());
+        for steps in self.agenda.values_mut() {
+            delivering.extend(steps.extract_if(.., |(.., step)| matches!(step, Step::Deliver(_))));
+            arriving.extend(steps.extract_if(.., |(.., step)| matches!(step, Step::Arrive(..))));
+        }
+        self.agenda.entry(self.now_ms).or_default().extend(delivering.into_iter().chain(arriving));
+        for node in &mut self.nodes {
+            (node.line, node.outward, node.inward) = Default::default();
+            for link in node.links.iter_mut().flatten() {
+                (link.last_ms, link.queues) = Default::default();
+            }
+        }
+    }
+
     /// The index of the first node with a peer's key.
     pub fn identity(&self, peer: Peer) -> usize {
         self.identities[&peer]

@@ -7,6 +7,7 @@
 
 mod disks;
 mod forks;
+mod lines;
 mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,10 +47,11 @@ pub(crate) enum Fault {
     Lie,
     Fork,
     Stranger,
+    ThinLines,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 22] = [
+    pub(crate) const ALL: [Self; 23] = [
         Self::Weather,
         Self::LostVotes,
         Self::Partition,
@@ -72,6 +74,7 @@ impl Fault {
         Self::Lie,
         Self::Fork,
         Self::Stranger,
+        Self::ThinLines,
     ];
 }
 
@@ -80,6 +83,7 @@ impl Fault {
 pub(crate) enum Repair {
     Weather,
     Network,
+    Lines,
     Machine(usize),
     /// Starts the node if it is down, on a disk that works.
     Restart(usize),
@@ -112,6 +116,7 @@ impl Run {
         tracing::info!(ms = self.cluster.now_ms(), ?fault, at, lasts_ms);
         let repair = match fault {
             Fault::Weather | Fault::LostVotes => self.spoil_weather(fault),
+            Fault::ThinLines => self.thin_lines(at),
             Fault::Partition | Fault::OneWay => self.cut_network(fault, at),
             Fault::Pause | Fault::SlowJobs | Fault::ClockJump => self.hamper(fault, at),
             Fault::Kill | Fault::PowerCut | Fault::FailedWrite | Fault::FullDisk => {
@@ -160,6 +165,7 @@ impl Run {
         let cluster = &mut self.cluster;
         match repair {
             Repair::Weather => cluster.weather = Weather::default(),
+            Repair::Lines => cluster.free_lines(),
             Repair::Network => cluster.partition([]),
             Repair::OwnDisks => self.return_own_disks(),
             Repair::Machine(at) => {
