@@ -71,6 +71,7 @@ impl Gauges {
             ),
             ("pool_transactions", "Transactions that await a block", counters.pool_transactions),
             ("pool_bytes", "The size of the transactions that await a block", counters.pool_bytes),
+            ("outbox_bytes", "The size of what has yet to be sent on", counters.outbox_bytes),
             (
                 "held_batch_bytes",
                 "The size of batches that await a block",

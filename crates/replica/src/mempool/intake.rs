@@ -17,6 +17,11 @@ use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal};
 
 /// The most that may await admission. What arrives beyond it is refused at once.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// After a sync that several submissions shared, the next waits this many times as long as it took, up
+/// to the longest. Otherwise a stream of lone transactions takes every operation of a slow disk, and
+/// votes wait for it.
+const REST_FACTOR: u64 = 2;
+const LONGEST_REST_MS: u64 = 10;
 /// A follower forwards again at most this share of a block's weight after each block.
 const RESEND_SHARE: u64 = 4;
 
@@ -26,6 +31,8 @@ pub(super) struct Intake {
     queued: Vec<Submission>,
     queued_bytes: usize,
     admitting: bool,
+    /// When the next admission may begin.
+    next_ms: u64,
     undoing: Undoing,
     pub(super) load: Load,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
@@ -45,8 +52,8 @@ enum Undoing {
 impl Intake {
     pub(super) fn new(inbox: Inbox) -> Self {
         let (pool, inbox) = (inbox.pool(), Arc::new(Mutex::new(inbox)));
-        let (queued, queued_bytes, admitting, undoing, load, oldest) = Default::default();
-        Self { inbox, pool, queued, queued_bytes, admitting, undoing, load, oldest }
+        let (queued, queued_bytes, admitting, next_ms, undoing, load, oldest) = Default::default();
+        Self { inbox, pool, queued, queued_bytes, admitting, next_ms, undoing, load, oldest }
     }
 }
 
@@ -83,7 +90,10 @@ impl Mempool {
     }
 
     pub(super) fn admit(&mut self, around: &mut Around<'_>) {
-        if self.intake.admitting || self.intake.queued.is_empty() {
+        if self.intake.admitting
+            || self.intake.queued.is_empty()
+            || !around.io.reached(self.intake.next_ms)
+        {
             return;
         }
         (self.intake.admitting, self.intake.queued_bytes) = (true, 0);
@@ -91,9 +101,12 @@ impl Mempool {
             (self.intake.inbox.clone(), std::mem::take(&mut self.intake.queued));
         let (state, now) = (around.chain.confirmed().state.clone(), around.io.now);
         let room = self.outbox.room(around);
+        let (began_ms, is_shared) = (around.io.uptime_ms, submissions.len() > 1);
         let admit = move || inbox.lock().admit(submissions, &state, now, room);
-        around.run(JobKind::Admit, admit, |mempool, around, report| {
+        around.run(JobKind::Admit, admit, move |mempool, around, report| {
+            let rest_ms = REST_FACTOR * (around.io.uptime_ms - began_ms) * u64::from(is_shared);
             mempool.intake.admitting = false;
+            mempool.intake.next_ms = around.io.uptime_ms + rest_ms.min(LONGEST_REST_MS);
             mempool.act_on(around, report);
         });
     }

@@ -23,6 +23,8 @@ use crate::{Allowance, HeldBatch, Message, Peer};
 const LEAD_MS: u64 = 70;
 /// This much, which is 64 transfers, is worth a batch at any step of the grid.
 const BUSY_BYTES: usize = 11_000;
+/// The same if it goes as pieces, which are a message between every pair of producers.
+const BUSY_PIECES_BYTES: usize = 48_000;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
@@ -157,7 +159,10 @@ impl Outbox {
             return self.seal_at = None;
         }
         self.seal(around, self.seal_at.is_some_and(|at| at <= around.io.now));
-        let next = next_seal(around.io.params, around.io.now, self.bytes() >= BUSY_BYTES);
+        let bytes = self.bytes();
+        let in_pieces = self.spreader.pieces_needed(around, bytes).is_some();
+        let busy = bytes >= if in_pieces { BUSY_PIECES_BYTES } else { BUSY_BYTES };
+        let next = next_seal(around.io.params, around.io.now, busy);
         self.seal_at = Some(next).filter(|_| self.bytes() > 0);
         around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
     }

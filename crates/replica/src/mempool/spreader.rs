@@ -94,7 +94,7 @@ impl Spreader {
     }
 
     /// How many pieces would restore the next batch of `bytes`, if it is to go as pieces.
-    fn pieces_needed(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
+    pub(super) fn pieces_needed(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
         let (relays, lately) = (self.recipients.len(), self.lately.at(around.io.uptime_ms));
         let (own, all) = (lately.own + bytes, lately.all + bytes);
         let needed = relays.div_ceil(2).max(least_needed(around.io.producers));
