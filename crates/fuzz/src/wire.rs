@@ -31,6 +31,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     let (continuations, batches) = (Vec::new(), vec![batch.hash()]);
     let block = Arc::new(Block {
         rules: Rules::CURRENT,
+        extensions: 0,
         round,
         height,
         parent,

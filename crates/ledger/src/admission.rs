@@ -73,9 +73,10 @@ impl Admission {
         self.world.accounts.rows.prefetch(senders.collect())
     }
 
-    /// See [`State::would_wait`].
+    /// Whether a new call to the contract would wait for a lock. A line that is only being released
+    /// moves as fast as blocks can fill it, so its calls are ordinary ones.
     pub fn would_wait(&mut self, contract: Address) -> Result<bool> {
-        self.world.would_wait(contract)
+        Ok(self.world.lock(contract)?.is_some())
     }
 
     /// Whether it is a call that may use a reservation, and so has a share of each batch.

@@ -2,10 +2,13 @@
 //!
 //! This is the one place that chooses the rules.
 
+use std::sync::Arc;
+
 use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
 
 use crate::block::Block;
-use crate::{Fault, Ledger, Outcome, Result, State, rules1, rules2};
+use crate::lines::Queue;
+use crate::{Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
 /// and any transactions.
@@ -13,9 +16,46 @@ use crate::{Fault, Ledger, Outcome, Result, State, rules1, rules2};
 pub struct Begun {
     pub(crate) block: Block,
     continuations: Vec<Continuation>,
+    /// The receipts so far, which its extensions share.
+    receipts: Vec<Arc<[Receipt]>>,
+    has_ready_calls: bool,
 }
 
 impl Begun {
+    fn new(
+        mut block: Block,
+        continuations: Vec<Continuation>,
+        mut receipts: Vec<Arc<[Receipt]>>,
+    ) -> Result<Self> {
+        // Hashing now takes it off the path from proposal to vote.
+        block.world.commit()?.root();
+        receipts.push(std::mem::take(&mut block.outcome.receipts).into());
+        let has_ready_calls = block.world.lines.first(Queue::ByAge, &[])?.is_some();
+        Ok(Self { block, continuations, receipts, has_ready_calls })
+    }
+
+    /// Whether an extension would run any call.
+    pub fn has_ready_calls(&self) -> bool {
+        self.has_ready_calls
+    }
+
+    /// The same block with one more extension: a further helping of effort for its waiting calls.
+    pub fn extended(&self) -> Result<Self> {
+        if !self.has_ready_calls {
+            return Ok(self.clone());
+        }
+        let Self { mut block, continuations, receipts, .. } = self.clone();
+        rules2::extend(&mut block)?;
+        Self::new(block, continuations, receipts)
+    }
+
+    /// The block as it stands, with all its receipts.
+    pub(crate) fn resume(&self) -> Block {
+        let mut block = self.block.clone();
+        block.outcome.receipts = self.receipts.concat();
+        block
+    }
+
     /// The steps that a valid block on this parent lists.
     pub fn continuations(&self) -> &[Continuation] {
         &self.continuations
@@ -45,9 +85,13 @@ impl Ledger {
         let mut block = Block::after(self, world, rulebook)?;
         let continuations = block.run_continuations()?;
         (rulebook.release_ahead)(&mut block)?;
-        // Hashing now takes it off the path from proposal to vote.
-        block.world.commit()?.root();
-        Ok(Begun { block, continuations })
+        Begun::new(block, continuations, Vec::new())
+    }
+
+    /// [`Self::begin_block`] under the rules and with the extensions that `block` names.
+    pub fn begin_as(&self, block: &marrowgate_types::Block, parent: &State) -> Result<Begun> {
+        (0..block.extensions)
+            .try_fold(self.begin_under(block.rules, parent)?, |begun, _| begun.extended())
     }
 
     /// Applies the transactions, whose signatures, chain id and total
@@ -58,7 +102,7 @@ impl Ledger {
         time: Timestamp,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
-        let mut block = begun.block.clone();
+        let mut block = begun.resume();
         block.world.time = time;
         (block.rulebook.finish)(&mut block, Vec::from_iter(transactions))?;
         block.seal()
@@ -71,6 +115,6 @@ impl Ledger {
         block: &marrowgate_types::Block,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
-        self.finish_block(&self.begin_under(block.rules, parent)?, block.time, transactions)
+        self.finish_block(&self.begin_as(block, parent)?, block.time, transactions)
     }
 }

@@ -67,6 +67,8 @@ pub(crate) struct Block {
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
     pub(crate) effort: Effort,
+    /// What was left of it before any call was released.
+    pub(crate) effort_for_calls: u64,
     /// How many calls may be released after the new transactions.
     pub(crate) owed_releases: u64,
     pub(crate) code: HeldCode,
@@ -96,6 +98,7 @@ impl Block {
             free_places: 0,
             pages_to_freeze: NEW_FROZEN_PAGES,
             effort: (rulebook.effort)(params),
+            effort_for_calls: 0,
             owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         })

@@ -39,10 +39,12 @@ impl Block {
     /// is long, and gives its execution, which has left no trace until [`Self::make_live`].
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
+        let mut for_size = Fuel::ZERO;
         let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
+            for_size = code.least_fuel();
             // A tip may have moved it up a queue, so it pays for the loading even if it cannot start.
             if call.pins.is_some() && call.tip > Amount::ZERO {
-                progress.fuel = code.least_fuel().min(call.max_units.to_fuel());
+                progress.fuel = for_size.min(call.max_units.to_fuel());
             }
             self.code.module(self.ledger.modules(), code, &mut self.effort)
         })?;
@@ -55,7 +57,7 @@ impl Block {
             }
         };
         let ending = execution.run(self.first_step, call.max_units)?;
-        execution.spend(&mut self.effort);
+        execution.spend(&mut self.effort, for_size);
         let Some(ending) = ending else { return Ok(Some(execution)) };
         progress.fuel = progress.fuel.max(execution.fuel_used());
         self.end(call, Entry::Included, progress, execution.host, ending).map(|()| None)

@@ -7,8 +7,12 @@
 //! past its offer by one run. Continuations take effort only for their code and pages, since
 //! `block_units` bounds their fuel.
 
-use marrowgate_types::Units;
+use std::collections::BTreeSet;
+
+use marrowgate_types::{Fuel, Units};
 use marrowgate_vm::Spent;
+
+use crate::lookups::{Lookups, Mark};
 
 /// Whatever the code and pages of continuations took, calls get one part in this many of a block.
 const LEAST_SHARE: u64 = 8;
@@ -20,10 +24,14 @@ pub(crate) struct Rates {
     pub(crate) instruction: u64,
     /// For each fuel of host calls.
     pub(crate) host: u64,
-    /// For each fuel of a call's start.
+    /// For each fuel of a call's start that is for its memory and tables.
     pub(crate) start: u64,
+    /// For each fuel of it that is for the module's size.
+    pub(crate) size: u64,
     /// On top of the host's, for each key or account.
     pub(crate) lookup: u64,
+    /// The same for a key that this effort has counted before.
+    pub(crate) repeated_lookup: u64,
     /// For each unit of the transactions' handling.
     pub(crate) handling: u64,
     /// For each byte of a module that is loaded.
@@ -42,11 +50,13 @@ pub(crate) struct Effort {
     kept: u64,
     /// What loading modules has taken so far.
     loading: u64,
+    /// The keys that have been counted. The effort bounds their number.
+    seen: BTreeSet<Mark>,
 }
 
 impl Effort {
     pub(crate) fn new(rates: &'static Rates, whole: u64) -> Self {
-        Self { rates, whole, left: whole, kept: 0, loading: 0 }
+        Self { rates, whole, left: whole, kept: 0, loading: 0, seen: BTreeSet::new() }
     }
 
     pub(crate) fn left(&self) -> u64 {
@@ -75,14 +85,19 @@ impl Effort {
         self.left = self.left.saturating_sub(nanoseconds);
     }
 
-    pub(crate) fn spend_on_run(
-        &mut self,
-        Spent { start, host, instructions }: Spent,
-        lookups: u64,
-    ) {
-        let rates = self.rates;
-        let host = rates.host * host.0 + rates.lookup * lookups;
-        self.spend(rates.start * start.0 + host + rates.instruction * instructions.0);
+    /// Takes back what a part of the block has spent, and forgets its keys.
+    pub(crate) fn restore(&mut self, left: u64) {
+        (self.left, self.seen) = (left, BTreeSet::new());
+    }
+
+    pub(crate) fn spend_on_run(&mut self, spent: Spent, for_size: Fuel, lookups: &Lookups) {
+        let (rates, for_size) = (self.rates, for_size.min(spent.start));
+        let start = rates.size * for_size.0 + rates.start * (spent.start - for_size).0;
+        let repeated = lookups.marks.iter().filter(|&&mark| !self.seen.insert(mark)).count() as u64;
+        let lookups = rates.lookup * (lookups.count - repeated) + rates.repeated_lookup * repeated;
+        self.spend(
+            start + lookups + rates.host * spent.host.0 + rates.instruction * spent.instructions.0,
+        );
     }
 
     pub(crate) fn spend_on_handling(&mut self, units: Units) {

@@ -12,6 +12,7 @@ use crate::costs::RECORD;
 use crate::effort::Effort;
 use crate::facts::Facts;
 use crate::host::{Context, Effects, Host, Origin, Outlook};
+use crate::lookups::Lookups;
 use crate::request::Request;
 use crate::stores::Stores;
 use crate::table::decode;
@@ -108,7 +109,7 @@ impl Execution {
             effects: Effects::default(),
             stores: Stores::new(trees),
             is_view: false,
-            lookups: 0,
+            lookups: Lookups::default(),
         };
         Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
     }
@@ -137,7 +138,7 @@ impl Execution {
             effects: frozen_effects(frozen)?,
             stores,
             is_view: false,
-            lookups: 0,
+            lookups: Lookups::default(),
         };
         Ok(Self { machine, pages: SavedPages(saved.tree(1)?), code_hash, host })
     }
@@ -168,9 +169,9 @@ impl Execution {
         self.machine.dirty_pages().count()
     }
 
-    /// Counts the effort of its first run.
-    pub(crate) fn spend(&self, effort: &mut Effort) {
-        effort.spend_on_run(self.machine.last_step(), self.host.lookups);
+    /// Counts the effort of its first run, of whose start `for_size` was for the module's size.
+    pub(crate) fn spend(&self, effort: &mut Effort, for_size: Fuel) {
+        effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {

@@ -138,7 +138,7 @@ impl Forecast {
         let of_effort = whole(sample.iter().map(|it| u128::from(each(it))).sum())
             / rates::of_block(params).left();
         // Light calls get only the share that runs ahead of the slot.
-        let releasing = of_effort.max((of_effort * 3 / 2).min(count / OWED_RELEASES));
+        let releasing = of_effort.max((2 * of_effort).min(count / OWED_RELEASES));
         let long = sample.iter().filter(|call| call.max_units > first_run);
         let Some(slowest) = long.clone().min_by_key(|call| call.tip) else { return Ok(releasing) };
         let units =

@@ -12,6 +12,7 @@ use crate::answer::Answer;
 use crate::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
 use crate::facts::Facts;
 use crate::layers::Credits;
+use crate::lookups::{Lookups, Mark};
 use crate::stores::{OWN_STORE, Space, Stores};
 use crate::{Cause, Event, Limit};
 
@@ -75,8 +76,8 @@ pub(crate) struct Host {
     pub(crate) stores: Stores,
     /// A view leaves no receipt, so its output may be large.
     pub(crate) is_view: bool,
-    /// The keys and accounts that it has named since the start or the thaw. No fee depends on it.
-    pub(crate) lookups: u64,
+    /// Since the start or the thaw.
+    pub(crate) lookups: Lookups,
 }
 
 /// Lists each import once, for both the loader and the dispatch.
@@ -153,8 +154,12 @@ impl Host {
         price: Price,
     ) -> Answer<Vec<u8>> {
         guest.charge(price.base)?;
-        self.lookups += 1;
+        self.lookups.count += 1;
         take(guest, at, len, Limit::KeyBytes, price)
+    }
+
+    fn mark(&mut self, store: u32, space: Space, key: &[u8]) -> Mark {
+        self.lookups.mark(self.context.contract, store, space as u8, key)
     }
 
     fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
@@ -218,7 +223,7 @@ impl Host {
 
     fn is_contract(&mut self, [address]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(costs::READ.base)?;
-        self.lookups += 1;
+        self.lookups.count += 1;
         Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
     }
 
@@ -233,6 +238,7 @@ impl Host {
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
         let key = self.take_key(guest, key, key_len, costs::READ)?;
+        self.mark(store, Space::Data, &key);
         let depth = self.stores.excess_depth(store, Space::Data, &key)?;
         guest.charge(READ_PER_BRANCH.times(depth))?;
         let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
@@ -246,6 +252,7 @@ impl Host {
     fn storage_set(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
         let [key, key_len, value, value_len] = args;
         let key = self.take_key(guest, key, key_len, costs::WRITE)?;
+        self.mark(OWN_STORE, Space::Data, &key);
         let value = take(guest, value, value_len, Limit::ValueBytes, costs::WRITE)?;
         // Charged in full beside a large value, the depth would not fit a least step.
         let depth =
@@ -271,7 +278,7 @@ impl Host {
     }
 
     fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
-        self.lookups += 1;
+        self.lookups.count += 1;
         let (cursor, tree, origin) = self.stores.cursor(handle)?;
         let price = if cursor.store == OWN_STORE { costs::READ } else { costs::SCAN };
         guest.charge(price.base)?;
@@ -304,12 +311,14 @@ impl Host {
         let key = self.take_key(guest, key, len, costs::READ)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(READ_PER_BRANCH.times(depth))?;
-        Ok(self.stores.open_snapshot(&key)?.unwrap_or(ABSENT))
+        let mark = self.mark(OWN_STORE, Space::Snapshots, &key);
+        let handle = self.stores.open_snapshot(&key)?;
+        Ok(handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark)).unwrap_or(ABSENT))
     }
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(costs::TRANSFER.base)?;
-        self.lookups += 1;
+        self.lookups.count += 1;
         let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
         let available = self.context.balance - self.effects.paid;
         if amount > available {

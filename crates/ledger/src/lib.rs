@@ -27,6 +27,7 @@ mod host;
 mod layers;
 mod ledger;
 mod lines;
+mod lookups;
 mod parked;
 mod prepaid;
 mod progress;

@@ -35,6 +35,8 @@ pub fn call(contract: Address, method: &str, input: Vec<u8>) -> Call {
 pub struct Sandbox {
     state: State,
     rules: Rules,
+    /// The extensions that each block names.
+    pub extensions: u8,
     clock: Timestamp,
     /// The time that has passed since the last block as if blocks had been made.
     skipped_ms: u64,
@@ -91,6 +93,7 @@ impl Sandbox {
         Self {
             state: sound(Ledger::new(&genesis, store).genesis_state()),
             rules: Rules::CURRENT,
+            extensions: 0,
             clock: START,
             skipped_ms: 0,
             queued: Vec::new(),
@@ -243,7 +246,7 @@ impl Sandbox {
         let transaction = self.transaction(sender, Action::Call(call));
         let mut cuts = cuts.into_iter();
         let mut next_cut = || cuts.next().unwrap_or(Fuel(u64::MAX));
-        let mut block = self.begin().block;
+        let mut block = self.begin().resume();
         assert!(block.free_places > 0, "every place is taken");
         (block.world.time, block.first_step) = (self.tick(), next_cut());
         sound(block.apply(&transaction));
@@ -270,7 +273,7 @@ impl Sandbox {
             (&mut begun.block.parent_time, std::mem::take(&mut self.skipped_ms));
         *parent_time = parent_time.map(|time| time.after_ms(skipped_ms));
         self.continuations = begun.continuations().to_vec();
-        begun
+        (0..self.extensions).fold(begun, |begun, _| sound(begun.extended()))
     }
 
     fn tick(&mut self) -> Timestamp {

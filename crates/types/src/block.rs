@@ -14,6 +14,9 @@ use crate::{BatchHash, BlockHash, Hash, Height, ProducerId, Round, Timestamp, Tx
 /// What a block that names its rules begins with, where one of the first rules has its round.
 const NAMES_RULES: u64 = u64::MAX;
 
+/// The most extensions that a block may name.
+pub const MAX_EXTENSIONS: u8 = 24;
+
 /// A version of the ledger's rules. Along a chain it never falls.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
@@ -73,6 +76,9 @@ pub struct Block {
     pub producer: ProducerId,
     /// The steps that are due, in order.
     pub continuations: Vec<Continuation>,
+    /// How many times its leader found time to release more waiting calls than every block must.
+    /// It is at most [`MAX_EXTENSIONS`], and 0 under the first rules.
+    pub extensions: u8,
     /// The batches whose transactions it runs, in order.
     pub batches: Vec<BatchHash>,
 }
@@ -91,9 +97,19 @@ impl Block {
 
 impl BorshSerialize for Block {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, round, height, parent, time, producer, continuations, batches } = self;
+        let Self {
+            rules,
+            round,
+            height,
+            parent,
+            time,
+            producer,
+            continuations,
+            extensions,
+            batches,
+        } = self;
         if *rules != Rules::FIRST {
-            BorshSerialize::serialize(&(NAMES_RULES, rules), writer)?;
+            BorshSerialize::serialize(&(NAMES_RULES, rules, extensions), writer)?;
         }
         let fields = (round, height, parent, time, producer, continuations, batches);
         BorshSerialize::serialize(&fields, writer)
@@ -102,19 +118,34 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (rules, round) = match u64::deserialize_reader(reader)? {
+        let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
+        let (rules, extensions, round) = match u64::deserialize_reader(reader)? {
             NAMES_RULES => match BorshDeserialize::deserialize_reader(reader)? {
-                named @ (Rules::CURRENT, _) => named,
-                (other, _) => {
-                    let message = format!("the block names rules {other}: upgrade this program");
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                named @ (Rules::CURRENT, 0..=MAX_EXTENSIONS, _) => named,
+                (Rules::CURRENT, ..) => {
+                    return Err(invalid("the block names too many extensions".into()));
+                }
+                (other, ..) => {
+                    return Err(invalid(format!(
+                        "the block names rules {other}: upgrade this program"
+                    )));
                 }
             },
-            round => (Rules::FIRST, Round(round)),
+            round => (Rules::FIRST, 0, Round(round)),
         };
         let (height, parent, time, producer, continuations, batches) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { rules, round, height, parent, time, producer, continuations, batches })
+        Ok(Self {
+            rules,
+            round,
+            height,
+            parent,
+            time,
+            producer,
+            continuations,
+            extensions,
+            batches,
+        })
     }
 }
 

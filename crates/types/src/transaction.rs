@@ -229,12 +229,9 @@ impl Transaction {
     }
 
     /// What it takes of a block's ordinary budget, whether it runs or parks. Any one fits a block.
+    /// Effort, and not weight, bounds the running of calls.
     pub fn weight(&self, params: &Params) -> Units {
-        let first_run = match &self.body.action {
-            Action::Call(call) => call.max_units.min(params.step_units),
-            _ => Units::ZERO,
-        };
-        self.handling().max(self.size_units() + first_run).min(params.ordinary_units)
+        self.handling().min(params.ordinary_units)
     }
 
     /// The claim that the sender signed this transaction.

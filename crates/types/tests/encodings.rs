@@ -49,6 +49,7 @@ fn encodings_match_their_golden_values() {
     };
     let block = Block {
         rules: Rules::FIRST,
+        extensions: 0,
         round: Round(9),
         height: Height(8),
         parent: BlockHash([1; 32]),

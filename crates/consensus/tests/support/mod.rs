@@ -53,6 +53,7 @@ impl Setup {
     ) -> Block {
         Block {
             rules: Rules::CURRENT,
+            extensions: 0,
             round,
             height: parent.height.next(),
             parent: parent.hash,

@@ -13,8 +13,11 @@ use crate::block::{Accepted, Block, Rulebook};
 use crate::contracts::Modules;
 use crate::facts::Halt;
 use crate::host::IMPORTS;
+use crate::lines::Queue;
 use crate::terms::Standing;
 use crate::{Result, upgrade};
+
+pub(crate) use release::extend;
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     effort: rates::of_block,
@@ -31,6 +34,11 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
     if let Some(from) = block.parent_time {
         let gap = Halt { from, until: block.world.time };
         block.world.facts.note_gap(gap, &block.world.charter.params)?;
+    }
+    // Otherwise the few calls that one block could not run would take the effort of the next
+    // block's, and ever more would wait.
+    if block.world.lines.first(Queue::ByAge, &[])?.is_none() {
+        block.effort.restore(block.effort_for_calls);
     }
     put_cancels_first(&mut transactions);
     block.apply_all(&transactions)?;

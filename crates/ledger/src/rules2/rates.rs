@@ -11,8 +11,11 @@ pub(crate) static RATES: Rates = Rates {
     host: 3,
     // Memory of which every page is touched.
     start: 2,
+    // Only loading depends on it.
+    size: 0,
     // A bucket that is read from a file, checked and decoded.
     lookup: 9_000,
+    repeated_lookup: 0,
     // Transfers among many accounts. Other transactions are weighed to match.
     handling: 100,
     // A module of the most awkward shape.
@@ -23,7 +26,7 @@ pub(crate) static RATES: Rates = Rates {
 
 /// A call's refund and receipt, and taking it out of a line. A call that never waited counts the
 /// same, so that a line moves as fast as calls run without one.
-const CALL: u64 = 12_000;
+const CALL: u64 = 8_000;
 const CALL_PER_INPUT_BYTE: u64 = 8;
 
 /// What a block may take for each of its `ordinary_units`: 1.2 s by default.
@@ -31,11 +34,18 @@ const BLOCK_PER_ORDINARY_UNIT: u64 = 240;
 /// But it may take no more than this for each millisecond of its slot.
 const BLOCK_PER_MS: u64 = 600_000;
 
+fn usual(params: &Params) -> u64 {
+    (BLOCK_PER_ORDINARY_UNIT * params.ordinary_units.0).min(BLOCK_PER_MS * params.block_time_ms)
+}
+
 /// A chain that lets its continuations take longer than the usual bound lets its calls do so.
 pub(crate) fn of_block(params: &Params) -> Effort {
-    let usual = (BLOCK_PER_ORDINARY_UNIT * params.ordinary_units.0)
-        .min(BLOCK_PER_MS * params.block_time_ms);
-    Effort::new(&RATES, usual.max(RATES.instruction * params.block_units.to_fuel().0))
+    Effort::new(&RATES, usual(params).max(RATES.instruction * params.block_units.to_fuel().0))
+}
+
+/// A node cannot leave an extension half done, so at the worst one takes a fifth of a slot.
+pub(crate) fn of_extension(params: &Params) -> Effort {
+    Effort::new(&RATES, usual(params) / 3)
 }
 
 pub(crate) fn of_call(input: &[u8]) -> u64 {

@@ -166,10 +166,20 @@ fn grant_places(block: &mut Block) -> Result<()> {
 }
 
 pub(super) fn ahead(block: &mut Block) -> Result<()> {
+    block.effort_for_calls = block.effort.left();
     serve_reserved(block)?;
     block.effort.keep_some_for_calls();
     block.effort.offer(1, 4);
     grant_places(block)?;
-    block.effort.offer(2, 3);
+    block.effort.offer(1, 2);
     release(block, u64::MAX)
+}
+
+/// Releases more calls, on an effort of their own.
+pub(crate) fn extend(block: &mut Block) -> Result<()> {
+    let kept =
+        std::mem::replace(&mut block.effort, rates::of_extension(&block.world.charter.params));
+    release(block, u64::MAX)?;
+    block.effort = kept;
+    Ok(())
 }

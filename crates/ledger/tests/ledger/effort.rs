@@ -65,7 +65,7 @@ fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
     let (run, units) = calls_run(&mut chain);
     assert!(units <= MOST_UNITS);
     for sent in [old, new] {
-        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 4);
+        assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 3);
     }
 }
 
@@ -133,11 +133,16 @@ fn first_runs_that_are_discarded_take_effort_too() {
 }
 
 #[test]
-fn each_lookup_counts_as_if_it_missed_the_cache() {
+fn each_lookup_counts_as_if_it_missed_the_cache_unless_the_block_has_read_that_key() {
     let (mut chain, contract) = one_puppet(0);
-    send_many(&mut chain, 2_000, &capped(script().get(0, b"key").times(100).on(contract), 250));
+    let reading =
+        |first: u32| script().get(0, &first.to_le_bytes()).times(100).counting(1).on(contract);
+    let mut again = chain.clone();
+    (0..2_000).for_each(|index| _ = send(&mut chain, bob(), reading(100 * index)));
     let reads = 100 * calls_run(&mut chain).0.len();
     assert!((80_000..=133_000).contains(&reads), "{reads}");
+    send_many(&mut again, 4_000, &reading(0));
+    assert!(100 * calls_run(&mut again).0.len() > 3 * reads);
 }
 
 #[test]

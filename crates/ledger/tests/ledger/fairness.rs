@@ -195,7 +195,7 @@ fn a_line_moves_at_nine_tenths_of_the_rate_that_calls_run_at_without_one() {
             clean = burst.0;
             burst = offer(clean * 5 / 4);
         }
-        let mut length = offer(2 * clean).1;
+        let mut length = offer(4 * clean).1;
         for _ in 0..3 {
             let (_, shorter) = offer(clean * 9 / 10);
             assert!(shorter < length, "{length} became {shorter} at {clean} a block");

@@ -7,6 +7,7 @@ mod cuts;
 mod disks;
 mod effort;
 mod estimates;
+mod extensions;
 mod fairness;
 mod golden;
 mod host;

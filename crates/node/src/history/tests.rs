@@ -125,6 +125,7 @@ impl World {
         let (state, outcome) = ledger.finish_block(&begun, time, transactions).unwrap();
         let block = Arc::new(Block {
             rules: Rules::CURRENT,
+            extensions: 0,
             round: Round(self.rounds),
             height: state.height(),
             parent: parent.block.hash,

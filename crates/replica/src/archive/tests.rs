@@ -35,6 +35,7 @@ fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlock {
     let batches: Vec<_> = transactions.chunks(100).map(batch).map(HeldBatch::new).collect();
     let block = Arc::new(Block {
         rules: Rules::FIRST,
+        extensions: 0,
         round: Round(8),
         height: Height(7),
         parent: BlockHash([6; 32]),

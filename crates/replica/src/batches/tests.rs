@@ -35,7 +35,7 @@ impl Leader {
     }
 
     /// Receives a waiting call whose size is 80 units, a 125th of an eighth of a block, and whose
-    /// weight is 330.
+    /// weight is 144.
     fn receive_call(&mut self, author: u16) {
         let call = self.sized(80, |input| {
             let (contract, method, max_units) = (Address([1; 32]), String::new(), Units(250));
@@ -99,9 +99,9 @@ fn waiting(batch: &HeldBatch) -> bool {
 fn waiting_calls_yield_to_ordinary_transactions_but_keep_an_eighth() {
     let mut leader = Leader::new();
     (0..400).for_each(|_| leader.receive_call(1));
-    assert_eq!(weight(&leader.choose(0), waiting), 125 * 330);
+    assert_eq!(weight(&leader.choose(0), waiting), 125 * 144);
     leader.flood(1, BatchKind::Ordinary, 2);
-    assert_eq!(weight(&leader.choose(0), waiting), BLOCK.0 / 8 / 330 * 330);
+    assert_eq!(weight(&leader.choose(0), waiting), BLOCK.0 / 8 / 144 * 144);
 }
 
 #[test]

@@ -1,18 +1,13 @@
 //! Taking candidates from wanted to held: gathering batches, then logging and executing at once.
-//!
-//! Continuations and released calls depend on the parent's state alone, so they are run ahead of the
-//! slot for the block that the next proposal will probably extend. A proposal then costs only its
-//! transactions.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use marrowgate_ledger::{Begun, Ledger, State};
-use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, Continuation, Height, Rules, Units,
-};
+use marrowgate_ledger::{Ledger, State};
+use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Rules, Units};
 
 use super::Replica;
+use super::ahead::{Ahead, Beginnings};
 use crate::log::intact;
 use crate::recovery::restore;
 use crate::tree::{Candidate, Executed, Stage, Stored, agree};
@@ -27,7 +22,7 @@ const UNSYNCED_DEPTH: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Execution {
-    ahead: Option<Ahead>,
+    pub(super) ahead: Option<Ahead>,
     restoring: bool,
     /// The last block whose state could not be recomputed. A later block or a state sync gets past it.
     unrestorable: Option<BlockHash>,
@@ -39,35 +34,15 @@ pub(super) struct Execution {
 
 impl Execution {
     pub(super) fn is_running_ahead(&self) -> bool {
-        self.ahead.as_ref().is_some_and(|ahead| !ahead.done)
+        self.ahead.as_ref().is_some_and(Ahead::is_beginning)
     }
 }
 
-/// The continuations of the next block.
-struct Ahead {
-    parent: BlockHash,
-    /// Shared with the jobs, so that a block which arrives early does not run them again.
-    begun: Arc<OnceLock<Begun>>,
-    done: bool,
-}
-
-fn begin<'a>(
-    ledger: &Ledger,
-    parent: &State,
-    cell: &'a OnceLock<Begun>,
-) -> Result<&'a Begun, Halt> {
-    if let Some(begun) = cell.get() {
-        return Ok(begun);
-    }
-    let begun = ledger.begin_block(parent)?;
-    Ok(cell.get_or_init(|| begun))
-}
-
-/// Runs a block, and gives its next stage.
+/// Runs a block, or the next of the extensions that it waits for, and gives its next stage.
 fn execute(
     ledger: &Ledger,
     parent: &State,
-    begun: &OnceLock<Begun>,
+    ahead: Option<&Beginnings>,
     block: &Block,
     batches: Vec<HeldBatch>,
 ) -> Result<Stage, Halt> {
@@ -81,9 +56,15 @@ fn execute(
         return Ok(Stage::Invalid("it names earlier rules than its parent"));
     }
     // What ran ahead of the slot ran under the current rules.
-    let begun = match block.rules {
-        Rules::CURRENT => begin(ledger, parent, begun)?,
-        earlier => &ledger.begin_under(earlier, parent)?,
+    let begun = match ahead.filter(|_| block.rules == Rules::CURRENT) {
+        Some(ahead) => {
+            ahead.advance(parent, block.extensions)?;
+            let Some(begun) = ahead.get(block.extensions) else {
+                return Ok(Stage::Gathered(batches));
+            };
+            begun
+        }
+        None => &ledger.begin_as(block, parent)?,
     };
     if begun.continuations() != block.continuations {
         return Ok(Stage::Invalid("its continuations are not those that are due"));
@@ -208,13 +189,12 @@ impl Replica {
         };
         let (block, batches) = (block.clone(), batches.clone());
         let Some(parent) = self.state_after(block.parent) else { return };
-        let ahead = self.execution.ahead.as_ref().filter(|ahead| ahead.parent == block.parent);
-        let begun = ahead.map(|ahead| ahead.begun.clone()).unwrap_or_default();
+        let ahead = self.execution.ahead.as_ref().and_then(|ahead| ahead.beginnings(block.parent));
         self.execution.last_weight = batches.iter().map(|it| it.weight(&self.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         let ledger = self.ledger.clone();
-        let work = move || execute(&ledger, &parent, &begun, &block, batches);
+        let work = move || execute(&ledger, &parent, ahead.as_deref(), &block, batches);
         self.run(JobKind::Execute, work, move |replica, stage| {
             let Some(candidate) = replica.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {
@@ -252,36 +232,6 @@ impl Replica {
                 replica.tree.changed = true;
             });
         }
-        None
-    }
-
-    /// Runs the continuations of the block that will probably come next.
-    pub(super) fn run_ahead(&mut self) {
-        let confirmed = self.tree.chain.confirmed().block;
-        let parent = self.producer.as_ref().map_or(confirmed, |producer| producer.next_parent());
-        let awake_child =
-            |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
-        if self.readiness.ready && !self.tree.candidates().any(awake_child) {
-            self.continuations_after(parent);
-        }
-    }
-
-    /// The continuations of a child of `parent`, once they have been run.
-    pub(super) fn continuations_after(&mut self, parent: BlockRef) -> Option<Vec<Continuation>> {
-        if let Some(ahead) = self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash) {
-            let begun = ahead.begun.get().filter(|_| ahead.done);
-            return begun.map(|begun| begun.continuations().to_vec());
-        }
-        let state = self.state_after(parent.hash)?;
-        let (ledger, begun) = (self.ledger.clone(), Arc::<OnceLock<Begun>>::default());
-        self.execution.ahead =
-            Some(Ahead { parent: parent.hash, begun: begun.clone(), done: false });
-        let work = move || begin(&ledger, &state, &begun).map(drop).map(|()| begun);
-        self.run(JobKind::Begin, work, |replica, begun| {
-            if let Some(ahead) = &mut replica.execution.ahead {
-                ahead.done |= Arc::ptr_eq(&ahead.begun, &begun);
-            }
-        });
         None
     }
 }

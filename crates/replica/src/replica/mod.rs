@@ -19,6 +19,7 @@ macro_rules! io {
     };
 }
 
+mod ahead;
 mod archive;
 mod checkpoint;
 mod clocks;

@@ -267,7 +267,7 @@ impl Replica {
         let producer = self.producer.as_mut()?;
         producer.turn.take_if(|turn| turn.round < producer.consensus.round());
         let (Turn { round, parent, time }, id) = (producer.turn?, producer.id);
-        let continuations = self.continuations_after(parent)?;
+        let (continuations, extensions) = self.begun_after(parent)?;
         self.seal_for_block();
         let unconfirmed = self.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let failed =
@@ -283,6 +283,8 @@ impl Replica {
             time,
             producer: id,
             continuations,
+            // After a failure, the others may have been too slow for them.
+            extensions: if failed == 0 { extensions } else { 0 },
             batches,
         };
         let producer = self.producer.as_mut()?;

@@ -22,6 +22,7 @@ impl Forest {
             let (time, producer) = (Timestamp::ZERO, ProducerId(0));
             Arc::new(Block {
                 rules: Rules::CURRENT,
+                extensions: 0,
                 round,
                 height,
                 parent,

@@ -124,10 +124,8 @@ impl Chain {
         let parent = self.get(block.block.parent);
         let parent = parent
             .ok_or_else(|| violation!(P1Agreement, "block {height} has no confirmed parent"))?;
-        let begun = self
-            .ledger
-            .begin_under(block.block.rules, &parent.state)
-            .expect("memory does not fail");
+        let begun =
+            self.ledger.begin_as(&block.block, &parent.state).expect("memory does not fail");
         let finished = self.ledger.finish_block(&begun, block.block.time, block.transactions());
         let (state, outcome) = finished.expect("memory does not fail");
         let same = state.root() == block.reference.state_root && outcome == *block.outcome;

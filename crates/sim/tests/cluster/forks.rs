@@ -27,6 +27,7 @@ fn empty_child(net: &Net, follower: usize, round: Round) -> (Arc<Block>, BlockRe
     let (height, parent, producer) = (tip.block.height.next(), tip.block.hash, ProducerId(0));
     let block = Block {
         rules: Rules::CURRENT,
+        extensions: 0,
         round,
         height,
         parent,

@@ -120,7 +120,7 @@ impl Replay {
             self.check_certificate(certificate, reference, found);
         }
         let ledger = self.state.ledger();
-        let begun = ledger.begin_under(block.rules, &self.state)?;
+        let begun = ledger.begin_as(block, &self.state)?;
         let (state, outcome) =
             ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
         let replayed = BlockOutcomes {

@@ -70,6 +70,7 @@ fn chain(extra: &[Transaction], forge: impl Fn(&mut Block)) -> Chain {
         let batch = Batch::new(ProducerId(0), BatchKind::Ordinary, transactions);
         let begun = ledger.begin_block(&state).unwrap();
         let mut block = Block {
+            extensions: 0,
             rules: Rules::CURRENT,
             round: Round(height),
             height: Height(height),

@@ -1,0 +1,54 @@
+//! A leader who has time runs more of the waiting calls than every block must.
+
+use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
+use marrowgate_types::{Hash, MAX_EXTENSIONS};
+
+use crate::crowd::{crowded, story};
+use crate::puppet::*;
+
+#[test]
+fn each_extension_runs_a_third_of_a_blocks_calls_and_none_changes_a_result() {
+    let (mut start, contract) = one_puppet(0);
+    let write = |index: u32| script().get(0, b"last").set(b"last", &index.to_le_bytes()).idle(200);
+    let sent: Vec<_> =
+        (0..16_000).map(|it| send(&mut start, bob(), write(it).on(contract))).collect();
+    start.block();
+    let floor = start.clone().block().included().count();
+    let endings = [0, 3, MAX_EXTENSIONS].map(|extensions| {
+        let mut chain = start.clone();
+        chain.extensions = extensions;
+        let (ran, expected) =
+            (chain.block().included().count(), floor * (3 + usize::from(extensions)) / 3);
+        // Past 4,096 released calls, the half that follows the new transactions does not run.
+        assert!(
+            (expected - floor * 6 / 10..expected + floor / 10).contains(&ran),
+            "{ran} for {expected}"
+        );
+        chain.extensions = MAX_EXTENSIONS;
+        let endings: Vec<_> = sent.iter().map(|&id| chain.wait(id)).collect();
+        assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+        let results = endings.iter().map(|it| (it.fee, Hash::of(&it.call().unwrap().output)));
+        (Vec::from_iter(results), chain.state().storage_root(contract).unwrap())
+    });
+    assert!(endings[0] == endings[1] && endings[0] == endings[2]);
+}
+
+#[test]
+fn a_few_calls_too_many_in_each_block_do_not_make_the_rest_wait() {
+    let (mut chain, contract) = one_puppet(0);
+    let offer = |chain: &mut Sandbox, count: usize| {
+        (0..count).for_each(|_| _ = send(chain, bob(), script().idle(200).on(contract)));
+        chain.block().parked().count()
+    };
+    let fitting = 2_000 - offer(&mut chain.clone(), 2_000);
+    (0..6).for_each(|_| assert!(offer(&mut chain, fitting + 100) < 130));
+}
+
+/// If this changes once rules 2 are released, nodes of two versions would disagree.
+#[test]
+fn the_current_rules_schedule_a_crowd_as_they_always_have() {
+    let mut chain = Sandbox::with_params(crowded());
+    chain.extensions = 1;
+    let story = story(chain);
+    assert_eq!(story, include_str!("crowd-2.txt"), "\n{story}");
+}
