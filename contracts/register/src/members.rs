@@ -125,13 +125,12 @@ impl Edit {
 
     /// The member who comes back if `id` is added at an address that `last` was the last to leave.
     fn returning(&self, id: &String, address: &Address, last: &Departure) -> Option<u64> {
-        // Others may have had the address since this id left from it.
-        if let Some(own) =
-            TRACES.get(&key_of(id)).filter(|it| it.address == *address && !it.is_back)
-        {
-            return Some(own.number);
+        if REGISTER.cause(last) != Cause::Left {
+            // Others may have passed through the address since this id left from it.
+            let own = TRACES.get(&key_of(id)).filter(|it| it.address == *address && !it.is_back);
+            return own.map(|trace| trace.number);
         }
-        let leaver = (REGISTER.cause(last) == Cause::Left).then(|| Person::departed(last))?;
+        let leaver = Person::departed(last);
         let (number, old_key) = (leaver.number, key_of(&leaver.id));
         if leaver.id != *id {
             if let Some(trace) = TRACES.get(&old_key).filter(|it| it.number == number) {

@@ -46,9 +46,9 @@ pub enum Who {
 pub enum Change {
     /// Adds a row whose id and address are both free. The address must not be retired.
     ///
-    /// It is the member whom a [`Change::Remove`] has just taken out under this id, or else the one
-    /// who left the register with this id and address, or else the last to leave it from this
-    /// address, or else a new member.
+    /// It is the member whom a [`Change::Remove`] has just taken out under this id, or else this
+    /// address's last holder if they left the register, or else the one who left it with this id
+    /// and address, or else a new member.
     Add(Member),
     /// Takes a member out, and frees their address. They have left unless the same import or
     /// amendment adds their id again.

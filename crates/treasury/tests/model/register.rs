@@ -24,6 +24,8 @@ pub(crate) struct Register {
     /// Who last gave up each address.
     givers: BTreeMap<Address, Person>,
     pub(crate) retired: BTreeMap<Address, Retired>,
+    /// Who last left the register with each id.
+    last_with_id: BTreeMap<String, Person>,
     people: usize,
     /// Every id that each has had.
     ids: BTreeSet<(Person, String)>,
@@ -96,6 +98,7 @@ impl Register {
                 self.givers.insert(old.address, person);
             }
             if !staying.contains(&person) {
+                self.last_with_id.insert(old.id.clone(), person);
                 self.leavers.insert(person, old);
             } else if !listed.contains_key(&old.address) {
                 self.retired.insert(old.address, Retired::ByImport);
@@ -103,6 +106,12 @@ impl Register {
         }
         for row in sheet {
             let returning = self.owner_of(row.address).filter(|it| self.leavers.contains_key(it));
+            let left_so = |it: &Person| {
+                self.leavers
+                    .get(it)
+                    .is_some_and(|it| (&it.id, it.address) == (&row.id, row.address))
+            };
+            let returning = returning.or(self.last_with_id.get(&row.id).copied().filter(left_so));
             let person = known.get(&row.id).copied().or(returning).unwrap_or(self.people);
             self.people = self.people.max(person + 1);
             self.retired.remove(&row.address);
