@@ -27,6 +27,10 @@ pub use record::{
 /// The name of an empty file that `backup` leaves in its copy of a folder.
 pub const COPY_MARK: &str = "COPY";
 
+/// How much a writer that nobody waits for puts between its syncs. A vote's sync queues behind
+/// whatever the disk was last given, which at 125 MiB a second is then 8 ms.
+pub const PACED_SYNC_BYTES: u64 = 1 << 20;
+
 /// What a file keeps while it is written or renamed, and a copy of it does not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {

@@ -332,11 +332,6 @@ impl RecordWriter {
         self.size
     }
 
-    /// How much the next flush will write.
-    pub fn buffered_bytes(&self) -> usize {
-        self.buffer.len()
-    }
-
     /// The file's identity.
     pub fn identity(&self) -> Result<Identity, DiskError> {
         self.reader.identity()

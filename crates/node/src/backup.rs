@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind::NotFound, Read};
 use std::path::{Path, PathBuf};
 
-use marrowgate_disk::{COPY_MARK, create_folder, replace_file, sync_name};
+use marrowgate_disk::{COPY_MARK, PACED_SYNC_BYTES, create_folder, replace_file, sync_name};
 
 use crate::{Home, raise_open_file_limit};
 
@@ -26,8 +26,6 @@ const LISTED: [&str; 3] = ["state-", "run-", "inbox-"];
 const LOG: [&str; 2] = ["blocks-", "index-"];
 const LAST_LOG_FILES: usize = 256;
 const ATTEMPTS: usize = 1_000;
-/// How much is written between syncs. The node's own syncs may queue behind the copy's.
-const SYNC_BYTES: u64 = 16 << 20;
 
 /// Why no backup was made.
 #[derive(Debug, thiserror::Error)]
@@ -120,7 +118,7 @@ impl Backup {
         let mut copy = || {
             let (mut left, mut copy) = (from.metadata()?.len(), File::create(to)?);
             loop {
-                let copied = io::copy(&mut (&from).take(left.min(SYNC_BYTES)), &mut copy)?;
+                let copied = io::copy(&mut (&from).take(left.min(PACED_SYNC_BYTES)), &mut copy)?;
                 copy.sync_all()?;
                 (left, self.bytes) = (left - copied, self.bytes + copied);
                 if left == 0 || copied == 0 {

@@ -20,6 +20,8 @@ pub enum Queue {
     Inbox,
     /// Joins batches from their pieces, and checks them.
     Pieces,
+    /// Recomputes an old state, which a fork switch or a late final certificate waits for.
+    Restore,
     /// Reads for peers.
     Read,
     /// Writes state.
@@ -32,12 +34,13 @@ pub enum Queue {
 
 impl Queue {
     /// Every queue, the most urgent first.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Votes,
         Self::Execute,
         Self::Log,
         Self::Inbox,
         Self::Pieces,
+        Self::Restore,
         Self::Read,
         Self::Checkpoint,
         Self::Prune,
@@ -115,7 +118,8 @@ impl JobKind {
             Self::Serve | Self::Recall => Queue::Read,
             Self::Archive => Queue::Archive,
             Self::Checkpoint | Self::Import | Self::SaveProofs => Queue::Checkpoint,
-            Self::Prune | Self::Restore => Queue::Prune,
+            Self::Prune => Queue::Prune,
+            Self::Restore => Queue::Restore,
         }
     }
 }

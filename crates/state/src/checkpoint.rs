@@ -10,9 +10,12 @@ use hashbrown::HashSet;
 use crate::{
     Result, StateError, Store, Tree,
     node::{Cell, Node, Visitor},
-    packs::writer::{BUFFER_BYTES, Writer},
+    packs::writer::Writer,
     store::Want,
 };
+
+/// How much is written before its memory is freed.
+const BUFFER_BYTES: usize = 1 << 20;
 
 impl Store {
     /// Makes `trees` durable, and adds their roots to the kept ones. Only chunks that are not on disk

@@ -57,9 +57,12 @@ impl Workers {
 
 fn priority_of(queue: Queue) -> Priority {
     match queue {
-        Queue::Votes | Queue::Execute | Queue::Log | Queue::Inbox | Queue::Pieces => {
-            Priority::Chain
-        }
+        Queue::Votes
+        | Queue::Restore
+        | Queue::Execute
+        | Queue::Log
+        | Queue::Inbox
+        | Queue::Pieces => Priority::Chain,
         Queue::Read | Queue::Checkpoint | Queue::Prune | Queue::Archive => Priority::Background,
     }
 }

@@ -9,7 +9,9 @@
 //! A file gets its name only once it is complete and durable. A damaged one is never deleted, since
 //! most of it is still good: a new one takes its name.
 
-use marrowgate_disk::{Disk, DiskError, Format, Position, RecordReader, RecordWriter};
+use marrowgate_disk::{
+    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
+};
 use marrowgate_types::ProducerId;
 
 use super::code::{Code, STRIPE_BYTES, Seal};
@@ -18,8 +20,6 @@ use crate::LogError;
 const DATA: Format = Format { magic: *b"MGAD", version: 1 };
 const SEAL: Format = Format { magic: *b"MGAS", version: 1 };
 pub(super) const PARTIAL: &str = ".partial";
-/// How much is written between syncs. A vote's sync queues behind whatever the disk was last given.
-const SYNC_BYTES: u64 = 2 << 20;
 
 /// How far a segment has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,7 +124,7 @@ impl Partial {
 
     pub(super) fn append(&mut self, record: &[u8]) -> Result<(), LogError> {
         self.writer.append(record);
-        if self.writer.size() - self.synced_bytes >= SYNC_BYTES {
+        if self.writer.size() - self.synced_bytes >= PACED_SYNC_BYTES {
             self.writer.sync()?;
             self.synced_bytes = self.writer.size();
         }

@@ -11,7 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
-use marrowgate_disk::{Position, RecordWriter, save_record};
+use marrowgate_disk::{PACED_SYNC_BYTES, Position, RecordWriter, save_record};
 use marrowgate_types::{Hash, encode};
 
 use super::{
@@ -20,12 +20,6 @@ use super::{
     listing_name, pack_name, unless_damaged,
 };
 use crate::{Result, chunk::Chunk};
-
-/// How much is gathered for one write.
-pub(crate) const BUFFER_BYTES: usize = 1 << 20;
-
-/// How much is written between syncs. A vote's sync queues behind whatever the disk was last given.
-const SYNC_BYTES: u64 = 4 << 20;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
@@ -94,14 +88,12 @@ impl Writer {
         let open = self.open_pack()?;
         let entry = entry(open.pack, open.file.append(chunk), hash, chunk);
         open.listing.push(entry);
-        let (size, buffered_bytes) = (open.file.size(), open.file.buffered_bytes());
+        let size = open.file.size();
         self.buffered.insert(hash, entry);
         if size >= pack_bytes {
             self.seal()?;
-        } else if size / SYNC_BYTES > u64::from(entry.offset) / SYNC_BYTES {
+        } else if size / PACED_SYNC_BYTES > u64::from(entry.offset) / PACED_SYNC_BYTES {
             self.sync()?;
-        } else if buffered_bytes >= BUFFER_BYTES {
-            self.flush()?;
         }
         Ok(entry)
     }

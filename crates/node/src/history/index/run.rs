@@ -4,14 +4,13 @@
 //! value. It finds any key in two or three reads, with nothing about the run kept in memory.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_disk::{Disk, DiskError, Format, Position, RecordReader, RecordWriter};
+use marrowgate_disk::{
+    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
+};
 
 const FORMAT: Format = Format { magic: *b"mgir", version: 1 };
 const PAGE_ENTRIES: usize = 128;
 const ENTRY_BYTES: usize = size_of::<Entry>();
-const WRITE_BYTES: usize = 1 << 20;
-/// Syncing as it goes keeps a long merge from piling up writes ahead of the block log's.
-const SYNC_BYTES: u64 = 16 << 20;
 /// Guesses go wrong only among many entries with one key. Halving then bounds the search.
 const GUESSES: usize = 6;
 
@@ -85,11 +84,9 @@ impl Run {
                 count += 1;
             }
             writer.append(&page);
-            if writer.size() - synced >= SYNC_BYTES {
+            if writer.size() - synced >= PACED_SYNC_BYTES {
                 writer.sync()?;
                 synced = writer.size();
-            } else if writer.buffered_bytes() >= WRITE_BYTES {
-                writer.flush()?;
             }
         }
         writer.sync()?;

@@ -1,0 +1,102 @@
+# History: a window, and coded pieces behind it
+
+## The problem
+
+One log was both the write-ahead log and the archive. At 2,000 transactions a second it grew by 287 bytes for each, and the receipt index by 32
+more: 55 GB a day on every node. The only remedy, `keep_blocks`, deleted what nobody could replace. A node that had fetched a state could
+never get the blocks before it.
+
+## Taking the log apart
+
+The log kept its format and became a window. What changed is that nothing else lives in it: its index follows from its records
+([damage.md](damage.md)), and the archive and both indexes read final blocks from it, on threads that no block waits for.
+
+The plan was one log with group commit for blocks, votes and final marks. Votes stayed in a file of their own. That file's identity is how
+a producer knows a copy of its disk, and damage to its end must be judged more strictly than damage to a block. The one sync that sharing a
+file would have saved is the block's before the first vote, and two files give that too, by syncing side by side.
+
+## What vouches for a piece
+
+| Option | For | Against |
+| --- | --- | --- |
+| the pieces' root agreed on chain | one certificate serves | a change of the rules. A block's validity would depend on background work, or the root would be one leader's word |
+| no signatures: group pieces by the root they claim, decode each group, check the chain of hashes | nothing to collect | a block's hash covers neither its state root nor its outcome, so liars could serve true blocks with false receipts |
+| **producers sign the table among themselves** | no rule changes, and format 1 gets it as it is. It covers roots and outcomes | one poll of all by all for each segment |
+
+A seal needs one signature more than the liars that finality survives. A final quorum would have been simpler to state, but a producer
+that missed the blocks cannot sign, so one wiped disk of three would have left a segment unsealed for ever.
+
+The same bytes on every node rule out a general compressor, whose output may change with its version, and certificates, which differ
+from node to node. Signatures and addresses are 93% of a packed transfer, so a compressor had little to gain.
+
+## Outcomes are kept
+
+They follow from the blocks, and the plan was that only archives keep them. But the usual receipt packs into one byte. With them in the
+segment, any node answers for any block, and a new archive needs no replay before it can find transactions.
+
+## Accounts as numbers: not built
+
+A transfer packs into 137 bytes where it could take 74, because a block names few addresses twice. A dictionary for a whole segment
+would give about 112 by estimate, and a reader would have to fetch its 9 MB for one block. A dictionary for the whole chain would make each
+segment depend on all before it. Producers reach 1.1 GB a day without either. An archive does not reach 20 GB: it takes 22 for the
+blocks, 5.6 for the receipt index and 5.6 for the index by account. Getting there needs a dictionary of its own, and entries of 8 bytes, not 16.
+
+## The size of a stripe
+
+Simulated ordinary links, 60 producers of which 21 lie and 19 are down, blocks of 5,000 transfers from one sender. The slowest of 8 blocks:
+
+| Stripe | A piece carries | At a producer | At a follower |
+| --- | --- | ---: | ---: |
+| 1 MiB | all 60 hashes (3.7%) | 320 ms | 3,320 ms |
+| **256 KiB** | its Merkle path (1.5%) | 160 ms | 1,780 ms |
+
+A producer draws on 40 connections and a follower on one, which loss makes slow. So a follower's time goes with the bytes that it fetches
+beside the block. A block of 4,000 transfers among strangers is half as large again, and will take a follower more than 2 s on such a link.
+
+## Absent seats
+
+Waiting for every producer would keep every whole for as long as one was down, which among 60 is nearly always. Agreeing on who is absent
+would have been a second consensus. Instead each producer decides alone, by a rule that can only keep too much: it deletes a whole when it
+has heard that somebody holds each piece, and if the likely stand-ins stay silent it keeps the piece itself. A first draft counted patience
+in blocks, so after an upgrade every old segment was overdue at once, and the 19 slowest producers would have been stood in for by all.
+Patience runs from when a final quorum is first seen to hold its pieces.
+
+## What the tests found
+
+- Wiping producers one after another left a segment that nobody could seal. Each had been counted as whole again while the blocks that
+  its state sync skipped were still in the open segment. `lacking_segments` now counts that one.
+- The index in memory took 430 bytes a block in a B-tree, which doubled what a node without finality keeps. Dense pages take 136.
+
+Reading found one more: a copy of a running node can hold segments that its log lacks, and after `--trust-disk` the chain may go on
+differently. Such segments are made again when their heights become final.
+
+## The index by account
+
+| Option | For | Against |
+| --- | --- | --- |
+| credits in the outcome | no replay | 19 MB in the block that lands a dividend, on every node. Old blocks lack them |
+| note them while the block first runs | nearly free | an archive that joins later has none of the past |
+| **run the final chain again** | one path for new, fetched and format 1 blocks, and no block waits for it | a second state, and execution twice |
+
+On one producer at 2,000 a second, the second run took 0.04 cores and 64 MB, in one pair of 60 s runs on a busy machine. A node that is an
+archive only by default starts it at the first request, so a devnet pays nothing until then. Transfers get a 16-byte hint each way in the
+receipt index's structure. A call's credits go into a Merkle tree beside the second state, which makes the two durable together.
+
+## A new archive
+
+A follower joining 4 producers that kept only pieces, over loopback, three runs with the machine's load at over twice its cores. The
+history was 256 s of 2,000 transactions a second, 65 MB packed.
+
+| After its start, it | Seconds | Times faster than it was made, from ready |
+| --- | --- | --- |
+| was ready | 1.6 to 2.0 | |
+| held every block | 3.9 to 4.3 | 103 to 137 |
+| found every transaction | 5.5 to 5.7 | 64 to 73 |
+| had the index by account | 14 to 16 | 18 to 21 |
+
+## Background writes
+
+Packs were synced every 4 MiB, the receipt index every 16. All background writers now sync every 1 MiB. On a disk of 125 MiB a second that
+bounds a vote's wait behind one of them at 8 ms, by arithmetic. On a fast, shared disk the gain is within the noise: a 4 KB synced append had a
+p99 of 12.7, 8.4 and 12.1 ms beside 4 MiB syncs, 6.8, 8.0 and 11.9 beside 1 MiB, and 8.8 to 10.0 alone. Beside the deletion of 72 MB files
+its worst was 14 to 18 ms, and alone 9 to 17. Deleting takes no lock that a writer holds, where it used to rewrite the index under one.
