@@ -12,6 +12,7 @@ pub mod limits;
 mod problem;
 mod producers;
 pub mod schema;
+mod statement;
 mod status;
 mod submit;
 
@@ -30,6 +31,7 @@ pub use contract::{
 pub use freshness::{Beat, Demand, Health, header};
 pub use problem::{ErrorCode, Problem};
 pub use producers::{ProducerInfo, Producers};
+pub use statement::{AccountEntry, AccountHistory, Change, Reason};
 pub use status::{
     Failure, Outcome, Outcomes, OutcomesRequest, StopCount, TransactionInfo, TxStatus, Waiting,
 };

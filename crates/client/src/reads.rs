@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
-    Account, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes, CallRequest, Code,
-    Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo, Health, Lines,
-    NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock, SignedTransaction,
-    Simulation, Status, TransactionInfo, View,
+    Account, AccountHistory, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes,
+    CallRequest, Code, Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo,
+    Health, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock,
+    SignedTransaction, Simulation, Status, TransactionInfo, View,
 };
 use marrowgate_types::{Address, Genesis, Height, Nonce, TxId};
 
@@ -78,6 +78,18 @@ impl Client {
     /// An account.
     pub async fn account(&self, address: Address) -> Result<Account> {
         self.get(&format!("/v1/accounts/{address}")).await
+    }
+
+    /// The changes that up to `limit` transactions made to a final balance, from the genesis or from
+    /// an earlier page's `cursor` on. Only an archive node has them.
+    pub async fn account_history(
+        &self,
+        address: Address,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<AccountHistory> {
+        let cursor = cursor.unwrap_or("0");
+        self.get(&format!("/v1/accounts/{address}/history?cursor={cursor}&limit={limit}")).await
     }
 
     /// Any number of balances, all of one state.

@@ -15,7 +15,7 @@ use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
-use crate::{Cause, Entry, Failure, Kind, Receipt, Result, Status};
+use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
 impl Block {
     /// Puts a call at the back of a lane. If its line is new, that has `turn`.
@@ -159,6 +159,12 @@ impl Block {
         }
         self.world.contract_mut(call.contract)?.storage = stores.into_own()?;
         let accounts = &mut self.world.accounts;
+        if let Some(watcher) = self.ledger.landing_watcher() {
+            let mut credits = effects.credits.clone();
+            effects.layer.into_iter().try_for_each(|it| accounts.layers.list(it, &mut credits))?;
+            let credits = Vec::from_iter(credits);
+            watcher(Landing { call: call.id, contract: call.contract, value: call.value, credits });
+        }
         accounts.credit(call.contract, call.value)?;
         accounts.debit(call.contract, effects.paid)?;
         accounts.credit_all(&Vec::from_iter(effects.credits))?;

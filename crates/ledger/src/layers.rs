@@ -108,6 +108,18 @@ impl Layers {
         Ok(number)
     }
 
+    /// Adds the credits of a staged layer to `credits`.
+    pub(crate) fn list(&self, number: u64, credits: &mut Credits) -> Result<()> {
+        for entry in self.credits.range(&[], &[]) {
+            let (key, value) = entry?;
+            let (to, layer) = parse_key(&key)?;
+            if layer == number.to_be_bytes() {
+                *credits.entry(to).or_default() += decode::<Amount>(&value.bytes)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Publishes or drops a staged layer.
     pub(crate) fn end(&mut self, number: u64, stage: Stage) -> Result<()> {
         if stage == Stage::Published {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{Address, ChainId, Genesis, Hash, TxId};
+use marrowgate_types::{Address, Amount, ChainId, Genesis, Hash, TxId};
 
 use crate::contracts::Modules;
 use crate::world::World;
@@ -19,22 +19,55 @@ struct Shared {
     store: Store,
     modules: Modules,
     step_watcher: OnceLock<StepWatcher>,
+    landing_watcher: OnceLock<LandingWatcher>,
 }
 
 type StepWatcher = Box<dyn Fn(TxId, u64) + Send + Sync>;
+
+type LandingWatcher = Box<dyn Fn(Landing) + Send + Sync>;
+
+/// The money that a call moved as it succeeded, which its receipt does not show.
+#[derive(Debug, Clone)]
+pub struct Landing {
+    /// The call.
+    pub call: TxId,
+    /// The contract.
+    pub contract: Address,
+    /// What the sender attached for it.
+    pub value: Amount,
+    /// What it paid to each account.
+    pub credits: Vec<(Address, Amount)>,
+}
 
 impl Ledger {
     /// The ledger of a genesis that has passed [`Genesis::check`].
     pub fn new(genesis: &Genesis, store: Store) -> Self {
         let (modules, step_watcher) = (Modules::new(&genesis.params), OnceLock::new());
         let (genesis, chain) = (genesis.clone(), genesis.chain());
-        Self(Arc::new(Shared { genesis, chain, store, modules, step_watcher }))
+        Self(Arc::new(Shared {
+            genesis,
+            chain,
+            store,
+            modules,
+            step_watcher,
+            landing_watcher: OnceLock::new(),
+        }))
     }
 
     /// Has `watcher` called inside every continuation, with its computation and step number: when
     /// its instructions have run, and before it freezes or lands. Only the first watcher counts.
     pub fn watch_steps(&self, watcher: impl Fn(TxId, u64) + Send + Sync + 'static) {
         self.0.step_watcher.get_or_init(|| Box::new(watcher));
+    }
+
+    /// Has `watcher` told of every call that succeeds. Listing a long call's credits takes as long
+    /// as reading all unfolded ones, so this is not for a ledger that a block waits for.
+    pub fn watch_landings(&self, watcher: impl Fn(Landing) + Send + Sync + 'static) {
+        self.0.landing_watcher.get_or_init(|| Box::new(watcher));
+    }
+
+    pub(crate) fn landing_watcher(&self) -> Option<&LandingWatcher> {
+        self.0.landing_watcher.get()
     }
 
     pub(crate) fn in_step(&self, computation: TxId, step: u64) {

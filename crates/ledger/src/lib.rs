@@ -57,7 +57,7 @@ pub use costs::NONCE_WORD_UNITS;
 pub use facts::{Halt, MAX_HALTS};
 pub use failure::{BadReservation, Cause, Failure, Limit};
 pub use fault::{Fault, Result};
-pub use ledger::Ledger;
+pub use ledger::{Landing, Ledger};
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use progress::{Computation, Line, OpenCall};
 pub use proof::{BadProof, BalanceProof};

@@ -87,6 +87,10 @@ impl Home {
         self.data().join("history")
     }
 
+    pub(crate) fn accounts_data(&self) -> PathBuf {
+        self.data().join("accounts")
+    }
+
     pub(crate) fn addresses_file(&self) -> PathBuf {
         self.data().join("addresses.json")
     }

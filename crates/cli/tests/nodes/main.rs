@@ -14,6 +14,7 @@ mod operators;
 mod program;
 mod restores;
 mod siege;
+mod statements;
 mod support;
 mod treasury;
 mod upgrade;

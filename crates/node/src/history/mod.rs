@@ -5,6 +5,7 @@
 //! status calls final has its transactions and balances ready to read. The replica never waits for
 //! any of this, and the index is rebuilt from the block log if it is lost or damaged.
 
+mod accounts;
 mod cache;
 mod gaps;
 mod index;
@@ -22,10 +23,12 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_ledger::Fault;
 use marrowgate_replica::{LogError, Summary, View};
+use marrowgate_state::StateError;
 use marrowgate_types::{ChainId, Height};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
+pub(crate) use self::accounts::Accounts;
 use self::index::Index;
 use self::indexer::{Indexer, Progress};
 pub(crate) use self::library::Library;
@@ -43,9 +46,20 @@ pub(crate) enum HistoryError {
     State(#[from] Fault),
     #[error("this node is fetching block {0} from its peers: try again, or use another node")]
     Fetching(Height),
+    #[error("block {0} does not give what it gave when it was first run")]
+    Diverged(Height),
 }
 
 impl HistoryError {
+    /// Whether making the index by account afresh may cure it.
+    pub(crate) fn spoils_accounts(&self) -> bool {
+        match self {
+            Self::State(Fault::Store(StateError::Disk(DiskError::Io { .. }))) => false,
+            Self::State(_) | Self::Diverged(_) => true,
+            _ => self.spoils_index(),
+        }
+    }
+
     /// Whether rebuilding the index cures it.
     pub(crate) fn spoils_index(&self) -> bool {
         matches!(self, Self::Index(DiskError::Damaged { .. } | DiskError::Version { .. }))

@@ -23,6 +23,7 @@ mod reply;
 mod request;
 mod runs;
 mod signed;
+mod statement;
 mod status;
 mod submit;
 mod transactions;
@@ -51,7 +52,7 @@ use self::reply::{Refused, Reply};
 use crate::ApiSettings;
 use crate::checker::Checker;
 use crate::handle::Handle;
-use crate::history::{History, HistoryError, Pins, Snapshot};
+use crate::history::{Accounts, History, HistoryError, Pins, Snapshot};
 
 /// How long a request waits for the index to take in a block that has just been confirmed.
 const INDEX_PATIENCE: Duration = Duration::from_secs(2);
@@ -72,6 +73,7 @@ struct Api {
     chain_header: HeaderValue,
     settings: ApiSettings,
     history: History,
+    accounts: Accounts,
     standing: watch::Sender<Standing>,
     feed: feed::Feed,
     lanes: Lanes,
@@ -139,7 +141,7 @@ pub(crate) async fn serve(
     node: Handle,
     checker: Checker,
     listener: TcpListener,
-    history_dir: PathBuf,
+    (history_dir, accounts): (PathBuf, Accounts),
     settings: ApiSettings,
     stop: CancellationToken,
 ) -> Result<(), HistoryError> {
@@ -156,6 +158,7 @@ pub(crate) async fn serve(
         stop: stop.clone(),
         genesis_root: OnceLock::new(),
         history: History::default(),
+        accounts,
         lanes: Lanes::new(tokio::runtime::Handle::current().metrics().num_workers()),
         pins: Pins::default(),
         activity: activity::Recorder::default(),
@@ -171,6 +174,7 @@ pub(crate) async fn serve(
         ended = api.history.follow(disk, chain, blocks, api.node.watch()) => ended,
         () = connections::serve(listener, front, api.settings.max_connections, stop) => Ok(()),
         never = freshness::track(&api) => never,
+        never = api.accounts.follow(api.node.genesis(), api.node.blocks()) => never,
         never = api.pins.expire() => never,
         never = activity::record(&api) => never,
     }
@@ -188,6 +192,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(accounts::next_nonce))
         .routes(routes!(accounts::open_calls))
         .routes(routes!(accounts::proof))
+        .routes(routes!(statement::history))
         .routes(routes!(accounts::balances))
         .routes(routes!(transactions::by_id))
         .routes(routes!(signed::signed))

@@ -46,6 +46,7 @@ use self::metrics::Gauges;
 use crate::checker::Checker;
 use crate::crash::Trap;
 use crate::handle::Handle;
+use crate::history::Accounts;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
 use crate::process::{Priority, pool};
 use crate::transport::{AddressBook, LANES, MAX_FRAME_BYTES, Pools, Transport};
@@ -211,7 +212,8 @@ async fn serve(
     let (halt, mut halted) = oneshot::channel();
     std::thread::Builder::new().name("replica".into()).spawn(|| halt.send(driver.run()))?;
 
-    let history = home.history_data();
+    let accounts = Accounts::new(home.accounts_data(), settings.chain.archive == Some(true));
+    let history = (home.history_data(), accounts);
     let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
     let api = clients.spawn(http::serve(

@@ -10,6 +10,7 @@ mod run;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -37,6 +38,8 @@ pub(super) enum Key {
     Nonce(Address, Nonce),
     /// The blocks that held a transaction after its nonce was used.
     Repeat(TxId),
+    /// The receipts that changed an account's balance.
+    Account(Address),
 }
 
 impl Key {
@@ -46,6 +49,7 @@ impl Key {
             Self::Receipt(id) => (0, id.0, 0),
             Self::Nonce(sender, nonce) => (1, sender.0, nonce.0),
             Self::Repeat(id) => (2, id.0, 0),
+            Self::Account(address) => (3, address.0, 0),
         };
         let mut bytes = [kind; 41];
         bytes[..32].copy_from_slice(&name);
@@ -63,12 +67,12 @@ pub(super) struct Place {
 }
 
 impl Place {
-    fn pack(self) -> u64 {
+    pub(super) fn pack(self) -> u64 {
         assert!(self.ordinal < 1 << ORDINAL_BITS, "a block has {} records", self.ordinal);
         self.height.0 << ORDINAL_BITS | self.ordinal as u64
     }
 
-    fn unpack(value: u64) -> Self {
+    pub(super) fn unpack(value: u64) -> Self {
         let ordinal = (value & ((1 << ORDINAL_BITS) - 1)) as usize;
         Self { height: Height(value >> ORDINAL_BITS), ordinal }
     }
@@ -149,6 +153,13 @@ impl Index {
         Ok(())
     }
 
+    /// Makes every hint durable, in an index that has no gaps and drops nothing.
+    pub(super) fn flush(&mut self, settled: Height) -> Result<(), DiskError> {
+        self.blocks_in_memory = FLUSH_BLOCKS;
+        self.maintain(settled, &Gaps::default(), Height(1))?;
+        self.flushing.take().map_or(Ok(()), |(_, job)| finish(job))
+    }
+
     /// Everything added so far. It never changes, and needs no lock to read.
     pub(super) fn snapshot(&mut self) -> Hints {
         self.absorb_fresh();
@@ -190,11 +201,28 @@ pub(super) struct Hints {
 }
 
 impl Hints {
+    /// Where `key` may be, from `start` on: the first `count` places.
+    pub(super) fn from(
+        &self,
+        key: Key,
+        start: Place,
+        count: usize,
+    ) -> Result<BTreeSet<Place>, DiskError> {
+        let first = run::entry(key.hash(&self.salt), start.pack());
+        let in_memory = self.memory.iter().flat_map(|part| run::values(part, first).take(count));
+        let mut values: BTreeSet<_> = in_memory.collect();
+        for run in self.runs.iter().filter(|run| run.label.highest_value >= start.pack()) {
+            values.extend(run.find_from(first, count)?);
+        }
+        Ok(values.into_iter().take(count).map(Place::unpack).collect())
+    }
+
     /// Where `key` may be. What was added last tends to come first. Older runs are read only as
     /// far as the caller goes on.
     pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Place, DiskError>> {
         let key = key.hash(&self.salt);
-        let in_memory = self.memory.iter().map(move |part| Ok(run::values(part, key).collect()));
+        let in_memory =
+            self.memory.iter().map(move |part| Ok(run::values(part, run::entry(key, 0)).collect()));
         in_memory
             .chain(self.runs.iter().rev().map(move |run| run.find(key)))
             .map_ok(|values| values.into_iter().rev().map(Place::unpack))

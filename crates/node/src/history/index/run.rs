@@ -25,10 +25,10 @@ fn key_of(entry: Entry) -> u64 {
     (entry >> 64) as u64
 }
 
-/// The values under `key` in sorted `entries`.
-pub(super) fn values(entries: &[Entry], key: u64) -> impl Iterator<Item = u64> {
-    let rest = &entries[entries.partition_point(|&entry| key_of(entry) < key)..];
-    rest.iter().take_while(move |&&entry| key_of(entry) == key).map(|&entry| entry as u64)
+/// The values under one key in sorted `entries`, from `first` on.
+pub(super) fn values(entries: &[Entry], first: Entry) -> impl Iterator<Item = u64> {
+    let rest = &entries[entries.partition_point(|&entry| entry < first)..];
+    rest.iter().take_while(move |&&entry| key_of(entry) == key_of(first)).map(|&entry| entry as u64)
 }
 
 /// What the catalog records of a run.
@@ -115,19 +115,30 @@ impl Run {
 
     /// The values under `key`, in ascending order.
     pub(super) fn find(&self, key: u64) -> Result<Vec<u64>, DiskError> {
-        let Some((mut index, mut page)) = self.first_page_reaching(key)? else { return Ok(vec![]) };
-        let mut found: Vec<_> = values(&page, key).collect();
-        while page.last().is_some_and(|&last| key_of(last) == key) && index + 1 < self.pages() {
+        self.find_from(entry(key, 0), usize::MAX)
+    }
+
+    /// The same from the entry `first` on, until there are at least `count`.
+    pub(super) fn find_from(&self, first: Entry, count: usize) -> Result<Vec<u64>, DiskError> {
+        let Some((mut index, mut page)) = self.first_page_reaching(first)? else {
+            return Ok(vec![]);
+        };
+        let mut found: Vec<_> = values(&page, first).collect();
+        while page.last().is_some_and(|&last| key_of(last) == key_of(first))
+            && found.len() < count
+            && index + 1 < self.pages()
+        {
             index += 1;
             page = self.page(index)?;
-            found.extend(values(&page, key));
+            found.extend(values(&page, first));
         }
         Ok(found)
     }
 
-    /// The first page whose last key is at least `key`.
-    fn first_page_reaching(&self, key: u64) -> Result<Option<(u64, Vec<Entry>)>, DiskError> {
-        // Pages below `low` end below `key`, and pages from `high` on do not.
+    /// The first page whose last entry is at least `target`.
+    fn first_page_reaching(&self, target: Entry) -> Result<Option<(u64, Vec<Entry>)>, DiskError> {
+        let key = key_of(target);
+        // Pages below `low` end below `target`, and pages from `high` on do not.
         let (mut low, mut high) = (0, self.pages());
         let (mut low_key, mut high_key) = (0, u64::MAX);
         let (mut reaching, mut guesses) = (None, 0);
@@ -137,13 +148,13 @@ impl Run {
             let index = low + if guesses < GUESSES { share } else { span / 2 } as u64;
             guesses += 1;
             let page = self.page(index)?;
-            let (first, last) = (key_of(page[0]), key_of(page[page.len() - 1]));
-            if last < key {
-                (low, low_key) = (index + 1, last);
-            } else if first < key {
+            let (first, last) = (page[0], page[page.len() - 1]);
+            if last < target {
+                (low, low_key) = (index + 1, key_of(last));
+            } else if first < target {
                 return Ok(Some((index, page)));
             } else {
-                (high, high_key, reaching) = (index, first, Some((index, page)));
+                (high, high_key, reaching) = (index, key_of(first), Some((index, page)));
             }
         }
         Ok(reaching)

@@ -51,6 +51,9 @@ proptest! {
         let run = Run::write(&MemDisk::new(), 0, 0, entries.map(Ok)).unwrap();
         for key in oracle.keys().flat_map(|&key| [key.wrapping_sub(1), key, key.wrapping_add(1)]) {
             prop_assert_eq!(run.find(key).unwrap(), oracle.get(&key).cloned().unwrap_or_default());
+            let later = oracle.get(&key).into_iter().flatten().filter(|&&value| value >= 700);
+            let found = run.find_from(run::entry(key, 700), 150).unwrap();
+            prop_assert!(found.iter().take(150).eq(later.take(150)));
         }
     }
 }

@@ -1,0 +1,137 @@
+//! Running final blocks again, and noting whose balances each one changed.
+//!
+//! What a transaction did to its sender and its recipient can be read from its block, so the index
+//! keeps only a hint of the place. What a call moved besides is kept in the tree of *payments*. The
+//! hints are made durable before the state and that tree, so a restart may repeat but never skips.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use marrowgate_disk::Disk;
+use marrowgate_ledger::{Landing, Ledger, Outcome, State};
+use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
+use marrowgate_state::{Options, Store, Tree, Value};
+use marrowgate_types::{BlockRef, Genesis, Height, encode};
+use parking_lot::Mutex;
+
+use super::entries::{Statements, changes, landed, payment_key};
+use crate::history::HistoryError;
+use crate::history::gaps::Gaps;
+use crate::history::index::{Index, Key, Place};
+
+/// The key in the tree of payments under which the last block is. No account's key is so short.
+const TIP: &[u8] = b"tip";
+const CACHE_BYTES: u64 = 64 << 20;
+/// The books are saved when this much has changed, or after this many blocks.
+const DIRTY_BYTES: u64 = 96 << 20;
+const SAVE_BLOCKS: u64 = 1_024;
+/// How long one call works, so that the node can stop during a long rebuild.
+const TURN: Duration = Duration::from_millis(200);
+
+pub(super) struct Books {
+    ledger: Ledger,
+    /// The calls that have landed in the block that is running.
+    landings: Arc<Mutex<Vec<Landing>>>,
+    tip: BlockRef,
+    state: State,
+    payments: Tree,
+    index: Index,
+}
+
+impl Books {
+    pub(super) fn open(
+        states: Arc<dyn Disk>,
+        hints: Arc<dyn Disk>,
+        genesis: &Genesis,
+    ) -> Result<Self, HistoryError> {
+        let store = Store::new(states, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?;
+        let (ledger, landings) =
+            (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
+        let watched = landings.clone();
+        ledger.watch_landings(move |landing| watched.lock().push(landing));
+        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
+        let saved = store.roots().last().and_then(|&root| store.open(root));
+        let tip = saved.as_ref().map(|payments| payments.get(TIP)).transpose()?.flatten();
+        let tip = tip.and_then(|value| borsh::from_slice::<BlockRef>(&value.bytes).ok());
+        let (tip, state, payments) = match tip.filter(|tip| tip.height <= hinted).zip(saved) {
+            Some((tip, payments)) => (tip, ledger.open_state(tip.state_root)?, payments),
+            None => {
+                let state = ledger.genesis_state()?;
+                (genesis.reference(state.root()), state, store.tree())
+            }
+        };
+        Ok(Self { ledger, landings, tip, state, payments, index })
+    }
+
+    /// Runs some of the blocks up to `target` that are here, and says whether there were any.
+    pub(super) fn advance(
+        &mut self,
+        blocks: &BlockStore,
+        target: Height,
+    ) -> Result<bool, HistoryError> {
+        let (start, from) = (Instant::now(), self.tip);
+        while self.tip.height < target
+            && start.elapsed() < TURN
+            && let Lookup::Found(block) = blocks.block(self.tip.height.next())?
+        {
+            self.enter(&block)?;
+            let is_heavy = self.ledger.store().dirty_bytes() >= DIRTY_BYTES;
+            if is_heavy || self.tip.height.0.is_multiple_of(SAVE_BLOCKS) {
+                self.save()?;
+            }
+        }
+        Ok(self.tip != from)
+    }
+
+    pub(super) fn statements(&mut self) -> Statements {
+        let (payments, hints) = (self.payments.clone(), self.index.snapshot());
+        Statements { height: self.tip.height, ledger: self.ledger.clone(), payments, hints }
+    }
+
+    fn enter(&mut self, logged: &LoggedBlock) -> Result<(), HistoryError> {
+        let height = logged.reference.height;
+        if logged.block.parent != self.tip.hash {
+            return Err(HistoryError::Diverged(height));
+        }
+        let (state, outcome) =
+            self.ledger.run_block(&self.state, &logged.block, logged.transactions())?;
+        if state.root() != logged.reference.state_root || outcome != *logged.outcome {
+            return Err(HistoryError::Diverged(height));
+        }
+        self.note_payments(height, &outcome)?;
+        let changed = changes(logged, self.ledger.genesis().fee_account);
+        let mut keys: Vec<_> =
+            changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
+        keys.dedup();
+        self.index.add_block(height, keys.into_iter());
+        (self.tip, self.state) = (logged.reference, state);
+        Ok(self.index.maintain(height, &Gaps::default(), Height(1))?)
+    }
+
+    fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), HistoryError> {
+        let landings = std::mem::take(&mut *self.landings.lock());
+        let landings: BTreeMap<_, _> = landings.into_iter().map(|it| (it.call, it)).collect();
+        let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
+        let rows = ended.flat_map(|(ordinal, receipt)| {
+            let place = Place { height, ordinal };
+            let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
+            rows.map(move |(address, moved)| {
+                (payment_key(address, place), Some(Value::new(encode(&moved))))
+            })
+        });
+        Ok(self.payments.update(rows)?)
+    }
+
+    fn save(&mut self) -> Result<(), HistoryError> {
+        self.index.flush(self.tip.height)?;
+        self.payments.insert(TIP, encode(&self.tip))?;
+        let store = self.ledger.store();
+        store.checkpoint(&[self.state.tree(), &self.payments])?;
+        store.retain(&[self.state.root(), self.payments.root()]);
+        if store.prune_is_due() {
+            store.prune()?;
+        }
+        Ok(())
+    }
+}
