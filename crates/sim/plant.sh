@@ -32,8 +32,8 @@ plant() {
     fi
 }
 
-plant skipped-step P5Steps ledger/src/steps.rs 's/= (live.progress.steps + 1,/= (live.progress.steps + 2,/'
-plant repeated-step P5Steps ledger/src/steps.rs 's/= (live.progress.steps + 1,/= (live.progress.steps,/'
+plant skipped-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps + 2)/'
+plant repeated-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps)/'
 plant early-write P2Landing ledger/src/calls.rs \
     's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(\&Vec::from_iter(std::mem::take(\&mut execution.host.effects.credits)))?;/'
 plant dropped-waiting-call WaitingCalls ledger/src/rules2/release.rs '/block.park(parked, Lane::Long/d'

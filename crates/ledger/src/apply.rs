@@ -15,38 +15,35 @@ use crate::{Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
 #[derive(Clone)]
 pub struct Begun {
     pub(crate) block: Block,
-    continuations: Vec<Continuation>,
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
-    has_ready_calls: bool,
+    can_extend: bool,
 }
 
 impl Begun {
-    fn new(
-        mut block: Block,
-        continuations: Vec<Continuation>,
-        mut receipts: Vec<Arc<[Receipt]>>,
-    ) -> Result<Self> {
+    fn new(mut block: Block, mut receipts: Vec<Arc<[Receipt]>>) -> Result<Self> {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
-        let has_ready_calls = block.world.lines.first(Queue::ByAge, &[])?.is_some();
-        Ok(Self { block, continuations, receipts, has_ready_calls })
+        let can_extend =
+            block.unfinished.is_some() || block.world.lines.first(Queue::ByAge, &[])?.is_some();
+        Ok(Self { block, receipts, can_extend })
     }
 
-    /// Whether an extension would run any call.
-    pub fn has_ready_calls(&self) -> bool {
-        self.has_ready_calls
+    /// Whether an extension would run anything.
+    pub fn can_extend(&self) -> bool {
+        self.can_extend
     }
 
-    /// The same block with one more extension: a further helping of effort for its waiting calls.
+    /// The same block with one more extension: a further helping of effort for its waiting calls,
+    /// and for a step that effort has cut short.
     pub fn extended(&self) -> Result<Self> {
-        if !self.has_ready_calls {
+        if !self.can_extend {
             return Ok(self.clone());
         }
-        let Self { mut block, continuations, receipts, .. } = self.clone();
+        let Self { mut block, receipts, .. } = self.clone();
         rules2::extend(&mut block)?;
-        Self::new(block, continuations, receipts)
+        Self::new(block, receipts)
     }
 
     /// The block as it stands, with all its receipts.
@@ -58,7 +55,7 @@ impl Begun {
 
     /// The steps that a valid block on this parent lists.
     pub fn continuations(&self) -> &[Continuation] {
-        &self.continuations
+        &self.block.continuations
     }
 }
 
@@ -83,9 +80,9 @@ impl Ledger {
             _ => return Err(Fault::Corrupt("version of the rules")),
         };
         let mut block = Block::after(self, world, rulebook)?;
-        let continuations = block.run_continuations()?;
+        block.run_continuations()?;
         (rulebook.release_ahead)(&mut block)?;
-        Begun::new(block, continuations, Vec::new())
+        Begun::new(block, Vec::new())
     }
 
     /// [`Self::begin_block`] under the rules and with the extensions that `block` names.

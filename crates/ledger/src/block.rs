@@ -5,7 +5,9 @@
 //! Each part has a budget of its own, so none can crowd out another. Calls get theirs as shares of
 //! the block's effort.
 
-use marrowgate_types::{Address, Amount, Fuel, Params, Timestamp, Transaction, Units};
+use marrowgate_types::{
+    Address, Amount, Continuation, Fuel, Params, Timestamp, Transaction, Units,
+};
 
 use crate::contracts::{BadModule, HeldCode, Modules};
 use crate::costs::TRANSFER;
@@ -31,6 +33,10 @@ pub(crate) type Accepted<'a> = std::result::Result<(&'a [u8], Option<Standing>),
 pub(crate) struct Rulebook {
     /// A whole block's effort.
     pub(crate) effort: fn(&Params) -> Effort,
+    /// Whether effort bounds the continuations, beside `block_units`.
+    pub(crate) times_steps: fn(&Params) -> bool,
+    /// The most that a block folds, beside what the last one staged.
+    pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.
     pub(crate) first_run: fn(&Params) -> Units,
     /// The computations of a committed world, in the order in which they get spare units.
@@ -48,6 +54,16 @@ pub(crate) struct Rulebook {
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
 }
 
+/// A step that effort has cut short.
+#[derive(Clone, Copy)]
+pub(crate) struct Unfinished {
+    pub(crate) contract: Address,
+    /// Its place among the block's continuations.
+    pub(crate) position: usize,
+    /// What is left of its offer.
+    pub(crate) fuel: Fuel,
+}
+
 /// A block while it is applied.
 #[derive(Clone)]
 pub(crate) struct Block {
@@ -57,6 +73,8 @@ pub(crate) struct Block {
     pub(crate) parent_time: Option<Timestamp>,
     pub(crate) world: World,
     pub(crate) outcome: Outcome,
+    pub(crate) continuations: Vec<Continuation>,
+    pub(crate) unfinished: Option<Unfinished>,
     /// What the fee account gets when the block ends.
     pub(crate) fees: Amount,
     /// What a call's first run is offered.
@@ -86,13 +104,16 @@ impl Block {
         let params = &charter.params;
         (world.height, world.time) = (world.height.next(), params.next_slot_start(world.time));
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
-        world.accounts.fold(2 * params.block_units.to_fuel().0 / TRANSFER.base.0)?;
+        let twice_staged = 2 * params.block_units.to_fuel().0 / TRANSFER.base.0;
+        world.accounts.fold(twice_staged.min((rulebook.most_folded)(params)))?;
         Ok(Self {
             ledger: ledger.clone(),
             rulebook,
             parent_time,
             world,
             outcome: Outcome::default(),
+            continuations: Vec::new(),
+            unfinished: None,
             fees: Amount::ZERO,
             first_step: (rulebook.first_run)(params).to_fuel(),
             free_places: 0,

@@ -4,8 +4,8 @@
 //! cannot bound a block's time, and effort does. It is counted from the state and the block alone,
 //! and is in no fee. A call for which none is left waits in its contract's line, which changes no
 //! result, because a call begins when it runs. No run is cut short, so a part of a block can go
-//! past its offer by one run. Continuations take effort only for their code and pages, since
-//! `block_units` bounds their fuel.
+//! past its offer by one run. Continuations take effort only for their code and pages, unless
+//! `block_units` is too large to bound their time.
 
 use std::collections::BTreeSet;
 
@@ -97,6 +97,20 @@ impl Effort {
         let lookups = rates.lookup * (lookups.count - repeated) + rates.repeated_lookup * repeated;
         self.spend(
             start + lookups + rates.host * spent.host.0 + rates.instruction * spent.instructions.0,
+        );
+    }
+
+    /// A step's payments and scans go through their trees in order, so only single keys count as
+    /// lookups, and the host's fuel counts as a start's.
+    pub(crate) fn spend_on_slice(
+        &mut self,
+        Spent { host, instructions, .. }: Spent,
+        marks: &[Mark],
+    ) {
+        let (rates, new) =
+            (self.rates, marks.iter().filter(|&&mark| self.seen.insert(mark)).count());
+        self.spend(
+            rates.instruction * instructions.0 + rates.start * host.0 + rates.lookup * new as u64,
         );
     }
 

@@ -174,6 +174,14 @@ impl Execution {
         effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
     }
 
+    /// Counts the effort of the slice of a step that it has just run.
+    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) {
+        effort.spend_on_slice(
+            self.machine.last_step(),
+            &std::mem::take(&mut self.host.lookups.marks),
+        );
+    }
+
     pub(crate) fn fuel_used(&self) -> Fuel {
         self.machine.fuel_used()
     }

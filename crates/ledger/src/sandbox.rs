@@ -251,7 +251,8 @@ impl Sandbox {
         (block.world.time, block.first_step) = (self.tick(), next_cut());
         sound(block.apply(&transaction));
         while let Some(live) = sound(block.world.schedule.rows.get(contract.0)).cloned() {
-            sound(block.step(live, next_cut()));
+            let step = live.progress.steps + 1;
+            sound(block.step(live, step, next_cut(), false));
         }
         // The cuts decide which credits went through a layer, until those are folded. The first
         // sweep may begin in the middle.
@@ -272,8 +273,9 @@ impl Sandbox {
         let (parent_time, skipped_ms) =
             (&mut begun.block.parent_time, std::mem::take(&mut self.skipped_ms));
         *parent_time = parent_time.map(|time| time.after_ms(skipped_ms));
+        let begun = (0..self.extensions).fold(begun, |begun, _| sound(begun.extended()));
         self.continuations = begun.continuations().to_vec();
-        (0..self.extensions).fold(begun, |begun, _| sound(begun.extended()))
+        begun
     }
 
     fn tick(&mut self) -> Timestamp {

@@ -48,7 +48,7 @@ fn measure(chain: &mut Chain, name: &str, calls: impl Iterator<Item = (Address, 
         floor = floor.max(ran(chain.sandbox.adopt(made)));
         let began = cpu_time();
         let mut begun = ledger.begin_block(chain.sandbox.state()).unwrap();
-        while begun.has_ready_calls() {
+        while begun.can_extend() {
             (begun, extensions) = (begun.extended().unwrap(), extensions + 1);
         }
         let made = ledger.finish_block(&begun, time.after_ms(4_000), []).unwrap();

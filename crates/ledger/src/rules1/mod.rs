@@ -33,6 +33,8 @@ static RATES: Rates = Rates {
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     effort,
+    times_steps: |_| false,
+    most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,
     release_ahead: release::ahead,

@@ -21,6 +21,8 @@ pub(crate) use release::extend;
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     effort: rates::of_block,
+    times_steps: rates::times_steps,
+    most_folded: rates::most_folded,
     first_run: Params::first_run_units,
     queue: places::queue,
     release_ahead: release::ahead,

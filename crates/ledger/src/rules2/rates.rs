@@ -38,9 +38,25 @@ fn usual(params: &Params) -> u64 {
     (BLOCK_PER_ORDINARY_UNIT * params.ordinary_units.0).min(BLOCK_PER_MS * params.block_time_ms)
 }
 
-/// A chain that lets its continuations take longer than the usual bound lets its calls do so.
+/// This many `block_units` take 45 ms at the worst, and every block may use them whatever its slot.
+const UNTIMED_UNITS: Units = Units(10_000);
+/// What folding a credit counts as, against a block's usual effort.
+const FOLD: u64 = 15_000;
+/// Twice what the untimed units can stage, and a little more.
+const LEAST_FOLDED: u64 = 4_096;
+
+pub(crate) fn times_steps(params: &Params) -> bool {
+    params.block_units > UNTIMED_UNITS
+}
+
+pub(crate) fn most_folded(params: &Params) -> u64 {
+    LEAST_FOLDED.max(usual(params) / FOLD)
+}
+
+/// However short the slot, calls may take as long as the untimed continuations.
 pub(crate) fn of_block(params: &Params) -> Effort {
-    Effort::new(&RATES, usual(params).max(RATES.instruction * params.block_units.to_fuel().0))
+    let untimed = RATES.instruction * params.block_units.min(UNTIMED_UNITS).to_fuel().0;
+    Effort::new(&RATES, usual(params).max(untimed))
 }
 
 /// A node cannot leave an extension half done, so at the worst one takes a fifth of a slot.

@@ -167,6 +167,7 @@ fn grant_places(block: &mut Block) -> Result<()> {
 
 pub(super) fn ahead(block: &mut Block) -> Result<()> {
     block.effort_for_calls = block.effort.left();
+    block.effort.offer(1, 1);
     serve_reserved(block)?;
     block.effort.keep_some_for_calls();
     block.effort.offer(1, 4);
@@ -175,11 +176,14 @@ pub(super) fn ahead(block: &mut Block) -> Result<()> {
     release(block, u64::MAX)
 }
 
-/// Releases more calls, on an effort of their own.
+/// Releases more calls, and goes on with a step that was cut short, on an effort of their own.
 pub(crate) fn extend(block: &mut Block) -> Result<()> {
     let kept =
         std::mem::replace(&mut block.effort, rates::of_extension(&block.world.charter.params));
+    block.effort.offer(1, if block.unfinished.is_some() { 2 } else { 1 });
     release(block, u64::MAX)?;
+    block.effort.offer(1, 1);
+    block.resume_step()?;
     block.effort = kept;
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A leader who has time runs more of the waiting calls than every block must.
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
-use marrowgate_types::{Hash, MAX_EXTENSIONS};
+use marrowgate_types::{Hash, MAX_EXTENSIONS, Params, Units};
 
 use crate::crowd::{crowded, story};
 use crate::puppet::*;
@@ -42,6 +42,42 @@ fn a_few_calls_too_many_in_each_block_do_not_make_the_rest_wait() {
     };
     let fitting = 2_000 - offer(&mut chain.clone(), 2_000);
     (0..6).for_each(|_| assert!(offer(&mut chain, fitting + 100) < 130));
+}
+
+#[test]
+fn the_slot_bounds_a_large_budget_of_steps_and_extensions_use_the_rest_in_the_same_step() {
+    let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
+    let mut start = Sandbox::with_params(fast);
+    let contract = puppets(&mut start, 1, 1 << 40)[0];
+    let id = send(&mut start, alice(), script().pay_many(3_000, 1).idle(500_000).on(contract));
+    start.block();
+    let endings =
+        [(0, 18_000..=45_000), (MAX_EXTENSIONS, 199_990..=200_000)].map(|(extensions, units)| {
+            let mut chain = start.clone();
+            chain.extensions = extensions;
+            let mut before = chain.state().computations().unwrap().remove(0);
+            for _ in 0..2 {
+                chain.block();
+                let (after, &[step]) =
+                    (chain.state().computations().unwrap().remove(0), chain.continuations())
+                else {
+                    panic!("it takes one step in a block");
+                };
+                assert_eq!(
+                    (step.step, step.before, step.after),
+                    (after.steps, before.frozen, Some(after.frozen))
+                );
+                assert!(
+                    units.contains(&(after.used - before.used).0)
+                        && after.steps == before.steps + 1
+                );
+                before = after;
+            }
+            let receipt = chain.wait(id);
+            assert_eq!(chain.continuations()[0].after, None);
+            (receipt.fee, receipt.call().unwrap().output.clone(), chain.balance(member(2_999)))
+        });
+    assert_eq!(endings[0], endings[1]);
 }
 
 /// If this changes once rules 2 are released, nodes of two versions would disagree.

@@ -1,7 +1,7 @@
 //! Running ahead of the slot: the part of the next block that its parent's state alone decides.
 //!
 //! The ledger counts every call as the slowest possible, so honest calls leave the machine idle.
-//! While calls wait and there is time, a node therefore runs *extensions*, one job each. A leader
+//! While calls wait or a step is unfinished, and there is time, a node therefore runs *extensions*, one job each. A leader
 //! names those that it had finished in good time. The others have run a little further, so they
 //! mostly have them too. A block that names more is worked on one extension at a time, between
 //! the jobs of other blocks, so a leader who names too many loses only its own round.
@@ -89,10 +89,10 @@ impl Replica {
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
         if self.readiness.ready
             && !self.tree.candidates().any(awake_child)
-            && self.begun_after(parent).is_some()
+            && self.begun_after(parent, false).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
-            && ahead.beginnings.get(ended).is_some_and(Begun::has_ready_calls)
+            && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
             && ahead.is_within(&RUN, self.now, self.uptime_ms)
         {
             self.run_beginning(ended + 1);
@@ -100,10 +100,16 @@ impl Replica {
     }
 
     /// The continuations and extensions for a child of `parent`, once the former have been run.
-    pub(super) fn begun_after(&mut self, parent: BlockRef) -> Option<(Vec<Continuation>, u8)> {
+    /// A block that follows a failed one is not `extended`: the others may have been too slow for that.
+    pub(super) fn begun_after(
+        &mut self,
+        parent: BlockRef,
+        extended: bool,
+    ) -> Option<(Vec<Continuation>, u8)> {
         if let Some(ahead) = self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash) {
-            let begun = ahead.ended.and_then(|_| ahead.beginnings.get(0))?;
-            return Some((begun.continuations().to_vec(), ahead.named));
+            let extensions = if extended { ahead.named } else { 0 };
+            let begun = ahead.ended.and_then(|_| ahead.beginnings.get(extensions))?;
+            return Some((begun.continuations().to_vec(), extensions));
         }
         let state = self.state_after(parent.hash)?;
         self.execution.ahead = Some(Ahead {

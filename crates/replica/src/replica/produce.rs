@@ -267,11 +267,11 @@ impl Replica {
         let producer = self.producer.as_mut()?;
         producer.turn.take_if(|turn| turn.round < producer.consensus.round());
         let (Turn { round, parent, time }, id) = (producer.turn?, producer.id);
-        let (continuations, extensions) = self.begun_after(parent)?;
-        self.seal_for_block();
-        let unconfirmed = self.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let failed =
             self.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();
+        let (continuations, extensions) = self.begun_after(parent, failed == 0)?;
+        self.seal_for_block();
+        let unconfirmed = self.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let budget = Units(self.params.ordinary_units.0 >> failed.min(MAX_HALVINGS));
         let batches = self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
         let (height, parent) = (parent.height.next(), parent.hash);
@@ -283,8 +283,7 @@ impl Replica {
             time,
             producer: id,
             continuations,
-            // After a failure, the others may have been too slow for them.
-            extensions: if failed == 0 { extensions } else { 0 },
+            extensions,
             batches,
         };
         let producer = self.producer.as_mut()?;
