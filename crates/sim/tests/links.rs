@@ -133,6 +133,15 @@ fn a_third_of_the_relays_can_fall_silent_or_spoil_their_pieces_and_delay_nothing
 }
 
 #[test]
+fn nineteen_of_sixty_producers_can_be_cut_off_under_load() {
+    let mut load = Load::new(60, 0, Line::ORDINARY, 0);
+    load.offer(2_000, 1_000);
+    load.cluster.partition((2..60).step_by(3).take(19));
+    load.offer(2_000, 5_000);
+    assert!(load.p99_ms() <= 3_500 && load.refused == 0);
+}
+
+#[test]
 fn a_node_that_is_offered_too_much_takes_what_its_links_drain_and_delays_none_of_that_long() {
     let finals = [8_000, 16_000].map(|per_s| {
         let mut load = Load::new(10, 0, THIN, 0);
