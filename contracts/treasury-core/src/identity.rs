@@ -87,7 +87,9 @@ impl Register {
     /// All the names of `person`, that one first.
     pub fn names(self, person: Person) -> Names {
         let aliases = ALIASES.at(self.0).get(&person.number).unwrap_or_default();
-        let mut names = [vec![person], aliases].concat();
+        // An id under another number is only inferred, so it yields to the member's own.
+        let (own, inferred) = aliases.into_iter().partition(|it| it.number == person.number);
+        let mut names = [vec![person], own, inferred].concat();
         let present = names.iter().find_map(|name| self.row_of(name));
         names
             .extend(present.and_then(|(address, holding)| self.corrected_from(&address, &holding)));

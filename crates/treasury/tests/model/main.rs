@@ -13,7 +13,6 @@ mod terms;
 mod world;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use rayon::prelude::*;
 
@@ -25,10 +24,10 @@ const STEPS: usize = 80;
 /// Reading every statement takes longer than a step does.
 const STEPS_PER_LOOK: usize = 8;
 
-fn seeds(usual: Range<u64>) -> Range<u64> {
-    std::env::var("SEEDS").map_or(usual, |range| {
+fn seeds(usual: impl Iterator<Item = u64>) -> Vec<u64> {
+    std::env::var("SEEDS").map_or(usual.collect(), |range| {
         let (from, to) = range.split_once("..").expect("write SEEDS=FROM..TO");
-        from.parse().unwrap()..to.parse().unwrap()
+        (from.parse().unwrap()..to.parse().unwrap()).collect()
     })
 }
 
@@ -48,7 +47,7 @@ fn begin(world: &World, seed: u64) -> Story {
 }
 
 /// Tells every story, and fails with the ending of each that goes wrong, and the whole of the shortest.
-fn tell_all(seeds: Range<u64>, begin: impl Fn(u64) -> Story + Sync) -> BTreeSet<(Rule, bool)> {
+fn tell_all(seeds: Vec<u64>, begin: impl Fn(u64) -> Story + Sync) -> BTreeSet<(Rule, bool)> {
     let told = seeds.into_par_iter().map(|seed| {
         let mut story = begin(seed);
         (tell(&mut story).err().map(|fault| (seed, fault.story)), story.world.reached)
@@ -87,7 +86,8 @@ fn the_contracts_do_what_the_docs_say() {
 #[test]
 fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
     let world = World::new(Contracts::ToUpgrade);
-    tell_all(seeds(0..80), |seed| {
+    // The last three once went wrong.
+    tell_all(seeds((0..80).chain([310, 407, 498])), |seed| {
         let mut story = begin(&world, seed);
         for _ in 0..seed % 40 {
             let mut next = story.clone();
