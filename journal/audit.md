@@ -30,3 +30,18 @@ step in the next block. The checker now reads the replay, and what the node says
 The step checker also remembered every ended computation and walked them all in each block. It now
 forgets them: after `step_gap_blocks` blocks every live computation has shown itself, so a step of an
 unknown one is a violation anyway.
+
+## Dividends
+
+A replay that reaches the right root shows that the fund's code ran, but not what a member wants to know.
+So the audit works out each part from the kept shares, and compares every member's balance across the block
+in which the dividend lands.
+
+On dividend day thousands of members also send transactions in that block. Leaving them out would excuse
+exactly the busy ones. Running the block again without its transactions would miss a dividend that is short
+enough to be one of them. The audit instead books the block's fees, transfers and attached values itself, and
+counts what open calls have prepaid as their senders'. What other contracts pay has no named recipient, so it
+is allowed for as a sum.
+
+Any contract can emit an event that looks like a treasury's, which would let a stranger make an honest
+chain fail its audit. Only a fund and a register with the treasury's own code are checked.

@@ -1,8 +1,10 @@
 //! Every operation on a treasury as a plain call, with enough units, no tip and no value.
 
+use std::sync::LazyLock;
+
 use borsh::BorshSerialize;
 use marrowgate_treasury_types::MAX_AMENDMENTS;
-use marrowgate_types::{Action, Address, Amount, Call, Units, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Units, encode};
 
 use crate::packing::chunk_units;
 use crate::{
@@ -32,6 +34,15 @@ pub enum Part {
     Fund,
     Register,
     Ballots,
+}
+
+impl Part {
+    /// The hash of its module.
+    pub fn code_hash(self) -> Hash {
+        static HASHES: LazyLock<[Hash; 3]> =
+            LazyLock::new(|| [FUND_CODE, REGISTER_CODE, BALLOTS_CODE].map(Hash::of));
+        HASHES[self as usize]
+    }
 }
 
 pub(crate) fn call(

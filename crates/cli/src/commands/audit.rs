@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_testkit::audit::{self, Report};
+use marrowgate_testkit::audit::{self, Dividend, Report};
 
 use crate::Global;
 use crate::progress::Progress;
@@ -32,12 +32,13 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         report = audit::run(&client, trusted.as_ref(), scratch.path(), show) => report?,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
     };
-    global.print(&report, describe(&report, trusted.is_some()))?;
+    let decimals = client.genesis().await?.params.decimals;
+    global.print(&report, describe(&report, trusted.is_some(), decimals))?;
     ensure!(report.violations == 0, "{} checks failed", report.violations);
     Ok(())
 }
 
-fn describe(report: &Report, own_genesis: bool) -> Fields {
+fn describe(report: &Report, own_genesis: bool, decimals: u8) -> Fields {
     let Report { genesis, height, continuations, longest_step_gap, computations, .. } = report;
     let source = if own_genesis { "yours" } else { "the node's; give --genesis FILE to check it" };
     let rest = if report.complete { "all that were final" } else { "the next cannot be replayed" };
@@ -52,7 +53,17 @@ fn describe(report: &Report, own_genesis: bool) -> Fields {
             "computations",
             format_args!("{computations}, {} run again", report.computations_rerun),
         )
+        .add_each("dividend", report.dividends.iter().map(|it| dividend(it, decimals)))
         .add("violations", report.violations)
         .add_each("found", &report.findings);
     fields
+}
+
+fn dividend(dividend: &Dividend, decimals: u8) -> String {
+    let Dividend { treasury, id, height, members, .. } = dividend;
+    let [amount, paid] = [dividend.amount, dividend.paid].map(|it| it.to_coins(decimals));
+    let verdict = if dividend.each_paid_once { "every member was paid once" } else { "WRONG" };
+    format!(
+        "{id:?} of {treasury}, block {height}: {paid} of {amount} to {members} members; {verdict}"
+    )
 }

@@ -136,5 +136,8 @@ fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_pa
     assert_eq!(balances.balances, amounts);
 
     assert_the_past_is_served(&devnet, dir, &story, balances.height);
-    support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
+    let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
+    let dividends = audit["dividends"].as_array().unwrap().iter();
+    let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));
+    assert!(dividends.eq(DIVIDENDS.map(|it| (json!(it.to_string()), json!(true)))), "{audit}");
 }

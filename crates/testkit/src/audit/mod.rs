@@ -4,6 +4,7 @@
 //! does not grow with the chain's length: the state lies on disk, and the checks keep only the
 //! calls that are open.
 
+mod dividends;
 mod lines;
 mod promises;
 mod replay;
@@ -13,6 +14,7 @@ mod rerun;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use dividends::Dividend;
 use futures_util::{StreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::ErrorCode;

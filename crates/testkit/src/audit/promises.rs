@@ -1,4 +1,5 @@
-//! Checks P2, P3 and P7 on the states before and after each block, and hands P6 to `rerun`.
+//! Checks P2, P3 and P7 on the states before and after each block, and hands P6 to `rerun` and
+//! the treasuries' payouts to `dividends`.
 //!
 //! A replay shows only that the node ran the same ledger. These checks keep books of their own, so
 //! they also catch a ledger that is wrong everywhere.
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_types::{Address, Amount, Transaction, TxId};
 
+use super::dividends::{Dividend, Dividends};
 use super::lines::Lines;
 use super::report::Findings;
 use super::rerun::Reruns;
@@ -20,13 +22,14 @@ pub struct Promises {
     locks: BTreeMap<Address, TxId>,
     lines: Lines,
     reruns: Reruns,
+    dividends: Dividends,
 }
 
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
-        let (locks, lines, reruns) = Default::default();
-        Self { supply, locks, lines, reruns }
+        let (locks, lines, reruns, dividends) = Default::default();
+        Self { supply, locks, lines, reruns, dividends }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -67,6 +70,7 @@ impl Promises {
             }
         }
         self.reruns.follow(before, transactions, outcome, &landed, after, &mut found)?;
+        self.dividends.follow([before, after], transactions, outcome, &mut found)?;
         Ok(found.list)
     }
 
@@ -84,6 +88,11 @@ impl Promises {
     /// How many computations have succeeded or failed, and how many of those were run again.
     pub fn computations(&self) -> (u64, u64) {
         (self.reruns.ended, self.reruns.compared)
+    }
+
+    /// The dividends that have landed, oldest first.
+    pub fn dividends(&self) -> &[Dividend] {
+        &self.dividends.list
     }
 
     pub(super) fn held_states(&self) -> impl Iterator<Item = &State> {

@@ -81,7 +81,8 @@ impl Replay {
         self.report.add(found);
         let (computations, computations_rerun) = self.promises.computations();
         let longest_step_gap = self.steps.longest_gap();
-        Ok(Report { computations, computations_rerun, longest_step_gap, ..self.report })
+        let dividends = self.promises.dividends().to_vec();
+        Ok(Report { computations, computations_rerun, longest_step_gap, dividends, ..self.report })
     }
 
     /// Whether the block is the next one, and comes with the batches that it names.

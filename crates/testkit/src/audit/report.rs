@@ -5,6 +5,8 @@ use std::fmt;
 use marrowgate_types::{BlockHash, Hash, Height};
 use serde::Serialize;
 
+use super::Dividend;
+
 /// A report names this many violations, and only counts the rest.
 const MAX_FINDINGS: usize = 1_000;
 
@@ -33,6 +35,8 @@ pub enum Check {
     P6,
     /// Money is conserved, and a nonce is used once.
     P7,
+    /// A dividend pays each member their part, once.
+    Dividend,
 }
 
 /// One thing that is wrong.
@@ -73,6 +77,8 @@ pub struct Report {
     pub computations: u64,
     /// Those of them that were run again for P6.
     pub computations_rerun: u64,
+    /// Every dividend of every treasury, oldest first.
+    pub dividends: Vec<Dividend>,
     /// How many things are wrong.
     pub violations: u64,
     /// The first thousand of them.
@@ -91,6 +97,7 @@ impl Report {
             longest_step_gap: 0,
             computations: 0,
             computations_rerun: 0,
+            dividends: Vec::new(),
             violations: 0,
             findings: Vec::new(),
         }

@@ -1,4 +1,5 @@
 //! The audit passes a sound chain, and each of its checks fires on a planted bug.
 
 mod blocks;
+mod dividends;
 mod promises;

@@ -1,0 +1,248 @@
+//! Checks that each dividend paid each member their part, once.
+//!
+//! The parts are worked out here, from the shares in the register that the dividend kept. In the
+//! block in which it lands, every member's wealth must then change by that part and by what the
+//! block's other transactions moved. Only what other contracts paid out cannot be traced to its
+//! recipients, so in all the members may have that much more, and none may have less.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_ledger::{Kind, Outcome, Receipt, Result, State, Status};
+use marrowgate_treasury::{Page, Part, Payment, PaymentKind, Row, share_of};
+use marrowgate_types::{Action, Address, Amount, Height, Transaction, TxId, Units, encode};
+use serde::Serialize;
+
+use super::Check;
+use super::report::Findings;
+
+/// Far more than a page of rows takes.
+const VIEW_UNITS: Units = Units(10_000_000);
+
+/// A dividend that a treasury paid.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Dividend {
+    /// The treasury's address.
+    pub treasury: Address,
+    /// Its name.
+    pub id: String,
+    /// The block in which it landed.
+    pub height: Height,
+    /// What the members shared.
+    pub amount: Amount,
+    /// What they got. The rest stayed in the treasury.
+    pub paid: Amount,
+    /// How many they were.
+    pub members: u64,
+    /// Whether every one of them got their part, and no more.
+    pub each_paid_once: bool,
+}
+
+/// What a block moved to each account. Sums wrap, so money that left is a very large number.
+#[derive(Default)]
+struct Moves(BTreeMap<Address, u128>);
+
+impl Moves {
+    fn give(&mut self, to: Address, amount: Amount) {
+        let sum = self.0.entry(to).or_default();
+        *sum = sum.wrapping_add(amount.0);
+    }
+
+    fn take(&mut self, from: Address, amount: Amount) {
+        self.give(from, Amount(amount.0.wrapping_neg()));
+    }
+}
+
+/// The dividends so far.
+#[derive(Debug, Default)]
+pub(super) struct Dividends {
+    pub(super) list: Vec<Dividend>,
+    /// The money that is attached to each open call that has any.
+    values: BTreeMap<TxId, Amount>,
+}
+
+impl Dividends {
+    pub(super) fn follow(
+        &mut self,
+        [before, after]: [&State; 2],
+        transactions: &[&Transaction],
+        outcome: &Outcome,
+        found: &mut Findings,
+    ) -> Result<()> {
+        let mut moves = self.attached_values(transactions, outcome);
+        let payments = payments(outcome, after)?;
+        if !payments.iter().any(|(_, it)| it.order.kind == PaymentKind::Dividend) {
+            return Ok(());
+        }
+        add_fees_and_transfers(&mut moves, transactions, outcome);
+        let (first, mut paid_to, mut untraced) = (self.list.len(), BTreeSet::new(), 0u128);
+        for (fund, payment) in &payments {
+            moves.take(*fund, payment.paid);
+            paid_to.insert(*fund);
+            match payment.order.kind {
+                PaymentKind::Withdrawal { to } => moves.give(to, payment.paid),
+                PaymentKind::Grant => untraced = untraced.saturating_add(payment.paid.0),
+                PaymentKind::Dividend => {
+                    let parts = parts(after, *fund, payment);
+                    self.enter(*fund, payment, parts.is_some(), after, found);
+                    for (member, part) in parts.unwrap_or_default() {
+                        moves.give(member, part);
+                        paid_to.insert(member);
+                    }
+                }
+            }
+        }
+        let senders: BTreeSet<_> = outcome.receipts.iter().map(|it| it.sender).collect();
+        let surplus = |account: Address| -> Result<i128> {
+            let [old, new] =
+                [before, after].map(|it| wealth(it, account, senders.contains(&account)));
+            let moved = moves.0.get(&account).copied().unwrap_or(0);
+            Ok(new?.0.wrapping_sub(old?.0).wrapping_sub(moved).cast_signed())
+        };
+        let succeeded = outcome.receipts.iter().filter(|it| it.status == Status::Succeeded);
+        let mut others: BTreeSet<_> =
+            succeeded.filter_map(|it| Some(it.call()?.contract)).collect();
+        others.retain(|contract| payments.iter().all(|(fund, _)| fund != contract));
+        for &contract in &others {
+            untraced = untraced.saturating_add(surplus(contract)?.min(0).unsigned_abs());
+        }
+        // A running call's fees reach the fee account with no receipt.
+        paid_to.remove(&after.ledger().genesis().fee_account);
+        let known = found.list.len();
+        for &account in paid_to.difference(&others) {
+            let surplus = surplus(account)?;
+            match u128::try_from(surplus).ok().and_then(|it| untraced.checked_sub(it)) {
+                Some(left) => untraced = left,
+                None => found.add(
+                    Check::Dividend,
+                    format_args!(
+                        "{account} has {surplus:+} beside what this block's dividends owe"
+                    ),
+                ),
+            }
+        }
+        self.list[first..].iter_mut().for_each(|it| it.each_paid_once &= found.list.len() == known);
+        Ok(())
+    }
+
+    fn enter(
+        &mut self,
+        treasury: Address,
+        payment: &Payment,
+        adds_up: bool,
+        after: &State,
+        found: &mut Findings,
+    ) {
+        let (id, amount) = (payment.order.id.clone(), payment.order.amount);
+        let is_new = !self.list.iter().any(|it| (it.treasury, &it.id) == (treasury, &id));
+        let each_paid_once =
+            found.require(is_new, Check::Dividend, format_args!("{treasury} pays {id:?} again"))
+                & found.require(
+                    adds_up,
+                    Check::Dividend,
+                    format_args!("the rows of {id:?} are not what {treasury} paid"),
+                );
+        let (height, paid, members) = (after.height(), payment.paid, payment.members);
+        self.list.push(Dividend { treasury, id, height, amount, paid, members, each_paid_once });
+    }
+
+    /// A call's value leaves its sender when a block first holds it, and arrives when it ends.
+    fn attached_values(&mut self, transactions: &[&Transaction], outcome: &Outcome) -> Moves {
+        let value = |sent: &&Transaction| match &sent.body().action {
+            Action::Call(call) if call.value > Amount::ZERO => Some((sent.id(), call.value)),
+            _ => None,
+        };
+        let (mut new, mut moves): (BTreeMap<_, _>, _) =
+            (transactions.iter().filter_map(value).collect(), Moves::default());
+        for receipt in &outcome.receipts {
+            let Some(call) = receipt.call() else { continue };
+            if let Some(value) = new.remove(&receipt.id)
+                && self.values.insert(receipt.id, value).is_none()
+            {
+                moves.take(receipt.sender, value);
+            }
+            if let Some(value) = receipt.ended().then(|| self.values.remove(&receipt.id)).flatten()
+            {
+                moves.give(receipt.failure().map_or(call.contract, |_| receipt.sender), value);
+            }
+        }
+        moves
+    }
+}
+
+fn add_fees_and_transfers(moves: &mut Moves, transactions: &[&Transaction], outcome: &Outcome) {
+    let actions: BTreeMap<_, _> =
+        transactions.iter().map(|it| (it.id(), &it.body().action)).collect();
+    for Receipt { id, sender, fee, status, kind, .. } in
+        outcome.receipts.iter().filter(|it| it.ended())
+    {
+        moves.take(*sender, *fee);
+        if let (Kind::Transfer, Status::Succeeded, Some(&&Action::Transfer { to, amount })) =
+            (kind, status, actions.get(id))
+        {
+            moves.take(*sender, amount);
+            moves.give(to, amount);
+        }
+    }
+}
+
+/// A balance, with what its open calls have prepaid if the block may have changed that.
+fn wealth(state: &State, account: Address, has_sent: bool) -> Result<Amount> {
+    let mut wealth = state.balance(account)?;
+    for open in has_sent.then(|| state.open_calls_of(account)).into_iter().flatten() {
+        wealth += open?.call().map_or(Amount::ZERO, |call| call.prepaid);
+    }
+    Ok(wealth)
+}
+
+/// What the block's treasuries say that they paid. Any other contract may say the same falsely.
+fn payments(outcome: &Outcome, after: &State) -> Result<Vec<(Address, Payment)>> {
+    let mut payments = Vec::new();
+    for call in outcome.receipts.iter().filter_map(Receipt::call) {
+        for event in call.events.iter().filter(|event| event.name == "Paid") {
+            let fund =
+                after.contract(call.contract)?.filter(|it| it.code_hash == Part::Fund.code_hash());
+            let Some(&[register]) = fund.as_ref().map(|fund| &fund.reads[..]) else { continue };
+            if after
+                .contract(register)?
+                .is_some_and(|it| it.code_hash == Part::Register.code_hash())
+            {
+                payments.extend(borsh::from_slice(&event.data).map(|it| (call.contract, it)));
+            }
+        }
+    }
+    Ok(payments)
+}
+
+/// Each member's part, unless the members and their parts do not add up to the fund's record.
+fn parts(state: &State, fund: Address, payment: &Payment) -> Option<Vec<(Address, Amount)>> {
+    let (mut parts, mut shares, mut from) = (Vec::new(), 0, None);
+    loop {
+        let page: Page<Row> = view(state, fund, "rows", &(&payment.order.id, from, None::<u32>))?;
+        for Row { member, .. } in page.items {
+            shares += u128::from(member.shares);
+            (shares <= payment.total_shares).then_some(())?;
+            parts.push((
+                member.address,
+                share_of(payment.order.amount, member.shares, payment.total_shares),
+            ));
+        }
+        from = page.next;
+        if from.is_none() {
+            let paid: Amount = parts.iter().map(|&(_, part)| part).sum();
+            let found = (parts.len() as u64, shares, paid);
+            return (found == (payment.members, payment.total_shares, payment.paid))
+                .then_some(parts);
+        }
+    }
+}
+
+fn view<T: BorshDeserialize>(
+    state: &State,
+    contract: Address,
+    method: &str,
+    input: &impl BorshSerialize,
+) -> Option<T> {
+    let output = state.view(contract, contract, method, &encode(input), VIEW_UNITS).ok()?.ok()?;
+    borsh::from_slice(&output).ok()
+}
