@@ -60,7 +60,8 @@ for none, so it enters only 16; the commands read how many there are, and prepay
 ## Too few units
 
 A contract cannot see its budget, so it cannot refuse a payout that will run out. The command does: when
-`--max-units` is below the formula, it simulates the whole call with that many. The other way to run out,
+`--max-units` is below the formula, it simulates the whole call with that many. That first passed any approval that was not the last in the simulation, and
+gave it no tip, though it may be the last when it runs. Such a one is now held to the formula. The other way to run out,
 a register that grew meanwhile, is now a lapse in the first step, which cost 148 units where the whole fee
 was lost before.
 

@@ -153,7 +153,7 @@ impl Edit {
             !last.as_ref().is_some_and(|last| last.cause.retires()),
             "member {id} cannot have a retired address: give another, or undo what retired it"
         );
-        last
+        last.map(|last| traced(address, last))
     }
 
     fn take_out(&mut self, id: &str, cause: Cause, awaited_in: Option<u64>) {
@@ -195,6 +195,27 @@ impl Edit {
     }
 }
 
+/// Gives one of the first release's leavers a trace, before the address's next holder leaves it and
+/// replaces the only record of them.
+fn traced(address: &Address, last: Departure) -> Departure {
+    if last.detail.0.is_some() || REGISTER.cause(&last) != Cause::Left {
+        return last;
+    }
+    let (key, number) = (key_of(&last.id), last.number());
+    if !TRACES.contains(&key) {
+        TRACES.insert(&key, &Trace { number, address: *address, awaited_in: None, is_back: false });
+    }
+    let left = Departure { cause: Cause::Left, ..detailed(last) };
+    FORMER.insert(address, &left);
+    left
+}
+
+/// Without a detail, a departure is judged as the first release's.
+fn detailed(departure: Departure) -> Departure {
+    let blank = Detail { number: departure.number(), time_ms: 0, awaited_in: None };
+    Departure { detail: Added(Some(departure.detail.0.unwrap_or(blank))), ..departure }
+}
+
 fn add_aliases(number: u64, names: [Person; 2]) {
     let mut aliases = ALIASES.get(&number).unwrap_or_default();
     aliases.retain(|known| !names.contains(known));
@@ -208,10 +229,7 @@ fn mark(address: &Address, cause: Cause) {
         last.cause != Cause::Moved,
         "a move retired this address, and only a move brings it back"
     );
-    // Without a detail, a restored address would pass for the one that its member left with.
-    let blank = Detail { number: last.number(), time_ms: 0, awaited_in: None };
-    let detail = Added(Some(last.detail.0.unwrap_or(blank)));
-    FORMER.insert(address, &Departure { cause, detail, ..last });
+    FORMER.insert(address, &Departure { cause, ..detailed(last) });
 }
 
 fn find(id: &str) -> (Address, Holding) {

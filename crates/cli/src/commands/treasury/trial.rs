@@ -2,6 +2,7 @@
 
 use anyhow::bail;
 use marrowgate_client::api::{CallRequest, Simulation};
+use marrowgate_treasury::{Decision, Payment, units};
 use marrowgate_types::{Address, Call, Units};
 use serde_json::json;
 
@@ -37,19 +38,24 @@ impl Trial {
             max_units: Some(fewer.unwrap_or(TRIAL_UNITS)),
             ..CallRequest::new(&call.method, call.input.clone())
         };
-        let Simulation { failure, units, .. } =
+        let Simulation { failure, units, output, .. } =
             books.client.simulate(call.contract, &request).await?;
         let ran_out = failure.as_ref().is_some_and(|failure| failure.code == "out_of_units");
+        // Other approvals may run before this one, which then pays what its trial did not.
+        let may_pay = call.contract == books.reader.treasury().fund
+            && matches!(borsh::from_slice(&output), Ok(Decision::<Payment>::Pending { .. }))
+            && enough > units::payout(0);
         let obstacle = match (failure, fewer) {
-            (Some(_), Some(fewer)) if ran_out => Some(format!(
-                "--max-units {fewer} is too few, and the call would spend them all for nothing: \
-                 leave it out to prepay {enough}"
-            )),
             (Some(failure), _) if !ran_out => Some(show::printable(&failure.to_string())),
+            (_, Some(fewer)) if ran_out || may_pay => Some(format!(
+                "--max-units {fewer} is too few, and the call could spend them all \
+                 for nothing: leave it out to prepay {enough}"
+            )),
             _ => None,
         };
+        let units = if may_pay { enough.saturating_sub(units::payout(0)) } else { units };
         let call = Call { max_units: args.max_units.unwrap_or(enough), ..call };
-        Ok(Self { call, obstacle, is_long: ran_out || units > books.params.step_units })
+        Ok(Self { call, obstacle, is_long: ran_out || units > books.params.first_run_units() })
     }
 }
 

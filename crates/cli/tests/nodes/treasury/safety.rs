@@ -79,6 +79,22 @@ fn the_officers_stop_a_payout_that_is_not_theirs_and_its_sender_can_top_it_up() 
 }
 
 #[test]
+fn an_approval_that_may_turn_out_to_be_the_last_has_a_payouts_tip_and_units() {
+    let (office, treasury) = slow_office(1);
+    let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 2"));
+    let dividend = format!("treasury dividend {treasury} 10 --id q1");
+    for dry in ["--dry-run", ""] {
+        office.refuses("ann", &format!("{dividend} --max-units 20000 {dry}"), "is too few");
+    }
+    let first = office.run("ann", &dividend);
+    let id = serde_json::from_value(first["id"].clone()).unwrap();
+    let signed = block_on(office.network.client(0).signed_transaction(id)).unwrap().unwrap();
+    let Action::Call(call) = signed.transaction.into_parts().0.action else { panic!("no call") };
+    assert_eq!((&first["decision"], call.tip), (&json!("pending"), Amount(1)));
+}
+
+#[test]
 fn only_the_steward_reserves_and_a_tally_never_outbids_its_own_payout() {
     let office = Office::on(Network::launch(1, 0, |plan| {
         plan.params = Params { block_units: Units(250), max_live: 4, ..plan.params };
