@@ -28,6 +28,9 @@ use crate::{
     Action, Ask, Chain, Config, DoubleVote, Holding, Message, Readiness, Record, Signer, Standing,
 };
 
+/// A slot that starts within this time is near.
+const NEAR_MS: Ms = 500;
+
 /// What waits for a record to be synced.
 #[derive(Debug, Clone, Default)]
 struct Unsent {
@@ -76,6 +79,8 @@ pub struct Consensus {
     /// Whether the current round has timed out for want of its leader's block.
     blames_leader: bool,
     is_running_ahead: bool,
+    /// The current round's block, if the next one's steps are to be run on it already.
+    favourite: Option<BlockRef>,
 
     due: Due,
     /// The blocks fetched since `due.fetch` was set.
@@ -114,6 +119,7 @@ impl Consensus {
             asked: Round::ZERO,
             blames_leader: false,
             is_running_ahead: false,
+            favourite: None,
             due: Due::default(),
             fetching: Vec::new(),
             settled: false,
@@ -152,12 +158,13 @@ impl Consensus {
         self.wake_at = self.clock.ms + self.timing.slot_ms;
         self.count_backing();
         self.certified.review(chain, &self.record.soft_lock);
-        let tip = chain.holding(self.next_parent().hash);
+        let tip = chain.holding(self.tip().hash);
         self.end_recovery(tip);
         self.assess_readiness(tip);
         self.enter_if_asked();
         self.announce();
         self.vote(chain);
+        self.pick_favourite(chain);
         self.keep_time(chain, tip);
         self.lead(chain);
         self.ask();
@@ -191,7 +198,23 @@ impl Consensus {
 
     /// The block that the next proposal will probably extend, as of the last poll.
     pub fn next_parent(&self) -> BlockRef {
+        self.favourite.unwrap_or_else(|| self.tip())
+    }
+
+    fn tip(&self) -> BlockRef {
         self.certified.block(&self.certified.tip)
+    }
+
+    /// Bets on the block that this producer has voted for, before it is prepared, if the next slot
+    /// is so near that a trip's head start on that slot's steps matters.
+    fn pick_favourite(&mut self, chain: &impl Chain) {
+        let is_urgent = |block: &BlockRef| {
+            chain.holding(block.hash).executed().is_some_and(|(_, time)| {
+                self.timing.next_slot_start(time).ms_since(self.clock.wall) < NEAR_MS
+            })
+        };
+        let voted = self.record.last_vote.map(|vote| vote.block);
+        self.favourite = voted.filter(|block| block.round == self.round()).filter(is_urgent);
     }
 
     /// The first proof against each producer that was seen to vote twice.

@@ -73,7 +73,7 @@ impl Consensus {
     fn rule_1_parent(&self, chain: &impl Chain, patient: bool) -> Option<Proof> {
         let certified = &self.certified;
         let anchor = certified.block(&certified.anchor);
-        let tip = self.next_parent();
+        let tip = self.tip();
         if chain.holding(tip.hash) != Holding::Missing {
             return descends(chain, &tip, &anchor).then(|| certified.tip.clone());
         }

@@ -62,7 +62,7 @@ impl Consensus {
             | (None, Holding::Executing | Holding::Syncing { .. }) => Awaited::Work,
             (Some(Holding::Missing), _) => Awaited::Batches,
             (Some(_), _) | (None, Holding::Missing) => Awaited::Others,
-            (None, _) if self.next_parent().round == round => Awaited::Others,
+            (None, _) if self.tip().round == round => Awaited::Others,
             (None, _) if self.is_running_ahead => Awaited::Work,
             (None, _) => Awaited::Leader,
         };
@@ -85,7 +85,7 @@ impl Consensus {
     pub(super) fn keep_time(&mut self, chain: &impl Chain, tip: Holding) {
         if self.pacing.stage == Stage::Idle {
             let slot_start = match tip {
-                _ if self.next_parent().round == self.round() => Some(0),
+                _ if self.tip().round == self.round() => Some(0),
                 Holding::Held { time, .. } => {
                     Some(self.clock.at(self.timing.next_slot_start(time)))
                 }
