@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use marrowgate_disk::{Disk, FsDisk, create_folder, replace_file};
 use marrowgate_keyfile::KeyFileError;
 use marrowgate_replica::{Halt, create_producer};
-use marrowgate_types::{BadGenesis, Committee, Genesis, SecretKey};
+use marrowgate_types::{BadGenesis, Genesis, Seats, SecretKey};
 
 use crate::Settings;
 
@@ -166,7 +166,7 @@ impl Home {
         // A key that was brought from elsewhere may have voted, so it gets no clean record.
         let mark = self.unused_key_mark();
         if mark.exists() {
-            if Committee::new(genesis).id_of(key.address()).is_some() {
+            if Seats::new(genesis).latest().id_of(key.address()).is_some() {
                 create_producer(&self.open_disk()?, genesis).map_err(HomeError::Halt)?;
             }
             fs::remove_file(&mark).map_err(at(&mark))?;

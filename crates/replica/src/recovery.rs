@@ -9,7 +9,7 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_state::{Options, Store};
-use marrowgate_types::{Block, BlockRef, Committee, Height};
+use marrowgate_types::{Block, BlockRef, Height, Seats};
 
 use crate::checkpoints::{Checkpoint, Manifest};
 use crate::log::{Entry, intact};
@@ -80,9 +80,9 @@ fn new_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<Manifest, Halt> {
 /// or is older than the store, as in a copy of a running node's files.
 fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpoint>, Halt> {
     let Some(entry) = log.final_with_root(&ledger.store().roots()) else { return Ok(None) };
-    let committee = Committee::new(ledger.genesis());
+    let seats = Seats::new(ledger.genesis());
     let certificate =
-        log.final_certificate(entry)?.filter(|it| it.verify_final(&committee).is_ok());
+        log.final_certificate(entry)?.filter(|it| it.verify_final(seats.of(&it.block)).is_ok());
     let (block, segment) = (entry.block, entry.body.segment);
     Ok(certificate.is_some().then_some(Checkpoint { block, certificate, segment }))
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use marrowgate_ledger::check_chain;
-use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Transaction};
+use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Seats, Transaction};
 
 use crate::batches::Checked;
 use crate::limits::{
@@ -21,6 +21,8 @@ use crate::{
 /// Checks messages and transactions before they reach the replica, on any thread.
 #[derive(Debug, Clone)]
 pub struct Verifier {
+    pub(crate) seats: Seats,
+    /// The latest of their committees.
     pub(crate) committee: Arc<Committee>,
     pub(crate) params: Params,
     pub(crate) is_producer: bool,
@@ -134,7 +136,8 @@ impl Verifier {
         let matches = block.is_none_or(|block| block.reference(subject.state_root) == subject);
         require(matches, "a certificate is for another block")?;
         let phase = certificate.phase.max(Phase::Confirm);
-        Ok(certificate.claims(&self.committee, phase, self.committee.quorum(phase))?)
+        let committee = self.seats.of(&subject);
+        Ok(certificate.claims(committee, phase, committee.quorum(phase))?)
     }
 
     fn batches(&self, batches: &[HeldBatch], check_signatures: bool) -> Claims {

@@ -1,6 +1,8 @@
 //! The producers of one chain, and how many of them make each quorum.
 
-use crate::{Address, ChainId, Genesis, Phase, ProducerId};
+use std::sync::Arc;
+
+use crate::{Address, BlockRef, ChainId, Genesis, Phase, ProducerId};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -8,6 +10,27 @@ pub struct Committee {
     chain: ChainId,
     keys: Vec<Address>,
     final_quorum: usize,
+}
+
+/// The one source of committees. No seat changes yet, so every block has that of the genesis.
+#[derive(Debug, Clone)]
+pub struct Seats(Arc<Committee>);
+
+impl Seats {
+    /// The seats of the chain that starts at `genesis`.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self(Arc::new(Committee::new(genesis)))
+    }
+
+    /// The producers whose votes count for `block`. Every certificate is checked against these.
+    pub fn of(&self, _block: &BlockRef) -> &Arc<Committee> {
+        &self.0
+    }
+
+    /// The producers who vote on the next block, and so must be linked.
+    pub fn latest(&self) -> &Arc<Committee> {
+        &self.0
+    }
 }
 
 pub(crate) fn majority(producers: usize) -> usize {
@@ -19,7 +42,7 @@ pub(crate) fn two_thirds(producers: usize) -> usize {
 }
 
 impl Committee {
-    /// The producers that `genesis` names.
+    /// The producers that `genesis` names. Outside tests, ask [`Seats`] instead.
     pub fn new(genesis: &Genesis) -> Self {
         let keys = genesis.producers.iter().map(|producer| producer.key).collect();
         Self { chain: genesis.chain(), keys, final_quorum: genesis.final_quorum() }

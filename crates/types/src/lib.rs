@@ -20,7 +20,7 @@ pub use address::{Address, ParseAddressError};
 pub use amount::{Amount, MAX_DECIMALS, ParseAmountError};
 pub use batch::{Batch, BatchKind};
 pub use block::{Block, BlockRef, Continuation, MAX_EXTENSIONS, Rules};
-pub use committee::Committee;
+pub use committee::{Committee, Seats};
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
 pub use numbers::{

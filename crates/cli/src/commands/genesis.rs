@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use marrowgate_node::{
     Endpoint, Home, Profile, Settings, assign, genesis_params, now, read_genesis, write_genesis,
 };
-use marrowgate_types::{Address, Allocation, Amount, BlockHash, Committee, Genesis, Producer};
+use marrowgate_types::{Address, Allocation, Amount, BlockHash, Genesis, Producer, Seats};
 use serde_json::json;
 
 use super::init::Card;
@@ -137,7 +137,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
         args.hash
     );
     let home = Home::new(args.home);
-    let producer = Committee::new(&genesis).id_of(home.key()?.address());
+    let producer = Seats::new(&genesis).latest().id_of(home.key()?.address());
     let mut settings = Settings::default();
     settings.peers.seeds = args.seeds;
     let card = Card::file_in(&home);
@@ -161,7 +161,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
 
 /// Names are other people's text, so they are shown quoted and escaped.
 fn describe(genesis: &Genesis) -> anyhow::Result<String> {
-    let committee = Committee::new(genesis);
+    let committee = Seats::new(genesis).latest().clone();
     let mut text = format!("name         {:?}\nhash         {}\n", genesis.name, genesis.hash());
     let (majority, quorum) = (committee.majority(), committee.final_quorum());
     writeln!(text, "quorums      {majority} confirm a block, {quorum} make it final")?;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use marrowgate_replica::{Relation, Update, View};
-use marrowgate_types::{Committee, Genesis, Height};
+use marrowgate_types::{Genesis, Height};
 
 /// A wait is a trouble after this many slots, and no sooner than the time below.
 const PATIENT_SLOTS: u32 = 5;
@@ -12,7 +12,6 @@ const REMINDER_GAP: Duration = Duration::from_secs(30);
 
 /// Watches the views go by.
 pub(super) struct Narrator {
-    committee: Committee,
     patience: Duration,
     confirmed: Progress,
     finalized: Progress,
@@ -39,7 +38,6 @@ impl Narrator {
         let slot = Duration::from_millis(genesis.params.block_time_ms);
         let progress = || Progress { height: Height::ZERO, since: Instant::now() };
         Self {
-            committee: Committee::new(genesis),
             patience: LEAST_PATIENCE.max(slot * PATIENT_SLOTS),
             confirmed: progress(),
             finalized: progress(),
@@ -84,10 +82,10 @@ impl Narrator {
         if !view.ready {
             tracing::warn!(confirmed, peers, "not ready: {}", view.activity);
         } else if block_wait >= self.patience {
-            let needed = self.committee.majority();
+            let needed = view.committee.majority();
             tracing::warn!(confirmed, producers, needed, "no block is being confirmed");
         } else {
-            let (needed, finalized) = (self.committee.final_quorum(), finalized.0);
+            let (needed, finalized) = (view.committee.final_quorum(), finalized.0);
             tracing::warn!(confirmed, finalized, producers, needed, "no block is becoming final");
         }
     }

@@ -30,7 +30,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_replica::{Config, Halt, Lane, MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Replica};
-use marrowgate_types::Committee;
+use marrowgate_types::{Committee, Seats};
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle as PoolHandle};
@@ -153,7 +153,9 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
         return Err(NodeError::NotADevnet);
     }
-    if Committee::new(&genesis).id_of(key.address()).is_none() && settings.peers.seeds.is_empty() {
+    if Seats::new(&genesis).latest().id_of(key.address()).is_none()
+        && settings.peers.seeds.is_empty()
+    {
         return Err(NodeError::NoSeeds);
     }
     let entropy = marrowgate_keyfile::generate().seed();
@@ -251,7 +253,7 @@ impl Parts<'_> {
     /// Joins the replica to its workers and links, and to those who watch it.
     fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle)> {
         let Config { genesis, key, .. } = &self.config;
-        let committee = Committee::new(genesis);
+        let committee = Committee::clone(&replica.view().committee);
         let (input_sender, inputs) = mpsc::channel();
         let (view_sender, views) = watch::channel(Arc::new(replica.view()));
 

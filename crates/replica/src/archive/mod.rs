@@ -35,7 +35,7 @@ mod upkeep;
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::{Committee, Hash, Height, SecretKey, encode};
+use marrowgate_types::{Hash, Height, Seats, SecretKey, encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -90,7 +90,7 @@ impl Archive {
     pub(crate) fn new(store: BlockStore, config: &Config) -> Self {
         let mut random = ChaCha8Rng::from_seed(Hash::of(&encode(&("archive", config.entropy))).0);
         let key: Option<SecretKey> = config.sign_votes.then(|| config.key.clone());
-        let final_quorum = Committee::new(&config.genesis).final_quorum();
+        let final_quorum = Seats::new(&config.genesis).latest().final_quorum();
         let judge = store.shelf.me.map(|me| Judge { store: store.clone(), me, key, final_quorum });
         let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
         let mut archive = Self {

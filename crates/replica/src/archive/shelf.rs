@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
-use marrowgate_types::{ChainId, Committee, Height, ProducerId};
+use marrowgate_types::{ChainId, Height, ProducerId, Seats};
 use parking_lot::Mutex;
 
 use super::cache::Cache;
@@ -89,7 +89,7 @@ impl Shelf {
                 disk.remove(&name).map_err(LogError::io(&name))?;
             }
         }
-        let committee = Committee::new(&config.genesis);
+        let committee = Seats::new(&config.genesis).latest().clone();
         Ok(Self {
             disk,
             chain: committee.chain(),

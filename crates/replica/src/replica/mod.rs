@@ -42,7 +42,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_types::{Committee, Params, Timestamp};
+use marrowgate_types::{Params, Seats, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -108,7 +108,8 @@ impl Replica {
     /// blocks since the last checkpoint.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Timestamp) -> Result<Self, Halt> {
         let params = config.genesis.params.clone();
-        let committee = Arc::new(Committee::new(&config.genesis));
+        let seats = Seats::new(&config.genesis);
+        let committee = seats.latest().clone();
         let me = Peer::of(&committee, config.key.address());
         let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
             recover(&disk, &config)?;
@@ -124,6 +125,7 @@ impl Replica {
             conflict: conflict::Conflict::default(),
             health: health::Health::new(&committee, tree.chain.confirmed().block, now),
             verifier: Verifier {
+                seats,
                 committee,
                 params: params.clone(),
                 is_producer: me.producer().is_some(),
@@ -366,7 +368,7 @@ impl Replica {
     fn publish(&mut self, update: Update) {
         match (&update, &mut self.producer) {
             (Update::Confirmed(logged), _) => {
-                self.health.confirmed(&self.verifier.committee, logged)
+                self.health.confirmed(self.verifier.seats.of(&logged.reference), logged)
             }
             (Update::Final(block), Some(producer)) => producer.committed(block, self.uptime_ms),
             _ => {}
