@@ -243,6 +243,12 @@ pub struct Waiting {
     pub behind: Option<TxId>,
     /// Its place in the line. The next call to run has place 1.
     pub place: u64,
+    /// The units that it has prepaid, top-ups included.
+    #[schema(value_type = schema::Number)]
+    pub max_units: Units,
+    /// Its tip per unit.
+    #[schema(value_type = schema::Amount)]
+    pub tip: Amount,
     /// The expected time until it starts.
     #[serde(with = "marrowgate_types::json_number")]
     #[schema(value_type = schema::Number)]

@@ -65,6 +65,10 @@ pub struct OpenCall {
     pub receipt: Receipt,
     /// If it waits, the calls before it in its line.
     pub ahead: Option<u64>,
+    /// The units prepaid, top-ups included.
+    pub max_units: Units,
+    /// Its tip, likewise.
+    pub tip: Amount,
     /// An estimate of the blocks until it starts if it waits, and until it ends if it runs.
     pub blocks_left: u64,
 }
@@ -111,20 +115,26 @@ impl State {
     pub fn open_call(&self, sender: Address, nonce: Nonce) -> Result<Option<OpenCall>> {
         let Some(receipt) = self.open_receipt(sender, nonce)? else { return Ok(None) };
         let mut forecast = Forecast::of(self)?;
-        let (ahead, blocks_left) = match self.world().open_calls.get(numbered(sender, nonce.0))? {
-            None => return Ok(None),
-            Some(&Location::Running { contract }) => {
-                (None, forecast.until_unlocked(contract).ok_or(Fault::Corrupt("lock"))?)
-            }
-            Some(&Location::Waiting { contract, ticket }) => {
-                let (ahead, mut blocks) = forecast.waiting(contract, sender, Some(ticket))?;
-                if receipt.status == Status::Waiting(Wait::Place) {
-                    blocks = blocks.saturating_add(forecast.until_place(contract, sender)?);
+        let mut world = self.world();
+        let (ahead, blocks_left, (max_units, tip)) =
+            match world.open_calls.get(numbered(sender, nonce.0))? {
+                None => return Ok(None),
+                Some(&Location::Running { contract }) => {
+                    let live =
+                        world.schedule.rows.get(contract.0)?.ok_or(Fault::Corrupt("lock"))?;
+                    let blocks = forecast.until_unlocked(contract).ok_or(Fault::Corrupt("lock"))?;
+                    (None, blocks, (live.call.max_units, live.call.tip))
                 }
-                (Some(ahead), blocks.max(1))
-            }
-        };
-        Ok(Some(OpenCall { receipt, ahead, blocks_left }))
+                Some(&Location::Waiting { contract, ticket }) => {
+                    let (ahead, mut blocks) = forecast.waiting(contract, sender, Some(ticket))?;
+                    if receipt.status == Status::Waiting(Wait::Place) {
+                        blocks = blocks.saturating_add(forecast.until_place(contract, sender)?);
+                    }
+                    let call = world.lines.line(contract)?.get(ticket)?.call;
+                    (Some(ahead), blocks.max(1), (call.max_units, call.tip))
+                }
+            };
+        Ok(Some(OpenCall { receipt, ahead, max_units, tip, blocks_left }))
     }
 
     /// The receipt of [`Self::open_call`] alone, which takes no pass over the live computations.

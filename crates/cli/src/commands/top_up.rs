@@ -1,9 +1,8 @@
 //! `marrowgate top-up`.
 
 use anyhow::{bail, ensure};
-use marrowgate_client::Client;
-use marrowgate_client::api::{Level, TransactionInfo, TxStatus};
-use marrowgate_types::{Action, Amount, TxId, Units};
+use marrowgate_client::api::Level;
+use marrowgate_types::{Action, TxId, Units};
 use serde_json::json;
 
 use crate::commands::status::look_up;
@@ -35,12 +34,14 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         "only its sender can top up a call: use the key of {}",
         call.sender
     );
-    ensure!(
-        matches!(call.status, TxStatus::Waiting | TxStatus::Running),
-        "only a call that waits or runs can be topped up, and this is {}",
-        show::standing(&call)
-    );
-    let (had_units, had_tip) = prepaid(&client, &call).await?;
+    let (had_units, had_tip) = match (&call.progress, &call.waiting) {
+        (Some(live), _) => (live.max_units, live.tip),
+        (_, Some(waiting)) => (waiting.max_units, waiting.tip),
+        _ => bail!(
+            "only a call that waits or runs can be topped up, and this is {}",
+            show::standing(&call)
+        ),
+    };
     let max_units = match args.units {
         Some(more) if more < had_units => Units(had_units.0.saturating_add(more.0)),
         total => total.unwrap_or(had_units),
@@ -53,18 +54,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let mut text = show::transaction(&info, decimals);
     if info.failure.is_none() {
         let (id, tip) = (call.id, tip.to_coins(decimals));
-        text.add("top-up", format_args!("{id} to at least {max_units} units and a tip of {tip}"));
+        text.add("top-up", format_args!("{id} to {max_units} units and a tip of {tip}"));
     }
     session.report_as(&info, json!({ "call": call.id, "max_units": max_units, "tip": tip }), text)
-}
-
-/// For a call that waits, these are the signed ones. A top-up lowers nothing, so that does no harm.
-async fn prepaid(client: &Client, call: &TransactionInfo) -> anyhow::Result<(Units, Amount)> {
-    if let Some(live) = &call.progress {
-        return Ok((live.max_units, live.tip));
-    }
-    match client.signed_transaction(call.id).await?.map(|it| it.transaction.into_parts().0.action) {
-        Some(Action::Call(signed)) => Ok((signed.max_units, signed.tip)),
-        _ => bail!("this node lacks the block that holds the call: ask another"),
-    }
 }

@@ -134,11 +134,14 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
     (info.contract, info.started_height) = (Some(call.contract), call.started);
     if let Status::Waiting(wait) = &receipt.status {
         let open = state.open_call(receipt.sender, receipt.nonce)?;
-        let OpenCall { ahead, blocks_left, .. } = open.expect("this state gave the receipt");
+        let OpenCall { ahead, max_units, tip, blocks_left, .. } =
+            open.expect("this state gave the receipt");
         info.waiting = Some(Waiting {
             contract: call.contract,
             behind: describe::behind(wait),
             place: ahead.unwrap_or(0) + 1,
+            max_units,
+            tip,
             estimate_ms: blocks_left.saturating_mul(api.block_time_ms()),
             message: wait.to_string(),
         });

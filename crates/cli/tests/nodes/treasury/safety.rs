@@ -67,6 +67,12 @@ fn the_officers_stop_a_payout_that_is_not_theirs_and_its_sender_can_top_it_up() 
         assert_eq!((prepaid(), tip_of(&office, payout)), (json!(total), json!("3")));
     }
 
+    let behind = office.start("ann", &format!("treasury withdraw {treasury} {bob} 1 --id w"));
+    office.until(behind, "waiting");
+    let totals = [(); 2]
+        .map(|()| office.run("ann", &format!("top-up {behind} --units 500"))["max_units"].take());
+    assert_eq!(totals, [2_500, 3_000]);
+
     office.run("ann", &format!("treasury officers {treasury} {bob} {cat} --threshold 2"));
     let stop = format!("treasury stop {treasury}");
     office.refuses("ann", &stop, "authority");
