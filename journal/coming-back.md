@@ -47,6 +47,9 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
   stop, which brought that under 1.1.
 - **A second jump.** With short blocks the chain moves more than `sync_gap_blocks` during a sync, which would have started another, for ever. A node now
   jumps for distance only once until it has been ready. This was found by reading.
+- **Nothing was missing, so nothing was asked for.** Two seeds of 100,000 left a producer behind for ever. It had to undo confirmed blocks, and a damaged
+  block kept it from recomputing the state at the fork. It held every header, and a state was only asked for when blocks were missing. A state that
+  cannot be recomputed is now a reason too.
 
 ## Results
 
@@ -61,6 +64,9 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
 
 The wiped nodes received 12.0 MB/s throughout, which is the link's limit. The load ended about halfway through the run of ten, so it says little about
 others' waits. The run's p99 was 2,481 ms and its worst 10 s 3,295 ms, at about the time when the ten were killed.
+
+A follower that joined one producer over 100 Mbit/s, while 500 computations rewrote their whole heaps, was ready after about 94 s and 990 MB. Before, it was
+at block 0 after 300 s and 2.4 GB. That is one run on one busy machine.
 
 Two of the ten fetched their first blocks before they had chosen a state, were then no longer empty, and replayed all 380 blocks: in 53 and 88 s, with 330 MB.
 So on a young chain blocks beat state, and a node could choose by size. It does not yet.

@@ -207,6 +207,11 @@ impl Replica {
         });
     }
 
+    /// Whether a state of the chain was needed, and damage kept it from being recomputed.
+    pub(super) fn lacks_needed_state(&self) -> bool {
+        self.execution.unrestorable.is_some_and(|hash| self.tree.chain.find(hash).is_some())
+    }
+
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.
     pub(super) fn state_after(&mut self, hash: BlockHash) -> Option<State> {
         if let Some(candidate) = self.tree.get(hash) {

@@ -46,7 +46,7 @@ impl Replica {
         let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
         let offered = self.peers.sources(self.producer.is_some()).any(|(_, it)| logged(&it.status));
         let patience = if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES };
-        let hopeless = self.fetch_failures() >= patience;
+        let hopeless = self.fetch_failures() >= patience || self.lacks_needed_state();
         far || hopeless && height > self.tree.chain.finalized().block.height
     }
 
@@ -63,9 +63,9 @@ impl Replica {
 
     /// Asks for the certificate of a checkpoint. The more peers have one, the likelier it is chosen.
     fn ask_for_target(&mut self) {
-        if self.fetcher.missing.is_empty() && self.fetch_failures() == 0 && self.sync.is_none()
-            || !self.reached(self.fetcher.target_due_ms)
-        {
+        let lacks_blocks = !self.fetcher.missing.is_empty() || self.fetch_failures() > 0;
+        let in_need = lacks_blocks || self.sync.is_some() || self.lacks_needed_state();
+        if !in_need || !self.reached(self.fetcher.target_due_ms) {
             return;
         }
         let mut offers = BTreeMap::<Height, Vec<Peer>>::new();
