@@ -33,8 +33,9 @@ const PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 500;
 /// How many producers are asked for a seal that no client waits for.
 const SEAL_ASKS: usize = 3;
-/// The stripes that a producer fetches for clients, and the least that one counts as.
-const URGENT_BYTES_PER_S: u64 = 3 << 20;
+/// The pieces that a producer is sent for its clients, spare ones included, and the least that a
+/// stripe counts as.
+const URGENT_BYTES_PER_S: u64 = 4 << 20;
 const LEAST_COST_BYTES: u32 = 32 << 10;
 
 struct Want {
@@ -128,7 +129,8 @@ impl Gatherer {
                         break;
                     }
                     let cost = want.need.stripe.map_or(0, |it| it.len).max(LEAST_COST_BYTES);
-                    let cost = if want.urgent { cost.into() } else { 0 };
+                    let sent = cost as usize * sources.len() / shelf.code.needed;
+                    let cost = if want.urgent { sent as u64 } else { 0 };
                     self.urgent.spend(now_ms, cost, URGENT_BYTES_PER_S);
                 }
                 want.begun_ms.get_or_insert(now_ms);

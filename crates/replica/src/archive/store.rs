@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_types::Height;
+use parking_lot::Mutex;
 
 use super::code::STRIPE_BYTES;
 use super::compact::unpack;
@@ -29,6 +30,8 @@ pub struct BlockStore {
     pub(super) log: BlockLog,
     pub(super) shelf: Arc<Shelf>,
     window: Window,
+    /// The first block and the first file of the log that were needed at the last checkpoint.
+    base: Arc<Mutex<Option<(Height, u64)>>>,
 }
 
 impl BlockStore {
@@ -40,7 +43,12 @@ impl BlockStore {
         let settings = &config.settings;
         let window =
             settings.keep_blocks.map_or(Window::Bytes(settings.window_bytes), Window::Blocks);
-        Ok(Self { log, shelf: Arc::new(Shelf::open(disk.clone(), config)?), window })
+        Ok(Self {
+            log,
+            shelf: Arc::new(Shelf::open(disk.clone(), config)?),
+            window,
+            base: Arc::default(),
+        })
     }
 
     /// Stops counting on what lies beyond the last block that is known to be final. A copy of a
@@ -134,16 +142,24 @@ impl BlockStore {
         leased: Option<Height>,
     ) -> Result<(), LogError> {
         let shelf = &self.shelf;
-        if let Some(oldest) = manifest.finals.first() {
-            let base = leased.unwrap_or(oldest.block.height).min(oldest.block.height);
-            self.log.trim(self.window, base, oldest.segment, |heights| {
-                let (first, last) = heights.into_inner();
-                (shelf.segment_of(first)..=shelf.segment_of(last)).all(|it| self.is_behind_log(it))
-            })?;
-        }
+        *self.base.lock() = manifest.finals.first().map(|oldest| {
+            (leased.unwrap_or(oldest.block.height).min(oldest.block.height), oldest.segment)
+        });
+        self.trim_log()?;
         shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
         let wholes = if shelf.keeps_wholes() { Vec::new() } else { shelf.wholes() };
         wholes.into_iter().try_for_each(|segment| self.release(segment))
+    }
+
+    /// Deletes what the log need not keep. Doing so after each seal keeps a long log of disk format 1
+    /// from needing room for itself and all its segments at once.
+    pub(super) fn trim_log(&self) -> Result<(), LogError> {
+        let Some((height, file)) = *self.base.lock() else { return Ok(()) };
+        self.log.trim(self.window, height, file, |heights| {
+            let [first, last] =
+                [*heights.start(), *heights.end()].map(|it| self.shelf.segment_of(it));
+            (first..=last).all(|segment| self.is_behind_log(segment))
+        })
     }
 
     /// Whether this node does its part for a segment without the log. Followers have none to do.

@@ -88,7 +88,10 @@ impl Upkeep {
             self.unfilled.remove(&segment);
             self.sealing = Some(segment);
             let store = store.clone();
-            let work = move || Ok(seal_from_log(&store.shelf, &store.log, segment)?);
+            let work = move || {
+                seal_from_log(&store.shelf, &store.log, segment)?;
+                Ok(store.trim_log()?)
+            };
             run(io, JobKind::Archive, work, move |archive, ()| {
                 archive.upkeep.sealing = None;
                 archive.wrote(segment);

@@ -284,3 +284,22 @@ fn a_restored_chain_that_goes_on_differently_keeps_no_segment_of_the_lost_one() 
     assert!(net.replica(0).block_log().oldest().0 > restored + 12);
     recall_all(&mut net, 0, restored + 12);
 }
+
+#[test]
+fn a_long_log_that_was_never_sealed_is_packed_in_little_more_room_than_it_takes() {
+    let mut net = Net::set_up(1, 0, |setup| setup.segment_blocks = 1_000);
+    for _ in 0..200 {
+        net.pay(0, ALICE, 100);
+        net.run_slots(1);
+    }
+    net.until_paid(ALICE, 20_000);
+    net.kill(0);
+    let (disk, config) = (net.nodes[0].disk.clone(), &mut net.nodes[0].config);
+    (config.segment_blocks, config.settings.keep_blocks) = (8, Some(1));
+    let before = disk.used_bytes();
+    disk.set_capacity(Some(before + before / 20));
+    net.start(0);
+    until_settled(&mut net, 0);
+    assert!(net.nodes[0].halt.is_none() && net.replica(0).block_log().oldest() > Height(150));
+    recall_all(&mut net, 0, 200);
+}
