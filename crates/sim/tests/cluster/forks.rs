@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{Message as Consensus, Proposal};
+use marrowgate_disk::Disk;
 use marrowgate_replica::{Halt, Message, Update};
 use marrowgate_types::{
     Block, BlockRef, Certificate, Continuation, Hash, Height, Phase, ProducerId, Round, Rules,
@@ -163,4 +164,33 @@ fn a_node_that_sees_two_conflicting_final_blocks_stops() {
     let certificate = forge(&net, Phase::Finalize, reference);
     net.inject(4, Message::Certified { certificate, block: Some(block) });
     assert!(matches!(net.until_halted(4), Halt::ConflictingFinal { .. }));
+}
+
+#[test]
+fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_a_later_one() {
+    let mut net = Net::with(4, 1, |_, settings| settings.checkpoint_blocks = 32);
+    net.until("a checkpoint has begun a new file", 30_000, |net| net.final_height(4) > 33);
+    net.mid_slot();
+    (0..3).for_each(|node| net.audit.may_vote_twice(node));
+    net.tamper = Some(Box::new(|_, _, message| match &message {
+        Message::Certified { certificate, .. } if certificate.phase == Phase::Finalize => None,
+        _ => Some(message),
+    }));
+    let file = net.files(4, "blocks-").pop().unwrap();
+    let end = net.nodes[4].disk.read(&file).unwrap().unwrap().len();
+    net.run_slots(4);
+    net.partition([4]);
+    net.nodes[4].disk.spoil(&file, end as u64 + 20);
+    // A branch that only the follower sees, and long enough to push the fork's state out of memory.
+    for round in (net.view(0).round.0 + 1..).take(12) {
+        let (rival, reference) = empty_child(&net, 4, Round(round));
+        let certificate = forge(&net, Phase::Confirm, reference);
+        net.inject(4, Message::Certified { certificate, block: Some(rival) });
+        net.run_ms(20);
+    }
+    net.tamper = None;
+    net.partition([]);
+    net.pay(0, ALICE, 3);
+    net.until_paid(ALICE, 3);
+    assert_eq!(net.view(4).counters.state_syncs, 1);
 }
