@@ -19,7 +19,7 @@ const POOL_BLOCKS: u64 = 2;
 /// Urgent transactions beyond this share of a block are treated as any others.
 const URGENT_SHARE: u64 = 4;
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
-const MAX_ASKED_BLOCKS: u16 = 256;
+const MAX_ASKED_BLOCKS: u16 = 64;
 /// A client that the links have no room for is told to come back this soon, or they would fall idle.
 const LINKS_RETRY_MS: u64 = 100;
 
@@ -160,9 +160,14 @@ impl Inbox {
         }
         if before.standing == Standing::Standby {
             match source {
-                Source::Keep { blocks, .. } => {
+                // A repeat can only bring the time forward, and only once, or repeats would fill the list.
+                Source::Keep { blocks, .. }
+                    if known.is_none() || blocks == 0 && !before.hurried =>
+                {
+                    after.hurried = blocks == 0;
                     self.stand_by(id, height, blocks.min(MAX_ASKED_BLOCKS).into());
                 }
+                Source::Keep { .. } => {}
                 // It is safe here either way, and goes out when it is overdue.
                 _ if known.is_some()
                     && self.is_full(before.class.kind(), sitting.room.congested) => {}
@@ -260,6 +265,7 @@ impl Inbox {
             reserved: Amount::ZERO,
             record: None,
             acknowledged: false,
+            hurried: false,
             standing: Standing::Standby,
         })
     }

@@ -27,6 +27,8 @@ pub(crate) struct Pending {
     pub(super) record: Option<Location>,
     /// Whether this node has it on disk as one that it took from a client.
     pub(super) acknowledged: bool,
+    /// Whether it stands by for no longer than the least time.
+    pub(super) hurried: bool,
     pub(super) standing: Standing,
 }
 
