@@ -52,12 +52,18 @@ impl Run {
         let mut run =
             Self { cluster, clients, traffic_ms: None, limits, repairs, next_traffic_ms: 0 };
         run.await_that("node 0 is ready", |run| run.cluster.view(0).ready)?;
-        let founding = run.clients.founding(&run.cluster.setup);
-        let last = founding.last().map(|transaction| transaction.id());
-        run.cluster.submit(0, founding);
+        let mut founding = run.clients.founding(&run.cluster.setup);
+        let mut ticket = run.cluster.submit(0, founding.clone());
         // A dividend must find all its members. Other calls may well come before their contract.
-        if let Some(last) = last.filter(|_| run.cluster.setup.members > 0) {
-            run.await_that("the treasury is founded", |run| run.cluster.audit.is_final(last))?;
+        if run.cluster.setup.members > 0 {
+            run.await_that("the treasury is founded", |Self { cluster, .. }| {
+                // The pool may not take all the modules at once.
+                founding.retain(|transaction| !cluster.audit.is_final(transaction.id()));
+                if cluster.answer(ticket).is_some_and(|it| it.iter().any(Result::is_err)) {
+                    ticket = cluster.submit(0, founding.clone());
+                }
+                founding.is_empty()
+            })?;
         }
         run.traffic_ms = Some(run.cluster.slot_ms());
         Ok(run)

@@ -116,7 +116,7 @@ impl Setup {
         settings.pool_bytes = pick(random, &[2 << 10, 1 << 20, 1 << 20, 1 << 20]);
         settings.max_followers = pick(random, &[1, 2, 8]);
         if setup.members > 0 {
-            setup.settings.pool_bytes = 4 << 20;
+            setup.settings.pool_bytes = 1 << 20;
         } else if random.random_ratio(1, 32) {
             setup.params.ordinary_units = CROWDED_UNITS;
         }

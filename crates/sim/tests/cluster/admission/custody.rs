@@ -147,3 +147,24 @@ fn a_cancel_passes_a_backlog_to_beat_its_target_and_is_paid_from_what_that_would
         assert_eq!(net.view(0).finalized.state.balance(key("payee", 0).address()).unwrap().0, 0);
     }
 }
+
+#[test]
+fn a_cancel_in_a_halt_wins_whoever_leads_next_and_however_the_halt_ends() {
+    for (slots, paused) in (0..8).flat_map(|slots| [(slots, false), (slots, true)]) {
+        let mut net = Net::new(4, 0);
+        net.run_slots(slots);
+        net.mid_slot();
+        (2..4).for_each(|producer| if paused { net.pause(producer) } else { net.kill(producer) });
+        net.run_ms(1_000 + 130 * slots);
+        let target = net.transfers(ALICE, 1);
+        let cancel = net.sign(Action::Cancel { nonce: target[0].body().nonce });
+        let ids = [target[0].id(), cancel.id()];
+        assert_eq!(net.submit(0, target), [Ok(())]);
+        net.run_slots(2);
+        assert_eq!(net.submit(0, vec![cancel]), [Ok(())]);
+        net.run_ms(50 * slots);
+        (2..4).for_each(|producer| if paused { net.resume(producer) } else { net.start(producer) });
+        net.until("both are final", 20_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
+        net.until_paid(ALICE, 0);
+    }
+}
