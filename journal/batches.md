@@ -30,6 +30,8 @@ In the last two rows the leader's design also fell behind the load. Batches ahea
 transaction must arrive 70 ms before the slot unless it reaches the leader itself, a proposal can name a
 batch that a voter lacks, and the same transaction can be in two batches.
 
+[spreading.md](spreading.md) tells how a busy author's batches reach the others.
+
 ## When to seal
 
 The plan was a batch every 100 ms. But sealing early makes no transaction faster, because the block waits

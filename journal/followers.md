@@ -177,3 +177,11 @@ for 70 s with 40,000 members, or nothing. So the tree was tried at full size, bu
 The guess was that 2,940 followers starting at once would be the trouble. They were all ready, and the members loaded, in about 35 s. What missed was the tail of the recovery:
 99% of the survivors were current 3.0 s after the last block before the loss, and the last after 7.3 s. That follower's log was not kept. In virtual time the last takes up to 4.1 s when
 dials take up to 5 s, and on those machines a first packet to a new peer can take seconds. So a follower that lost its upstream and its spares together is the likely cause, but it was not shown.
+
+## One back-off, and an upstream that stalls
+
+Following had two counts of failures and four rules for pauses, spread over the replica's own methods. The second count existed because a full node's refusal is no sign of trouble, and a node without blocks is. Now meeting a
+node with blocks clears the one count, and the length of a walk belongs to the list of leads. The tests of the tree passed unchanged.
+
+A follower stayed under a producer that was stopped for 0.9 s in every second, since no one silence reached three heartbeats. Timing its blocks against their slots would need a right clock, and spares report their height too
+seldom to race. So it counts silences of a heartbeat and 200 ms during which a spare was heard, which also tells a stalled upstream from its own pause. Three in 15 s make it leave.

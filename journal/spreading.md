@@ -1,0 +1,68 @@
+# Spreading batches on thin links
+
+## The problem
+
+An author sent each batch to all 59 peers, so 2,000 transactions a second through one producer asked 162 Mbit/s of a line that has 100. Blocks then passed its late batches over, and it
+sent those again behind the copies that were still queued. Every earlier figure had fast links and an even load, and the simulator had no bandwidth, so nothing had shown it.
+
+## Two designs
+
+Both ran in `crates/sim/tests/links.rs`: virtual time, 2 s blocks, 0.5% loss and round trips of 60 ms. Each figure is one deterministic run. `experiments/handing-over` has the second.
+
+| All load through one producer | Coded pieces | Handing over |
+| --- | --- | --- |
+| 60 producers on 100 Mbit/s, 2,000 a second: p99 | 2,210 ms | 2,290 ms |
+| the same, and 19 are silently cut off | **2,370 ms** | 5,940 ms |
+| 10 on 15 Mbit/s, one of them on 1 Mbit/s | **3,690 ms** | 5,360 ms |
+| 10 on 15 Mbit/s, 1,000 a second beside an import | 2,390 ms | 2,690 ms |
+| 10 on 15 Mbit/s, offered 8,000 a second: final | 5,560 a second | **all 8,000** |
+
+Handing over carries more, since everyone receives one copy and not two. But a transaction waits for the producer that it was given to, and for two blocks if that one is dead. The job is the slowest 1%
+whichever machine fails, and pieces already carry nine times its rate. A relay at each site was not built: in a model of the network it was slowed by CUBIC, and it has the same dead relay.
+
+**Half of the pieces, not a third.** The model used 20 of 60, which is three copies. With three sites, 39 of a receiver's 59 paths are no longer than the direct one, so waiting for 30 costs little, and 19
+silent relays leave 40. The count follows the relays that are heard, down to a third of the producers.
+
+**No signature and no root.** A piece carries only its Merkle path, of 16-byte hashes. The receiver works out the root and joins pieces that agree, so an altered one falls into a set of its own. Pieces
+from a third of the producers prove the author, as one direct link did.
+
+**Only a few authors code.** A batch in pieces is 3,500 messages, so 60 authors would drown. An author codes when whole copies would have it send four times what it receives, which at most 15 can.
+
+## Flow control
+
+| Option | Why not, or why |
+| --- | --- |
+| the sockets' backlog | the kernel hides part of it on each of 59 connections, and it sees neither the relays nor the receivers' checks |
+| a rate in the settings | no default is safe |
+| statuses that say how far each author is held | they come every 500 ms, which is slower than a queue builds |
+| **receipts, and a window of what landed in the quickest flight's time and 120 ms** | one small message for each large batch and peer. The same code paces a follower |
+
+The queue settles where it was put, at 120 ms, because the window grows whenever flights are quicker than that and shrinks whenever they are slower. A flight lands at two thirds of its receipts, so a thin
+producer slows nobody. Its own link sheds what is 3 s old.
+
+A refusal used to say "retry in a slot", and closed the node to all requests for as long. With 0.4 s in the outbox the links would then stand idle, so a refusal for the links says 100 ms.
+
+An import first shared the whole window, and through a follower small transactions then waited in three full queues: 3,080 ms at p99. Large transactions now stop at three quarters of it, in smaller flights: 2,810 ms,
+and 2,390 in place of 2,490 through a producer.
+
+## A follower's link
+
+One connection under CUBIC and 0.5% loss carries 2 to 3 Mbit/s, against a load of 2.75, and that is so in both directions. Sending up through the spares too would have needed no new connection, but it does nothing for the
+way down, reorders a sender's transactions, and a spare may be deep in the tree. So a busy lane widens to 12 connections. Both ends deal segments in the same order, which needs no sequence numbers and no buffer. The
+price is that the slowest connection paces the rest. Opening them only when needed keeps a link to a spare at three.
+
+## On separate machines
+
+[docs/performance.md](../docs/performance.md#through-one-node-on-ordinary-links) has the figures.
+
+**The wrong guess was that the line would be the limit of a dividend day.** The first run through one producer had a p99 of 16 s with every block on time and that producer sending under 1 MB/s. Its processor was full.
+These machines pass every packet through a tunnel, which took 0.55 of their 2 cores at 2,000 lone requests a second, before any crowd. Syncs of six transactions each kept admission waiting on the disk three quarters of the time. When
+5,000 calls a second came on top, requests piled up until the node answered nothing for 14 s, and the senders moved and sent everything again.
+
+Admission now rests for twice the time of a shared sync, up to 10 ms, and an author seals pieces at 48 kB where it did at 11. Those two came together with a cheaper path for requests, and the next run was through a faster machine. It had a
+p99 of 2.7 s and no refusal, and their shares in that are not known. On the slowest machine, which ran blocks five times slower than the others, even the plain load had a p99 of 8 to 10 s before these changes. That was not run again.
+
+Loading 400,000 members took 135 s and then 75 s as the chunks grew, but went no faster on loopback: blocks count too much effort for them.
+
+One overload run reported wrong balances: nodes showed more than the bench's book. That bench both sent acknowledged transactions again and gave up whatever was refused, so it would strike off a repeat that had been taken the first time.
+With repeats and fallbacks off, the same run had none.
