@@ -111,10 +111,13 @@ impl Mempool {
         });
     }
 
-    /// Takes nothing more, finds keepers for all that the pool holds, and answers `ticket` with one
+    /// Takes nothing more, not even what awaits admission, finds keepers for all that the pool holds, and answers `ticket` with one
     /// verdict on whether it did.
     pub(crate) fn hand_over(&mut self, around: &mut Around<'_>, ticket: u64) {
         self.stopping = true;
+        for Submission { source, transactions } in std::mem::take(&mut self.intake.queued) {
+            self.submit(around, source, transactions);
+        }
         self.outbox.seal(around, true);
         // The job follows any that is still admitting.
         let pool = self.pool();

@@ -119,6 +119,17 @@ fn a_node_that_stops_hands_over_its_ordinary_transactions() {
 }
 
 #[test]
+fn a_node_that_stops_acknowledges_nothing_that_it_has_not_handed_over() {
+    let mut net = Net::new(4, 0);
+    net.mid_slot();
+    let transfers = net.transfers(ALICE, 1);
+    let last = Cluster::submit(&mut net, 3, transfers);
+    let parting = net.hand_over(3);
+    net.until("both are answered", 100, |net| net.answer(last).and(net.answer(parting)).is_some());
+    assert!(matches!(net.answer(last), Some([Err(Refusal::NotReady { .. })])));
+}
+
+#[test]
 fn nodes_that_all_stop_at_once_do_not_wait_for_each_other() {
     let mut net = Net::new(4, 1);
     net.mid_slot();
