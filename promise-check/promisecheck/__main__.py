@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .checks import violations
 from .devnet import Devnet
+from .faults import KINDS, Faults
 from .model import Model
 from .record import Down, Fault, Mishap, Record, Writer
 from .recorder import Nodes, Plan, record, say
@@ -41,6 +42,12 @@ SHOULD_REACH = (
     "proofs with credits not yet folded",
     "transactions that only followers acknowledged",
     "answers of a spared follower",
+    "questions that waited for a paused node",
+    "calls that outlived their node",
+    "transactions handed over by a clean stop",
+    "transactions that only an undone block held",
+    "cancels through another node",
+    "reserved payouts beside a higher tip",
 )
 
 
@@ -62,6 +69,8 @@ def arguments() -> argparse.Namespace:
     devnet.add_argument("--producers", default="4")
     devnet.add_argument("--block-time", default="200ms")
     devnet.add_argument("--setting", action="append", default=[], help="passed to `marrowgate devnet`")
+    devnet.add_argument("--doomed", type=int, default=1, help="producers that lose disks: up to half")
+    devnet.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND")
     attach = commands.add_parser("attach", parents=[run], help="record and check nodes that others run")
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")
@@ -75,6 +84,8 @@ def arguments() -> argparse.Namespace:
         parser.error("--doomed must name some of the --api URLs, and not all")
     if args.command == "attach" and not set(args.spared) <= set(args.api) - set(args.doomed):
         parser.error("--spared must name --api URLs that are not doomed")
+    if args.command == "devnet" and not 1 <= args.doomed <= int(args.producers) // 2:
+        parser.error("--doomed must be between 1 and half of --producers")
     if args.command != "check" and min(args.members, args.voters) < KEYS:
         parser.error(f"--members and --voters must be at least {KEYS}")
     if args.command != "check" and args.out.exists():
@@ -97,10 +108,11 @@ def run(args: argparse.Namespace) -> None:
             return
         options = ["--producers", args.producers, "--block-time", args.block_time]
         options += [f"--setting={setting}" for setting in args.setting]
-        devnet = Devnet(program, args.out / "net", options, writer, args.seed)
+        devnet = Devnet(program, args.out / "net", options, writer)
         try:
-            nodes = Nodes(devnet.urls, devnet.key, devnet.doomed, devnet.spared, alone=True)
-            asyncio.run(record(plan(nodes), writer, devnet.disturb))
+            faults = Faults(devnet, args.faults, args.doomed, args.seed)
+            nodes = Nodes(devnet.urls, devnet.key, faults.doomed, [devnet.spared], alone=True)
+            asyncio.run(record(plan(nodes), writer, faults.disturb))
         finally:
             devnet.stop()
 

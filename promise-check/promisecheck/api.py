@@ -56,6 +56,11 @@ class Params(Struct):
     decimals: int
     final_quorum: int | None
 
+    @property
+    def window_s(self) -> float:
+        """How old a node's knowledge may be while it calls itself current."""
+        return max(3.0, 3 * self.block_time_ms / 1000)
+
 
 class Producer(Struct):
     name: str
@@ -172,16 +177,19 @@ class Account(Struct):
     address: str
     balance: str
     locked: bool
+    stale: bool = False
 
 
 class Balances(Struct):
     height: int
     balances: list[str]
+    stale: bool = False
 
 
 class View(Struct):
     height: int
     output: str
+    stale: bool = False
 
 
 class Method(Struct):
@@ -214,6 +222,7 @@ class BalanceProof(Struct):
     balance: str
     certificate: Certificate
     proof: str
+    stale: bool = False
 
 
 class Simulation(Struct):
@@ -222,4 +231,4 @@ class Simulation(Struct):
 
 
 class DoubleVotes(Struct):
-    double_votes: list[dict[str, object]]
+    double_votes: list[dict[str, Any]]

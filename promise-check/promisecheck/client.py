@@ -31,6 +31,8 @@ class Client:
         self.session = session
         self.add = writer.add
         self.answering = set(self.nodes)
+        self.gone: set[int] = set()
+        """The nodes that are lost for good."""
         self.digests: dict[int, str] = {}
         self.highest = 0
         """The highest block that any reply has described."""

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from . import api
+from .client import now
 from .record import Exported, Member, Treasury
 from .sender import PATIENCE_S, Sender, Stalled
 
@@ -32,14 +33,16 @@ class Commands:
         command = await asyncio.create_subprocess_exec(
             self.program, group, *words, *target, stdout=PIPE, stderr=PIPE
         )
+        ending, deadline = asyncio.create_task(command.communicate()), now() + kill_after
         try:
-            output, errors = await asyncio.wait_for(command.communicate(), kill_after)
-        except TimeoutError:
-            return None
+            while not ending.done():
+                if now() >= deadline or node in self.client.gone:
+                    return None
+                await asyncio.wait([ending], timeout=min(1, deadline - now()))
         finally:
             if command.returncode is None:
                 command.kill()
-                await command.wait()
+            output, errors = await ending
         if command.returncode != 0:
             with (self.folder / "commands.log").open("ab") as log:
                 log.write(f"node {node}: {group} {' '.join(map(str, words))}\n".encode() + errors)

@@ -1,14 +1,10 @@
-"""A devnet whose nodes are this process's children, and the faults that it suffers.
+"""A devnet whose nodes are this process's children.
 
-Only one producer and the first follower ever lose a disk, which keeps a run inside the documented fault
-model. That follower is the only seed of the other two, and the last of them suffers no fault at all.
+It has three followers. The first is the only seed of the other two, and the last suffers no fault at all.
 """
 
-import asyncio
 import json
-import random
 import re
-import shutil
 import signal
 import subprocess
 import time
@@ -16,15 +12,15 @@ import tomllib
 from pathlib import Path
 
 from .client import now
-from .record import Fault, Trouble, Writer
+from .record import Trouble, Writer
 
 START_S = 120
-KINDS = ("kill", "pause", "restart all", "wipe", "old disk", "kill half", "pause half")
+STOP_S = 60
 
 
 class Devnet:
-    def __init__(self, program: Path, folder: Path, options: list[str], writer: Writer, seed: int) -> None:
-        self.program, self.writer, self.rng = program, writer, random.Random(seed)
+    def __init__(self, program: Path, folder: Path, options: list[str], writer: Writer) -> None:
+        self.program, self.writer = program, writer
         manifest = folder / "devnet.json"
         with subprocess.Popen(
             [program, "devnet", "--dir", folder, "--followers", "3", *options], stdout=subprocess.DEVNULL
@@ -39,14 +35,16 @@ class Devnet:
         self.key = Path(described["key"])
         self.urls: list[str] = [node["api"] for node in described["nodes"]]
         self.homes = [Path(node["home"]) for node in described["nodes"]]
-        *self.nodes, spared = range(len(self.homes))
-        self.spared = [spared]
-        self.doomed = [self.rng.choice(self.nodes[:-2]), self.nodes[-2]]
-        seed = tomllib.loads((self.homes[-3] / "settings.toml").read_text())["peers"]["advertise"]
+        *self.nodes, self.spared = range(len(self.homes))
+        self.producers, self.seed = self.nodes[:-2], self.nodes[-2]
+        seed = tomllib.loads((self.homes[self.seed] / "settings.toml").read_text())["peers"]["advertise"]
         for settings in (home / "settings.toml" for home in self.homes[-2:]):
             settings.write_text(re.sub(r"(?m)^seeds = .*$", f'seeds = ["{seed}"]', settings.read_text()))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.start(self.nodes + self.spared)
+        self.start([*self.nodes, self.spared])
+
+    def data(self, node: int) -> Path:
+        return self.homes[node] / "data"
 
     def start(self, nodes: list[int]) -> None:
         for node in nodes:
@@ -54,56 +52,33 @@ class Devnet:
                 command: list[str | Path] = [self.program, "node", "--home", self.homes[node]]
                 self.processes[node] = subprocess.Popen(command, stderr=log)
 
+    def signal(self, nodes: list[int], sent: signal.Signals) -> None:
+        for node in nodes:
+            self.processes[node].send_signal(sent)
+
     def kill(self, nodes: list[int]) -> None:
-        victims = {node: self.processes.pop(node) for node in nodes}
-        for process in victims.values():
-            process.kill()
-        for node, process in victims.items():
-            if (status := process.wait()) != -signal.SIGKILL:
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            if (status := self.processes.pop(node).wait()) != -signal.SIGKILL:
                 self.writer.add(Trouble(node, f"it exited by itself, with status {status}"))
+
+    def stop_cleanly(self, node: int) -> str | None:
+        """Says what went wrong, if anything."""
+        process = self.processes[node]
+        process.terminate()
+        try:
+            status = process.wait(STOP_S)
+        except subprocess.TimeoutExpired:
+            self.kill([node])
+            return f"it was still running {STOP_S} s after SIGTERM"
+        del self.processes[node]
+        return f"SIGTERM ended it with status {status}" if status else None
+
+    def back_up(self, node: int, folder: Path) -> str | None:
+        """Says what went wrong, if anything."""
+        command: list[str | Path] = [self.program, "backup", "--home", self.homes[node], folder]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        return f"`backup` failed: {done.stderr}" if done.returncode else None
 
     def stop(self) -> None:
         self.kill(list(self.processes))
-
-    async def disturb(self, duration: float) -> None:
-        """Deals the kinds of fault like cards, so that each comes up before any comes again."""
-        end = now() + duration
-        await asyncio.sleep(1)
-        self.kill(self.doomed)
-        for node in self.doomed:
-            await asyncio.to_thread(shutil.copytree, self.homes[node] / "data", self.old_disk(node))
-        self.start(self.doomed)
-        while True:
-            for kind in self.rng.sample(KINDS, len(KINDS)):
-                await asyncio.sleep(self.rng.uniform(1, 4))
-                if now() > end:
-                    return
-                await self.cause(kind)
-
-    def old_disk(self, node: int) -> Path:
-        return self.homes[node].with_suffix(".old")
-
-    async def cause(self, kind: str) -> None:
-        rng = self.rng
-        if kind in ("wipe", "old disk"):
-            nodes = rng.choice((self.doomed, self.doomed[:1]))
-        elif kind == "restart all":
-            nodes = self.nodes
-        else:
-            nodes = rng.sample(self.nodes, len(self.nodes) // 2 if kind.endswith("half") else 1)
-        self.writer.add(Fault(now(), kind, nodes))
-        outage = rng.uniform(0.1, 3)
-        if kind.startswith("pause"):
-            for sent, lasting in ((signal.SIGSTOP, outage), (signal.SIGCONT, 0)):
-                for node in nodes:
-                    self.processes[node].send_signal(sent)
-                await asyncio.sleep(lasting)
-            return
-        self.kill(nodes)
-        if kind in ("wipe", "old disk"):
-            for node in nodes:
-                await asyncio.to_thread(shutil.rmtree, self.homes[node] / "data")
-                if kind == "old disk":
-                    await asyncio.to_thread(shutil.copytree, self.old_disk(node), self.homes[node] / "data")
-        await asyncio.sleep(outage)
-        self.start(nodes)

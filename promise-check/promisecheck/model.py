@@ -13,6 +13,7 @@ from . import abi, api
 from .probe import Work
 from .record import UNLIMITED, Archived, Lookup, Record, Signed, Simulated, Treasury
 from .treasury import APPROVALS, REPEATED, Books, Effect, Halts, Proposal, Register, Role, Run
+from .undone import without_undone_answers
 from .wire import u64, u128
 
 V = TypeVar("V")
@@ -84,6 +85,7 @@ def cost_key(call: api.Call) -> object:
 
 class Model:
     def __init__(self, record: Record) -> None:
+        self.whole_record, record = record, without_undone_answers(record)
         self.record, self.setup = record, record.setup
         self.price = int(self.setup.genesis.params.unit_price)
         self.blocks = {archived.block.height: archived for archived in record.all(Archived)}

@@ -5,6 +5,7 @@ import os
 
 from . import abi, api
 from .client import now
+from .record import Unserved
 from .sender import PATIENCE_S
 from .wire import address
 from .workload import Workload
@@ -15,6 +16,8 @@ BLOCKS_AFTER_A_SYNC = 5
 BALANCES_PER_REQUEST = 20_000
 CALLS_LOOKED_UP = 3000
 EXPORT_GAP_S = 2
+BLOCKS_AT_ONCE = 4
+HISTORY_PATIENCE_S = 90
 
 
 class Reader:
@@ -22,7 +25,7 @@ class Reader:
         self.workload, self.sender, self.client = workload, workload.sender, workload.sender.client
         self.rng, self.commands = workload.rng, workload.commands
         small = [contract for society in workload.societies for contract in society.treasury.interfaces]
-        self.contracts = [workload.treasury.fund, *workload.probes, *small]
+        self.contracts = [workload.treasury.fund, *workload.probes, workload.orphanage, *small]
         self.others = [*workload.accounts, *self.contracts, *fee_account]
         self.first_height = self.sender.height
 
@@ -99,7 +102,21 @@ class Reader:
             await client.probe(node, "final", probe)
         await client.proof(node, self.rng.choice(workload.members))
         await client.double_votes(node)
+        await self.read_history(node, height)
         return True
+
+    async def read_history(self, node: int, last: int) -> None:
+        """Fetches every block of the run, and gives up when the node has served no new one for long."""
+        lacking, since = list(range(self.first_height + 1, last + 1)), now()
+        while lacking and now() < since + HISTORY_PATIENCE_S:
+            asked, rest = lacking[:BLOCKS_AT_ONCE], lacking[BLOCKS_AT_ONCE:]
+            served = await asyncio.gather(*(self.client.block(node, height) for height in asked))
+            lacking = rest + [height for height, block in zip(asked, served, strict=True) if not block]
+            if any(served):
+                since = now()
+            else:
+                await asyncio.sleep(0.2)
+        self.client.add(Unserved(node, sorted(lacking)))
 
     async def look_up_calls(self) -> None:
         """Fetches the outputs of the calls, or of a sample if there are many."""

@@ -118,6 +118,38 @@ class Fault(Struct, tag=True):
     nodes: list[int]
 
 
+class Rewound(Struct, tag=True):
+    """Between these times a producer voted, got its old bytes back, and joined those who had been away."""
+
+    node: int
+    began: float
+    healed: float
+
+
+class Orphaned(Struct, tag=True):
+    """The node acknowledged these and then lost its disk, at `time_ms`. Nobody sends them again."""
+
+    node: int
+    stopped_cleanly: bool
+    time_ms: int
+    ids: list[str]
+
+
+class Cancelled(Struct, tag=True):
+    """Whether `cancel --nonce` said that a transfer to a new address cannot happen, and whether it did."""
+
+    node: int
+    claimed: bool
+    paid: bool
+
+
+class Unserved(Struct, tag=True):
+    """The final blocks that a node did not give, long after the faults had ended."""
+
+    node: int
+    heights: list[int]
+
+
 class Trouble(Struct, tag=True):
     """Something that no documented behaviour explains: a malformed reply, an error 500, a node's exit."""
 
@@ -229,9 +261,9 @@ Reply = (
     Down | Verdicts | StatusRead | BlockRead | Streamed | TransactionRead | Simulated | VotesRead | StateRead
 )
 Clerical = Imported | Shared | Planned | Earned
-Entry = (
-    Setup | Signed | Archived | Dissent | Exported | Fault | Trouble | Mishap | Finished | Clerical | Reply
-)
+Staged = Fault | Rewound | Orphaned | Cancelled
+Report = Trouble | Unserved | Mishap | Finished
+Entry = Setup | Signed | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
 E = TypeVar("E", bound=Entry)
 
 

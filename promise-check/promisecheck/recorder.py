@@ -4,6 +4,7 @@ Once the load has begun, an error in one part is recorded as a mishap and the ot
 """
 
 import asyncio
+import inspect
 import random
 import sys
 import traceback
@@ -18,6 +19,8 @@ import aiohttp
 from . import api
 from .client import Client, now
 from .commands import Commands
+from .latecomers import Latecomers
+from .orphans import Orphans
 from .reader import Reader
 from .record import Finished, Mishap, Setup, Writer
 from .sender import PATIENCE_S, Sender
@@ -25,7 +28,7 @@ from .workload import Activity, Load, Workload
 
 T = TypeVar("T")
 DRAIN_BLOCKS = 600
-Disturb = Callable[[float], Coroutine[None, None, None]]
+Disturb = Callable[[float, Orphans], Coroutine[None, None, None]]
 
 
 @dataclass(frozen=True)
@@ -51,7 +54,11 @@ def say(text: str) -> None:
     print(f"promise-check: {text}", file=sys.stderr, flush=True)
 
 
-async def record(plan: Plan, writer: Writer, disturb: Disturb = asyncio.sleep) -> None:
+async def leave_alone(duration: float, _: Orphans) -> None:
+    await asyncio.sleep(duration)
+
+
+async def record(plan: Plan, writer: Writer, disturb: Disturb = leave_alone) -> None:
     """`disturb` is given the duration. It returns when the faults are over."""
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, limit_per_host=64)) as session:
         nodes, client = plan.nodes, Client(plan.nodes.urls, session, writer)
@@ -71,12 +78,13 @@ async def record(plan: Plan, writer: Writer, disturb: Disturb = asyncio.sleep) -
             reader = Reader(workload, [info.genesis.fee_account] if nodes.alone else [])
             await load(plan, reader, writer, disturb)
 
-            looks = (attempt(writer, partial(reader.last_look, node)) for node in client.nodes)
-            caught_up = await asyncio.gather(*looks)
+            left = [node for node in client.nodes if node not in client.gone]
+            looks = (attempt(writer, partial(reader.last_look, node)) for node in left)
+            caught_up = dict(zip(left, await asyncio.gather(*looks), strict=True))
             await attempt(writer, reader.look_up_calls)
             await until(lambda: sender.height >= client.highest)
             archive.cancel()
-        writer.add(Finished([node for node in client.nodes if caught_up[node] is False]))
+        writer.add(Finished([node for node in left if caught_up[node] is False]))
 
 
 async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> None:
@@ -92,23 +100,33 @@ async def load(plan: Plan, reader: Reader, writer: Writer, disturb: Disturb) -> 
         reads += [partial(reader.read, node) for node in client.nodes]
         reads += [partial(client.stream, node) for node in client.nodes]
         readers = [tasks.create_task(persist(writer, read)) for read in reads]
-        senders = [tasks.create_task(persist(writer, activity)) for activity in workload.activities(tasks)]
-        stories = [tasks.create_task(attempt(writer, partial(retell, story))) for story in workload.stories()]
+        latecomers = Latecomers(workload)
+        activities: list[Activity] = [*workload.activities(tasks), partial(latecomers.come, tasks)]
+        senders = [tasks.create_task(persist(writer, activity)) for activity in activities]
+        told = [*workload.stories(), latecomers.cancel]
+        stories = [tasks.create_task(attempt(writer, partial(retell, story))) for story in told]
 
         say(f"the load has begun, for {plan.duration:.0f} s")
         (plan.folder / "begun").touch()
-        await disturb(plan.duration)
+        await disturb(plan.duration, Orphans(workload))
         over.set()
         for task in senders:
             task.cancel()
         say(f"the load is over; {len(sender.owed)} transactions have yet to end")
-        if (await asyncio.wait(stories, timeout=2 * PATIENCE_S))[1]:
-            writer.add(Mishap("a treasury's story did not end"))
+        for task in (await asyncio.wait(stories, timeout=2 * PATIENCE_S))[1]:
+            writer.add(Mishap(f"a story that did not end, in {awaited(task.get_coro())}"))
         for task in stories:
             task.cancel()
         await drain(sender)
+        await attempt(writer, latecomers.look_back)
         for task in readers:
             task.cancel()
+
+
+def awaited(coroutine: object) -> str:
+    if not inspect.iscoroutine(coroutine) or not coroutine.cr_frame:
+        return "a wait"
+    return f"{coroutine.__name__}:{coroutine.cr_frame.f_lineno}, {awaited(coroutine.cr_await)}"
 
 
 async def attempt(writer: Writer, work: Callable[[], Awaitable[T]]) -> T | None:

@@ -48,13 +48,16 @@ class Sender:
             await asyncio.sleep(0.1)
         return reply
 
-    async def send_to(self, node: int, batch: Sequence[Signed]) -> list[Signed]:
-        """Returns those that are worth sending again."""
+    def note(self, batch: Sequence[Signed]) -> None:
         for signed in batch:
             if signed.id not in self.signed:
                 self.signed[signed.id] = signed
                 self.ids.append(signed.id)
                 self.client.add(signed)
+
+    async def send_to(self, node: int, batch: Sequence[Signed]) -> list[Signed]:
+        """Returns those that are worth sending again."""
+        self.note(batch)
         settled = set()
         for verdict in await self.client.submit(node, batch):
             if verdict.verdict == "refused":

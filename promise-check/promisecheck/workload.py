@@ -41,11 +41,13 @@ class Load:
 
 class Workload:
     treasury: Treasury
+    orphanage: str
+    """A probe that is locked only while a node is being lost."""
 
     def __init__(self, commands: Commands, info: api.GenesisInfo, load: Load) -> None:
         self.commands, self.sender, self.load, self.rng = commands, commands.sender, load, commands.sender.rng
         chain, params = info.chain, info.genesis.params
-        self.price = int(params.unit_price)
+        self.params, self.price = params, int(params.unit_price)
         # Keys and nonces do not come from the seed, so that a seed can be run twice on one chain.
         first_nonce = random.SystemRandom().randrange(2**24, 2**44) * 256
         self.funder = Signer(bytes.fromhex(json.loads(commands.key.read_text())["seed"]), chain, first_nonce)
@@ -75,13 +77,14 @@ class Workload:
 
     async def set_up_probes(self) -> None:
         sender, code = self.sender, probe_code()
-        deployments = [self.funder.sign(api.Deploy(code, [])) for _ in range(self.load.probes + 1)]
+        deployments = [self.funder.sign(api.Deploy(code, [])) for _ in range(self.load.probes + 2)]
         await sender.settle(deployments)
         self.probes = [await self.deployed(signed.id) for signed in deployments]
         funded = [*self.accounts[1:], *self.probes, self.treasury.fund]
         await sender.settle([self.funder.sign(api.Transfer(to, str(FUNDS))) for to in funded])
         # The first call of a probe reads nothing, and so costs less than every later one.
         await sender.settle([self.funder.sign(self.work(probe, SHORT, False, 200)) for probe in self.probes])
+        self.orphanage = self.probes.pop()
         for rounds in (SHORT, *LONG, HOG):
             for fails in (False, True):
                 cost = await self.simulate(self.work(self.probes[0], rounds, fails, UNLIMITED))

@@ -8,13 +8,13 @@ from promisecheck.model import Life, Model
 OTHER_HASH = "ab" * 32
 
 Bug = Callable[[Model], None]
-"""Corrupts `model.record`. The model is that of the good record, and only helps to find the place."""
-BUGS: list[tuple[Bug, str]] = []
+"""Corrupts `model.whole_record`. The model is that of the good record, and only helps to find the place."""
+BUGS: list[tuple[Bug, str, str]] = []
 
 
-def caught_by(check: str) -> Callable[[Bug], Bug]:
+def caught_by(check: str, record: str = "good") -> Callable[[Bug], Bug]:
     def register(bug: Bug) -> Bug:
-        BUGS.append((bug, check))
+        BUGS.append((bug, check, record))
         return bug
 
     return register

@@ -1,12 +1,13 @@
 """Each check fires on a bug that is planted in a good record.
 
-`good.jsonl.xz` is the record of a real run, made as the README says.
+`good.jsonl.xz` and `faults.jsonl.xz` are records of real runs, made as the README says.
 """
 
 import gzip
 import lzma
 from pathlib import Path
 
+import fault_bugs  # noqa: F401
 import ledger_bugs  # noqa: F401
 import pytest
 import treasury_bugs  # noqa: F401
@@ -16,22 +17,26 @@ from promisecheck import record as rec
 from promisecheck.checks import CHECKS, violations
 from promisecheck.model import Model
 
-GOOD = lzma.decompress(Path(__file__).with_name("good.jsonl.xz").read_bytes()).splitlines(keepends=True)
+RECORDS = {
+    name: lzma.decompress(Path(__file__).with_name(f"{name}.jsonl.xz").read_bytes()).splitlines(keepends=True)
+    for name in ("good", "faults")
+}
 
 
-def test_the_good_record_passes_every_check() -> None:
-    assert not any(violations(Model(rec.Record.parse(GOOD))).values())
+@pytest.mark.parametrize("record", RECORDS)
+def test_a_good_record_passes_every_check(record: str) -> None:
+    assert not any(violations(Model(rec.Record.parse(RECORDS[record]))).values())
 
 
-@pytest.mark.parametrize(("bug", "check"), BUGS)
-def test_a_planted_bug_is_caught(bug: Bug, check: str) -> None:
-    good = Model(rec.Record.parse(GOOD))
+@pytest.mark.parametrize(("bug", "check", "record"), BUGS)
+def test_a_planted_bug_is_caught(bug: Bug, check: str, record: str) -> None:
+    good = Model(rec.Record.parse(RECORDS[record]))
     bug(good)
-    assert list(CHECKS[check](Model(rec.Record(good.record.entries))))
+    assert list(CHECKS[check](Model(rec.Record(good.whole_record.entries))))
 
 
 def test_every_check_has_a_planted_bug() -> None:
-    assert {check for _, check in BUGS} == set(CHECKS)
+    assert {check for _, check, _ in BUGS} == set(CHECKS)
 
 
 def test_every_check_is_listed_with_its_promise() -> None:
@@ -40,6 +45,6 @@ def test_every_check_is_listed_with_its_promise() -> None:
 
 
 def test_the_record_of_a_killed_recorder_is_checked_and_does_not_pass(tmp_path: Path) -> None:
-    whole, path = gzip.compress(b"".join(GOOD), 1), tmp_path / "record.jsonl.gz"
+    whole, path = gzip.compress(b"".join(RECORDS["good"]), 1), tmp_path / "record.jsonl.gz"
     path.write_bytes(whole[: len(whole) // 2])
     assert "the run did not finish" in violations(Model(rec.Record.read(path)))["the_chain_recovers"]

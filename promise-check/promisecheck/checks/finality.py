@@ -101,7 +101,9 @@ def final_never_goes_back(model: Model) -> Evidence:
 
 @check
 def nodes_catch_up_before_answering(model: Model) -> Evidence:
+    """One that starts in a halt may serve what it has as `stale`, but not less than it has shown before."""
     highest, down = Highest(said_to_be_final(model.record)), dict[int, float]()
+    own = final_at_each_node(model)
     for entry in model.record.entries:
         if isinstance(entry, rec.Down):
             down[entry.node] = entry.asked
@@ -110,6 +112,8 @@ def nodes_catch_up_before_answering(model: Model) -> Evidence:
             height = entry.reply.confirmed_height
         elif isinstance(entry, rec.StateRead) and entry.at == "confirmed":
             height = entry.reply.height
+            if entry.reply.stale and height >= own[entry.node].before(entry.asked):
+                continue
         else:
             continue
         if (since := down.get(entry.node)) and since < entry.asked and height < highest.before(since):
@@ -125,6 +129,36 @@ def history_starts(record: rec.Record) -> dict[int, int]:
     for read in record.all(rec.StatusRead):
         starts[read.node] = max(starts[read.node], read.reply.first_height)
     return starts
+
+
+class HistoryStarts:
+    """Where a node's history may have begun when it gave an answer."""
+
+    def __init__(self, model: Model) -> None:
+        self.doomed = model.setup.doomed
+        self.seen: dict[int, list[rec.StatusRead | rec.Down]] = defaultdict(list)
+        for entry in model.whole_record.entries:
+            if isinstance(entry, rec.StatusRead | rec.Down):
+                self.seen[entry.node].append(entry)
+
+    def around(self, read: rec.Exchange) -> tuple[list[rec.StatusRead | rec.Down], api.Status | None]:
+        seen = self.seen[read.node]
+        count = bisect_left(seen, read.answered, key=lambda entry: entry.answered)
+        later = (each for each in seen[count:] if each.asked > read.answered)
+        return seen[:count], next((each.reply for each in later if isinstance(each, rec.StatusRead)), None)
+
+    def unseen(self, read: rec.Exchange) -> int:
+        """An archive that lost its disk can sync, and fill the gap, between two reads of its status."""
+        if read.node not in self.doomed:
+            return 0
+        earlier, following = self.around(read)
+        signs = (each for each in reversed(earlier) if isinstance(each, rec.Down) or each.reply.ready)
+        return following.final_height + 1 if following and isinstance(next(signs, None), rec.Down) else 0
+
+    def so_far(self, read: rec.Exchange) -> int:
+        earlier, following = self.around(read)
+        shown = [each.reply.first_height for each in earlier if isinstance(each, rec.StatusRead)]
+        return max(*shown, following.first_height if following else 0, self.unseen(read))
 
 
 @check

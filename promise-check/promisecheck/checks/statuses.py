@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from .. import api
 from .. import record as rec
 from ..model import Model
-from .finality import final_at_each_node, history_starts
+from .finality import HistoryStarts, final_at_each_node, history_starts
 from .registry import Evidence, check
 
 
@@ -47,6 +47,7 @@ def nodes_remember_what_they_acknowledged(model: Model) -> Evidence:
 @check
 def refusals_have_cause(model: Model) -> Evidence:
     starts, final = history_starts(model.record), final_at_each_node(model)
+    gaps = HistoryStarts(model)
     for read in model.record.all(rec.Verdicts):
         seen = final[read.node].before(read.asked)
         for verdict in read.reply.transactions:
@@ -60,7 +61,8 @@ def refusals_have_cause(model: Model) -> Evidence:
                 "busy": True,
                 "not_ready": True,
                 "nonce_used": winner != verdict.id,
-                "history_unavailable": 0 < used_at < starts[read.node],
+                "history_unavailable": verdict.code == "history_unavailable"
+                and 0 < used_at < max(starts[read.node], gaps.unseen(read)),
                 "expired": transaction.expires is not None,
                 "cannot_pay": transaction.sender == model.setup.poor or unfunded,
             }
@@ -138,9 +140,11 @@ def unknown(model: Model) -> Iterator[tuple[rec.Exchange, str]]:
 def nodes_know_what_their_blocks_hold(model: Model) -> Evidence:
     """That includes a call that began before the node's history, and had not ended by then."""
     starts, final = history_starts(model.record), final_at_each_node(model)
+    gaps = HistoryStarts(model)
     for read, id in unknown(model):
         life, height = model.lives.get(id), final[read.node].before(read.asked)
-        if life and life.ended and life.ended >= starts[read.node] and life.held <= height:
+        is_due = life and life.held <= height
+        if is_due and life and life.ended and life.ended >= max(starts[read.node], gaps.unseen(read)):
             yield f"node {read.node} had block {height}, but a {type(read).__name__} missed {id}"
 
 

@@ -1,0 +1,168 @@
+"""The faults that a devnet suffers.
+
+Only the doomed nodes, which are up to half of the producers and the first follower, ever lose what is on
+a disk, and only one of them does so without a sign. That keeps a run inside the documented fault model.
+"""
+
+import asyncio
+import random
+import shutil
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+from . import disks
+from .client import now
+from .devnet import Devnet
+from .orphans import Orphans
+from .record import Fault, Rewound, Trouble
+
+KINDS = (
+    *("kill", "kill half", "restart all", "pause", "pause half", "long pause"),
+    *("wipe", "old disk", "backup", "live copy", "snapshot", "split backup", "split snapshot"),
+    *("clean stop", "lost disk", "flipped bits", "spoilt pages"),
+)
+LONG_PAUSE_S = 7
+"""Over twice the window of a node with blocks of up to a second."""
+HEALTH_S = 30
+
+
+class Faults:
+    orphans: Orphans
+
+    def __init__(self, net: Devnet, kinds: Sequence[str], doomed: int, seed: int) -> None:
+        self.net, self.kinds, self.add, self.rng = net, kinds, net.writer.add, random.Random(seed)
+        self.doomed = [*self.rng.sample(net.producers, doomed), net.seed]
+        self.unflipped = self.rng.sample(net.nodes, len(net.nodes))
+
+    async def disturb(self, duration: float, orphans: Orphans) -> None:
+        """Deals the kinds of fault like cards, so that each comes up before any comes again."""
+        net, end, self.orphans = self.net, now() + duration, orphans
+        await asyncio.sleep(1)
+        net.kill(self.doomed)
+        for node in self.doomed:
+            await asyncio.to_thread(disks.copy, net.data(node), self.folder(node, "old"))
+        net.start(self.doomed)
+        deck: list[str] = []
+        while now() < end:
+            deck = deck or self.rng.sample(self.kinds, len(self.kinds))
+            await asyncio.sleep(self.rng.uniform(1, 4))
+            await self.cause(deck.pop())
+        self.add(Fault(now(), "lost for good", self.doomed[:1]))
+        await self.lose(self.doomed[0], cleanly=False, for_good=True)
+
+    def folder(self, node: int, name: str) -> Path:
+        return self.net.homes[node].with_suffix(f".{name}")
+
+    def victims(self, kind: str) -> list[int]:
+        rng, nodes = self.rng, self.net.nodes
+        if kind in ("wipe", "old disk", "backup", "live copy"):
+            return rng.choice((self.doomed, self.doomed[:1]))
+        if kind in ("clean stop", "lost disk", "spoilt pages"):
+            return [rng.choice(self.doomed)]
+        if kind.endswith("snapshot"):
+            return self.doomed[:1]
+        if kind == "split backup":
+            return self.doomed[:-1]
+        if kind == "flipped bits":
+            # A second flip in one record is more than a node promises to correct.
+            return [self.unflipped.pop()] if self.unflipped else []
+        if kind == "long pause":
+            return [rng.choice(self.net.producers), rng.choice(nodes[-2:])]
+        return nodes if kind == "restart all" else rng.sample(nodes, len(nodes) // 2 if "half" in kind else 1)
+
+    async def cause(self, kind: str) -> None:
+        net, nodes, outage = self.net, self.victims(kind), self.rng.uniform(0.1, 3)
+        if kind in ("long pause", "backup"):
+            await self.calm()
+        self.add(Fault(now(), kind, nodes))
+        if "pause" in kind:
+            net.signal(nodes, signal.SIGSTOP)
+            await asyncio.sleep(LONG_PAUSE_S if kind == "long pause" else outage)
+            net.signal(nodes, signal.SIGCONT)
+        elif kind.startswith("split"):
+            await self.split(kind.removeprefix("split "), nodes)
+        elif kind in ("clean stop", "lost disk"):
+            await self.lose(nodes[0], cleanly=kind == "clean stop", for_good=False)
+        else:
+            if kind in ("backup", "live copy", "snapshot"):
+                await self.save(kind, nodes)
+                await asyncio.sleep(3)
+            net.kill(nodes)
+            await self.tamper(kind, nodes)
+            await asyncio.sleep(outage)
+            net.start(nodes)
+
+    async def save(self, kind: str, nodes: list[int]) -> None:
+        net = self.net
+        for node in nodes:
+            shutil.rmtree(to := self.folder(node, "saved"), ignore_errors=True)
+            if kind == "backup":
+                if trouble := await asyncio.to_thread(net.back_up, node, to):
+                    self.add(Trouble(node, trouble))
+                continue
+            frozen = [node] if kind == "snapshot" else []
+            net.signal(frozen, signal.SIGSTOP)
+            await asyncio.to_thread(disks.copy, net.data(node), to)
+            net.signal(frozen, signal.SIGCONT)
+
+    async def tamper(self, kind: str, nodes: list[int]) -> None:
+        rng = random.Random(self.rng.random())
+        for node in nodes:
+            data, saved = self.net.data(node), self.folder(node, "old" if kind == "old disk" else "saved")
+            if kind == "wipe":
+                await asyncio.to_thread(shutil.rmtree, data)
+            elif kind in ("old disk", "backup", "live copy"):
+                await asyncio.to_thread(disks.replace, data, saved)
+            elif kind == "snapshot":
+                await asyncio.to_thread(disks.write_back, data, saved)
+            elif kind == "flipped bits":
+                disks.flip_bits(data, rng)
+            elif kind == "spoilt pages":
+                self.folder(node, "spoilt").write_text("\n".join(disks.spoil_pages(data, rng)))
+
+    async def split(self, kind: str, restored: list[int]) -> None:
+        """A bare majority goes on. The restored then forget that, and meet those who were away."""
+        net, majority = self.net, len(self.net.producers) // 2 + 1
+        others = [node for node in net.producers if node not in restored]
+        self.rng.shuffle(others)
+        away, stayed = others[: len(net.producers) - majority], others[len(net.producers) - majority :]
+        await self.calm()
+        began = now()
+        net.kill(away)
+        await self.save(kind, restored)
+        await asyncio.gather(asyncio.sleep(4), self.orphans.show(restored[0], net.spared))
+        net.kill(restored + stayed)
+        await self.tamper(kind, restored)
+        needed = max(0, majority - len(restored + away))
+        net.start(restored + away + stayed[:needed])
+        await asyncio.sleep(6)
+        net.start(stayed[needed:])
+        await self.calm()
+        if kind == "snapshot":
+            self.add(Rewound(restored[0], began, now()))
+
+    async def lose(self, node: int, cleanly: bool, for_good: bool) -> None:
+        """No other fault comes until the orphans are in blocks, since it might hit their second holder."""
+        net = self.net
+        await self.calm()
+        async with self.orphans.left_with(node, cleanly) as gone:
+            if not cleanly:
+                net.kill([node])
+            elif trouble := await asyncio.to_thread(net.stop_cleanly, node):
+                self.add(Trouble(node, trouble))
+            gone()
+        if for_good:
+            self.orphans.client.gone.add(node)
+        else:
+            await self.tamper("wipe", [node])
+            net.start([node])
+
+    async def calm(self) -> None:
+        """Waits for every node to show a new final block. The checks report those that never do."""
+        client, deadline, height = self.orphans.client, now() + HEALTH_S, self.orphans.client.highest
+        for node in client.nodes:
+            while now() < deadline:
+                if (status := await client.status(node)) and status.ready and status.final_height > height:
+                    break
+                await asyncio.sleep(0.1)
