@@ -62,7 +62,8 @@ impl Run {
                 if cluster.answer(ticket).is_some_and(|it| it.iter().any(Result::is_err)) {
                     ticket = cluster.submit(0, founding.clone());
                 }
-                founding.is_empty()
+                // A block that holds a chunk may only have parked it.
+                founding.is_empty() && cluster.audit.open_calls() == 0
             })?;
         }
         run.traffic_ms = Some(run.cluster.slot_ms());
