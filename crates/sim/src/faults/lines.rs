@@ -13,6 +13,8 @@ use crate::{Checked, Line, Run, Seen, Setup, Work};
 const CALLS: usize = 40;
 const INPUT_BYTES: usize = 1_800;
 const LOADED_SLOTS: u64 = 4;
+/// Each line then adds this part of a slot to a trip.
+const SLOT_PER_DELAY: u64 = 16;
 /// The last of the load must be final within this many slots, and this time.
 const LATE_SLOTS: u64 = 3;
 const LATE_MS: u64 = 500;
@@ -50,6 +52,9 @@ impl Run {
         {
             return Ok(());
         }
+        // With no delay at all, even a window that has stayed shut would carry it.
+        let line = Line { delay_ms: self.cluster.slot_ms() / SLOT_PER_DELAY, ..Line::default() };
+        self.cluster.nodes.iter_mut().for_each(|node| node.line = line);
         let (at, mut sent) = (pick(&mut self.cluster.random, honest), Vec::new());
         for _ in 0..LOADED_SLOTS {
             let load = self.load();
