@@ -67,8 +67,14 @@ Patience runs from when a final quorum is first seen to hold its pieces.
   its state sync skipped were still in the open segment. `lacking_segments` now counts that one.
 - The index in memory took 430 bytes a block in a B-tree, which doubled what a node without finality keeps. Dense pages take 136.
 
-Reading found one more: a copy of a running node can hold segments that its log lacks, and after `--trust-disk` the chain may go on
-differently. Such segments are made again when their heights become final.
+A review found two more, and proved each with a test:
+
+- A copy of a running node can hold segments that its log lacks, and after `--trust-disk` the chain may go on differently. The first fix
+  marked them as damaged, but a damaged seal was still trusted when the segment had to be fetched, and the node served a block of the lost
+  branch. They are now renamed out of use at the start. Deleting them would have cost a node that lost only its log all its history.
+- With 3 of 4 producers restored from copies, the sound one had every block in its log and half a stripe in its pieces. It served only the
+  piece, and later deleted the log on the strength of a count of pieces that no longer held. Being asked for a whole now makes it seal
+  the segment again and count anew.
 
 ## The index by account
 

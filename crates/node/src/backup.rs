@@ -15,7 +15,7 @@ use marrowgate_disk::{COPY_MARK, PACED_SYNC_BYTES, create_folder, replace_file, 
 use crate::{Home, raise_open_file_limit};
 
 /// Exists in a copy until it is complete.
-const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
+pub(crate) const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
 /// The files that say which of the others are needed.
 const LISTS: [&str; 3] = ["checkpoints", "state-manifest", "catalog"];
 /// A copy's vote record must name no block that the copy lacks.
@@ -31,7 +31,9 @@ const ATTEMPTS: usize = 1_000;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BackupError {
-    #[error("{0} has no data: give the home of a node that has joined a chain")]
+    #[error(
+        "{0} has no data, or only an unfinished backup: give the home of a node that has joined a chain"
+    )]
     NoData(PathBuf),
     #[error("{0} is not an empty folder: name a new one, so that no earlier backup is lost")]
     Occupied(PathBuf),
@@ -62,7 +64,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
 pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
     raise_open_file_limit();
     let data = home.data();
-    if !data.join("chain").is_dir() {
+    if !data.join("chain").is_dir() || data.join(UNFINISHED_MARK).exists() {
         return Err(BackupError::NoData(home.path().into()));
     }
     if folder.exists() && !folder.read_dir().is_ok_and(|mut files| files.next().is_none()) {
@@ -139,13 +141,13 @@ fn open(path: &Path) -> Result<Option<File>> {
     }
 }
 
-/// The folder's complete files, but for the vote record and any backup's own mark.
+/// The folder's complete files, but for the vote record.
 fn names(folder: &Path) -> Result<Vec<String>> {
     let entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let files = entries.map_err(at(folder))?.into_iter().filter(|entry| entry.path().is_file());
     let names = files.filter_map(|entry| entry.file_name().into_string().ok());
     let is_partial = |name: &str| [".unfinished", ".partial"].iter().any(|it| name.ends_with(it));
-    Ok(names.filter(|name| name != VOTES && name != UNFINISHED_MARK && !is_partial(name)).collect())
+    Ok(names.filter(|name| name != VOTES && !is_partial(name)).collect())
 }
 
 fn is_of(name: &str, prefixes: &[&str]) -> bool {

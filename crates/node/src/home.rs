@@ -18,6 +18,7 @@ use marrowgate_replica::{Halt, create_producer};
 use marrowgate_types::{BadGenesis, Genesis, Seats, SecretKey};
 
 use crate::Settings;
+use crate::backup::UNFINISHED_MARK;
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
 pub const DISK_FORMAT: u32 = 2;
@@ -46,6 +47,11 @@ pub enum HomeError {
          the release that wrote it, or a later one. If none did, delete the file FORMAT there"
     )]
     Format { path: PathBuf, found: u32 },
+    #[error(
+        "{0} is a backup that never finished, and may lack blocks: restore another. To use it all \
+         the same, delete the file {UNFINISHED_MARK} there"
+    )]
+    UnfinishedBackup(PathBuf),
     /// Its message already holds its cause.
     #[error("{0}")]
     Halt(Halt),
@@ -239,6 +245,9 @@ impl Home {
     /// release that wrote it. The files of format 1 are read as they are.
     fn prepare_data(&self) -> Result<(), HomeError> {
         let (data, path) = (self.data(), self.data().join("FORMAT"));
+        if data.join(UNFINISHED_MARK).exists() {
+            return Err(HomeError::UnfinishedBackup(data));
+        }
         // Each file of records names its own version too, so a lost number is just written again.
         let found = match fs::read_to_string(&path) {
             Ok(text) => text.trim().parse().ok(),

@@ -41,7 +41,7 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
     let ledger = &Ledger::new(genesis, Store::new(disk.clone(), options)?);
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
-    blocks.doubt_above(log_final);
+    blocks.doubt_above(log_final)?;
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);

@@ -47,3 +47,12 @@ fn a_backup_never_overwrites_and_never_copies_itself() {
     assert!(refusal(dir, "backup --home nowhere other").contains("has no data"));
     assert!(!dir.join("other").exists() && !dir.join("node0/data/a").exists());
 }
+
+#[test]
+fn a_node_does_not_start_on_a_backup_that_never_finished() {
+    let network = Network::launch(1, 0, |_| ());
+    let node = network.devnet.node(0);
+    node.kill().unwrap();
+    fs::write(node.home().join("data/BACKUP-UNFINISHED"), "").unwrap();
+    assert!(refusal(network.dir.path(), "node --home node0").contains("never finished"));
+}

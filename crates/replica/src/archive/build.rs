@@ -58,7 +58,10 @@ pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Resu
     let mut output = Output::begin(shelf, segment, parts)?;
     let (table, known) = (write_blocks(shelf, log, &mut output)?, shelf.own_seal(segment));
     let (seal, stage) = match (table, known) {
-        (Some(table), Some((seal, stage))) if seal.table == table => (seal, stage),
+        // A whole is made again only after some loss, so it stays until the pieces are counted anew.
+        (Some(table), Some((seal, stage))) if seal.table == table => {
+            (seal, stage.min(Stage::Sealed))
+        }
         (Some(table), _) if shelf.sound_stage(segment) < Some(Stage::Sealed) => {
             (Seal { table, signatures: Default::default() }, Stage::Tabled)
         }

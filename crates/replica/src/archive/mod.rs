@@ -112,11 +112,13 @@ impl Archive {
     }
 
     /// The segments of which this node lacks its share, and those that wait for others' shares.
-    pub(crate) fn backlog(&self) -> (u64, u64) {
+    /// Until it has `caught_up` it cannot know that it lacks none.
+    pub(crate) fn backlog(&self, caught_up: bool) -> (u64, u64) {
         // Blocks that a state sync has just skipped come only once their segment is complete.
         let (shelf, first_logged) = (&self.store.shelf, self.store.log.heights().start().0);
         let skipped = first_logged > *shelf.heights_of(self.frontier).start();
-        let lacking = self.upkeep.lacking() + usize::from(skipped && shelf.share().count() > 0);
+        let lacking = self.upkeep.lacking()
+            + usize::from((skipped || !caught_up) && shelf.share().count() > 0);
         (lacking as u64, self.sharing.count() as u64)
     }
 
@@ -196,6 +198,12 @@ impl Archive {
                 Talk::Ask { item, .. } => (from, Talk::Answer(item, Supply::Nothing)),
                 _ => (from, Talk::Holding(segment, None)),
             });
+        }
+        // Its pieces were too few. If the blocks are still in the log, this may be their last copy.
+        let is_short = is_colleague
+            && matches!(question, Talk::Ask { whole: true, item, .. } if item.stripe.is_some());
+        if is_short && self.store.is_logged(segment) {
+            shelf.want(segment, Part::Whole);
         }
         *self.reads.entry(from).or_default() += 1;
         let key = self.judge.as_ref().and_then(|judge| judge.key.clone());

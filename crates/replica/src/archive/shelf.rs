@@ -58,7 +58,7 @@ struct Catalog {
     files: BTreeSet<(u64, Part)>,
     spoilt: BTreeSet<(u64, Part)>,
     /// Wanted beside this node's usual share: an absent producer's piece, or the whole of a segment
-    /// that is damaged in the log.
+    /// that is damaged in the log or has too few pieces left.
     extra: BTreeSet<(u64, Part)>,
     /// The segments that have come to lack something since this was last taken.
     changed: BTreeSet<u64>,
@@ -179,10 +179,21 @@ impl Shelf {
         !self.lacking(segment).is_empty() || self.lacks_seal(segment)
     }
 
-    /// Has the segments from `first` on made again once they are final.
-    pub(super) fn doubt_from(&self, first: u64) {
-        let Catalog { files, spoilt, .. } = &mut *self.catalog.lock();
-        spoilt.extend(files.range((first, Part::Whole)..));
+    /// Puts the files of the segments from `first` on out of use for good. They may be all that is
+    /// left of their blocks, so only an operator deletes them.
+    pub(super) fn set_aside_from(&self, first: u64) -> Result<(), LogError> {
+        let files = self.catalog.lock().files.split_off(&(first, Part::Whole));
+        if !files.is_empty() {
+            let files = files.len();
+            tracing::warn!(
+                files,
+                "history beyond this node's last final block is set aside as `aside-*`"
+            );
+        }
+        files.into_iter().try_for_each(|(segment, part)| {
+            let name = part.name(segment);
+            self.disk.rename(&name, &format!("aside-{name}")).map_err(LogError::io(&name))
+        })
     }
 
     pub(super) fn want(&self, segment: u64, part: Part) {

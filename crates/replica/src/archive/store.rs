@@ -53,8 +53,8 @@ impl BlockStore {
 
     /// Stops counting on what lies beyond the last block that is known to be final. A copy of a
     /// running node may have that, and a chain that is restored from copies may go on differently.
-    pub(crate) fn doubt_above(&self, finalized: Height) {
-        self.shelf.doubt_from(self.shelf.segment_of(finalized.next()));
+    pub(crate) fn doubt_above(&self, finalized: Height) -> Result<(), LogError> {
+        self.shelf.set_aside_from(self.shelf.segment_of(finalized.next()))
     }
 
     /// The recent blocks alone.
@@ -134,6 +134,11 @@ impl BlockStore {
         block.filter(|block| block.reference.height == height).ok_or(needs)
     }
 
+    /// Whether the log has all of a segment's blocks.
+    pub(super) fn is_logged(&self, segment: u64) -> bool {
+        self.shelf.heights_of(segment).all(|height| self.log.holds(Height(height)))
+    }
+
     /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
     /// The blocks after a `leased` state stay. It writes nothing, so it works on a full disk.
     pub(crate) fn make_room(
@@ -165,7 +170,9 @@ impl BlockStore {
     /// Whether this node does its part for a segment without the log. Followers have none to do.
     fn is_behind_log(&self, segment: u64) -> bool {
         let has_table = self.shelf.sound_stage(segment).is_some();
-        self.shelf.share().all(|part| has_table && self.shelf.holds(segment, part))
+        let again = self.shelf.is_wanted(segment, Part::Whole) && self.shelf.me.is_some();
+        let mut parts = self.shelf.share().chain(again.then_some(Part::Whole));
+        parts.all(|part| has_table && self.shelf.holds(segment, part))
     }
 
     /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.

@@ -81,7 +81,7 @@ impl Upkeep {
             self.untried.remove(&segment);
             let is_whole =
                 shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_some();
-            if is_whole || !shelf.heights_of(segment).all(|it| store.log.holds(Height(it))) {
+            if is_whole || !store.is_logged(segment) {
                 self.fill_if_lacking(store, segment);
                 continue;
             }

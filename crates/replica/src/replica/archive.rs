@@ -12,7 +12,8 @@ impl Replica {
     pub(super) fn tend_archive(&mut self) {
         let finalized = self.tree.chain.finalized().block.height;
         self.archive.pass(&mut io!(self), &self.peers, finalized, self.readiness.ready);
-        (self.counters.lacking_segments, self.counters.unshared_segments) = self.archive.backlog();
+        (self.counters.lacking_segments, self.counters.unshared_segments) =
+            self.archive.backlog(self.readiness.ready);
     }
 
     pub(super) fn hear_of_archive(&mut self, from: Peer, talk: Talk) {

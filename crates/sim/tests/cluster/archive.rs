@@ -39,7 +39,7 @@ fn recall_ms(net: &mut Net, at: usize, height: u64) -> u64 {
     net.now_ms() - start_ms
 }
 
-fn recall_all(net: &mut Net, at: usize, last: u64) {
+pub(crate) fn recall_all(net: &mut Net, at: usize, last: u64) {
     (1..=last).for_each(|height| _ = recall_ms(net, at, height));
 }
 

@@ -13,6 +13,7 @@ mod freshness;
 mod health;
 mod messages;
 mod net;
+mod restored_archives;
 mod restores;
 
 use marrowgate_types::Address;
