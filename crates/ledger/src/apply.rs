@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
+use marrowgate_types::{Amount, Continuation, Rules, Timestamp, Transaction};
 
-use crate::block::Block;
+use crate::block::{Block, Unfinished};
 use crate::lines::Queue;
 use crate::{Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
 
@@ -18,16 +18,35 @@ pub struct Begun {
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
     can_extend: bool,
+    is_worth_extending: bool,
 }
+
+/// A block with this many steps is busy.
+const BUSY_STEPS: usize = 8;
 
 impl Begun {
     fn new(mut block: Block, mut receipts: Vec<Arc<[Receipt]>>) -> Result<Self> {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
-        let can_extend =
-            block.unfinished.is_some() || block.world.lines.first(Queue::ByAge, &[])?.is_some();
-        Ok(Self { block, receipts, can_extend })
+        let calls_wait = block.world.lines.first(Queue::ByAge, &[])?.is_some();
+        let can_extend = calls_wait || block.unfinished.is_some();
+        let mut is_worth_extending = can_extend;
+        if let Some(Unfinished { contract, .. }) = block.unfinished
+            && !calls_wait
+            && block.continuations.len() >= BUSY_STEPS
+        {
+            let call = &block.world.schedule.live(contract)?.call;
+            let (sender, tips) = (call.sender, call.tip > Amount::ZERO);
+            is_worth_extending = tips || block.world.reservation(contract, sender)?.is_some();
+        }
+        Ok(Self { block, receipts, can_extend, is_worth_extending })
+    }
+
+    /// Whether a leader should spend idle time on an extension. A busy block gives none to a step
+    /// that is neither tipped nor reserved: the slower machines need that time to keep up.
+    pub fn is_worth_extending(&self) -> bool {
+        self.is_worth_extending
     }
 
     /// Whether an extension would run anything.

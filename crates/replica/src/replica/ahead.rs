@@ -92,7 +92,7 @@ impl Replica {
             && self.begun_after(parent, false).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
-            && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
+            && ahead.beginnings.get(ended).is_some_and(Begun::is_worth_extending)
             && ahead.is_within(&RUN, self.now, self.uptime_ms)
         {
             self.run_beginning(ended + 1);
