@@ -10,7 +10,7 @@ use marrowgate_ledger::{Ledger, State};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Amount, Batch, BlockRef, Certificate, Claim, Committee, Genesis, Transaction, Units,
+    Amount, Batch, BlockRef, Certificate, Claim, Genesis, Seats, Transaction, Units,
 };
 use rayon::prelude::*;
 
@@ -25,7 +25,7 @@ const SIGNATURES_AT_ONCE: usize = 256;
 /// An audit in progress.
 #[derive(Debug)]
 pub struct Replay {
-    committee: Committee,
+    seats: Seats,
     max_dirty_bytes: u64,
     state: State,
     last: BlockRef,
@@ -42,7 +42,7 @@ impl Replay {
         let state = Ledger::new(genesis, store).genesis_state()?;
         let supply: Amount = genesis.allocations.iter().map(|given| given.balance).sum();
         Ok(Self {
-            committee: Committee::new(genesis),
+            seats: Seats::new(genesis),
             last: genesis.reference(state.root()),
             steps: Steps::new(&genesis.params),
             promises: Promises::new(supply),
@@ -71,7 +71,9 @@ impl Replay {
         let mut found = Findings::at(self.last.height);
         if self.report.complete && self.last.height.0 > 0 {
             let certificate = certificate.filter(|certificate| certificate.block == self.last);
-            match certificate.map(|certificate| certificate.verify_final(&self.committee)) {
+            match certificate
+                .map(|certificate| certificate.verify_final(self.seats.of(&certificate.block)))
+            {
                 Some(Ok(())) => {}
                 Some(Err(bad)) => found.add(Check::Certificate, bad),
                 None => found.add(Check::Certificate, "no certificate makes this block final"),
@@ -160,7 +162,7 @@ impl Replay {
         let unsigned = transactions.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(|chunk| {
             let all_hold = Claim::all_hold(&chunk.iter().map(|it| it.claim()).collect::<Vec<_>>());
             chunk.iter().filter(move |transaction| {
-                transaction.body().chain != self.committee.chain()
+                transaction.body().chain != self.seats.latest().chain()
                     || !(all_hold || transaction.claim().holds())
             })
         });
@@ -171,7 +173,7 @@ impl Replay {
 
     fn check_certificate(&self, certificate: &Certificate, block: BlockRef, found: &mut Findings) {
         found.require(certificate.block == block, Check::Certificate, "it is for another block");
-        let (committee, phase) = (&self.committee, certificate.phase);
+        let (committee, phase) = (self.seats.of(&certificate.block), certificate.phase);
         let verdict = certificate.verify(committee, phase, committee.quorum(phase));
         verdict.unwrap_or_else(|bad| found.add(Check::Certificate, bad));
     }
