@@ -159,6 +159,8 @@ pub enum BadMessage {
     TooMany { found: usize, most: usize },
     #[error("the two votes are not by one producer, in one round and phase, on different blocks")]
     NotADoubleVote,
+    #[error("blocks are backed only in a thin committee")]
+    NeedlessBacking,
 }
 
 impl Message {
@@ -192,6 +194,7 @@ impl Message {
                 check.votes([&proof.first, &proof.second])?;
             }
             Self::DoubleVote(_) => return Err(BadMessage::NotADoubleVote),
+            Self::Backing(_) if !committee.is_thin() => return Err(BadMessage::NeedlessBacking),
             Self::Anchor(anchor) => check.anchor(Some(anchor))?,
             Self::Pull(_) | Self::Challenge(_) | Self::Forgotten(_) | Self::Backing(_) => {}
         }

@@ -26,7 +26,8 @@ impl Consensus {
     /// How `producer` looks from here.
     pub fn fitness(&self, producer: ProducerId) -> Fitness {
         let (peer, confirmed) = (&self.peers[producer], self.confirmed_height());
-        let backs_lately = peer.backs.is_some_and(|it| it.height.0 + VOTE_LAG_BLOCKS >= confirmed);
+        let backs_lately =
+            peer.backs.is_some_and(|it| confirmed.saturating_sub(it.height.0) <= VOTE_LAG_BLOCKS);
         match peer.readiness {
             _ if peer.silent => Fitness::Silent,
             Readiness::Forgetful | Readiness::Restarting => Fitness::Recovering,

@@ -1,9 +1,9 @@
 //! The time that the producers keep together, so that a wrong clock delays nobody.
 //!
-//! A producer measures every other's clock against its own. A time is ruled out if a majority of
-//! all producers say that it is too early, or too late. Of the clocks that are left, it follows the
-//! slowest that is not behind the last block. So a minority cannot move the chain's time at all
-//! while the rest are up, and can never move it forward.
+//! A producer measures every other's clock against its own, and keeps the latest time that the
+//! clocks of a majority of all producers have reached. So a minority cannot move the chain's time
+//! while the rest are up, and can never move it forward. A block that is dated too far ahead would
+//! stop the chain until then, so every doubt is settled towards the earlier time.
 
 use marrowgate_types::{Committee, ProducerId, Timestamp};
 
@@ -15,7 +15,11 @@ const MAX_ROUND_TRIP_MS: u64 = 1_000;
 /// Clocks that are this close agree.
 const AGREEMENT_MS: u64 = 20;
 /// A measurement is dropped at this age.
-const MAX_AGE_MS: u64 = 10_000;
+const MAX_AGE_MS: u64 = 3_000;
+/// A node reads its clock several times a second, so a longer gap is a jump or a pause.
+const JUMP_MS: u64 = 2_000;
+/// The clocks of just half of the producers are followed only this near to the last block's time.
+const NEAR_MS: u64 = 30_000;
 /// A clock that is this far out is reported, once it has been so for a while.
 const WRONG_MS: u64 = 500;
 const PATIENCE_MS: u64 = 2_000;
@@ -37,6 +41,8 @@ pub(super) struct Clocks {
     readings: Vec<Option<Reading>>,
     /// How far the producers' time is ahead of this node's clock.
     correction_ms: i64,
+    /// This node's clock when it was last read.
+    read_at: Timestamp,
     /// For each producer whose clock is wrong, the uptime at which to report it.
     reports: Vec<Option<u64>>,
 }
@@ -44,11 +50,17 @@ pub(super) struct Clocks {
 impl Clocks {
     pub(super) fn new(committee: &Committee, me: ProducerId) -> Self {
         let (readings, reports) = (vec![None; committee.size()], vec![None; committee.size()]);
-        Self { me, majority: committee.majority(), readings, correction_ms: 0, reports }
+        let (majority, read_at) = (committee.majority(), Timestamp::ZERO);
+        Self { me, majority, readings, correction_ms: 0, read_at, reports }
     }
 
-    /// The producers' time when this node's clock shows `now`.
-    pub(super) fn time(&self, now: Timestamp) -> Timestamp {
+    /// The producers' time when this node's clock shows `now`. A jump of that clock voids every
+    /// measurement: a correction for a slow clock must not outlast its repair.
+    pub(super) fn time(&mut self, now: Timestamp) -> Timestamp {
+        if std::mem::replace(&mut self.read_at, now).0.abs_diff(now.0) > JUMP_MS {
+            self.readings.fill(None);
+            self.correction_ms = 0;
+        }
         Timestamp(now.0.saturating_add_signed(self.correction_ms))
     }
 
@@ -70,6 +82,7 @@ impl Clocks {
         now: Timestamp,
         uptime_ms: u64,
     ) {
+        self.time(now);
         let round_trip_ms = now.0.abs_diff(echo.0);
         let then = Timestamp(now.0.saturating_sub(round_trip_ms / 2));
         if let Some(ahead_ms) = theirs.0.checked_signed_diff(then.0)
@@ -91,11 +104,15 @@ impl Clocks {
         let mut clocks: Vec<_> = others.chain([0]).collect();
         clocks.sort_unstable();
         let Some(spare) = clocks.len().checked_sub(self.majority) else { return };
-        let left = &clocks[spare..self.majority];
-        let possible = |&&ahead_ms: &&i64| {
-            now.0.saturating_add_signed(ahead_ms).saturating_add(WRONG_MS) >= last_block.0
-        };
-        self.correction_ms = *left.iter().find(possible).unwrap_or(&left[left.len() - 1]);
+        let since_block =
+            |ahead_ms: i64| now.0.saturating_add_signed(ahead_ms).checked_signed_diff(last_block.0);
+        // If just half of the clocks have fallen behind the chain, the other half are right.
+        let has_fallen = since_block(clocks[spare]).is_some_and(|ms| ms < -(WRONG_MS as i64));
+        let half = clocks.get(spare + 1).filter(|&&ahead_ms| {
+            let is_near = since_block(ahead_ms).is_some_and(|ms| ms.unsigned_abs() < NEAR_MS);
+            self.readings.len().is_multiple_of(2) && has_fallen && is_near
+        });
+        self.correction_ms = *half.unwrap_or(&clocks[spare]);
     }
 
     /// How wrong a producer's clock is, if it is time to say so.
@@ -146,7 +163,8 @@ mod tests {
     fn kept(producers: usize, errors_ms: &[i64]) -> i64 {
         let (readings, reports) = (vec![None; producers], vec![None; producers]);
         let (me, majority) = (ProducerId(0), producers / 2 + 1);
-        let mut clocks = Clocks { me, majority, readings, correction_ms: 0, reports };
+        let read_at = Timestamp::ZERO;
+        let mut clocks = Clocks { me, majority, readings, correction_ms: 0, read_at, reports };
         let clock = |error_ms: i64| Timestamp(TRUE.0.saturating_add_signed(error_ms));
         let now = clock(errors_ms[0]);
         for (id, &error_ms) in (0..).zip(errors_ms).skip(1) {
@@ -154,7 +172,10 @@ mod tests {
             clocks.measure(ProducerId(id), exchange, now, 0);
         }
         clocks.agree(now, clock(-1_000), 0);
-        clocks.time(now).0.checked_signed_diff(TRUE.0).unwrap()
+        let kept = clocks.time(now).0.checked_signed_diff(TRUE.0).unwrap();
+        let repaired = now.after_ms(HOUR_MS as u64);
+        assert_eq!(clocks.time(repaired), repaired);
+        kept
     }
 
     #[test]
@@ -177,5 +198,12 @@ mod tests {
     #[test]
     fn liars_who_outnumber_the_rest_of_a_bare_majority_cannot_move_the_time_forward() {
         assert_eq!(kept(7, &[0, HOUR_MS, HOUR_MS, i64::MAX / 4]), 0);
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_the_chain_does_not_follow_a_lone_fast_one() {
+        assert_eq!(kept(3, &[-5_000, HOUR_MS]), -5_000);
+        assert_eq!(kept(2, &[-5_000, HOUR_MS]), -5_000);
+        assert_eq!(kept(4, &[-5_000, 0, HOUR_MS]), 0);
     }
 }
