@@ -12,8 +12,6 @@ use std::time::Duration;
 
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -210,13 +208,11 @@ async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
         .writev(true)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(answer));
     let (mut connection, stop) = (pin!(connection), house.stop.child_token());
-    // In a set of its own this is polled only when it is woken, and not with every request.
-    let mut farewell: FuturesUnordered<_> =
-        [stop.run_until_cancelled(seat.unwanted(house))].into_iter().collect();
     tokio::select! {
         biased;
         ended = &mut connection => return ended.ok(),
-        _ = farewell.next() => {}
+        () = seat.unwanted(house) => {}
+        () = stop.cancelled() => {}
     }
     connection.as_mut().graceful_shutdown();
     connection.await.ok()

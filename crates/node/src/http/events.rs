@@ -23,7 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::connections::{Visitor, crowded};
-use super::feed::{Piece, message};
+use super::feed::{Feed, Piece, message};
 use super::patience::Patience;
 use super::reply::{Refused, Reply};
 use super::request::Query;
@@ -57,14 +57,18 @@ pub(super) struct Selection {
 /// Which outcomes a stream lists.
 enum Filter {
     None,
-    All,
+    All { _reader: Arc<()> },
     Of(Arc<[Address]>),
 }
 
 impl Selection {
-    fn filter(&self) -> Reply<Filter> {
+    fn filter(&self, feed: &Feed) -> Reply<Filter> {
         let (None, Some(list)) = (&self.only, &self.address) else {
-            return Ok(if self.only.is_some() { Filter::None } else { Filter::All });
+            return Ok(if self.only.is_some() {
+                Filter::None
+            } else {
+                Filter::All { _reader: feed.reader() }
+            });
         };
         Refused::unless_within(list.split(',').count(), STREAM_ADDRESSES, "addresses")?;
         let addresses: Result<_, _> = list.split(',').map(str::parse::<Address>).collect();
@@ -93,7 +97,7 @@ pub(super) async fn events(
     let mut position = Position {
         latest: api.history.watch(),
         api: api.0.clone(),
-        filter: query.filter()?,
+        filter: query.filter(&api.feed)?,
         sent_final: after,
         sent_records: Some(0),
         sent_confirmed: None,
@@ -163,7 +167,7 @@ impl Position {
         if let Some(start) = self.sent_records {
             let piece = match &self.filter {
                 Filter::None => None,
-                Filter::All => Some(api.feed.piece(api, &snapshot, height, start).await?),
+                Filter::All { .. } => Some(api.feed.piece(api, &snapshot, height, start).await?),
                 Filter::Of(these) => {
                     api.feed.piece_for(api, &snapshot, height, start, these).await?
                 }

@@ -1,10 +1,11 @@
 //! The outcomes of final blocks, made ready once for all the streams that want them.
 //!
 //! Thousands of streams want the same block at the same moment. Those that take it whole share its
-//! text, and go one at a time, so that other requests never queue behind them all. Those that name
+//! text, and go a few at a time, so that other requests never queue behind them all. Those that name
 //! addresses share an index of it.
 
 use std::collections::HashMap;
+use std::iter::successors;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,13 +15,19 @@ use marrowgate_types::{Action, Address, Height};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::Serialize;
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 
 use super::reply::Reply;
 use super::{Api, blocks, describe};
 use crate::history::Snapshot;
 
 const RECORDS_PER_EVENT: usize = 250;
+/// How many further events are made on one trip to a thread, which is slow on a busy node.
+const PIECES_AHEAD: usize = 31;
+/// Past this many streams of whole blocks they take turns, so many at a time. Each turn is a wait
+/// behind all other requests, which a few streams need not pay.
+const FEW_READERS: usize = 32;
+const TURNS: usize = 8;
 /// The memory for the text of events.
 const TEXT_BYTES: u64 = 16 << 20;
 /// The blocks whose index is kept.
@@ -32,6 +39,14 @@ pub(super) struct Piece {
     pub(super) text: Bytes,
     /// The record at which the next begins, if there is one.
     pub(super) next: Option<usize>,
+}
+
+impl Piece {
+    fn of(block: &Summary, start: usize) -> Self {
+        let end = blocks::records(block).min(start + RECORDS_PER_EVENT);
+        let outcomes = Event::Outcomes(blocks::some_outcomes(block, true, start..end));
+        Self { text: message(&outcomes, None), next: (end < blocks::records(block)).then_some(end) }
+    }
 }
 
 #[derive(Clone)]
@@ -52,7 +67,8 @@ struct Indexed {
 pub(super) struct Feed {
     pieces: Cache<(Height, usize), Piece, ByLength>,
     indexes: Cache<Height, Arc<Indexed>>,
-    turn: Mutex<()>,
+    readers: Arc<()>,
+    turns: Semaphore,
 }
 
 /// A server-sent event.
@@ -67,7 +83,12 @@ pub(super) fn message(event: &impl Serialize, id: Option<Height>) -> Bytes {
 impl Feed {
     pub(super) fn new() -> Self {
         let pieces = Cache::with_weighter(512, TEXT_BYTES, ByLength);
-        Self { pieces, indexes: Cache::new(INDEXED_BLOCKS), turn: Mutex::new(()) }
+        Self {
+            pieces,
+            indexes: Cache::new(INDEXED_BLOCKS),
+            readers: Arc::default(),
+            turns: Semaphore::new(TURNS),
+        }
     }
 
     /// The event that lists the records of a final block from `start`.
@@ -78,17 +99,26 @@ impl Feed {
         height: Height,
         start: usize,
     ) -> Reply<Piece> {
-        let encode = api.read_from(snapshot.clone(), move |_, snapshot| {
+        let encode = api.read_from(snapshot.clone(), move |api, snapshot| {
             let block = blocks::read(snapshot, height, Level::Final)?;
-            let end = blocks::records(&block).min(start + RECORDS_PER_EVENT);
-            let outcomes = blocks::some_outcomes(&block, true, start..end);
-            let next = (end < blocks::records(&block)).then_some(end);
-            Ok(Piece { text: message(&Event::Outcomes(outcomes), None), next })
+            let wanted = Piece::of(&block, start);
+            let later = successors(wanted.next, |&start| Some(start + RECORDS_PER_EVENT));
+            for start in later.take_while(|&it| it < blocks::records(&block)).take(PIECES_AHEAD) {
+                api.feed.pieces.insert((height, start), Piece::of(&block, start));
+            }
+            Ok(wanted)
         });
         let piece = self.pieces.get_or_insert_async(&(height, start), encode).await?;
-        let _turn = self.turn.lock().await;
-        tokio::task::yield_now().await;
+        if Arc::strong_count(&self.readers) > FEW_READERS {
+            let _turn = self.turns.acquire().await;
+            tokio::task::yield_now().await;
+        }
         Ok(piece)
+    }
+
+    /// Counts a stream that takes blocks whole, for as long as it holds the result.
+    pub(super) fn reader(&self) -> Arc<()> {
+        self.readers.clone()
     }
 
     /// The same for only the records that concern `addresses`, unless there are none.
