@@ -33,6 +33,11 @@ So a node serves stale state only after it has *run* for a whole window without 
 holds a request for a second, and refuses. In the paused-node trial every such request got the current
 answer, 1.0 s after it was made, of which 1.0 s was the pause.
 
+A restored disk must not be served even so. A producer's vote record knows a copy, and the promise check
+found that a follower had no such sign: restored in a halt, it showed block 125 after it had shown 455.
+A follower now keeps a file that names its own inode once it has caught up. A snapshot of the volume
+keeps that, and is then served as stale, with the age of its last block.
+
 ## Reading what another program wrote
 
 Within the window a lagging node is still wrong for a script that pays through one node and reads

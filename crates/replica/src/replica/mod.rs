@@ -122,6 +122,7 @@ impl Replica {
         let batches = Batches::new(params.clone(), committee.size(), me.producer(), height);
         let mut replica = Self {
             producer: producer.transpose()?,
+            readiness: readiness::Readiness::open(&*disk, &config.settings, me)?,
             conflict: conflict::Conflict::default(),
             health: health::Health::new(&committee, tree.chain.confirmed().block, now),
             verifier: Verifier {
@@ -164,7 +165,6 @@ impl Replica {
             service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
             sync: None,
-            readiness: readiness::Readiness::default(),
             pulses: pulse::Pulses::default(),
             heartbeat: links::Heartbeat::default(),
         };

@@ -5,17 +5,28 @@
 //! final blocks that it knew of then, and is close to the latest. It stays ready until it learns
 //! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
 
+mod mark;
+
 use marrowgate_consensus::Standing;
+use marrowgate_disk::Disk;
 use marrowgate_types::{BlockRef, Height};
 
 use super::Replica;
 use crate::limits::blocks_in;
-use crate::{Activity, Update};
+use crate::{Activity, Halt, JobKind, Peer, Settings, Update};
 
-#[derive(Default)]
 pub(super) struct Readiness {
     pub(super) ready: bool,
     goal: Option<Goal>,
+    /// Whether this is a follower that has never caught up on this very disk.
+    lacks_mark: bool,
+}
+
+impl Readiness {
+    pub(super) fn open(disk: &dyn Disk, settings: &Settings, me: Peer) -> Result<Self, Halt> {
+        let lacks_mark = me.producer().is_none() && !mark::is_on(disk, settings)?;
+        Ok(Self { ready: false, goal: None, lacks_mark })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -64,12 +75,16 @@ impl Replica {
         };
         if ready != self.readiness.ready {
             tracing::info!(ready, height = %confirmed.block.height, "readiness has changed");
-            self.readiness = Readiness { ready, goal: None };
+            (self.readiness.ready, self.readiness.goal) = (ready, None);
             self.pass_due = true;
             self.pulses.hurry();
             self.publish(Update::Ready(ready));
             if ready {
                 self.sift_outbox();
+            }
+            if ready && std::mem::take(&mut self.readiness.lacks_mark) {
+                let disk = self.disk.clone();
+                self.run(JobKind::Prune, move || mark::put_on(&*disk), |_, ()| {});
             }
         }
     }
@@ -80,7 +95,8 @@ impl Replica {
         let height = self.tree.chain.confirmed().block.height;
         let far = height.0 + blocks_in(&self.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        !self.has_old_disk() && (self.readiness.ready || height > Height::ZERO && !is_old)
+        let is_restored = self.has_old_disk() || self.readiness.lacks_mark;
+        !is_restored && (self.readiness.ready || height > Height::ZERO && !is_old)
     }
 
     /// Whether this producer may have forgotten blocks that it helped to confirm.

@@ -1,5 +1,6 @@
 //! What a node believes of its own freshness, against what the other nodes really had.
 
+use marrowgate_disk::{COPY_MARK, Disk};
 use marrowgate_replica::{Activity, AsOf, Message, Relation, window_ms};
 use marrowgate_types::Timestamp;
 use rand::{RngExt, SeedableRng};
@@ -85,4 +86,25 @@ fn a_follower_leaves_an_upstream_that_gives_it_blocks_but_no_word() {
     }));
     net.run_slots(15);
     assert_eq!(net.view(4).activity, Activity::Current);
+}
+
+#[test]
+fn a_follower_on_a_copied_disk_shows_nothing_in_a_halt_until_it_has_once_caught_up() {
+    let mut net = Net::new(4, 2);
+    net.run_slots(10);
+    let (copy, backup) = (net.nodes[4].disk.copy(), net.nodes[5].disk.snapshot());
+    backup.open(COPY_MARK).unwrap();
+    net.run_slots(3);
+    (0..6).for_each(|node| net.kill(node));
+    net.replace_disk(4, copy);
+    net.replace_disk(5, backup);
+    for is_readable in [false, true] {
+        [4, 5].into_iter().for_each(|node| net.start(node));
+        net.run_slots(20);
+        assert_eq!([4, 5].map(|node| net.view(node).is_readable()), [is_readable; 2]);
+        (0..4).for_each(|node| net.start(node));
+        net.until("all are ready", 60_000, |net| net.views().all(|view| view.ready));
+        net.run_slots(1);
+        (0..6).for_each(|node| net.kill(node));
+    }
 }
