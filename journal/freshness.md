@@ -54,6 +54,9 @@ The least window went from 2 s to 3 s for the same tests on a busy machine.
 A second wrong guess: the command line marked a whole command stale if any reply had the header. A
 woken node's status had it and its balance did not, so a current balance was called a minute old.
 
+A third: dates in the future were clamped to the present when the clock was set back, which made a node
+that was 100 blocks behind current for a window. Every date now moves back with the clock.
+
 ## What stays a refusal
 
 `expired` was judged by the node's clock, and a follower 0.8 s behind said it of a transfer that had

@@ -22,6 +22,8 @@ use crate::limits::heartbeat_ms;
 
 /// The most words of one peer that are kept until their blocks are reached.
 const MAX_UNREACHED: usize = 8;
+/// How far an echo may run ahead because a peer's clock runs faster.
+const DRIFT_MS: u64 = 50;
 
 /// Knowledge that is older than this is stale.
 pub fn window_ms(params: &Params) -> u64 {
@@ -142,7 +144,9 @@ impl Witnesses {
     ) -> bool {
         let witness = self.0.entry(peer).or_default();
         let is_new = witness.stamp.replace((pulse.stamp, uptime_ms)).is_none();
-        if let (Some(echo), Some(word), true) = (pulse.echo, pulse.word, counts) {
+        // An echo from the future is of a clock that has since been set back.
+        let echo = pulse.echo.filter(|&echo| echo <= now.after_ms(DRIFT_MS));
+        if let (Some(echo), Some(word), true) = (echo, pulse.word, counts) {
             let date = Timestamp(echo.min(now).0.saturating_sub(word.age_ms));
             witness.heard = Some(date);
             let is_full = witness.unreached.len() == MAX_UNREACHED;
@@ -150,6 +154,10 @@ impl Witnesses {
             witness.unreached.push_back((date, word.reach));
         }
         is_new || pulse.echo.is_none()
+    }
+
+    pub(crate) fn forget_words(&mut self) {
+        self.0.values_mut().for_each(|it| *it = Witness { stamp: it.stamp, ..Witness::default() });
     }
 
     /// Forgets the peers that are not `linked`.

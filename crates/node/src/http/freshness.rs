@@ -167,7 +167,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             Some(snapshot) => (&snapshot.confirmed, &snapshot.finalized),
             None => (&view.confirmed, &view.finalized),
         };
-        if confirmed.block.height != standing.height {
+        if confirmed.block.height != standing.height || standing.confirmed_at > now() {
             standing.confirmed_at = now();
         }
         api.standing.send_replace(Standing {

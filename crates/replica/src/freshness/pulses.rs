@@ -50,6 +50,8 @@ pub(crate) struct Pulses {
     witnesses: Witnesses,
     pub(crate) as_of: AsOf,
     published: Timestamp,
+    /// The wall clock at the last look.
+    clock: Timestamp,
     /// The date up to which enough peers have given their word, reached or not.
     heard: Option<Timestamp>,
     /// The uptime at which that last moved on.
@@ -86,6 +88,7 @@ impl Pulses {
     }
 
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
+        self.follow_clock(around.io.now);
         let (counts, io) = (around.is_witness(from), &around.io);
         self.counted = None;
         if self.witnesses.hear(from, pulse, counts, io.now, io.uptime_ms) {
@@ -94,6 +97,7 @@ impl Pulses {
     }
 
     pub(crate) fn pass(&mut self, around: &mut Around<'_>) {
+        self.follow_clock(around.io.now);
         self.count_witnesses(around);
         let (uptime_ms, peers) = (around.io.uptime_ms, around.peers);
         if around.io.reached(self.next_ms) {
@@ -109,16 +113,27 @@ impl Pulses {
         }
     }
 
+    /// When the clock is set back, every date goes back as far, so that none gets younger.
+    fn follow_clock(&mut self, now: Timestamp) {
+        let back_ms = std::mem::replace(&mut self.clock, now).ms_since(now);
+        if back_ms == 0 {
+            return;
+        }
+        let back = |time: Timestamp| Timestamp(time.0.saturating_sub(back_ms));
+        if let AsOf::Time(time) = self.as_of {
+            self.as_of = AsOf::Time(back(time));
+        }
+        (self.published, self.heard) = (back(self.published), self.heard.map(back));
+        self.witnesses.forget_words();
+    }
+
     fn count_witnesses(&mut self, around: &mut Around<'_>) {
         let (needed, now) = (around.witnesses_needed(), around.io.now);
         if needed == 0 {
             (self.as_of, self.has_news) = (AsOf::Always, true);
             return;
         }
-        // The clock may have been set back.
-        (self.published, self.heard) = (self.published.min(now), self.heard.min(Some(now)));
-        let earlier = if let AsOf::Time(time) = self.as_of { Some(time.min(now)) } else { None };
-        self.as_of = earlier.map_or(AsOf::Never, AsOf::Time);
+        let earlier = if let AsOf::Time(time) = self.as_of { Some(time) } else { None };
         if self.counted.replace(around.ours) == Some(around.ours) {
             return;
         }
@@ -129,7 +144,7 @@ impl Pulses {
                 self.heard_ms = around.io.uptime_ms;
             }
         }
-        let Some(as_of) = dates.reached.filter(|&it| earlier < Some(it) && it <= now) else {
+        let Some(as_of) = dates.reached.filter(|&it| earlier < Some(it)) else {
             return;
         };
         self.as_of = AsOf::Time(as_of);

@@ -108,3 +108,17 @@ fn a_follower_on_a_copied_disk_shows_nothing_in_a_halt_until_it_has_once_caught_
         (0..6).for_each(|node| net.kill(node));
     }
 }
+
+#[test]
+fn setting_the_clock_back_makes_no_node_fresher_and_costs_a_sound_one_nothing() {
+    let mut net = Net::new(4, 2);
+    net.run_slots(10);
+    net.partition([3, 4]);
+    net.run_slots(30);
+    [3, 4, 5].into_iter().for_each(|node| net.nodes[node].skew_ms -= 60_000);
+    for _ in 0..200 {
+        net.run_ms(STEP_MS);
+        assert_eq!([3, 4].map(|node| net.view(node).activity), [Activity::CutOff; 2]);
+    }
+    assert_eq!(net.view(5).activity, Activity::Current);
+}

@@ -13,7 +13,7 @@ use marrowgate_types::{Action, Address};
 use serde_json::{Value, json};
 
 use crate::Global;
-use crate::send::{CallArgs, Session, WaitArgs, connect, parse_coins};
+use crate::send::{CallArgs, Session, WaitArgs, connect, connect_to_show, parse_coins};
 use crate::show::{self, Fields};
 
 #[derive(clap::Args)]
@@ -148,7 +148,7 @@ async fn call(Call { target, payment, wait }: Call, global: &Global) -> anyhow::
 }
 
 async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {
-    let client = connect(global).await?.at(view.at);
+    let client = connect_to_show(global).await?.at(view.at);
     let params = &client.genesis().await?.params;
     let request = CallRequest {
         value: parse_coins(&payment.value, params)?,
