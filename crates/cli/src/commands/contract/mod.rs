@@ -148,7 +148,7 @@ async fn call(Call { target, payment, wait }: Call, global: &Global) -> anyhow::
 }
 
 async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {
-    let client = connect_to_show(global).await?.at(view.at);
+    let client = connect(global).await?.at(view.at);
     let params = &client.genesis().await?.params;
     let request = CallRequest {
         value: parse_coins(&payment.value, params)?,
@@ -182,7 +182,7 @@ async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyh
 }
 
 async fn view(args: View, global: &Global) -> anyhow::Result<()> {
-    let client = connect(global).await?.at(args.at);
+    let client = connect_to_show(global).await?.at(args.at);
     let viewed = client.view(args.target.address, &args.request(global)?).await;
     let view = viewed.map_err(|error| anyhow::anyhow!(show::printable(&error.to_string())))?;
     let text = show::value(view.result.as_ref(), &view.output).unwrap_or_default();
