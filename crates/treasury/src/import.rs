@@ -75,15 +75,24 @@ impl Sender<'_> {
 
 /// Deploys a treasury that has no members, with the signer as its only officer.
 pub async fn deploy(sender: Sender<'_>) -> Result<Treasury, Error> {
+    found(sender, None).await
+}
+
+/// The same, and approves a `first` import, which [`load_import`] can then load.
+pub async fn found(sender: Sender<'_>, first: Option<&ImportPlan>) -> Result<Treasury, Error> {
     // Each transaction needs earlier ones. Those that are sent together nearly always keep their
-    // order, and then take one block in place of three, but nothing promises that.
-    match deploy_in_stages(sender, &[5]).await {
-        Err(Error::Failed { .. }) => deploy_in_stages(sender, &[1, 2, 2]).await,
-        deployed => deployed,
+    // order, and then take one block in place of four, but nothing promises that.
+    match found_in_stages(sender, first, &[6]).await {
+        Err(Error::Failed { .. }) => found_in_stages(sender, first, &[1, 2, 2, 1]).await,
+        founded => founded,
     }
 }
 
-async fn deploy_in_stages(sender: Sender<'_>, stages: &[usize]) -> Result<Treasury, Error> {
+async fn found_in_stages(
+    sender: Sender<'_>,
+    first: Option<&ImportPlan>,
+    stages: &[usize],
+) -> Result<Treasury, Error> {
     let mut transactions = Vec::new();
     let treasury = Treasury::deploy(|action| {
         let transaction = sender.signer.sign(action)?;
@@ -91,9 +100,12 @@ async fn deploy_in_stages(sender: Sender<'_>, stages: &[usize]) -> Result<Treasu
         transactions.push(transaction);
         Ok::<_, Error>(contract)
     })?;
-    transactions.extend(sender.sign(treasury.init(&Officers::sole(sender.signer.address())))?);
+    let init = treasury.init(&Officers::sole(sender.signer.address()));
+    transactions
+        .extend(sender.sign(init.into_iter().chain(first.map(|it| treasury.begin_import(it))))?);
+    let mut transactions = transactions.into_iter();
     for &stage in stages {
-        sender.send_all(&Vec::from_iter(transactions.drain(..stage)), drop).await?;
+        sender.send_all(&Vec::from_iter(transactions.by_ref().take(stage)), drop).await?;
     }
     Ok(treasury)
 }
@@ -110,8 +122,10 @@ pub async fn create(
     progress: impl FnMut(u64, u64),
 ) -> Result<Treasury, Error> {
     let plan = ImportPlan::first(members)?.fitted(first_run(sender.client).await?);
-    let treasury = deploy(sender.in_passing()).await?;
-    import(sender, treasury, &plan, progress).await?;
+    // With no chunk to follow, the founding itself must be waited for.
+    let founder = if members.is_empty() { sender } else { sender.in_passing() };
+    let treasury = found(founder, Some(&plan)).await?;
+    load_import(sender, treasury, &plan, progress).await?;
     Ok(treasury)
 }
 

@@ -26,7 +26,9 @@ pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;
 pub use export::Dividend;
-pub use import::{Sender, create, deploy, import, load_import, plan_import, proposed_import};
+pub use import::{
+    Sender, create, deploy, found, import, load_import, plan_import, proposed_import,
+};
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
     FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member, NOBODY,

@@ -66,17 +66,21 @@ pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> a
     let plan = ImportPlan::first(&read(&sheet, &[])?)?;
     let session = Session::open(global, &wait).await?;
     let plan = plan.fitted(session.params.first_run_units());
-    let treasury =
-        session.unless_stalled(&Notify::new(), treasury::deploy(sender(&session))).await?;
+    let treasury = session
+        .unless_stalled(&Notify::new(), treasury::found(sender(&session), Some(&plan)))
+        .await?;
     eprintln!("deployed. If loading is interrupted, {}", remedy(treasury, &sheet));
     let mut notes = Notes::default();
     notes.add("treasury", treasury.fund.to_string());
     notes
         .add("register", treasury.register.to_string())
         .add("ballots", treasury.ballots.to_string());
-    let loading = load(&session, treasury, &plan, &sheet, &mut notes);
+    let loading = with_progress(&session, async |progress: &mut dyn FnMut(u64, u64)| {
+        treasury::load_import(sender(&session), treasury, &plan, progress).await
+    });
     let (loaded, reservation) = tokio::join!(loading, Reservation::attempt(&session, treasury));
-    loaded?;
+    let summary = loaded.with_context(|| stopped(treasury, &sheet))?;
+    describe_decision(Decision::Done(summary), treasury.fund, &mut notes);
     reservation.describe(treasury, &mut notes);
     notes.print(global)
 }
@@ -151,6 +155,10 @@ fn remedy(treasury: Treasury, sheet: &Sheet) -> String {
     format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.path.display())
 }
 
+fn stopped(treasury: Treasury, sheet: &Sheet) -> String {
+    format!("the import stopped. When the cause is mended, {}", remedy(treasury, sheet))
+}
+
 async fn load(
     session: &Session<'_>,
     treasury: Treasury,
@@ -161,9 +169,8 @@ async fn load(
     let loading = async |progress: &mut dyn FnMut(u64, u64)| {
         treasury::import(sender(session), treasury, plan, progress).await
     };
-    let decision = with_progress(session, loading).await.with_context(|| {
-        format!("the import stopped. When the cause is mended, {}", remedy(treasury, sheet))
-    })?;
+    let decision =
+        with_progress(session, loading).await.with_context(|| stopped(treasury, sheet))?;
     describe_decision(decision, treasury.fund, notes);
     Ok(())
 }
