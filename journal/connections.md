@@ -15,8 +15,10 @@ newcomer closed the oldest connection, which was as busy as any, so 70% of reque
 | Only raise the limit | It moves the cliff, and a node with 1,024 files dies before it. |
 | **Serve the newcomer one request, and close only what has been idle for 5 s** | Chosen, with a default of 20,000 and every bound cut to fit the files. |
 
-All 30,000 a second are now accepted. That run stays within the new limit, so it shows the limit and not
-the visitors, which only a test exercises. The price is memory: 2.2 GB if every connection fills its buffers, against 450 MB.
+All 30,000 a second are now accepted. That run stays within the new limit. With a limit of 1,000, and 4,000
+connections offering 8,000 a second, 5,270 got through against 3,300, and the metrics answered 10 scrapes of 10
+against 1. That is one pair on a machine under a load of 85, with a sender that ignores `Connection: close`
+and so loses a request after each visit. The price is memory: 2.2 GB if every connection fills its buffers, against 450 MB.
 
 ## One transaction a request
 
@@ -46,3 +48,5 @@ its place among the 4,000, since it reads whole blocks too. A wallet should name
 Those runs also showed that turns hurt when the crowd is requests: beside 30,000 a second, the bystander's p99
 was 4.1 to 9.6 s. Each of its 240 events a block waited behind all the requests, once for a thread and once for
 its turn. So 32 events are now made on one trip, up to 32 streams take no turns, and 8 go at a time.
+In two pairs, side by side on a machine under a load of 60 to 80, the bystander's p99 fell from 14.9 to 8.8 s and from
+13.5 to 6.0 s. It has not been timed again on a quiet one.
