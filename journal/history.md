@@ -106,3 +106,11 @@ Packs were synced every 4 MiB, the receipt index every 16. All background writer
 bounds a vote's wait behind one of them at 8 ms, by arithmetic. On a fast, shared disk the gain is within the noise: a 4 KB synced append had a
 p99 of 12.7, 8.4 and 12.1 ms beside 4 MiB syncs, 6.8, 8.0 and 11.9 beside 1 MiB, and 8.8 to 10.0 alone. Beside the deletion of 72 MB files
 its worst was 14 to 18 ms, and alone 9 to 17. Deleting takes no lock that a writer holds, where it used to rewrite the index under one.
+
+## Left open
+
+A segment with too few full holders for a seal stays with those holders. A producer could check a lone holder's blocks against the chain
+of hashes, but not their outcomes or state roots, and by signing it would vouch for them. Replaying from a trusted state would settle it.
+
+Pages of frozen memory are still written whole at each checkpoint. Deltas would make a pack's chunks depend on each other, which pruning
+and damage both rely on their not doing.
