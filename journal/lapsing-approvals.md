@@ -24,6 +24,10 @@ count of cancels. That leaves only the time before a block holds them, which the
 **A wrong guess.** I left the officers' term out of that implied basis, thinking that the guard covered
 it. The model test failed 19 seeds of 300: a first approval waited, the threshold fell, and it paid alone.
 
+**Another.** I skipped those checks for a call that had not waited, which looked like thrift. A dividend that
+waited then cost 4 units more than its simulation, and the promise check lost a whole fee in a last step.
+The same is now read either way.
+
 Not everything may depend on everything. A withdrawal ignores the register, or every corrected address
 would stop the rent. New officers ignore cancels, or one officer could put off their own removal by
 starting and cancelling a call.

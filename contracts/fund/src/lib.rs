@@ -164,14 +164,16 @@ fn officers_only() {
 /// Whether the first release's code may have brought the register to `revision` while this call
 /// waited. It recorded no times, but the dividend that the call waited behind kept the register.
 fn may_have_changed_unrecorded(revision: u64) -> bool {
-    let context = context();
-    if context.held_ms == context.time_ms || REGISTER.counts().changed_ms > 0 {
+    if REGISTER.counts().changed_ms > 0 {
         return false;
     }
+    let context = context();
     let newest_first = (0..DIVIDEND_COUNT.get().unwrap_or(0)).rev();
     let mut dividends = newest_first.filter_map(|number| PAYMENTS.get(&DIVIDENDS.get(&number)?));
     let ahead = dividends.find(|dividend| dividend.time_ms <= context.held_ms);
-    ahead.is_some_and(|dividend| paid_from(&dividend).summary().revision != revision)
+    // All this is read whether or not the call waited, so that it costs what its simulation did.
+    let differs = ahead.is_some_and(|dividend| paid_from(&dividend).summary().revision != revision);
+    differs & (context.held_ms < context.time_ms)
 }
 
 fn check_payee(to: &Address) {

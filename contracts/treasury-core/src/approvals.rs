@@ -142,7 +142,9 @@ impl Present {
     /// The basis of an approval that names none: the one on which a block first held it.
     fn when_held<A: Action>(&self) -> Basis {
         let context = context();
-        let came_meanwhile = |ms: u64| context.held_ms < context.time_ms && context.held_ms <= ms;
+        // No branch depends on the wait, so that a call costs what its simulation did.
+        let since_ms = if context.held_ms < context.time_ms { context.held_ms } else { u64::MAX };
+        let came_meanwhile = |ms: u64| core::hint::black_box(since_ms) <= ms;
         let term = self.basis.term - u32::from(self.term.since_ms.0.is_some_and(came_meanwhile));
         let register_has_changed = A::WAITS_APART && came_meanwhile(self.changed_ms);
         Basis { term, ..self.earlier(register_has_changed, origin().cancels_when_held) }

@@ -57,6 +57,28 @@ fn a_waiting_dividend_lapses_at_its_start_if_the_register_changes_and_a_withdraw
     });
 }
 
+/// Otherwise a payout that prepaid what its simulation took would fail in its last step.
+#[test]
+fn a_call_that_waited_costs_what_it_would_have_without() {
+    let mut chain = Chain::with(&members(300, 8)).with_officers(1);
+    let treasury = chain.treasury;
+    chain.done::<Payment>(ANN, treasury.dividend("first", AMOUNT, 300));
+    // Fuel is rounded to units, so it takes many slightly different calls to show a few instructions.
+    for (length, is_bound) in (1..=64).flat_map(|length| [(length, false), (length, true)]) {
+        let (mut waited, id) = (chain.clone(), "d".repeat(length));
+        let call = treasury.dividend(&id, AMOUNT, 300);
+        let call = if is_bound { chain.bound(call) } else { call };
+        let ahead = waited.send(ANN, treasury.grant("g", Amount(1), 300));
+        let mut prompt = waited.clone();
+        let behind = waited.send(ANN, call.clone());
+        prompt.sandbox.wait(ahead);
+        let [waited, prompt] = [waited.sandbox.wait(behind), prompt.sandbox.call(ANN, call)]
+            .map(|receipt| receipt.call().unwrap().clone());
+        assert!(waited.started > Some(waited.held) && !waited.output.is_empty());
+        assert_eq!(waited.used, prompt.used, "{id}");
+    }
+}
+
 #[test]
 fn a_first_approval_does_not_pay_alone_because_the_threshold_fell_while_it_waited() {
     both_forms(|form| {
