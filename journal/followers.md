@@ -185,3 +185,6 @@ node with blocks clears the one count, and the length of a walk belongs to the l
 
 A follower stayed under a producer that was stopped for 0.9 s in every second, since no one silence reached three heartbeats. Timing its blocks against their slots would need a right clock, and spares report their height too
 seldom to race. So it counts silences of a heartbeat and 200 ms during which a spare was heard, which also tells a stalled upstream from its own pause. Three in 15 s make it leave.
+
+On real nodes it then moved, but its p99 in that run rose from 3.3 s to 6.2: what the old upstream had not read waited three blocks to be sent again. A follower now sends a new upstream all that it has pending, at the
+price of up to a slot's worth of repeats.

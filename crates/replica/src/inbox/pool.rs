@@ -100,9 +100,16 @@ impl Pool {
         self.0.read().get(transaction.id()).is_some_and(|it| *it.transaction == *transaction)
     }
 
-    /// All that awaits a block, in no order.
+    /// All that awaits a block, each sender's by nonce.
     pub(crate) fn all(&self) -> Vec<Pending> {
-        self.0.read().by_id.values().cloned().collect()
+        let mut all: Vec<_> = self.0.read().by_id.values().cloned().collect();
+        all.sort_by_cached_key(|it| (it.transaction.body().nonce, it.transaction.id()));
+        all
+    }
+
+    /// The same, without what stands by.
+    pub(crate) fn being_sent(&self) -> Vec<Pending> {
+        self.all().into_iter().filter(|pending| pending.standing != Standing::Standby).collect()
     }
 
     pub(super) fn lock(&self) -> RwLockWriteGuard<'_, Contents> {

@@ -73,9 +73,7 @@ impl Custody {
     /// Looks for keepers of all that a stopping node holds, for as long as it is given. What no other
     /// node has a copy of goes first.
     pub(super) fn hand_over(&mut self, ticket: u64, mut pending: Vec<Pending>) {
-        pending.sort_by_key(|pending| {
-            (pending.waits, pending.transaction.body().nonce, pending.transaction.id())
-        });
+        pending.sort_by_key(|pending| pending.waits);
         let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
         let answer = Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
         self.consign(transactions, 0, vec![answer], u64::MAX);

@@ -50,6 +50,8 @@ pub(crate) struct Mempool {
     /// Those for followers, which get them only while the outbox has room for the like. That is what
     /// slows a follower to the pace of the links above it. Each says whether it is for bulky ones.
     withheld: Vec<(Peer, Name, bool)>,
+    /// A follower's last upstream, and when that link was made.
+    upstream: Option<(Peer, u64)>,
     /// Whether it has been told to hand over what it holds.
     stopping: bool,
 }
@@ -123,16 +125,43 @@ impl Around<'_> {
 
 impl Mempool {
     pub(crate) fn new(inbox: Inbox) -> Self {
-        let (outbox, relay, custody, receipts, withheld, stopping) = Default::default();
-        Self { intake: Intake::new(inbox), outbox, relay, custody, receipts, withheld, stopping }
+        let (outbox, relay, custody, receipts, withheld, upstream, stopping) = Default::default();
+        Self {
+            intake: Intake::new(inbox),
+            outbox,
+            relay,
+            custody,
+            receipts,
+            withheld,
+            upstream,
+            stopping,
+        }
     }
 
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>) {
+        self.notice_new_upstream(around);
         self.outbox.pass(around);
         self.send_receipts(around);
         self.custody.pursue(around);
         self.admit(around);
+    }
+
+    /// What went to the last upstream may have gone no further, so a follower sends it all again.
+    fn notice_new_upstream(&mut self, around: &mut Around<'_>) {
+        let Some(peer) = around.upstream.filter(|_| around.ready) else { return };
+        let link = (peer, around.peers.links[&peer].since_ms);
+        if self.upstream.replace(link).is_some_and(|last| last != link) {
+            let pool = self.pool();
+            around.run(
+                JobKind::Settle,
+                move || Ok(pool.being_sent()),
+                |mempool, around, pending| {
+                    mempool.outbox = Outbox::default();
+                    mempool.outbox.extend(pending, around.io.uptime_ms);
+                },
+            );
+        }
     }
 
     pub(crate) fn receive(&mut self, around: &mut Around<'_>, from: Peer, message: Exchange) {

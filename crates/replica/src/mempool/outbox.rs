@@ -45,8 +45,6 @@ pub(super) struct Outbox {
     pub(super) spreader: Spreader,
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
-    /// Where a follower's flights went, and when that link was made.
-    upstream: Option<(Peer, u64)>,
     forward_at_ms: u64,
     forwarded: Allowance,
 }
@@ -208,13 +206,10 @@ impl Outbox {
     fn forward(&mut self, around: &mut Around<'_>) {
         let (params, now_ms) = (around.io.params, around.io.uptime_ms);
         let upstream = around.upstream.filter(|_| around.ready);
-        let link = upstream.map(|peer| (peer, around.peers.links[&peer].since_ms));
-        if std::mem::replace(&mut self.upstream, link) != link {
-            self.window.abandon();
-            self.queues.iter_mut().for_each(|queue| queue.held_up_ms = None);
-        }
         self.window.update(now_ms, 1);
-        let Some(upstream) = upstream else { return };
+        let Some(upstream) = upstream else {
+            return self.queues.iter_mut().for_each(|queue| queue.held_up_ms = None);
+        };
         if self.bytes() == 0 || !around.io.reached(self.forward_at_ms) {
             return;
         }

@@ -103,11 +103,6 @@ impl Window {
         }
     }
 
-    /// Forgets the flights, which were on a link that is gone.
-    pub(super) fn abandon(&mut self) {
-        self.flights.clear();
-    }
-
     /// Lands the flights that `enough` peers hold, and lets time pass.
     pub(super) fn update(&mut self, now_ms: u64, enough: usize) {
         self.flights.retain(|flight| {

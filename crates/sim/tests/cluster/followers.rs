@@ -159,6 +159,19 @@ fn a_follower_whose_upstream_closes_misses_no_slot() {
 }
 
 #[test]
+fn what_a_lost_upstream_took_goes_to_the_next_at_once() {
+    let mut net = Net::with(4, 1, |params, _| params.block_time_ms = 2_000);
+    net.run_ms(10_000 - net.now().0 % 2_000 + 500);
+    let upstream = related(&net, 4, Relation::Upstream)[0];
+    net.pay(4, ALICE, 10);
+    net.run_ms(20);
+    net.crash(upstream);
+    let sent = net.now();
+    net.until_paid(ALICE, 10);
+    assert!(net.now().ms_since(sent) <= 2_300);
+}
+
+#[test]
 fn a_follower_leaves_an_upstream_that_keeps_blocks_back() {
     let mut net = Net::new(4, 1);
     net.run_slots(10);
