@@ -62,7 +62,7 @@ These machines pass every packet through a tunnel, which took 0.55 of their 2 co
 Admission now rests for twice the time of a shared sync, up to 10 ms, and an author seals pieces at 48 kB where it did at 11. Those two came together with a cheaper path for requests, and the next run was through a faster machine. It had a
 p99 of 2.7 s and no refusal, and their shares in that are not known. On the slowest machine, which ran blocks five times slower than the others, even the plain load had a p99 of 8 to 10 s before these changes. That was not run again.
 
-Loading 400,000 members took 135 s and then 75 s as the chunks grew, but went no faster on loopback: blocks count too much effort for them.
+Loading 400,000 members took 135 s and then 75 s as the chunks grew, but went no faster on loopback: blocks counted too much effort for them. Once a leader could run more calls than that count, it took under 37 s.
 
 One overload run reported wrong balances: nodes showed more than the bench's book. That bench both sent acknowledged transactions again and gave up whatever was refused, so it would strike off a repeat that had been taken the first time.
 With repeats and fallbacks off, the same run had none.
