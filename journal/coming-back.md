@@ -50,6 +50,9 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
 - **Nothing was missing, so nothing was asked for.** Two seeds of 100,000 left a producer behind for ever. It had to undo confirmed blocks, and a damaged
   block kept it from recomputing the state at the fork. It held every header, and a state was only asked for when blocks were missing. A state that
   cannot be recomputed is now a reason too.
+- **A jump across a fork.** After a lone producer was restored with `--trust-disk`, a follower that held the lost final blocks fetched the new history's state,
+  and went on calling a lost transfer final. A jump now waits until one of the peers' certified blocks links to the node's own chain, which costs no trip since
+  both are asked for together. When the peers' windows no longer hold that block the jump is still unchecked. Recalling it from the pieces would close that.
 
 ## Results
 

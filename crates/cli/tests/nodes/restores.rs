@@ -99,6 +99,23 @@ fn every_producer_stops_and_names_the_conflict_when_two_histories_meet() {
 }
 
 #[test]
+fn a_follower_that_holds_lost_final_blocks_stops_instead_of_jumping_to_the_new_history() {
+    let mut network = Network::launch(1, 1, |plan| {
+        (plan.settings.chain.checkpoint_blocks, plan.settings.chain.sync_gap_blocks) = (4, 4);
+    });
+    network.devnet.node(0).save().unwrap();
+    network.pay_through(1, Wait::FINAL);
+    let (lost, nodes) = (network.heights(1).1, network.devnet.nodes());
+    nodes.iter().for_each(|node| node.kill().unwrap());
+    nodes[0].roll_back().unwrap();
+    nodes[0].start_trusting_disk().unwrap();
+    until("a long second history", || (network.heights(0).1.0 > lost.0 + 50).then_some(()));
+    nodes[1].start().unwrap();
+    assert_eq!(until("the exit", || nodes[1].exit_status()).code(), Some(NEEDS_OPERATOR));
+    assert!(nodes[1].log_tail().contains("conflicts with"), "{}", nodes[1].log_tail());
+}
+
+#[test]
 fn old_bytes_in_the_same_files_of_one_of_three_replace_no_final_block() {
     let mut network = Network::launch(3, 0, |_| ());
     (0..3).for_each(|index| until_voting(&network, index));

@@ -26,6 +26,12 @@ const UNOFFERED_FAILURES: u64 = 12;
 impl Replica {
     pub(super) fn sync_state(&mut self) {
         self.fetcher.has_jumped &= !self.readiness.ready;
+        if self.fetcher.offer.is_some()
+            && self.may_jump()
+            && let Some(target) = self.fetcher.offer.take()
+        {
+            self.aim_at(target);
+        }
         if self.sync.is_none() || self.is_sync_stalled() {
             self.ask_for_target();
         }
@@ -42,12 +48,24 @@ impl Replica {
         }
         // The chain moves on while a state is fetched, so a second jump could be followed by a third.
         let far = !self.fetcher.has_jumped && height.0 >= confirmed.0.saturating_add(gap.max(1));
-        let next = confirmed.next();
+        far || self.is_hopeless() && height > self.tree.chain.finalized().block.height
+    }
+
+    /// Whether blocks will not get this node any further.
+    fn is_hopeless(&self) -> bool {
+        let next = self.tree.chain.confirmed().block.height.next();
         let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
         let offered = self.peers.sources(self.producer.is_some()).any(|(_, it)| logged(&it.status));
         let patience = if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES };
-        let hopeless = self.fetch_failures() >= patience || self.lacks_needed_state();
-        far || hopeless && height > self.tree.chain.finalized().block.height
+        self.fetch_failures() >= patience || self.lacks_needed_state()
+    }
+
+    /// A jump keeps the node's final blocks as history. So it waits, if it can, until a certified
+    /// block shows that the peers' chain goes on from them.
+    fn may_jump(&self) -> bool {
+        let chain = &self.tree.chain;
+        let joins = self.execution.linked_height > chain.confirmed().block.height;
+        chain.finalized().block.height == Height::ZERO || joins || self.is_hopeless()
     }
 
     /// The peers that may have the state at `height`.
@@ -92,6 +110,8 @@ impl Replica {
                 tracing::info!(height = %block.height, "turning to a state that peers still have");
                 sync.turn_to(target, self.uptime_ms);
             }
+        } else if !self.may_jump() {
+            self.fetcher.offer = Some(target);
         } else if chain.find(block.hash).is_none() && self.is_worth_syncing(block.height) {
             self.sync = Some(Sync::new(target.clone(), self.uptime_ms));
             let (disk, store) = (self.disk.clone(), self.ledger.store().clone());
