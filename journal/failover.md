@@ -30,6 +30,9 @@ node's announcement for a sender whose own was down. Both flattered it. Now each
 client and its own stream. Those go back to their node when it recovers, or a long run would end with
 all its load on the survivors, and restarted nodes would never be tested again.
 
+A client also bounds its requests under way. Without that, a producer that fell behind on separate machines
+got 16,758 connections from one bench, which made it later still. That run was not repeated with the bound.
+
 ## Through nginx
 
 A transfer took 27 s because nginx held the stream back until 4 kB had gathered. One header turns that

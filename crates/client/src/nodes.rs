@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use marrowgate_api::header;
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,6 +24,9 @@ const PROBE_GAP: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A sound node's knowledge is rarely a second old, so one with this age is probably cut off.
 const SUSPECT_AGE_MS: u64 = 1_250;
+/// More requests wait in the client. Otherwise each would open a connection to a node that is
+/// already late. This many carry 18,000 a second over a round trip of 110 ms.
+const MAX_REQUESTS: usize = 2_048;
 
 /// How fit a node is for use, worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +59,8 @@ pub(crate) struct Nodes {
     pub(crate) http: reqwest::Client,
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) seen: Seen,
+    /// Places for requests under way. Streams and questions of health need none.
+    pub(crate) places: Semaphore,
     chosen: watch::Sender<usize>,
     vigil: Mutex<Weak<AbortOnDropHandle<()>>>,
     /// When the last search for a better node failed. It is held during a search.
@@ -65,7 +70,15 @@ pub(crate) struct Nodes {
 impl Nodes {
     pub(crate) fn new(http: reqwest::Client, endpoints: Vec<Endpoint>) -> Self {
         let (chosen, vigil, searched) = Default::default();
-        Self { http, endpoints, seen: Seen::new(), chosen, vigil, searched }
+        Self {
+            http,
+            endpoints,
+            seen: Seen::new(),
+            places: Semaphore::new(MAX_REQUESTS),
+            chosen,
+            vigil,
+            searched,
+        }
     }
 
     /// The position of the node in use.

@@ -108,6 +108,7 @@ impl Client {
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
         let Request { route, media_type, ref body, timeout } = *request;
+        let _place = self.nodes.places.acquire().await;
         let separator = if route.contains('?') { '&' } else { '?' };
         let demand = self.nodes.seen.demand(self.allow_stale);
         let url = format!("{route}{separator}at={}&{demand}", self.level);

@@ -5,6 +5,9 @@ use std::time::Duration;
 use marrowgate_client::{Client, Error, Wait};
 use marrowgate_testkit::devnet::Plan;
 use marrowgate_types::Amount;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::harness::{FINAL, pay, plan, until, user};
 use crate::support::{Network, client};
@@ -66,4 +69,22 @@ async fn a_client_never_moves_to_a_node_of_another_chain() {
     both.status().await.unwrap();
     ours.devnet.node(0).kill().unwrap();
     assert!(matches!(both.status().await, Err(Error::Unreachable { .. })));
+}
+
+#[tokio::test]
+async fn a_node_that_does_not_answer_gets_a_bounded_number_of_connections() {
+    marrowgate_node::raise_open_file_limit();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let (mut requests, mut connections) = (JoinSet::new(), Vec::new());
+    let mut ask = || {
+        let client = client.clone();
+        requests.spawn(async move { client.status().await });
+    };
+    for _ in 0..2_048 {
+        ask();
+        connections.push(listener.accept().await.unwrap());
+    }
+    ask();
+    assert!(timeout(Duration::from_millis(300), listener.accept()).await.is_err());
 }
