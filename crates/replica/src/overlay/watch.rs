@@ -1,4 +1,4 @@
-//! When a follower leaves its upstream: if that is silent, cut off, behind, stalling, or keeps it waiting.
+//! When a follower leaves its upstream: if that is silent, cut off, behind, stalling or deep, or keeps it waiting.
 //!
 //! It waits for three things: what it has asked for, a block with the oldest transaction that it
 //! has acknowledged, and word of how fresh its chain is. Each has its own clock, or an upstream could
@@ -27,6 +27,9 @@ const AVOIDED_BEATS: u64 = 4;
 const STALL_MS: u64 = 200;
 const MAX_STALLS: usize = 3;
 const STALLS_WITHIN_MS: u64 = 15_000;
+/// Losses hang whole branches under others. A follower with more than this many nodes above it moves
+/// to a spare that saves two levels.
+const DEEP_NODES: usize = 6;
 
 /// What a node is waiting for.
 pub(crate) struct Waiting {
@@ -96,6 +99,8 @@ impl Watch {
         };
         let (rooted, lagging) =
             (position.is_rooted(), spares().any(|spare| around.is_ahead(spare)));
+        let above = link.status.path.len();
+        let deep = above > DEEP_NODES && spares().any(|spare| spare.status.path.len() + 2 <= above);
         let others_are_heard = spares().any(|spare| spare.heard_ms > heard_ms + beat_ms / 4);
         let quiet = around.io.reached(quiet_ms);
         let stalls = around.io.reached(heard_ms + beat_ms + STALL_MS) && others_are_heard;
@@ -104,7 +109,7 @@ impl Watch {
         }
         self.stalls_ms.retain(|since_ms| since_ms + STALLS_WITHIN_MS > now_ms);
         let stalling = stalls && self.stalls_ms.len() >= MAX_STALLS;
-        if rooted && !lagging && !starved && !stalling {
+        if rooted && !lagging && !starved && !stalling && !deep {
             self.faltering_ms = None;
             return None;
         }
@@ -113,7 +118,7 @@ impl Watch {
         if !quiet && !stalling && !around.io.reached(since_ms + beat_ms) {
             return None;
         }
-        tracing::info!(%upstream, quiet, lagging, starved, stalling, "leaving the upstream");
+        tracing::info!(%upstream, quiet, lagging, starved, stalling, deep, "leaving the upstream");
         (self.faltering_ms, self.stalls_ms) = Default::default();
         if starved {
             *self = Self::default();
