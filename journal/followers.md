@@ -188,3 +188,8 @@ seldom to race. So it counts silences of a heartbeat and 200 ms during which a s
 
 On real nodes it then moved, but its p99 in that run rose from 3.3 s to 6.2: what the old upstream had not read waited three blocks to be sent again. A follower now sends a new upstream all that it has pending, at the
 price of up to a slot's worth of repeats.
+
+## Moving up after a loss
+
+Followers used not to move for depth alone. But an orphan takes its whole branch under a spare, and with a fifth of 3,000 nodes lost the deepest was then 7, 8, 8 and 10 levels down in four trees. Moving to any
+shallower spare would crowd the top with twice its fan-out. So a follower moves only with more than six nodes above it, and only to save two. The same four trees then had 7 each.
