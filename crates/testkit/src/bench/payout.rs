@@ -90,20 +90,15 @@ pub(super) async fn pay(
     run.say(format!("Block {started}: one transaction begins to pay {members} members."));
     run.reach(Moment::Payout);
 
-    let ((end, frozen_bytes_at_end), withdrawn) = tokio::try_join!(
+    let ((end, frozen_bytes_at_end), (ended, withdrawn)) = tokio::try_join!(
         async { Ok((follow(run, payout.clone(), max_units).await?, frozen().await)) },
         meddle(run, treasury, payout.clone())
     )?;
     let (landed, outcome, seen) = end;
     let paid = outcome.status == TxStatus::Succeeded;
     let spent = if paid { pays.iter().copied().sum() } else { Amount::ZERO };
-    check_fund(
-        run,
-        treasury.fund,
-        withdrawn,
-        funds(&run.population) + DEPOSIT - WITHDRAWAL - spent,
-    )
-    .await;
+    check_fund(run, treasury.fund, ended, funds(&run.population) + DEPOSIT - withdrawn - spent)
+        .await;
     run.expect(paid || run.load_over.is_cancelled(), || format!("the payout failed: {outcome:?}"));
     Ok(paid.then(|| PayoutFigures {
         members,
@@ -148,12 +143,13 @@ async fn follow(
     Ok((height, outcome, run.now()))
 }
 
-/// Acts on the treasury while the payout runs. Returns the height at which all of that had ended.
+/// Acts on the treasury while the payout runs. Returns the height at which all of that had ended,
+/// and what was withdrawn.
 async fn meddle(
     run: &Arc<Run>,
     treasury: Treasury,
     mut payout: Operation,
-) -> anyhow::Result<Height> {
+) -> anyhow::Result<(Height, Amount)> {
     let last = run.population.len() - 1;
     let (id, shares) = (run.population.member(last).id, amended_shares(&run.population, last));
     let change = Change::SetShares { id, shares };
@@ -175,7 +171,6 @@ async fn meddle(
             &mut amendment,
             "the last member's shares grow a thousandfold, too late for this dividend",
         ),
-        (&mut withdrawal, "the withdrawal goes through"),
     ] {
         let (height, outcome) = operation.end().await?;
         run.expect(outcome.status == TxStatus::Succeeded, || {
@@ -184,11 +179,19 @@ async fn meddle(
         run.say(format!("Block {height}: {what}."));
         latest = latest.max(height);
     }
-    let ((landed, _), (withdrawn, _)) = (payout.end().await?, withdrawal.end().await?);
+    let ((landed, paid), (withdrawn, outcome)) = (payout.end().await?, withdrawal.end().await?);
+    // Cancelling a payout voids the approvals that wait behind it.
+    let lapses = paid.status == TxStatus::Failed && status == TxStatus::Waiting;
+    let (what, due, amount) = match lapses {
+        true => ("the withdrawal lapses", TxStatus::Failed, Amount::ZERO),
+        false => ("the withdrawal goes through", TxStatus::Succeeded, WITHDRAWAL),
+    };
+    run.expect(outcome.status == due, || format!("not so: {what}: {outcome:?}"));
+    run.say(format!("Block {withdrawn}: {what}."));
     run.expect(withdrawn >= landed, || {
         format!("P3: the withdrawal ran at height {withdrawn}, and the lock held until {landed}")
     });
-    Ok(latest.max(landed))
+    Ok((latest.max(landed).max(withdrawn), amount))
 }
 
 async fn check_fund(run: &Run, fund: Address, after: Height, expected: Amount) {
