@@ -40,7 +40,8 @@ next settles is the same member. That also carries members across an abandoned i
 A corrected id cannot be told by the register alone. When `007` has been removed and `7` is added at its
 address, a later chunk might still add `007` elsewhere. I first meant to mark the moving members, but then
 every move by a released client would have lost its past. The mark is on the other case: `Leave` says
-that the id will not return.
+that the id will not return. That left ids corrected by released clients as new members, so without the mark the
+register now takes `7` for `007` on trial, and parts them if `007` is added after all.
 
 An id that returns with a new address after an absence is a returning member or a newcomer, and a sheet
 cannot say which. Taking them for one shows a stranger the leaver's dividends and lets them replace the

@@ -11,9 +11,9 @@ mod members;
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk, MAX_AMENDMENTS,
-    MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Proposal, ProposalId,
-    Recovery, RegisterAction, Summary, Who,
+    Basis, Cause, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk,
+    MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page,
+    Proposal, ProposalId, Recovery, RegisterAction, Summary, Who,
 };
 use treasury_core::Added;
 use treasury_core::approvals::Approvals;
@@ -136,10 +136,21 @@ mod methods {
 
     /// The addresses that members have left, among them the retired ones.
     #[view]
-    fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
+    fn departures(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
         let former =
             |address, it: Departure| Former { address, cause: REGISTER.cause(&it), id: it.id };
         REGISTER.page_of(FORMER, from, limit, former)
+    }
+
+    /// The same, where one who has left the register counts as removed.
+    #[view]
+    fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
+        let mut page = departures(from, limit);
+        page.items
+            .iter_mut()
+            .filter(|it| it.cause == Cause::Left)
+            .for_each(|it| it.cause = Cause::Removed);
+        page
     }
 
     /// The latest import's loaded chunks among the `MAX_PAGE` indexes that begin at `from`.

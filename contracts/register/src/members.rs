@@ -100,8 +100,7 @@ impl Edit {
                 if self.counts.inherited {
                     return first_number(&id);
                 }
-                self.counts.numbers += 1;
-                self.counts.numbers
+                self.new_number()
             })
         });
         self.summary.members += 1;
@@ -111,9 +110,12 @@ impl Edit {
     }
 
     /// The member whom this spell took out under an id. They have then not left after all.
-    fn awaited(&self, key: &IdKey) -> Option<u64> {
+    fn awaited(&mut self, key: &IdKey) -> Option<u64> {
         let trace = self.counts.awaits.then(|| TRACES.get(key))??;
         trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
+        if trace.is_back {
+            self.part_from(trace.number);
+        }
         if let Some(mut last) = FORMER.get(&trace.address)
             && let Some(detail) = last.detail.0.as_mut().filter(|it| it.number == trace.number)
         {
@@ -123,12 +125,44 @@ impl Edit {
         Some(trace.number)
     }
 
+    /// Makes a new member of the row that was taken for the corrected id of the one with `number`.
+    fn part_from(&mut self, number: u64) {
+        let mut aliases = ALIASES.get(&number).unwrap_or_default();
+        let Some(Person { id, .. }) = aliases.pop() else { return };
+        ALIASES.insert(&number, &aliases);
+        let own = self.new_number();
+        if let Some((address, holding)) =
+            REGISTER.holding_of(&id).filter(|it| it.1.number() == number)
+        {
+            HOLDINGS.insert(&address, &Holding { number: Added(Some(own)), ..holding });
+        }
+        // An import that replaced an unfinished one may have taken the row out again.
+        if let Some(trace) = TRACES.get(&key_of(&id)).filter(|it| it.number == number) {
+            if let Some(mut last) = FORMER.get(&trace.address).filter(|it| it.id == id) {
+                last.detail.0.iter_mut().for_each(|detail| detail.number = own);
+                FORMER.insert(&trace.address, &last);
+            }
+            TRACES.insert(&key_of(&id), &Trace { number: own, ..trace });
+        }
+    }
+
+    fn new_number(&mut self) -> u64 {
+        self.counts.numbers += 1;
+        self.counts.numbers
+    }
+
     /// The member who comes back if `id` is added at an address that `last` was the last to leave.
     fn returning(&self, id: &String, address: &Address, last: &Departure) -> Option<u64> {
         if REGISTER.cause(last) != Cause::Left {
             // Others may have passed through the address since this id left from it.
             let own = TRACES.get(&key_of(id)).filter(|it| it.address == *address && !it.is_back);
-            return own.map(|trace| trace.number);
+            // The first release's clients correct an id with a `Remove`, so this may be a correction
+            // until the old id is added again.
+            let is_awaited =
+                last.detail.0.is_some_and(|it| it.awaited_in == Some(self.counts.spell));
+            if own.is_some() || !is_awaited {
+                return own.map(|trace| trace.number);
+            }
         }
         let leaver = Person::departed(last);
         let (number, old_key) = (leaver.number, key_of(&leaver.id));
@@ -216,10 +250,15 @@ fn detailed(departure: Departure) -> Departure {
     Departure { detail: Added(Some(departure.detail.0.unwrap_or(blank))), ..departure }
 }
 
-fn add_aliases(number: u64, names: [Person; 2]) {
-    let mut aliases = ALIASES.get(&number).unwrap_or_default();
-    aliases.retain(|known| !names.contains(known));
-    aliases.extend(names);
+/// The `new` name comes last even if it is known, so that taking it back loses no earlier one.
+fn add_aliases(number: u64, [old, new]: [Person; 2]) {
+    let mut aliases = Vec::new();
+    for name in ALIASES.get(&number).unwrap_or_default().into_iter().chain([old]) {
+        if !aliases.contains(&name) {
+            aliases.push(name);
+        }
+    }
+    aliases.push(new);
     ALIASES.insert(&number, &aliases);
 }
 

@@ -111,7 +111,7 @@ impl Reader {
 
     /// Every address that a member has left, in order.
     pub async fn former(&self) -> Result<Vec<Former>> {
-        self.whole(self.treasury.register, "former", &()).await
+        self.whole(self.treasury.register, "departures", &()).await
     }
 
     /// The loaded chunks of the latest import.

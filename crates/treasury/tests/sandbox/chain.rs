@@ -203,7 +203,11 @@ impl Chain {
     }
 
     pub(crate) fn register(&self) -> Register {
-        let former = self.pages(self.treasury.register, "former", ());
+        // The first release's register has only the other view.
+        let has_departures =
+            self.sandbox.view(self.treasury.register, "departures", &[0, 1, 0, 0, 0, 0]);
+        let view = if has_departures.is_ok() { "departures" } else { "former" };
+        let former = self.pages(self.treasury.register, view, ());
         Register { revision: self.summary().revision, members: self.members(), former }
     }
 

@@ -1,8 +1,12 @@
 //! A member stays one member through changes of id and key, and two members never become one.
 
 use marrowgate_ledger::Status;
-use marrowgate_treasury::{Ballot, Cause, Change, Identity, Member, Payment, Tally, Who};
-use marrowgate_types::{Address, Amount};
+use marrowgate_treasury::{
+    Ballot, Cause, Change, Chunk, Former, Identity, Member, Payment, RegisterAction, Summary,
+    Tally, Who,
+};
+use marrowgate_treasury_types::leaf_of;
+use marrowgate_types::{Address, Amount, Call, encode};
 
 use crate::chain::*;
 use crate::imports::plan;
@@ -92,6 +96,45 @@ fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
         chain.run::<()>(NEW, chain.treasury.vote("b", NO));
         assert_eq!(tally(&mut chain), [0, 90]);
     }
+}
+
+#[test]
+fn a_removal_and_an_addition_at_one_address_correct_an_id_unless_the_old_one_is_added_too() {
+    let [removal, correction, moving] = [
+        Change::Remove { id: "007".into() },
+        Change::Add(member("7", OLD, 90)),
+        Change::Add(member("007", NEW, 90)),
+    ];
+    for (changes, paid) in [
+        (vec![removal.clone(), correction.clone()], [1, 1]),
+        (vec![removal.clone(), correction.clone(), moving.clone()], [0, 1]),
+        (vec![removal.clone(), moving.clone(), correction.clone()], [0, 1]),
+        (
+            vec![
+                removal,
+                correction.clone(),
+                Change::Remove { id: "7".into() },
+                moving,
+                correction,
+            ],
+            [0, 1],
+        ),
+    ] {
+        let mut chain = paid_and_asked();
+        let (revision, root) = (chain.summary().revision, leaf_of(&changes));
+        let input = encode(&RegisterAction::Import { revision, root, chunks: 1 });
+        chain.done::<Summary>(ANN, Call { input, ..chain.treasury.amend(&[]) });
+        chain.run::<()>(ANN, chain.treasury.load(&Chunk { index: 0, changes, proof: vec![] }));
+        assert_eq!(["7", "007"].map(|it| chain.statement(id(it)).len()), paid);
+    }
+}
+
+#[test]
+fn the_released_view_of_former_addresses_has_only_the_released_causes() {
+    let mut chain = paid_and_asked();
+    import(&mut chain, &[]);
+    let cause = |view| chain.pages::<Former>(chain.treasury.register, view, ())[0].cause;
+    assert_eq!(["former", "departures"].map(cause), [Cause::Removed, Cause::Left]);
 }
 
 #[test]
