@@ -27,6 +27,43 @@ pub(crate) fn batch_weight(params: &Params) -> Units {
     Units((params.ordinary_units.0 / 8).min(65_536))
 }
 
+/// The pool takes ordinary transactions up to two blocks' weight: the block that is being
+/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
+pub(crate) fn pool_weight(params: &Params) -> Units {
+    Units(2 * params.ordinary_units.0)
+}
+
+/// Urgent transactions beyond this share of a block are treated as any others.
+pub(crate) fn urgent_pool_weight(params: &Params) -> Units {
+    Units(params.ordinary_units.0 / 4)
+}
+
+/// The share of a block that a node gives to forwarded transactions which it would have refused
+/// a client. They pay nothing, and a follower's word that it once admitted them is unproven.
+pub(crate) fn unpaid_weight(params: &Params) -> Units {
+    Units(params.ordinary_units.0 / 64)
+}
+
+/// A follower forwards again at most this share of a block's weight after each block.
+pub(crate) fn resend_weight(params: &Params) -> Units {
+    Units(params.ordinary_units.0 / 4)
+}
+
+/// Authors stop sending at this much of one kind, unless they are below their share.
+pub(crate) fn send_weight(params: &Params) -> Units {
+    Units(2 * params.ordinary_units.0)
+}
+
+/// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
+/// Honest authors stay below it.
+pub(crate) const HOLD_BLOCKS: u64 = 6;
+/// Waiting calls keep one part in this many of a block by weight, and get no more than that by size.
+/// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
+/// is spread over many blocks.
+pub(crate) const WAITING_SHARE: u64 = 8;
+/// Urgent batches go first, up to one part in this many of a block.
+pub(crate) const URGENT_SHARE: u64 = 8;
+
 /// How often a node tells its peers its status.
 pub(crate) fn heartbeat_ms(params: &Params) -> u64 {
     (params.block_time_ms / 4).clamp(250, 1_000)

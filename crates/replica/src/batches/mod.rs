@@ -15,19 +15,10 @@ use marrowgate_types::{
 
 pub(crate) use self::checked::Checked;
 use crate::HeldBatch;
-use crate::limits::{MAX_BLOCK_BATCHES, blocks_in};
+use crate::limits::{
+    HOLD_BLOCKS, MAX_BLOCK_BATCHES, URGENT_SHARE, WAITING_SHARE, blocks_in, send_weight,
+};
 
-/// Authors stop sending at this many blocks' worth of one kind, unless they are below their share.
-const SEND_BLOCKS: u64 = 2;
-/// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
-/// Honest authors stay below it.
-const HOLD_BLOCKS: u64 = 6;
-/// Waiting calls keep one part in this many of a block by weight, and get no more than that by size.
-/// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
-/// is spread over many blocks.
-const WAITING_SHARE: u64 = 8;
-/// Urgent batches go first, up to one part in this many of a block.
-const URGENT_SHARE: u64 = 8;
 /// For this many blocks a confirmed batch is remembered, so that a late copy is not proposed again.
 const REMEMBERED_BLOCKS: usize = 8;
 
@@ -135,7 +126,7 @@ impl Batches {
 
     /// Whether this producer may send another batch of `kind`.
     pub(crate) fn may_send(&self, kind: BatchKind) -> bool {
-        let limit = SEND_BLOCKS * self.params.ordinary_units.0;
+        let limit = send_weight(&self.params).0;
         let own = self.me.and_then(|me| self.backlogs.get(&(kind, me)));
         own.is_none_or(|own| self.fill(own) < limit / self.producers)
             || self.total_fill(kind) < limit

@@ -10,14 +10,10 @@ use marrowgate_types::{
 use super::journal::Held;
 use super::pool::Standing;
 use super::{Class, Inbox, Pending, Report};
+use crate::limits::{pool_weight, urgent_pool_weight};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
 
-/// The pool takes ordinary transactions up to this many blocks' weight: the block that is being
-/// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
-const POOL_BLOCKS: u64 = 2;
-/// Urgent transactions beyond this share of a block are treated as any others.
-const URGENT_SHARE: u64 = 4;
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
 const MAX_ASKED_BLOCKS: u16 = 64;
 /// A client that the links have no room for is told to come back this soon, or they would fall idle.
@@ -187,8 +183,7 @@ impl Inbox {
     /// The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
     fn is_full(&self, kind: BatchKind, congested: bool) -> bool {
         let load = self.pool.lock().load;
-        let most = (POOL_BLOCKS * self.params.ordinary_units.0)
-            .min(self.pool_bytes / BYTES_PER_UNIT as u64);
+        let most = pool_weight(&self.params).0.min(self.pool_bytes / BYTES_PER_UNIT as u64);
         match kind {
             BatchKind::Ordinary => congested || load.weight(kind).0 >= most,
             BatchKind::Waiting => load.bytes >= self.pool_bytes,
@@ -249,7 +244,7 @@ impl Inbox {
         };
         let has_room = || {
             let taken = self.pool.lock().load.weight(BatchKind::Urgent);
-            taken.0 < self.params.ordinary_units.0 / URGENT_SHARE
+            taken < urgent_pool_weight(&self.params)
         };
         let class = match waits {
             _ if urgent && has_room() => Class::Urgent,

@@ -29,13 +29,9 @@ use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
-use crate::limits::blocks_in;
+use crate::limits::{blocks_in, unpaid_weight};
 use crate::segments::Location;
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
-
-/// The share of a block that a node gives to forwarded transactions which it would have refused
-/// a client. They pay nothing, and a follower's word that it once admitted them is unproven.
-const UNPAID_SHARE: u64 = 64;
 
 /// What the replica does after an inbox job.
 #[derive(Debug, Default)]
@@ -158,7 +154,7 @@ impl Inbox {
         finalized: Height,
         resend: Units,
     ) -> Result<Report, Halt> {
-        self.unpaid_left = Units(self.params.ordinary_units.0 / UNPAID_SHARE);
+        self.unpaid_left = unpaid_weight(&self.params);
         // It holds a state that is no longer the confirmed one.
         self.admission = None;
         self.journal.trim(finalized)?;

@@ -11,6 +11,7 @@ use super::{Around, Exchange, Mempool};
 use crate::batches::waiting_bytes_per_block;
 use crate::inbox::{Answer, Inbox, Load, Report, Source, Submission, Verdict};
 use crate::io::Io;
+use crate::limits::resend_weight;
 use crate::log::intact;
 use crate::segments::Location;
 use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal};
@@ -22,8 +23,6 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// votes wait for it.
 const REST_FACTOR: u64 = 2;
 const LONGEST_REST_MS: u64 = 10;
-/// A follower forwards again at most this share of a block's weight after each block.
-const RESEND_SHARE: u64 = 4;
 
 pub(super) struct Intake {
     inbox: Arc<Mutex<Inbox>>,
@@ -170,8 +169,7 @@ impl Mempool {
         let (inbox, state) = (self.intake.inbox.clone(), around.chain.confirmed().state.clone());
         let finalized = around.chain.finalized().block.height;
         let resending = around.ready && !self.outbox.is_backed_up(&around.io);
-        let resend =
-            Units(if resending { around.io.params.ordinary_units.0 / RESEND_SHARE } else { 0 });
+        let resend = if resending { resend_weight(around.io.params) } else { Units::ZERO };
         let settle = move || {
             let mut inbox = inbox.lock();
             fork.into_iter().for_each(|fork| inbox.rewind(fork));
