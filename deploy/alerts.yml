@@ -43,6 +43,20 @@ groups:
         annotations:
           summary: The producer is missing its turns. Check its clock, disk, load and links.
 
+      - alert: MarrowgateNoMargin
+        expr: marrowgate_final_margin < 1 and marrowgate_final_quorum < marrowgate_producers
+        for: 45s
+        labels: { severity: page }
+        annotations:
+          summary: No more producers may fail. `marrowgate producers` names those that have.
+
+      - alert: MarrowgateWrongClock
+        expr: abs(marrowgate_clock_error_seconds) > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The producer's clock is {{ $value }} s out. Check that NTP is running."
+
       - alert: MarrowgateFewPeers
         expr: marrowgate_producer == 1 and marrowgate_mesh_peers + 1 < marrowgate_final_quorum
         for: 2m

@@ -82,6 +82,19 @@ The same bounds then take 33,084 stages. stateright has no such merging, so the 
 | 3 (3), larger | 0 | 1, 2 | forged | old disk | 26,095 |
 | 3 (2), larger | 0 | 3 | real | good, then empty | 6,343 |
 
+Later searches, for [old disks](old-disks.md):
+
+| Producers (final quorum) | Rounds with blocks | Restarts | Stages |
+| --- | --- | --- | --- |
+| 2 (2) | 1, 2 | old disk | 390 |
+| 4 (3), larger | 1 | old disk | 4,051 |
+| 3 (2) | 3 | a copy | 906 |
+| 3 (2), larger | 3 | two copies | 4,379 |
+| 3 (2), larger | 3 | old disk, which goes on to become sure | 2,946 |
+| 3 (2), larger, up to 18 signatures | 1, 2 | old disk of one chosen producer, from each moment of round 1 | about 12,000 each |
+
+Without that limit, two rounds with an old disk had not ended after 30 minutes and 11 GB.
+
 None has a counterexample. "Forged" lets the adversary open any round, which covers any pacing.
 Five producers with two lying leaders had not ended after three minutes, and is not among the tests.
 
@@ -93,6 +106,8 @@ Five producers with two lying leaders had not ended after three minutes, and is 
 | the soft lock is not saved | model: conflicting confirmed blocks after 6 steps |
 | asks are not remembered | model: a producer takes its own old vote for a twin's |
 | no floor after recovery | seeded faults: a vote out of order |
+| a copy votes at once; a copy is a witness | model: a double vote after 5 steps; a producer takes its old vote for a twin's |
+| of three: any confirmed block is an anchor; an unsure producer backs; nobody is ever unsure; one answer from each makes sure | model: conflicting final blocks after 12 steps, each |
 | a vote leaves before its sync | virtual-time restart test |
 | witnesses' locks are ignored; no exception for a conflicting soft lock | tests of one producer |
 
