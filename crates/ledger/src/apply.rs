@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Amount, Continuation, Rules, Timestamp, Transaction};
+use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
 
 use crate::block::{Block, Unfinished};
 use crate::lines::Queue;
@@ -21,9 +21,6 @@ pub struct Begun {
     is_worth_extending: bool,
 }
 
-/// A block with this many steps is busy.
-const BUSY_STEPS: usize = 8;
-
 impl Begun {
     fn new(mut block: Block, mut receipts: Vec<Arc<[Receipt]>>) -> Result<Self> {
         // Hashing now takes it off the path from proposal to vote.
@@ -34,11 +31,10 @@ impl Begun {
         let mut is_worth_extending = can_extend;
         if let Some(Unfinished { contract, .. }) = block.unfinished
             && !calls_wait
-            && block.continuations.len() >= BUSY_STEPS
         {
-            let call = &block.world.schedule.live(contract)?.call;
-            let (sender, tips) = (call.sender, call.tip > Amount::ZERO);
-            is_worth_extending = tips || block.world.reservation(contract, sender)?.is_some();
+            let (live, steps) =
+                (block.world.schedule.live(contract)?.clone(), block.continuations.len());
+            is_worth_extending = !block.is_crowded_out(Some(&live), steps as u64)?;
         }
         Ok(Self { block, receipts, can_extend, is_worth_extending })
     }

@@ -4,7 +4,7 @@
 //! than any slot has time for at the worst, a step also ends when the block's effort is spent, and
 //! an extension goes on with it.
 
-use marrowgate_types::{Continuation, Fuel, Hash, Params, Units};
+use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::block::{Block, Unfinished};
 use crate::execution::{Ending, Execution};
@@ -14,6 +14,9 @@ use crate::{Entry, Result};
 
 /// A timed step looks at the effort after this much: 9 ms at the worst.
 const SLICE: Units = Units(2_000);
+
+/// A block with this many steps is busy.
+const BUSY_STEPS: u64 = 8;
 
 /// What came of running a computation.
 pub(crate) struct Stepped {
@@ -30,8 +33,10 @@ impl Block {
         let is_timed = (self.rulebook.times_steps)(&self.world.charter.params);
         let (due, members) = self.world.schedule.due(self.world.height);
         let mut spare = block_units - Units(members * step_units.0);
-        self.effort.offer(3, 4);
-        for live in (self.rulebook.queue)(&mut self.world)? {
+        let queue = (self.rulebook.queue)(&mut self.world)?;
+        let is_crowded_out = is_timed && self.is_crowded_out(queue.first(), members)?;
+        self.effort.offer(if is_crowded_out { 1 } else { 6 }, 8);
+        for live in queue {
             let units = if live.group == due { spare + step_units } else { spare };
             if units < step_units {
                 continue;
@@ -51,6 +56,16 @@ impl Block {
         self.effort.keep_some_for_calls();
         self.free_places = max_live - self.world.schedule.count();
         Ok(())
+    }
+
+    /// Whether `first` in the queue gets only a little of a block's time, because it offers nothing
+    /// for it and the block has many `steps`. Calls, and the slower machines, need that time.
+    pub(crate) fn is_crowded_out(&mut self, first: Option<&Live>, steps: u64) -> Result<bool> {
+        let Some(Live { call, .. }) = first.filter(|_| steps >= BUSY_STEPS) else {
+            return Ok(false);
+        };
+        Ok(call.tip == Amount::ZERO
+            && self.world.reservation(call.contract, call.sender)?.is_none())
     }
 
     /// Goes on with a step that was cut short. It stays one step.

@@ -88,3 +88,25 @@ fn the_current_rules_schedule_a_crowd_as_they_always_have() {
     let story = story(chain);
     assert_eq!(story, include_str!("crowd-2.txt"), "\n{story}");
 }
+
+#[test]
+fn among_many_steps_only_one_that_tips_gets_most_of_a_short_slot() {
+    let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
+    let [untipped, tipped] = [0, 1].map(|tip| {
+        let mut chain =
+            Sandbox::with_params(Params { step_gap_blocks: 2, max_live: 20, ..fast.clone() });
+        for contract in puppets(&mut chain, 16, 0) {
+            let call = script().idle(500_000).on(contract);
+            let tip = marrowgate_types::Amount(tip);
+            send(&mut chain, alice(), marrowgate_types::Call { tip, ..call });
+        }
+        let used = |chain: &Sandbox| -> u64 {
+            chain.state().computations().unwrap().iter().map(|live| live.used.0).sum()
+        };
+        (0..4).for_each(|_| _ = chain.block());
+        let before = used(&chain);
+        chain.block();
+        used(&chain) - before
+    });
+    assert!(untipped >= 8 * 250 && 2 * untipped < tipped, "{untipped} and {tipped}");
+}
