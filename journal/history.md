@@ -38,7 +38,8 @@ segment, any node answers for any block, and a new archive needs no replay befor
 
 A transfer packs into 137 bytes where it could take 74, because a block names few addresses twice. A dictionary for a whole segment
 would give about 112 by estimate, and a reader would have to fetch its 9 MB for one block. A dictionary for the whole chain would make each
-segment depend on all before it. Producers reach 1.1 GB a day without either. An archive does not reach 20 GB: it takes 22 for the
+segment depend on all before it. Producers reach 1.13 GB a day without either: on one of 60, on separate machines in dividend day, five segments in a row
+each left a piece of 1.65 to 1.68 MB and 14 kB of seal for 128 s. An archive does not reach 20 GB: it takes 22 for the
 blocks, 5.6 for the receipt index and 5.6 for the index by account. Getting there needs a dictionary of its own, and entries of 8 bytes, not 16.
 
 ## The size of a stripe
