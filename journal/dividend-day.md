@@ -1,6 +1,6 @@
 # Running the whole day
 
-[docs/performance.md](../docs/performance.md#dividend-day) has the figures. This is how they were come by.
+[runs-of-the-first-release.md](runs-of-the-first-release.md#dividend-day) has the figures. This is how they were come by.
 
 ## What was planned, and what could be had
 

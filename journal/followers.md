@@ -162,7 +162,7 @@ as well as their bytes, which costs every node under load. It was left.
 
 ## On separate machines
 
-[docs/performance.md](../docs/performance.md#followers) has the figures. Three things went otherwise than planned.
+[runs-of-the-first-release.md](runs-of-the-first-release.md#followers) has the figures. Three things went otherwise than planned.
 
 **A smaller budget made the set-up ten minutes long.** The scenario lowered `ordinary_units` to a million, so that followers who share a core would keep up while
 the members were loaded. Once effort followed from that parameter, a block held 273 import calls. The first rehearsal was stopped, and the default is used now.

@@ -65,7 +65,7 @@ One comparison with the old code fell on a host that was itself short of process
 46,000 and 51,000 of 56,000 a second, with a p99 of 8.0 and 8.3 s and up to 3.6 s between blocks; anvil fell to under 1,800.
 In the one quiet pair the old code held 22,000 and the new all 56,000.
 
-That pair overstates the gain. Three quiet pairs against the baseline, with 4 producers, are in `docs/performance.md`. The guess was that the baseline would fall behind at
+That pair overstates the gain. Three quiet pairs against the baseline, with 4 producers, are in [runs-of-the-first-release.md](runs-of-the-first-release.md#against-the-baseline). The guess was that the baseline would fall behind at
 50,000 a second, and it held them for 16 s, on 1.7 of its 2 cores against 1.2. Where each version's limit lies was not measured in turn.
 
 ## The default `ordinary_units`

@@ -73,7 +73,7 @@ the crowd's signatures, cost something.** Block by block, with three producers o
 - Or fewer go into a block. This was chosen: an eighth of the block by size. Size and not weight, because a parked call runs nothing,
   and by weight votes would have been parked three times slower than cheap calls. It is the leader's policy, so no format changed.
 
-The p99 now rises by 3.1, 3.1 and 5.0%; [docs/performance.md](../docs/performance.md#waiting-calls) has the runs. In the worst of them a block of the arrival
+The p99 now rises by 3.1, 3.1 and 5.0%; [runs-of-the-first-release.md](runs-of-the-first-release.md#waiting-calls) has the runs. In the worst of them a block of the arrival
 executed in 86 ms on average, against 63 and 69 in the others. A smaller share would buy more margin, at this price:
 
 | 500,000 calls | Before | Now |
