@@ -42,7 +42,9 @@ pub(super) struct Clocks {
     /// How far the producers' time is ahead of this node's clock.
     correction_ms: i64,
     /// This node's clock when it was last read.
-    read_at: Timestamp,
+    read_at: Option<Timestamp>,
+    /// After a jump, when to believe this node's clock if no majority has been measured by then.
+    doubts_until: Option<Timestamp>,
     /// For each producer whose clock is wrong, the uptime at which to report it.
     reports: Vec<Option<u64>>,
 }
@@ -50,15 +52,22 @@ pub(super) struct Clocks {
 impl Clocks {
     pub(super) fn new(committee: &Committee, me: ProducerId) -> Self {
         let (readings, reports) = (vec![None; committee.size()], vec![None; committee.size()]);
-        let (majority, read_at) = (committee.majority(), Timestamp::ZERO);
-        Self { me, majority, readings, correction_ms: 0, read_at, reports }
+        let (majority, read_at, doubts_until) = (committee.majority(), None, None);
+        Self { me, majority, readings, correction_ms: 0, read_at, doubts_until, reports }
     }
 
     /// The producers' time when this node's clock shows `now`. A jump of that clock voids every
     /// measurement: a correction for a slow clock must not outlast its repair.
     pub(super) fn time(&mut self, now: Timestamp) -> Timestamp {
-        if std::mem::replace(&mut self.read_at, now).0.abs_diff(now.0) > JUMP_MS {
+        let before = self.read_at.replace(now).unwrap_or(now);
+        if before.0.abs_diff(now.0) > JUMP_MS {
             self.readings.fill(None);
+            // Until the others have been heard, a jump forward is taken not to have happened.
+            let doubted_ms = if self.majority > 1 { now.ms_since(before) } else { 0 };
+            self.correction_ms = 0_i64.saturating_sub_unsigned(doubted_ms);
+            self.doubts_until = Some(now.after_ms(JUMP_MS));
+        }
+        if self.doubts_until.take_if(|until| *until <= now).is_some() {
             self.correction_ms = 0;
         }
         Timestamp(now.0.saturating_add_signed(self.correction_ms))
@@ -112,7 +121,7 @@ impl Clocks {
             let is_near = since_block(ahead_ms).is_some_and(|ms| ms.unsigned_abs() < NEAR_MS);
             self.readings.len().is_multiple_of(2) && has_fallen && is_near
         });
-        self.correction_ms = *half.unwrap_or(&clocks[spare]);
+        (self.correction_ms, self.doubts_until) = (*half.unwrap_or(&clocks[spare]), None);
     }
 
     /// How wrong a producer's clock is, if it is time to say so.
@@ -163,8 +172,9 @@ mod tests {
     fn kept(producers: usize, errors_ms: &[i64]) -> i64 {
         let (readings, reports) = (vec![None; producers], vec![None; producers]);
         let (me, majority) = (ProducerId(0), producers / 2 + 1);
-        let read_at = Timestamp::ZERO;
-        let mut clocks = Clocks { me, majority, readings, correction_ms: 0, read_at, reports };
+        let (read_at, doubts_until) = (None, None);
+        let mut clocks =
+            Clocks { me, majority, readings, correction_ms: 0, read_at, doubts_until, reports };
         let clock = |error_ms: i64| Timestamp(TRUE.0.saturating_add_signed(error_ms));
         let now = clock(errors_ms[0]);
         for (id, &error_ms) in (0..).zip(errors_ms).skip(1) {
@@ -174,7 +184,9 @@ mod tests {
         clocks.agree(now, clock(-1_000), 0);
         let kept = clocks.time(now).0.checked_signed_diff(TRUE.0).unwrap();
         let repaired = now.after_ms(HOUR_MS as u64);
-        assert_eq!(clocks.time(repaired), repaired);
+        assert_eq!(clocks.time(repaired), now);
+        let believed = repaired.after_ms(JUMP_MS);
+        assert_eq!(clocks.time(believed), believed);
         kept
     }
 
