@@ -52,7 +52,7 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
   cannot be recomputed is now a reason too.
 - **A jump across a fork.** After a lone producer was restored with `--trust-disk`, a follower that held the lost final blocks fetched the new history's state,
   and went on calling a lost transfer final. A jump now waits until one of the peers' certified blocks links to the node's own chain, which costs no trip since
-  both are asked for together. When the peers' windows no longer hold that block the jump is still unchecked. Recalling it from the pieces would close that.
+  both are asked for together. That left the jump unchecked once the block had left the peers' windows, so it is then recalled from the pieces. After 5 s without it the jump still goes ahead, or a node could be stranded by a segment that is unfinished.
 
 ## Results
 

@@ -98,10 +98,11 @@ fn every_producer_stops_and_names_the_conflict_when_two_histories_meet() {
     }
 }
 
-#[test]
-fn a_follower_that_holds_lost_final_blocks_stops_instead_of_jumping_to_the_new_history() {
+/// A follower that holds final blocks which its producer has lost comes back so many blocks later.
+fn follower_meets_a_second_history(keep_blocks: Option<u64>, blocks: u64) {
     let mut network = Network::launch(1, 1, |plan| {
         (plan.settings.chain.checkpoint_blocks, plan.settings.chain.sync_gap_blocks) = (4, 4);
+        plan.settings.chain.keep_blocks = keep_blocks;
     });
     network.devnet.node(0).save().unwrap();
     network.pay_through(1, Wait::FINAL);
@@ -109,10 +110,20 @@ fn a_follower_that_holds_lost_final_blocks_stops_instead_of_jumping_to_the_new_h
     nodes.iter().for_each(|node| node.kill().unwrap());
     nodes[0].roll_back().unwrap();
     nodes[0].start_trusting_disk().unwrap();
-    until("a long second history", || (network.heights(0).1.0 > lost.0 + 50).then_some(()));
+    until("a long second history", || (network.heights(0).1.0 > lost.0 + blocks).then_some(()));
     nodes[1].start().unwrap();
     assert_eq!(until("the exit", || nodes[1].exit_status()).code(), Some(NEEDS_OPERATOR));
     assert!(nodes[1].log_tail().contains("conflicts with"), "{}", nodes[1].log_tail());
+}
+
+#[test]
+fn a_follower_with_lost_final_blocks_stops_instead_of_jumping_to_the_new_history() {
+    follower_meets_a_second_history(None, 50);
+}
+
+#[test]
+fn a_follower_with_lost_final_blocks_stops_though_the_fork_has_left_every_log() {
+    follower_meets_a_second_history(Some(4), 90);
 }
 
 #[test]

@@ -59,6 +59,7 @@ pub(super) struct Fetcher {
     pub(super) target_due_ms: u64,
     /// A state to fetch, once it is known to be on this node's own chain.
     pub(super) offer: Option<Target>,
+    pub(super) lineage: Option<super::sync::Lineage>,
     /// Whether it has fetched a state since it was last ready.
     pub(super) has_jumped: bool,
     /// The batches of old blocks that are on their way, by block and position.

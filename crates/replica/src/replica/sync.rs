@@ -1,11 +1,14 @@
 //! State sync: when to jump to a final state instead of running the blocks up to it, and the jump.
 
+mod lineage;
+
 use std::collections::BTreeMap;
 
 use marrowgate_state::StateSync;
 use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
+pub(super) use self::lineage::Lineage;
 use super::Replica;
 pub(super) use crate::catch_up::Download as Sync;
 use crate::catch_up::{Imported, Target};
@@ -60,12 +63,13 @@ impl Replica {
         self.fetch_failures() >= patience || self.lacks_needed_state()
     }
 
-    /// A jump keeps the node's final blocks as history. So it waits, if it can, until a certified
-    /// block shows that the peers' chain goes on from them.
-    fn may_jump(&self) -> bool {
+    /// Whether all has been done to make sure that the peers' chain goes on from this node's.
+    fn may_jump(&mut self) -> bool {
         let chain = &self.tree.chain;
         let joins = self.execution.linked_height > chain.confirmed().block.height;
-        chain.finalized().block.height == Height::ZERO || joins || self.is_hopeless()
+        chain.finalized().block.height == Height::ZERO
+            || joins
+            || self.is_hopeless() && self.is_lineage_checked()
     }
 
     /// The peers that may have the state at `height`.
@@ -112,10 +116,11 @@ impl Replica {
             }
         } else if !self.may_jump() {
             self.fetcher.offer = Some(target);
-        } else if chain.find(block.hash).is_none() && self.is_worth_syncing(block.height) {
+        } else if self.tree.chain.find(block.hash).is_none() && self.is_worth_syncing(block.height)
+        {
             self.sync = Some(Sync::new(target.clone(), self.uptime_ms));
             let (disk, store) = (self.disk.clone(), self.ledger.store().clone());
-            let above = chain.confirmed().block.height;
+            let above = self.tree.chain.confirmed().block.height;
             let begin = move || {
                 let target = target.or_unfinished(&*disk, above)?;
                 Ok((store.sync(target.certificate.block.state_root), target))
