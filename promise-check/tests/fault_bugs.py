@@ -182,3 +182,15 @@ def a_reserved_payout_that_waits_for_a_place(model: Model) -> None:
     for other in model.lives.values():
         if other is not life and getattr(other.signed.transaction.action, "method", "") == "propose":
             lose(model, other.signed.id)
+
+
+@caught_by("actions_need_their_approvals", FAULTS)
+def an_approval_that_outlasts_a_change_in_line(model: Model) -> None:
+    lives = (life for life in model.lives.values() if life.effect)
+    life = next(life for life in lives if life.effect and life.effect.what == "approvals that lapsed in line")
+    last_outcome(model, life)[1].status = "succeeded"
+
+
+@caught_by("spare_units_go_to_the_highest_tip", FAULTS)
+def a_reservation_that_nobody_made(model: Model) -> None:
+    model.setup.treasuries[0].reserved = False
