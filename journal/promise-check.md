@@ -142,3 +142,48 @@ All 41 checks held, and no case that the recorder requires was missed. The recor
 a node that never had the dividend's block. The bench found no violation in its own 800,019 transactions and 400,000 balances. Its longest gap between blocks was 15.1 s.
 
 The run is shorter than the payout to 400,000, so that landing was not in it. The fee account was not compared, since other senders pay into it.
+
+## Old disks, pauses and lost nodes
+
+The checks went from 41 to 50, and the kinds of fault from 7 to 17. Each of the three cases had to be staged, since random faults
+almost never bring it about.
+
+| Case | Why chance missed it | What is staged |
+| --- | --- | --- |
+| a stale answer | pauses were under 3 s, which is the window, and a reader's one open question was asked before the pause | a pause of 7 s. Twice a second a new key is funded, and a window later every node is asked about it, so fresh questions lie in the sleeper's socket |
+| a second history | a restored producer always met others who had seen its votes | a bare majority goes on, and the restored then meet only those who were away. With a snapshot this undid 20 to 24 confirmed blocks among 3 and 7 producers |
+| a call that only one node holds | the recorder resent whatever a doomed node had acknowledged | one request of calls to a contract that stays locked, SIGKILL at the answer, and no resend |
+
+**The first burst was too small to prove anything.** With 1,000 or 2,000 calls, all were in blocks within 250 ms of the kill: they had left in
+batches, and no second holder was needed. With 3,000, in 6 losses of 7, 426 to 1,686 came about 4 s late, from their keeper. The burst is now 5,000,
+and the summary counts only those that come over 2 s late.
+
+**What an undone block may cost the checks.** Every read is compared with the final chain, and a read of an undone block differs from it.
+
+| Option | Verdict |
+| --- | --- |
+| never undo a block | leaves unchecked that its transactions come back |
+| model each branch | the API serves outcomes only of final blocks |
+| leave out what is not final, from that fault until the node shows a new final block, and only among an odd number | chosen. Two planted bugs show that the same record fails without the fault's entry, or with four producers |
+
+Three older checks changed, because the promises did.
+
+| Check | Now allows | Since |
+| --- | --- | --- |
+| `nodes_catch_up_before_answering` | a reply marked `stale`, from no lower than that node has shown as final | a node that restarts in a halt must serve its final blocks |
+| `nobody_votes_twice` | the snapshot's own votes up to that fault's last block, among an odd number | such a disk counts as a liar |
+| `refusals_have_cause`, `nodes_know_what_their_blocks_hold` | a gap in a doomed node's history between its start and its first status | a wiped archive synced and filled the gap in under 0.5 s, so no status ever showed it |
+
+**What it found.**
+
+- **A dividend that waited cost 4 units more than its simulation**, 37,671 against 37,667. One that had prepaid exactly the simulated
+  units failed in its last step and lost its whole fee. The contract tested for a lapse only if the call had waited.
+- **A follower on a `cp -r` copy answered from it**, marked `stale`, when it started in a halt: final block 125, after it had shown 455.
+  Only producers had a sign of being a copy.
+
+Both are fixed, and the seeds that showed them pass.
+
+| Mistake of the recorder | Effect |
+| --- | --- |
+| `asyncio.wait_for` can swallow a cancel | the likely cause of one run that never ended: its exports went on after every other reader had stopped |
+| waiting for a new final block before a backup, in a split that had stopped finality | the stall outlasted a window of 100 blocks, the officers' results were pruned unread, and the model could not name their proposals |

@@ -12,6 +12,8 @@ from .workload import HOG, SHORT, Workload
 ENDLESS_UNITS = 30_000_000
 RESCUE_S = 60
 SHOWN = 40
+MOST_CALLS = 5000
+"""They fit one request, and are more than a node can pass to the other producers before it answers."""
 
 
 class Orphans:
@@ -45,9 +47,9 @@ class Orphans:
         """The body must stop the node, and then call what it is given."""
         workload, sender = self.workload, self.sender
         lock, batch = await self.lock(node), list[Signed]()
-        for n in range(workload.load.waiting):
+        for n in range(min(MOST_CALLS, 5 * workload.load.waiting)):
             batch.append(workload.call(workload.orphanage, SHORT))
-            if cleanly:
+            if cleanly and n % 5 == 0:
                 batch.append(workload.rng.choice(workload.keys).sign(workload.transfer()))
             if n % 100 == 0:
                 await asyncio.sleep(0)

@@ -7,6 +7,9 @@ from .finality import Highest, HistoryStarts, final_at_each_node, said_to_be_fin
 from .registry import Evidence, check
 from .statuses import acknowledgements, unknown
 
+STANDBY_MS = 2000
+"""What reaches a block sooner than this after its node's end had probably left in a batch."""
+
 
 def confirmed_anywhere(model: Model) -> Highest:
     said = said_to_be_final(model.record)
@@ -76,7 +79,9 @@ def lost_orphans(model: Model, stopped_cleanly: bool, case: str) -> Evidence:
     for loss in model.record.all(rec.Orphaned):
         if loss.stopped_cleanly == stopped_cleanly:
             lives = (model.lives[id] for id in loss.ids if id in model.lives)
-            model.reached[case] += sum(model.blocks[life.held].block.time > loss.time_ms for life in lives)
+            model.reached[case] += sum(
+                model.blocks[life.held].block.time > loss.time_ms + STANDBY_MS for life in lives
+            )
             if lost := [id for id in loss.ids if id not in model.statuses.changes]:
                 yield f"{len(lost)} of {len(loss.ids)} were lost with node {loss.node}, such as {lost[0]}"
 
