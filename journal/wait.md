@@ -60,5 +60,9 @@ and the other 498 starts and all short calls share the rest. So a step that neit
 On one producer of a busy machine, with a smaller register, that took the worst 10 s from 8.2 s to 4.5, in one run each. It was not
 run on the 60 machines. Short calls still wait behind the starts.
 
+The whole scenario with 4 producers on that busy machine, for 100 s, gave a p50 of 185 ms, a p99 of 396, a worst 10 s of 4.9 s at the
+start, and a payout of 15 blocks. It still ends in failure: 48 short calls were parked in the rush, and the bench counts each as a
+violation. Giving a tipped step half of a busy block's effort in place of three quarters left 51, so that was not kept.
+
 The wrong guess was that the time-outs were what kept short slots from working. They were for plain load. For the whole day it is
 the cost of a step, and running a block's 25 steps side by side is the next thing to try.
