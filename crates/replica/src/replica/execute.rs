@@ -171,8 +171,11 @@ impl Replica {
             self.tree.get(candidate.block.parent).is_some_and(|it| it.stored == Stored::No);
         let Some(batches) = candidate.batches().filter(|_| !orphan) else { return };
         let (log, block, batches) = (self.log.clone(), candidate.block.clone(), batches.to_vec());
-        let best = self.tree.best_confirmed.as_ref().map_or(0, |best| best.block.height.0);
-        let sync = self.producer.is_some() && block.height.0 + UNSYNCED_DEPTH > best;
+        let is_passed = self.tree.best_confirmed.as_ref().is_some_and(|best| {
+            // A later round on a shorter branch is still to be voted on.
+            block.round < best.block.round && block.height.0 + UNSYNCED_DEPTH <= best.block.height.0
+        });
+        let sync = self.producer.is_some() && !is_passed;
         self.tree.get_mut(hash).expect("it was just found").stored = Stored::Writing;
         let write = move || Ok(log.write_block(block, &batches, sync)?);
         self.run(JobKind::WriteBlock, write, move |replica, body| {

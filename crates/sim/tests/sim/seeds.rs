@@ -23,7 +23,7 @@ fn a_seed_with_60_producers_passes() {
 
 #[test]
 fn the_seeds_that_once_found_bugs_pass() {
-    passes([482, 2_135, 9_342, 11_670, 13_625, 21_615, 33_882].into_iter(), None);
+    passes([482, 2_135, 9_342, 11_670, 13_625, 21_615, 33_882, 48_264].into_iter(), None);
 }
 
 #[test]
