@@ -66,3 +66,5 @@ Loading 400,000 members took 135 s and then 75 s as the chunks grew, but went no
 
 One overload run reported wrong balances: nodes showed more than the bench's book. That bench both sent acknowledged transactions again and gave up whatever was refused, so it would strike off a repeat that had been taken the first time.
 With repeats and fallbacks off, the same run had none.
+
+The whole dividend day through one producer, at `e57b29a`, in one run of 28 minutes with no leader killed: p50 1,471 ms, **p99 2,501**, longest 2,987, and **2,920** in the worst 10 s, which came just after the landing. Of 3.4 million lone transactions none was refused, the payout took 800 blocks, the longest gap between blocks was 2,194 ms, and there was no violation. That producer took 0.49 cores and 739 MB, and sent 797 kB/s where two others sent 778.
