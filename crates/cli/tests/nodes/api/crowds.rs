@@ -39,9 +39,17 @@ async fn past_the_limit_newcomers_are_served_and_no_working_connection_is_droppe
         working.push(stream);
     }
     assert!((15..=20).contains(&working.len()));
-    for _ in 0..30 {
+    // The places of the idle connections that the harness has left come free, and must be filled.
+    let mut visits = 0;
+    while visits < 30 || working.len() < 20 {
+        let mut newcomer = send(&net, ASK).await;
+        if !reply(&mut newcomer).await.contains("connection: close") {
+            working.push(newcomer);
+        }
         let mut scrape = send(&net, "GET /metrics HTTP/1.1\r\nhost: node\r\n\r\n").await;
         assert!(reply(&mut scrape).await.starts_with("HTTP/1.1 200"));
+        visits += 1;
+        assert!(visits < 1_000 && working.len() <= 20, "{} stay", working.len());
         for stream in &mut working {
             stream.write_all(ASK.as_bytes()).await.unwrap();
             assert!(!reply(stream).await.contains("connection: close"));
