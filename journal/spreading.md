@@ -68,3 +68,5 @@ One overload run reported wrong balances: nodes showed more than the bench's boo
 With repeats and fallbacks off, the same run had none.
 
 The whole dividend day through one producer, at `e57b29a`, in one run of 28 minutes with no leader killed: p50 1,471 ms, **p99 2,501**, longest 2,987, and **2,920** in the worst 10 s, which came just after the landing. Of 3.4 million lone transactions none was refused, the payout took 800 blocks, the longest gap between blocks was 2,194 ms, and there was no violation. That producer took 0.49 cores and 739 MB, and sent 797 kB/s where two others sent 778.
+
+**Through one follower it is not met.** The first 130 s of the day, on the same build, had a p50 of 1,795 ms, a p99 of **21,666** and 23,040 in the worst 10 s, which began at 108 s, around the crowd of 50,000 waiting calls. There were 10,800 refusals, and blocks stayed on time. No profile was taken. One suspect is the follower's processor, as above. Another is that each waiting call goes up its one link twice, forwarded and to be kept, and that requests to keep are outside the window.
