@@ -187,3 +187,19 @@ Both are fixed, and the seeds that showed them pass.
 | --- | --- |
 | `asyncio.wait_for` can swallow a cancel | the likely cause of one run that never ended: its exports went on after every other reader had stopped |
 | waiting for a new final block before a backup, in a split that had stopped finality | the stall outlasted a window of 100 blocks, the officers' results were pruned unread, and the model could not name their proposals |
+
+**The runs at `ceb9e9b`**, on one shared machine, with 200 ms blocks and three followers. Each met all 17 kinds of fault and then lost a producer for good.
+
+| Seed | Producers, and doomed | Archives | Transactions | Calls that came from a second holder | Only in an undone block |
+| ---: | --- | --- | ---: | ---: | ---: |
+| 1 | 4, 1 | all | 55,526 | 2,956 | 0 |
+| 1 | 4, 2 | all | 59,955 | 9,126 | 0 |
+| 13 | 4, 2 | none | 97,654 | 5,912 | 0 |
+| 5 | 3, 1 | none | 86,217 | 5,983 | 16 |
+| 15 | 3, 1 | all | 58,510 | 6,070 | 8 |
+| 4 | 7, 3 | none | 83,344 | 9,029 | 57 |
+| 14 | 7, 3 | all | 62,975 | 6,117 | 55 |
+
+All 50 checks held, but for one alarm in seed 14 that was the model's mistake. A vote was parked in block 102, its member was moved in block 103,
+and it then counted. That is what `treasury.md` promises, and the model now demands it. A clean stop had something left to hand over in only three of
+the seven runs: in the others, blocks took everything within 2 s of the node's exit. Killed processes keep their unsynced writes, so none of this tests `fsync`.

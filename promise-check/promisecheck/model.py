@@ -314,6 +314,7 @@ class Model:
                 self.time,
                 held_ms,
                 life.cancels_when_held,
+                self.books_at(call.contract, life.held).register,
                 self.halts,
                 self.named,
             )

@@ -150,6 +150,7 @@ class Run:
     time_ms: int
     held_ms: int
     cancels_when_held: int
+    register_when_held: Register
     halts: Halts
     named: Mapping[str, Proposal]
     """The proposal that each hash has stood for."""
@@ -285,9 +286,10 @@ class Run:
             return self.refuse("refusals of a vote for nothing")
         if ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of a late vote")
-        if self.caller in now.retired:
+        keys = self.register_when_held if self.caller in now.retired else now
+        if self.caller in keys.retired:
             return self.refuse("refusals of a retired key")
-        member = now.by_address.get(self.caller) or ballot.register.by_address.get(self.caller)
+        member = keys.by_address.get(self.caller) or ballot.register.by_address.get(self.caller)
         if not member or member.id not in ballot.register.members:
             return self.refuse("refusals of a vote without shares")
         what = "changed votes" if member.id in ballot.votes else "votes"
