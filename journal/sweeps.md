@@ -1,0 +1,144 @@
+# Sweeps of 100,000 seeds
+
+The tests run the first 1,000 seeds. Each of these faults passed those, and needed the larger sweep.
+
+| Sweep at | Failed | Causes |
+| --- | --- | --- |
+| `e57b29a` | at least 19; it was read before every part had ended | ten stopped the chain after clocks jumped in turn, since a minority could date a block far ahead. Two left a node behind for ever at a fork over a damaged block. Four were the simulator starting a dividend before its import had run. Three missed the throughput demanded after healing |
+| `606f21d` | 3 | 48264 lost a block that had been confirmed without a sync, on the shorter of two branches. The other two are below |
+| `ceb9e9b` | 2 | 77013 and 57561, which [the manual](../docs/simulator.md#what-a-sweep-reaches) describes. Both are open |
+
+A seed is a poor regression test. Two that had found a bug passed on the next build without reaching it, because other changes had moved their draws, and they were nearly
+taken as proof of the fix. A directed test that fails without the fix took their place.
+
+57561 passes when healing may take 2,000 slots instead of 200. The limit was left as it is. The right change is probably for strangers to send no more than the chain can finish.
+
+## What the last sweep reached
+
+| Reached | Seeds of 99,998 | Times | Seeds of 200 with 60 producers |
+| --- | ---: | ---: | ---: |
+| message delayed | 24,960 | 10,014,056 | 58 |
+| message lost | 21,805 | 2,454,098 | 54 |
+| message duplicated | 13,509 | 905,622 | 39 |
+| thin or lossy line under a burst | 32,818 | 75,731 | 76 |
+| throughput shown after thin lines | 20,356 | 20,356 | 44 |
+| two-way partition | 31,604 | 71,952 | 64 |
+| one-way partition | 31,688 | 71,188 | 82 |
+| pause | 31,952 | 68,842 | 71 |
+| slow machine | 31,584 | 69,899 | 63 |
+| all clocks skewed | 33,183 | 76,637 | 75 |
+| clock jump | 31,776 | 70,551 | 74 |
+| process killed | 32,107 | 69,216 | 71 |
+| power cut | 32,171 | 69,054 | 71 |
+| power cut everywhere at once | 42,505 | 95,592 | 97 |
+| power cut that lost or tore unsynced writes | 61,341 | 223,053 | 125 |
+| node stopped by a failed write | 32,526 | 55,944 | 69 |
+| recovery cut short by a failed write | 7,702 | 9,489 | 18 |
+| node stopped by a full disk | 20,856 | 32,964 | 50 |
+| empty disk | 31,123 | 65,984 | 62 |
+| old disk of a follower or a suspect | 12,821 | 39,984 | 9 |
+| producer restored from a copy | 22,779 | 95,198 | 39 |
+| producer restored from a marked backup | 14,891 | 32,087 | 29 |
+| a majority restored from copies | 15,204 | 31,541 | 23 |
+| honest producer rolled back with no sign | 11,555 | 30,663 | 25 |
+| one of three producers rolled back with no sign | 4,648 | 12,186 | 0 |
+| copy restored across a split | 9,989 | 14,770 | 22 |
+| rollback with no sign across a split | 13,424 | 25,723 | 23 |
+| copy restored in a blackout | 5,934 | 7,350 | 12 |
+| rollback with no sign in a blackout | 8,819 | 12,919 | 13 |
+| damaged disk | 30,734 | 62,683 | 55 |
+| node stopped by damage | 391 | 418 | 1 |
+| twin started | 10,524 | 18,693 | 32 |
+| lie: batch withheld | 6,786 | 66,595 | 49 |
+| lie: vote withheld | 7,071 | 444,352 | 74 |
+| lie: two blocks or votes in one round | 6,942 | 166,881 | 69 |
+| lie: continuation omitted | 2,292 | 14,366 | 8 |
+| lie: continuation repeated | 2,328 | 14,368 | 11 |
+| lie: continuation forged | 2,397 | 14,794 | 14 |
+| lie: false status or answer to a challenge | 7,174 | 351,362 | 70 |
+| lie: bad chunk, block or batch served | 5,011 | 86,999 | 55 |
+| double vote proven | 8,928 | 9,414 | 70 |
+| state sync finished | 39,015 | 82,054 | 95 |
+| old state recomputed from the log | 1,293 | 3,358 | 6 |
+| state pruned | 76,226 | 495,242 | 169 |
+| block read from behind the log | 58,656 | 1,381,437 | 161 |
+| block that no node held restored from pieces | 6,474 | 19,846 | 16 |
+| executed block dropped at a first step | 11,312 | 16,092 | 24 |
+| executed block dropped at a middle step | 8,942 | 14,178 | 21 |
+| executed block dropped at a landing | 14,217 | 20,494 | 30 |
+| confirmed block undone at a first step | 2,114 | 2,478 | 8 |
+| confirmed block undone at a middle step | 1,519 | 2,395 | 5 |
+| confirmed block undone at a landing | 2,736 | 3,494 | 19 |
+| stranger takes the places | 10,054 | 12,966 | 18 |
+| stranger floods the lines | 10,357 | 13,344 | 22 |
+| stranger sends junk to the treasury | 10,090 | 12,875 | 13 |
+| top-up that outbids | 3,755 | 4,596 | 8 |
+| stop by an authority | 3,832 | 4,664 | 11 |
+| reservation | 9,996 | 12,865 | 17 |
+| transaction acknowledged | 99,998 | 13,612,573 | 200 |
+| final block | 99,998 | 2,280,928 | 200 |
+| final step | 89,054 | 789,383 | 183 |
+| computation landed | 85,785 | 289,487 | 180 |
+| computation failed | 39,741 | 56,990 | 83 |
+| treasury dividend paid | 5,683 | 11,149 | 9 |
+| call parked | 62,339 | 1,753,587 | 132 |
+| call waited for a place | 10,380 | 33,534 | 21 |
+| open call cancelled | 5,225 | 5,766 | 14 |
+| duplicate or nonce conflict in a block | 80,557 | 1,800,899 | 160 |
+
+## The same for release 0.1.0
+
+Seeds 0 to 99,999 and, with 60 producers, seeds 0 to 199 all pass. The slowest to heal takes 31 s of
+virtual time, and 5 s with 60 producers. The 100,000 take five minutes on 20 cores of an AMD EPYC.
+
+| Reached | Seeds of 100,000 | Times | Seeds of 200 with 60 producers |
+| --- | ---: | ---: | ---: |
+| message delayed | 29,731 | 10,512,358 | 57 |
+| message lost | 26,015 | 2,618,455 | 59 |
+| message duplicated | 16,854 | 942,827 | 33 |
+| two-way partition | 36,520 | 100,130 | 81 |
+| one-way partition | 36,121 | 97,062 | 72 |
+| pause | 36,812 | 91,695 | 66 |
+| slow machine | 36,572 | 95,157 | 71 |
+| all clocks skewed | 38,025 | 105,533 | 87 |
+| clock jump | 36,655 | 95,186 | 77 |
+| process killed | 36,785 | 92,530 | 76 |
+| power cut | 36,991 | 93,826 | 74 |
+| power cut everywhere at once | 37,908 | 104,108 | 78 |
+| power cut that lost or tore unsynced writes | 72,398 | 453,618 | 138 |
+| node stopped by a failed write | 40,387 | 81,143 | 83 |
+| recovery cut short by a failed write | 13,560 | 19,485 | 23 |
+| node stopped by a full disk | 25,989 | 45,958 | 54 |
+| empty disk | 36,125 | 88,482 | 65 |
+| old disk | 14,807 | 47,135 | 10 |
+| damaged disk | 36,201 | 82,733 | 76 |
+| node stopped by damage | 775 | 849 | 0 |
+| twin started | 12,492 | 23,512 | 29 |
+| lie: batch withheld | 7,222 | 57,872 | 34 |
+| lie: vote withheld | 7,743 | 473,933 | 73 |
+| lie: two blocks or votes in one round | 7,398 | 151,708 | 74 |
+| lie: continuation omitted | 2,710 | 17,027 | 17 |
+| lie: continuation repeated | 2,734 | 17,042 | 15 |
+| lie: continuation forged | 2,672 | 16,679 | 14 |
+| lie: false status or answer to a challenge | 7,967 | 622,732 | 74 |
+| lie: bad chunk, block or batch served | 4,414 | 28,169 | 47 |
+| double vote proven | 8,109 | 8,668 | 77 |
+| state sync finished | 39,811 | 83,266 | 87 |
+| old state recomputed from the log | 639 | 1,677 | 1 |
+| state pruned | 49,720 | 380,642 | 106 |
+| executed block dropped at a first step | 16,397 | 28,022 | 41 |
+| executed block dropped at a middle step | 10,563 | 18,850 | 30 |
+| executed block dropped at a landing | 18,301 | 31,472 | 46 |
+| confirmed block undone at a first step | 1,785 | 2,149 | 13 |
+| confirmed block undone at a middle step | 1,158 | 1,773 | 11 |
+| confirmed block undone at a landing | 2,183 | 2,719 | 13 |
+| transaction acknowledged | 100,000 | 3,631,499 | 200 |
+| final block | 100,000 | 2,147,902 | 200 |
+| final step | 91,232 | 842,361 | 188 |
+| computation landed | 88,038 | 311,063 | 182 |
+| computation failed | 45,291 | 68,362 | 95 |
+| treasury dividend paid | 5,780 | 11,429 | 13 |
+| call parked | 64,809 | 281,473 | 129 |
+| call waited for a place | 9,969 | 36,319 | 17 |
+| open call cancelled | 7,855 | 8,756 | 19 |
+| duplicate or nonce conflict in a block | 77,336 | 495,494 | 148 |
