@@ -54,6 +54,20 @@ fn a_payout_can_wait_until_the_heaps_beside_it_are_full() {
 }
 
 #[test]
+fn a_sender_gives_up_only_on_what_no_node_can_hold() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = "seed = 1\nduration = '8s'\n\
+                    faults = [{ at = '3s', action = 'pause', nodes = [1], for = '3s' }]\n\
+                    network = { producers = 4, block_time = '1s', set = ['ordinary_units=70000'] }\n\
+                    [load]\nrate = 6_000\naccounts = 100\nsenders = 100\nrequest_size = 50\n\
+                    resend = true\nretry_when_full = false";
+    std::fs::write(dir.path().join("full.toml"), scenario).unwrap();
+    let report = Ran::success(&mut command(dir.path(), "bench full.toml --json")).json();
+    assert_eq!(report["violations"], 0);
+    assert!(report["refused_as_full"].as_u64().unwrap() > 0);
+}
+
+#[test]
 fn only_a_typed_api_turns_the_bench_on_running_nodes() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = "seed = 1\nduration = '1s'\nnetwork = { producers = 1, block_time = '200ms' }\n\

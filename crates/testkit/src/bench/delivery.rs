@@ -38,9 +38,8 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
         record.send(transaction.id(), due, senders, effect);
         transactions.push(transaction);
     }
-    tokio::spawn(
-        Delivery { run: run.clone(), senders, node: 0, cannot_pay: 0 }.finish(transactions),
-    );
+    let delivery = Delivery { run: run.clone(), senders, node: 0, cannot_pay: 0, in_doubt: false };
+    tokio::spawn(delivery.finish(transactions));
 }
 
 #[derive(Clone)]
@@ -50,6 +49,9 @@ struct Delivery {
     /// Which of their client's nodes was in use when the last attempt began.
     node: usize,
     cannot_pay: u32,
+    /// Whether some node may hold what another refuses. Then a sender cannot give up, since the
+    /// transaction may still take effect.
+    in_doubt: bool,
 }
 
 impl Delivery {
@@ -69,7 +71,7 @@ impl Delivery {
     fn resend_if_moved(self, acknowledged: Vec<Transaction>) -> BoxFuture<'static, ()> {
         Box::pin(async move {
             let orphans = self.orphans(acknowledged).await;
-            self.finish(orphans).await;
+            Self { in_doubt: true, ..self }.finish(orphans).await;
         })
     }
 
@@ -83,8 +85,12 @@ impl Delivery {
         let verdicts = match client.try_submit(&sent).await {
             Ok(verdicts) => verdicts,
             Err(Error::Refused(problem)) => vec![Verdict::Refused(problem); sent.len()],
-            Err(_) => return (Vec::new(), sent, RETRY_PAUSE),
+            Err(_) => {
+                self.in_doubt = true;
+                return (Vec::new(), sent, RETRY_PAUSE);
+            }
         };
+        self.in_doubt |= client.node() != self.node;
         let (mut acknowledged, mut again, mut pause) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut record = self.run.record.lock();
         for (transaction, verdict) in sent.into_iter().zip(verdicts) {
@@ -98,7 +104,7 @@ impl Delivery {
             };
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
-                ErrorCode::Busy if self.run.scenario.load.retry_when_full => {
+                ErrorCode::Busy if self.run.scenario.load.retry_when_full || self.in_doubt => {
                     record.refused_as_full += 1;
                     pause = pause.max(Duration::from_millis(problem.retry_after_ms.unwrap_or(0)));
                     again.push(transaction);
@@ -107,7 +113,11 @@ impl Delivery {
                     record.refused_as_full += 1;
                     record.give_up(id);
                 }
-                ErrorCode::NotReady => again.push(transaction),
+                ErrorCode::NotReady => {
+                    // A node may keep a call that it cannot yet acknowledge.
+                    self.in_doubt = true;
+                    again.push(transaction);
+                }
                 // An earlier attempt got through, to a block that this node does not keep.
                 ErrorCode::NonceUsed => {}
                 ErrorCode::CannotPay if self.cannot_pay < MAX_CANNOT_PAY => {

@@ -150,6 +150,8 @@ async fn meddle(
     treasury: Treasury,
     mut payout: Operation,
 ) -> anyhow::Result<(Height, Amount)> {
+    // A payout that still waits for a place holds no lock, and has not read the register.
+    payout.until(|progress| progress.has_begun.then_some(())).await?;
     let last = run.population.len() - 1;
     let (id, shares) = (run.population.member(last).id, amended_shares(&run.population, last));
     let change = Change::SetShares { id, shares };

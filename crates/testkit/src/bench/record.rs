@@ -57,6 +57,8 @@ impl Effect {
 pub(super) struct Progress {
     /// The first block to hold it, and what became of it there.
     pub(super) first: Option<(Height, TxStatus)>,
+    /// Whether it has left its line, to run or to end.
+    pub(super) has_begun: bool,
     pub(super) end: Option<(Height, Outcome)>,
     /// The units that its steps were offered.
     pub(super) offered: Units,
@@ -279,6 +281,7 @@ impl Record {
                 }
                 progress.send_modify(|progress| {
                     progress.first.get_or_insert((height, outcome.status));
+                    progress.has_begun |= outcome.status != TxStatus::Waiting;
                     progress.end = outcome.status.has_ended().then_some((height, *outcome));
                 });
                 return Ok(());
