@@ -47,7 +47,7 @@ plant reused-nonce P7Money ledger/src/transactions.rs '/accounts.use_nonce(sende
 plant unsynced-inbox Acknowledged replica/src/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
 plant unsynced-vote DoubleVote replica/src/votes.rs 's/self.writer.sync()?/self.writer.flush()?/'
 plant unsynced-final Served replica/src/log/write.rs 's/^        appender.sync()$/appender.flush()/'
-plant unchecked-steps VotingRules replica/src/replica/execute.rs \
+plant unchecked-steps VotingRules replica/src/chain/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
 plant shut-window Throughput replica/src/mempool/window.rs \

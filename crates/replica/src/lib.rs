@@ -11,6 +11,7 @@
 //! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
 //! | `overlay` | the follower tree: finding an upstream, giving places and feeding |
+//! | `chain` | logs, executes, commits and checkpoints blocks |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
@@ -23,6 +24,7 @@
 mod archive;
 mod batches;
 mod catch_up;
+mod chain;
 mod checkpoints;
 mod config;
 mod error;

@@ -14,7 +14,7 @@ use marrowgate_types::{Block, BlockRef, Height, Seats};
 use crate::checkpoints::{Checkpoint, Manifest};
 use crate::log::{Entry, intact};
 use crate::segments::Location;
-use crate::tree::{Candidate, Chain, ChainBlock, Stage, Stored, Tree, agree};
+use crate::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
 /// What a disk held.
@@ -88,7 +88,7 @@ fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpo
 }
 
 /// The chain up to the latest state that can be used. Unusable states leave the manifest.
-fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Result<Chain, Halt> {
+fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Result<Trunk, Halt> {
     let open = |Checkpoint { block, certificate, .. }: &Checkpoint| {
         let state = ledger.open_state(block.state_root);
         let state = state.inspect_err(|error| tracing::warn!(%error, "a checkpoint is unusable"));
@@ -103,7 +103,7 @@ fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Resul
         None => Tip { block: manifest.genesis, state: ledger.genesis_state()?, certificate: None },
     };
     let base = finalized.block;
-    let mut chain = Chain::new(finalized);
+    let mut chain = Trunk::new(finalized);
     if let Some(tip) = manifest.confirmed.as_ref().and_then(open)
         && let Some(mut between) = chain_blocks(log, base.height, tip.block.height)?
         && between.pop().is_some_and(|last| last.block == tip.block)
@@ -120,17 +120,17 @@ fn chain_blocks(
     log: &BlockLog,
     above: Height,
     last: Height,
-) -> Result<Option<Vec<ChainBlock>>, Halt> {
+) -> Result<Option<Vec<TrunkBlock>>, Halt> {
     let read = |height| {
         let entry = intact(log.entry(Height(height)))?.flatten();
-        Ok(entry.map(|Entry { block, time, .. }| ChainBlock { block, time }))
+        Ok(entry.map(|Entry { block, time, .. }| TrunkBlock { block, time }))
     };
     (above.0 + 1..=last.0).map(read).collect()
 }
 
 /// Extends the chain by the blocks that the log has confirmed, and gives the size of their batches.
 fn replay(
-    chain: &mut Chain,
+    chain: &mut Trunk,
     ledger: &Ledger,
     blocks: &BlockStore,
     settings: &Settings,

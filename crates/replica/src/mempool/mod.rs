@@ -34,7 +34,7 @@ use crate::io::Io;
 use crate::limits::{MAX_RECEIPTS, blocks_in};
 use crate::peers::Peers;
 use crate::segments::Location;
-use crate::tree::Chain;
+use crate::tree::Trunk;
 use crate::{Action, Halt, HeldBatch, Job, JobKind, Message, Peer, Place, Pool, Verifier};
 
 /// The most receipts that are kept from followers. An honest one has far fewer flights.
@@ -60,7 +60,7 @@ pub(crate) struct Mempool {
 pub(crate) struct Around<'a> {
     pub(crate) io: Io<'a>,
     pub(crate) peers: &'a Peers,
-    pub(crate) chain: &'a Chain,
+    pub(crate) chain: &'a Trunk,
     pub(crate) batches: &'a mut Batches,
     pub(crate) verifier: &'a Verifier,
     /// Whether transactions carry real signatures. Only a simulator's do not.

@@ -10,7 +10,7 @@ impl Replica {
     }
 
     pub(super) fn tend_archive(&mut self) {
-        let finalized = self.tree.chain.finalized().block.height;
+        let finalized = self.chain.finalized().block.height;
         self.archive.pass(&mut io!(self), &self.peers, finalized, self.readiness.ready);
         (self.counters.lacking_segments, self.counters.unshared_segments) =
             self.archive.backlog(self.readiness.ready);

@@ -138,9 +138,11 @@ impl Clocks {
 impl Replica {
     /// Measures another producer's clock by its pulse, and names whichever clock is wrong.
     pub(super) fn read_clock(&mut self, from: Peer, pulse: &Pulse) {
-        let (Some(producer), Some(peer)) = (&mut self.producer, from.producer()) else { return };
+        let (Some(producer), Some(peer)) = (self.role.producer_mut(), from.producer()) else {
+            return;
+        };
         let Some(exchange) = pulse.clocks() else { return };
-        let (clocks, last_block) = (&mut producer.clocks, self.tree.chain.confirmed().state.time());
+        let (clocks, last_block) = (&mut producer.clocks, self.chain.confirmed().state.time());
         clocks.measure(peer, exchange, self.now, self.uptime_ms);
         clocks.agree(self.now, last_block, self.uptime_ms);
         let describe = |error_ms: i64| {

@@ -31,15 +31,15 @@ fn conflicting(block: BlockRef) -> Halt {
 impl Replica {
     /// Shows other producers this one's final block.
     pub(super) fn show_final(&mut self, to: Vec<Peer>) {
-        let ours = self.tree.chain.finalized().certificate.clone();
-        if let Some(ours) = ours.filter(|_| self.producer.is_some()) {
+        let ours = self.chain.finalized().certificate.clone();
+        if let Some(ours) = ours.filter(|_| self.role.is_producer()) {
             self.send(to, &Message::Consensus(Proofs { entry: None, certificates: vec![ours] }));
         }
     }
 
     /// Compares a verified certificate with this node's final blocks.
     pub(super) fn compare_final(&mut self, certificate: &Arc<Certificate>) {
-        let (theirs, ours) = (certificate.block, self.tree.chain.finalized().block);
+        let (theirs, ours) = (certificate.block, self.chain.finalized().block);
         if certificate.phase != Phase::Finalize || theirs.hash == ours.hash {
             return;
         }
@@ -49,7 +49,7 @@ impl Replica {
             self.check(Err(conflicting(theirs)));
         } else if order.is_lt() && self.conflict.lookups < MAX_LOOKUPS {
             self.conflict.lookups += 1;
-            let log = self.log.clone();
+            let log = self.chain.log.clone();
             let look_up = move || Ok(intact(log.reference(theirs.height))?.flatten());
             self.run(JobKind::Serve, look_up, move |replica, logged| {
                 replica.conflict.lookups -= 1;
@@ -62,7 +62,7 @@ impl Replica {
 
     /// Returns `halt`, unless it is a conflict for which a producer is to stop a little later.
     pub(super) fn put_off(&mut self, halt: Halt) -> Option<Halt> {
-        if self.producer.is_none() || !matches!(halt, Halt::ConflictingFinal { .. }) {
+        if !self.role.is_producer() || !matches!(halt, Halt::ConflictingFinal { .. }) {
             return Some(halt);
         }
         if self.conflict.found.is_none() {

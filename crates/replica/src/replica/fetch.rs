@@ -81,7 +81,7 @@ impl Replica {
     /// How often in a row the peers have failed to supply some part of a certified block.
     pub(super) fn fetch_failures(&self) -> u64 {
         let certified = |want: &Want| match *want {
-            Want::Batches(hash) => self.tree.get(hash).is_some_and(|it| it.certified),
+            Want::Batches(hash) => self.chain.tree.get(hash).is_some_and(|it| it.certified),
             Want::Confirmed(_) | Want::Block(..) => true,
         };
         let attempts = self.fetcher.attempts.iter().filter(|(want, _)| certified(want));
@@ -119,8 +119,8 @@ impl Replica {
         if self.sync.is_some() {
             return Vec::new();
         }
-        let confirmed = self.tree.chain.confirmed().block.height;
-        let linked = self.execution.linked_height;
+        let confirmed = self.chain.confirmed().block.height;
+        let linked = self.chain.linked_height();
         let reach = BLOCKS_PER_REPLY as u64;
         let (near, far): (Vec<_>, Vec<_>) =
             self.fetcher.missing.iter().partition(|(height, _)| height.0 <= linked.0 + reach);
@@ -138,13 +138,13 @@ impl Replica {
             Want::Confirmed(from) => (Request::Confirmed { from }, from, None),
             Want::Block(height, hash) => {
                 // At or below the linked height it is on a fork, which may start anywhere.
-                let linked = self.execution.linked_height;
+                let linked = self.chain.linked_height();
                 let above =
-                    if height > linked { linked } else { self.tree.chain.finalized().block.height };
+                    if height > linked { linked } else { self.chain.finalized().block.height };
                 (Request::Ancestors { hash, height, above }, height, None)
             }
             Want::Batches(hash) => {
-                let Some(candidate) = self.tree.get(hash) else { return };
+                let Some(candidate) = self.chain.tree.get(hash) else { return };
                 let Stage::Gathering(gathering) = &candidate.stage else { return };
                 let (height, certified) = (candidate.block.height, candidate.certified);
                 let leader = Peer::Producer(candidate.block.producer);
@@ -179,7 +179,7 @@ impl Replica {
         leader: Option<Peer>,
         tried: &mut BTreeSet<Peer>,
     ) -> Option<Peer> {
-        let sources: Vec<_> = self.peers.sources(self.producer.is_some()).collect();
+        let sources: Vec<_> = self.peers.sources(self.role.is_producer()).collect();
         if sources.iter().all(|(peer, _)| tried.contains(peer)) {
             tried.clear();
         }
@@ -228,7 +228,7 @@ impl Replica {
     fn take_blocks(&mut self, headers: Vec<Header>) -> bool {
         let mut proven: BTreeSet<_> = self.fetcher.missing.iter().map(|&(_, hash)| hash).collect();
         let before = self.counters.fetched_blocks;
-        let (ours, mut final_parent) = (self.tree.chain.finalized().block, None);
+        let (ours, mut final_parent) = (self.chain.finalized().block, None);
         for Header { block, certificate } in headers {
             let hash = block.hash();
             let is_final = certificate.as_ref().is_some_and(|it| it.phase == Phase::Finalize);
@@ -246,9 +246,9 @@ impl Replica {
             }
             proven.insert(block.parent);
             let new =
-                !self.tree.knows(hash) && block.height > self.tree.chain.finalized().block.height;
+                !self.chain.tree.knows(hash) && block.height > self.chain.finalized().block.height;
             self.counters.fetched_blocks += u64::from(new);
-            self.tree.add_certified(block);
+            self.chain.tree.add_certified(block);
             certificate.iter().for_each(|certificate| self.certify(certificate));
         }
         self.counters.fetched_blocks > before
@@ -259,7 +259,7 @@ impl Replica {
         // An author that was linked throughout the slot has no excuse for a missing batch.
         let linked_by_ms = self.uptime_ms.saturating_sub(2 * self.params.block_time_ms);
         for &hash in &self.fetcher.gathering {
-            let candidate = self.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
+            let candidate = self.chain.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
             let Some(candidate) = candidate else { continue };
             for batch in batches {
                 if candidate.offer(batch, &self.params) {

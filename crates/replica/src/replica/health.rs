@@ -96,7 +96,7 @@ impl Replica {
             round_trip_ms: None,
             clock_error_ms: None,
         };
-        let Some(producer) = &self.producer else { return view };
+        let Some(producer) = self.role.producer() else { return view };
         let (is_me, link) =
             (self.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
         let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.params);
@@ -110,7 +110,7 @@ impl Replica {
             Fitness::Fit if vote_delay_ms > Some(slow_ms) => Condition::Slow,
             Fitness::Fit => Condition::Healthy,
         };
-        let own = is_me.then(|| self.tree.chain.confirmed().block.height);
+        let own = is_me.then(|| self.chain.confirmed().block.height);
         view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
         view.round_trip_ms = producer.clocks.reading(id).map(|reading| reading.round_trip_ms);
         view.clock_error_ms = producer.clocks.error_ms(id);

@@ -43,7 +43,7 @@ impl Replica {
     pub(super) fn disconnected(&mut self, peer: Peer) {
         if self.peers.links.remove(&peer).is_some() {
             self.fetcher.forget(peer, self.uptime_ms);
-            if let (Some(producer), Some(peer)) = (&mut self.producer, peer.producer()) {
+            if let (Some(producer), Some(peer)) = (self.role.producer_mut(), peer.producer()) {
                 producer.consensus.lost(peer);
             }
         }
@@ -61,16 +61,16 @@ impl Replica {
         if self.peers.shunned.len() < MAX_SHUNNED {
             self.peers.shunned.insert(peer, self.uptime_ms + SHUNNED_MS);
         }
-        if self.producer.is_none() {
+        if !self.role.is_producer() {
             self.disconnect(peer, reason);
         }
     }
 
     pub(super) fn status(&self) -> Status {
         Status {
-            confirmed: self.tree.chain.confirmed().block.height,
-            oldest: self.checkpoints.log_start,
-            checkpoint: self.checkpoints.manifest.final_height(),
+            confirmed: self.chain.confirmed().block.height,
+            oldest: self.chain.log_start(),
+            checkpoint: self.chain.manifest().final_height(),
             path: self.position().path(),
             endpoint: self.config.advertise.clone(),
         }
@@ -83,7 +83,7 @@ impl Replica {
             let pace = match (link.gets, link.gives) {
                 (Place::Fed, _) => None,
                 (Place::Spare, _) => Some(Pace::spare(&self.params)),
-                _ if self.follower.is_asking(peer) => Some(Pace::spare(&self.params)),
+                _ if self.role.is_asking(peer) => Some(Pace::spare(&self.params)),
                 (_, Place::Spare | Place::Fed) => Some(Pace::downstream(&self.params)),
                 (_, Place::None) => Some(Pace::STRANGER),
             };
@@ -109,9 +109,9 @@ impl Replica {
             self.disconnect(peer, "it has gone silent");
         }
         for peer in self.peers.matching(|peer, link| {
-            let mesh = self.producer.is_some() && peer.producer().is_some();
+            let mesh = self.role.is_producer() && peer.producer().is_some();
             let used = mesh || link.gives != Place::None || link.gets != Place::None;
-            !used && link.since_ms + UNUSED_MS <= now_ms && !self.follower.is_asking(peer)
+            !used && link.since_ms + UNUSED_MS <= now_ms && !self.role.is_asking(peer)
         }) {
             self.disconnect(peer, "the link serves neither end");
         }

@@ -39,7 +39,7 @@ impl Replica {
         let mut around = Around {
             io: io!(self),
             peers: &self.peers,
-            chain: &self.tree.chain,
+            chain: &self.chain.tree.trunk,
             batches: &mut self.batches,
             verifier: &self.verifier,
             signed: self.config.sign_votes,
@@ -51,7 +51,7 @@ impl Replica {
         };
         let result = work(&mut self.mempool, &mut around);
         let Around { arrived, coming, may_undo, .. } = around;
-        self.tree.changed |= may_undo;
+        self.chain.tree.changed |= may_undo;
         coming.into_iter().for_each(|batch| self.expect_batch(batch));
         for (batch, new) in arrived {
             self.offer_to_candidates(&batch);
@@ -64,24 +64,25 @@ impl Replica {
 
     /// Puts off asking for a batch whose pieces are coming in.
     fn expect_batch(&mut self, batch: BatchHash) {
-        let changed = self.tree.changed;
+        let changed = self.chain.tree.changed;
         for &hash in &self.fetcher.gathering {
-            let named = self.tree.get_mut(hash).filter(|it| it.block.batches.contains(&batch));
+            let named =
+                self.chain.tree.get_mut(hash).filter(|it| it.block.batches.contains(&batch));
             if let Some(Stage::Gathering(gathering)) = named.map(|candidate| &mut candidate.stage) {
                 gathering.progress_ms = self.uptime_ms;
             }
         }
-        self.tree.changed = changed;
+        self.chain.tree.changed = changed;
     }
 
     fn offer_to_candidates(&mut self, batch: &HeldBatch) {
         for hash in self.fetcher.gathering.clone() {
-            let changed = self.tree.changed;
-            let Some(candidate) = self.tree.get_mut(hash) else { continue };
+            let changed = self.chain.tree.changed;
+            let Some(candidate) = self.chain.tree.get_mut(hash) else { continue };
             let taken = candidate.offer(batch, &self.params);
             if let Stage::Gathering(gathering) = &mut candidate.stage {
                 gathering.progress_ms = if taken { self.uptime_ms } else { gathering.progress_ms };
-                self.tree.changed = changed;
+                self.chain.tree.changed = changed;
             }
         }
     }
@@ -89,7 +90,7 @@ impl Replica {
     /// Whether the confirmed blocks at `heights`, which are the last, may leave the log. Until they
     /// may, their transactions are being stored, and there will be a pass when that is done.
     pub(super) fn may_undo(&mut self, heights: Range<u64>) -> bool {
-        let log = self.log.clone();
+        let log = self.chain.log.clone();
         self.with_mempool(|mempool, around| mempool.may_undo(around, &log, heights))
     }
 

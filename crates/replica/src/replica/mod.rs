@@ -19,13 +19,10 @@ macro_rules! io {
     };
 }
 
-mod ahead;
 mod archive;
-mod checkpoint;
+mod chain;
 mod clocks;
-mod commit;
 mod conflict;
-mod execute;
 mod fetch;
 mod health;
 mod links;
@@ -34,6 +31,7 @@ mod overlay;
 mod produce;
 mod pulse;
 mod readiness;
+mod role;
 mod serve;
 mod sync;
 
@@ -46,15 +44,16 @@ use marrowgate_types::{Params, Seats, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::role::Role;
 use crate::archive::Archive;
 use crate::batches::Batches;
+use crate::chain::Chain;
 use crate::inbox::Source;
 use crate::limits::heartbeat_ms;
 use crate::mempool::Mempool;
-use crate::overlay::{Feed, Follower};
+use crate::overlay::Feed;
 use crate::peers::Peers;
 use crate::recovery::{Recovered, recover};
-use crate::tree::Tree;
 use crate::{
     Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Peer, Pool, Update,
     Verifier, View,
@@ -67,8 +66,6 @@ pub struct Replica {
     me: Peer,
     verifier: Verifier,
     disk: Arc<dyn Disk>,
-    ledger: Ledger,
-    log: BlockLog,
     random: ChaCha8Rng,
 
     /// The wall clock, which decides slots.
@@ -82,14 +79,10 @@ pub struct Replica {
     actions: VecDeque<Action>,
     counters: Counters,
 
-    tree: Tree,
+    role: Role,
+    chain: Chain,
     batches: Batches,
     peers: Peers,
-    producer: Option<produce::Producer>,
-    follower: Follower,
-    execution: execute::Execution,
-    committing: bool,
-    checkpoints: checkpoint::Checkpoints,
     mempool: Mempool,
     pub(crate) archive: Archive,
     feed: Feed,
@@ -117,14 +110,17 @@ impl Replica {
         let producer = me.producer().map(|id| {
             produce::Producer::open(&config, &committee, id, &disk, manifest.genesis, &tree, now)
         });
-        let height = tree.chain.confirmed().block.height;
+        let height = tree.trunk.confirmed().block.height;
         let mempool = mempool::open(&config, &committee, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(params.clone(), committee.size(), me.producer(), height);
         let mut replica = Self {
-            producer: producer.transpose()?,
+            role: match producer.transpose()? {
+                Some(producer) => Role::Producer(Box::new(producer)),
+                None => Role::Follower(Box::default()),
+            },
             readiness: readiness::Readiness::open(&*disk, &config.settings, me)?,
             conflict: conflict::Conflict::default(),
-            health: health::Health::new(&committee, tree.chain.confirmed().block, now),
+            health: health::Health::new(&committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {
                 seats,
                 committee,
@@ -136,21 +132,13 @@ impl Replica {
             mempool,
             archive: Archive::new(blocks, &config),
             batches,
-            checkpoints: checkpoint::Checkpoints::new(
-                manifest,
-                log_final,
-                *log.heights().start(),
-                replayed_bytes,
-            ),
+            chain: Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes),
             random: ChaCha8Rng::from_seed(config.entropy),
             config,
             params,
             me,
             disk,
-            ledger,
-            log,
             now,
-            tree,
             uptime_ms: 0,
             wake_ms: 0,
             pass_due: true,
@@ -158,9 +146,6 @@ impl Replica {
             actions: VecDeque::new(),
             counters: Counters::default(),
             peers: Peers::default(),
-            follower: Follower::default(),
-            execution: execute::Execution::default(),
-            committing: false,
             feed: Feed::default(),
             service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
@@ -218,9 +203,9 @@ impl Replica {
 
     /// The node as it is now.
     pub fn view(&self) -> View {
-        let consensus = self.producer.as_ref().map(|producer| &producer.consensus);
+        let consensus = self.role.producer().map(|producer| &producer.consensus);
         let double_votes = consensus.iter().flat_map(|consensus| consensus.double_votes());
-        let confirmed = self.tree.chain.confirmed().clone();
+        let confirmed = self.chain.confirmed().clone();
         View {
             ready: self.readiness.ready,
             activity: self.activity(),
@@ -229,12 +214,12 @@ impl Replica {
             voting: self.is_voting(),
             committee: self.verifier.committee.clone(),
             producers: self.producer_views(),
-            stages: self.producer.as_ref().map(|producer| producer.stages.times),
+            stages: self.role.producer().map(|producer| producer.stages.times),
             hindrance: consensus.and_then(|consensus| consensus.hindrance()),
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
-            finalized: self.tree.chain.finalized().clone(),
-            peers: self.peers.view(self.producer.is_some()),
+            finalized: self.chain.finalized().clone(),
+            peers: self.peers.view(self.role.is_producer()),
             double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),
             counters: Counters {
                 held_batch_bytes: self.batches.bytes(),
@@ -249,12 +234,12 @@ impl Replica {
 
     /// The ledger, for queries on the view's states.
     pub fn ledger(&self) -> Ledger {
-        self.ledger.clone()
+        self.chain.ledger.clone()
     }
 
     /// The block log.
     pub fn block_log(&self) -> BlockLog {
-        self.log.clone()
+        self.chain.log.clone()
     }
 
     /// The transactions that await a block.
@@ -274,11 +259,11 @@ impl Replica {
         }
         self.with_mempool(Mempool::pass);
         loop {
-            if std::mem::take(&mut self.tree.changed) {
+            if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
             }
             self.produce()?;
-            if !self.tree.changed {
+            if !self.chain.tree.changed {
                 break;
             }
         }
@@ -300,7 +285,7 @@ impl Replica {
     fn receive(&mut self, from: Peer, message: Message) {
         let Some(link) = self.peers.links.get_mut(&from) else { return };
         (link.heard_ms, link.has_spoken) = (self.uptime_ms, true);
-        let from_upstream = link.gets == crate::Place::Fed || self.follower.awaits_feed_from(from);
+        let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
             Message::Consensus(message) => {
                 if let Some(from) = from.producer() {
@@ -312,9 +297,12 @@ impl Replica {
                 self.read_clock(from, &pulse);
                 self.hear_pulse(from, pulse);
             }
-            Message::UpToDate if from_upstream => self.follower.up_to_date = true,
-            Message::UpToDate => {}
-            Message::Batches(batches) if from_upstream || self.producer.is_some() => {
+            Message::UpToDate => {
+                if let Role::Follower(follower) = &mut self.role {
+                    follower.up_to_date |= from_upstream;
+                }
+            }
+            Message::Batches(batches) if from_upstream || self.role.is_producer() => {
                 self.with_mempool(|mempool, around| mempool.take_batches(around, from, batches));
             }
             // A former upstream's last batches are still on their way.
@@ -326,7 +314,7 @@ impl Replica {
                 });
             }
             Message::Certified { certificate, block } => {
-                block.into_iter().for_each(|block| self.tree.add_certified(block));
+                block.into_iter().for_each(|block| self.chain.tree.add_certified(block));
                 self.certify(&certificate);
             }
             Message::Mempool(message) => {
@@ -366,7 +354,7 @@ impl Replica {
     }
 
     fn publish(&mut self, update: Update) {
-        match (&update, &mut self.producer) {
+        match (&update, self.role.producer_mut()) {
             (Update::Confirmed(logged), _) => {
                 self.health.confirmed(self.verifier.seats.of(&logged.reference), logged)
             }

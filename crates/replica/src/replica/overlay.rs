@@ -2,7 +2,7 @@
 
 use marrowgate_types::Height;
 
-use super::Replica;
+use super::{Replica, Role};
 use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
 use crate::peers::Link;
 use crate::tree::Tree;
@@ -11,7 +11,7 @@ use crate::{Endpoint, Peer, Place};
 impl Replica {
     fn with_overlay<T>(
         &mut self,
-        work: impl FnOnce(&mut Follower, &mut Feed, &Tree, &mut Around<'_>) -> T,
+        work: impl FnOnce(&mut Role, &mut Feed, &Tree, &mut Around<'_>) -> T,
     ) -> T {
         let known = self.target().map_or(Height::ZERO, |target| target.height);
         let mut around = Around {
@@ -23,9 +23,18 @@ impl Replica {
             known,
             dropped: Vec::new(),
         };
-        let result = work(&mut self.follower, &mut self.feed, &self.tree, &mut around);
+        let result = work(&mut self.role, &mut self.feed, &self.chain.tree, &mut around);
         around.dropped.into_iter().for_each(|peer| self.fetcher.forget(peer, self.uptime_ms));
         result
+    }
+
+    /// Lets a follower work. A producer looks for no place, and takes none.
+    fn with_follower(&mut self, work: impl FnOnce(&mut Follower, &mut Around<'_>)) {
+        self.with_overlay(|role, _, _, around| {
+            if let Role::Follower(follower) = role {
+                work(follower, around);
+            }
+        });
     }
 
     pub(super) fn position(&self) -> Position<'_> {
@@ -48,10 +57,10 @@ impl Replica {
     }
 
     pub(super) fn follow(&mut self) {
-        if self.producer.is_some() {
+        if self.role.is_producer() {
             return;
         }
-        let confirmed = self.tree.chain.confirmed().block.height;
+        let confirmed = self.chain.confirmed().block.height;
         let headway = (self.sync.is_some() || self.fetch_failures() > 0).then(|| Headway {
             confirmed,
             batches: self.counters.fetched_batches,
@@ -63,15 +72,15 @@ impl Replica {
             word_ms: self.pulses.heard_ms,
             confirmed,
         };
-        self.with_overlay(|follower, _, _, around| follower.pass(around, waiting));
+        self.with_follower(|follower, around| follower.pass(around, waiting));
     }
 
     pub(super) fn dial_ended(&mut self, endpoint: &Endpoint, peer: Option<Peer>) {
-        self.with_overlay(|follower, _, _, around| follower.dial_ended(around, endpoint, peer));
+        self.with_follower(|follower, around| follower.dial_ended(around, endpoint, peer));
     }
 
     pub(super) fn placed(&mut self, peer: Peer, place: Place, referrals: Vec<Endpoint>) {
-        self.with_overlay(|follower, _, _, around| follower.placed(around, peer, place, referrals));
+        self.with_follower(|follower, around| follower.placed(around, peer, place, referrals));
     }
 
     pub(super) fn join(&mut self, peer: Peer, asked: Place) {
@@ -84,6 +93,6 @@ impl Replica {
     }
 
     pub(super) fn feed_downstream(&mut self) {
-        self.feed.pass(&mut io!(self), &self.tree, &self.peers);
+        self.feed.pass(&mut io!(self), &self.chain.tree, &self.peers);
     }
 }

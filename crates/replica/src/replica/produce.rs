@@ -64,7 +64,7 @@ impl Producer {
     ) -> Result<Self, Halt> {
         let (votes, mut record) = VoteFile::open(disk.clone(), config)?;
         if config.trust_disk {
-            let finalized = tree.chain.finalized().block;
+            let finalized = tree.trunk.finalized().block;
             let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
             record = record.map(|record| record.without(lost));
         }
@@ -144,14 +144,14 @@ impl Replica {
         if let consensus::Message::Vote(vote) = &message {
             self.time_vote(vote);
         }
-        if let Some(producer) = &mut self.producer {
+        if let Some(producer) = self.role.producer_mut() {
             producer.consensus.receive(producer.clocks.time(self.now), from, message);
         }
     }
 
     fn time_vote(&mut self, vote: &Vote) {
         let proposed_at = |producer: &Producer| producer.stages.proposed_at(vote.block.round);
-        if let Some(at_ms) = self.producer.as_ref().and_then(proposed_at) {
+        if let Some(at_ms) = self.role.producer().and_then(proposed_at) {
             self.health.voted(vote, self.uptime_ms - at_ms);
         }
     }
@@ -160,7 +160,7 @@ impl Replica {
     /// A copy on another connection seldom meets the same loss.
     fn send_vote(&mut self, vote: Vote) {
         self.time_vote(&vote);
-        let producer = self.producer.as_mut().expect("only a producer votes");
+        let producer = self.role.producer_mut().expect("only a producer votes");
         let stage = match vote.phase {
             Phase::Prepare => WaitStage::VoteSync,
             Phase::Confirm => WaitStage::Prepare,
@@ -179,7 +179,7 @@ impl Replica {
 
     /// Whether this node's votes are reaching the latest blocks, and count in full.
     pub(super) fn is_voting(&self) -> bool {
-        let Some(Producer { consensus, .. }) = &self.producer else { return false };
+        let Some(Producer { consensus, .. }) = self.role.producer() else { return false };
         let latest = self.target().map_or(0, |target| target.height.0);
         let lag_blocks = blocks_in(&self.params, VOTE_LAG_MS, 1);
         let recent = |vote: Vote| vote.block.height.0 + lag_blocks >= latest;
@@ -192,11 +192,11 @@ impl Replica {
 
     pub(super) fn produce(&mut self) -> Result<(), Halt> {
         loop {
-            let Some(producer) = &mut self.producer else { return Ok(()) };
+            let Some(producer) = self.role.producer_mut() else { return Ok(()) };
             let now = producer.clocks.time(self.now);
-            producer.time_execution(&self.tree, self.uptime_ms);
-            producer.consensus.set_running_ahead(self.execution.is_running_ahead());
-            let actions = producer.consensus.poll(now, &self.tree);
+            producer.time_execution(&self.chain.tree, self.uptime_ms);
+            producer.consensus.set_running_ahead(self.chain.is_running_ahead());
+            let actions = producer.consensus.poll(now, &self.chain.tree);
             let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * self.params.block_time_ms);
             producer.report_hindrance(self.uptime_ms, patience_ms);
             let wait_ms = producer.consensus.deadline().ms_since(now).max(1);
@@ -210,7 +210,7 @@ impl Replica {
 
     fn carry_out(&mut self, action: consensus::Action) -> Result<(), Halt> {
         use consensus::Action;
-        let producer = self.producer.as_mut().expect("only a producer runs consensus");
+        let producer = self.role.producer_mut().expect("only a producer runs consensus");
         match action {
             Action::Send { to, message } => {
                 let linked = self.peers.matching(|peer, _| peer == Peer::Producer(to));
@@ -224,7 +224,11 @@ impl Replica {
                 let votes = producer.votes.clone();
                 let save = move || votes.lock().save(&record);
                 self.run(JobKind::SaveVotes, save, |replica, ()| {
-                    replica.producer.iter_mut().for_each(|producer| producer.consensus.saved());
+                    replica
+                        .role
+                        .producer_mut()
+                        .into_iter()
+                        .for_each(|producer| producer.consensus.saved());
                 });
             }
             Action::Build { round, parent, time } => {
@@ -235,13 +239,13 @@ impl Replica {
                 let late_ms = producer.clocks.time(self.now).ms_since(slot_start);
                 producer.stages.proposed(block.round, late_ms, self.uptime_ms);
                 producer.unexecuted = Some((block.round, block.hash()));
-                self.tree.add_proposed(block);
+                self.chain.tree.add_proposed(block);
             }
-            Action::Fetch { block, .. } => self.tree.seek(block),
-            Action::Confirmed(certificate) => self.tree.certify(&certificate)?,
+            Action::Fetch { block, .. } => self.chain.tree.seek(block),
+            Action::Confirmed(certificate) => self.chain.tree.certify(&certificate)?,
             Action::Final(certificate) => {
                 producer.stages.end(certificate.block.round, WaitStage::Finalize, self.uptime_ms);
-                self.tree.certify(&certificate)?;
+                self.chain.tree.certify(&certificate)?;
             }
             Action::DoubleVote(proof) => {
                 let (voter, round) = (proof.first.voter, proof.first.block.round);
@@ -264,14 +268,16 @@ impl Replica {
 
     /// Hands consensus the block of this producer's turn, if it can be made now.
     fn build(&mut self) -> Option<()> {
-        let producer = self.producer.as_mut()?;
+        let producer = self.role.producer_mut()?;
         producer.turn.take_if(|turn| turn.round < producer.consensus.round());
         let (Turn { round, parent, time }, id) = (producer.turn?, producer.id);
         let failed =
-            self.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();
-        let (continuations, extensions) = self.begun_after(parent, failed == 0)?;
+            self.chain.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();
+        let (continuations, extensions) =
+            self.with_chain(|chain, around| chain.begun_after(around, parent, failed == 0))?;
         self.seal_for_block();
-        let unconfirmed = self.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
+        let unconfirmed =
+            self.chain.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let budget = Units(self.params.ordinary_units.0 >> failed.min(MAX_HALVINGS));
         let batches = self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
         let (height, parent) = (parent.height.next(), parent.hash);
@@ -286,7 +292,7 @@ impl Replica {
             extensions,
             batches,
         };
-        let producer = self.producer.as_mut()?;
+        let producer = self.role.producer_mut()?;
         producer.turn = None;
         producer.consensus.built(Arc::new(block));
         Some(())

@@ -7,9 +7,9 @@ use crate::{Peer, Pulse};
 
 impl Replica {
     fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {
-        let (confirmed, finalized) = (self.tree.chain.confirmed(), self.tree.chain.finalized());
+        let (confirmed, finalized) = (self.chain.confirmed(), self.chain.finalized());
         let ours = Reach { confirmed: confirmed.block.round, finalized: finalized.block.round };
-        let best_final = self.tree.best_final.as_ref().map(|best| best.block.round);
+        let best_final = self.chain.tree.best_final.as_ref().map(|best| best.block.round);
         let known = Reach {
             confirmed: self.target().map_or(ours.confirmed, |it| it.round.max(ours.confirmed)),
             finalized: best_final.map_or(ours.finalized, |round| round.max(ours.finalized)),

@@ -11,7 +11,7 @@ use marrowgate_consensus::Standing;
 use marrowgate_disk::Disk;
 use marrowgate_types::{BlockRef, Height};
 
-use super::Replica;
+use super::{Replica, Role};
 use crate::limits::blocks_in;
 use crate::{Activity, Halt, JobKind, Peer, Settings, Update};
 
@@ -38,16 +38,16 @@ struct Goal {
 impl Replica {
     /// Whether this node has been told how far the chain has come.
     fn is_informed(&self) -> bool {
-        match &self.producer {
-            Some(producer) => producer.consensus.standing() != Standing::Challenging,
-            None => self.follower.up_to_date && self.is_rooted(),
+        match &self.role {
+            Role::Producer(producer) => producer.consensus.standing() != Standing::Challenging,
+            Role::Follower(follower) => follower.up_to_date && self.is_rooted(),
         }
     }
 
     /// The last confirmed block that is known and that can still be reached.
     pub(super) fn target(&self) -> Option<BlockRef> {
-        let best = self.tree.best_confirmed.as_ref().map(|best| best.block);
-        best.filter(|best| !self.tree.is_dead(best.hash))
+        let best = self.chain.tree.best_confirmed.as_ref().map(|best| best.block);
+        best.filter(|best| !self.chain.tree.is_dead(best.hash))
     }
 
     fn target_height(&self) -> Height {
@@ -55,7 +55,7 @@ impl Replica {
     }
 
     pub(super) fn judge_readiness(&mut self) {
-        let (confirmed, finalized) = (self.tree.chain.confirmed(), self.tree.chain.finalized());
+        let (confirmed, finalized) = (self.chain.confirmed(), self.chain.finalized());
         let behind = self.target_height().0.saturating_sub(confirmed.block.height.0);
         let ready = if self.sync.is_some() {
             false
@@ -63,11 +63,13 @@ impl Replica {
             behind <= blocks_in(&self.params, 10_000, 8)
         } else {
             if self.readiness.goal.is_none() && self.is_informed() {
-                let finalized = self.tree.best_final.as_ref().map(|best| best.block);
+                let finalized = self.chain.tree.best_final.as_ref().map(|best| best.block);
                 self.readiness.goal = Some(Goal { confirmed: self.target(), finalized });
             }
             let reached = |ours: BlockRef, goal: Option<BlockRef>| {
-                goal.is_none_or(|goal| ours.round >= goal.round || self.tree.is_dead(goal.hash))
+                goal.is_none_or(|goal| {
+                    ours.round >= goal.round || self.chain.tree.is_dead(goal.hash)
+                })
             };
             self.readiness.goal.is_some_and(|goal| {
                 reached(confirmed.block, goal.confirmed) && reached(finalized.block, goal.finalized)
@@ -92,7 +94,7 @@ impl Replica {
     /// Whether what is on the disk is worth serving as stale, though the node may never have been
     /// ready. It is not if the disk is empty or a known copy, or a peer shows it to be old.
     fn has_something_to_show(&self) -> bool {
-        let height = self.tree.chain.confirmed().block.height;
+        let height = self.chain.confirmed().block.height;
         let far = height.0 + blocks_in(&self.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
         let is_restored = self.has_old_disk() || self.readiness.lacks_mark;
@@ -101,7 +103,7 @@ impl Replica {
 
     /// Whether this producer may have forgotten blocks that it helped to confirm.
     pub(super) fn has_old_disk(&self) -> bool {
-        self.producer.as_ref().is_some_and(|producer| producer.consensus.is_behind())
+        self.role.producer().is_some_and(|producer| producer.consensus.is_behind())
     }
 
     pub(super) fn activity(&self) -> Activity {

@@ -129,14 +129,15 @@ impl Replica {
     }
 
     fn answer(&mut self, peer: Peer, id: u64, request: Request) {
-        let log = self.log.clone();
+        let log = self.chain.log.clone();
         match request {
             Request::Confirmed { from } => {
                 self.read_for(peer, id, move || Response::Blocks(confirmed(&log, from)));
             }
             Request::Ancestors { hash, height, above } => {
-                let known =
-                    successors(self.tree.header(hash), |it| self.tree.header(it.block.parent));
+                let known = successors(self.chain.tree.header(hash), |it| {
+                    self.chain.tree.header(it.block.parent)
+                });
                 let known: Vec<_> = known.take(BLOCKS_PER_REPLY).collect();
                 let parent = |it: &Header| (it.block.parent, Height(it.block.height.0.max(1) - 1));
                 let next = known.last().map_or((hash, height), parent);
@@ -145,7 +146,7 @@ impl Replica {
                 });
             }
             Request::Batches { hash, height, positions, certified } => {
-                let candidate = self.tree.get(hash);
+                let candidate = self.chain.tree.get(hash);
                 let held = positions.iter().filter_map(|&position| {
                     let named = || candidate?.block.batches.get(usize::from(position)).copied();
                     candidate?.batch(position).cloned().or_else(|| self.batches.get(named()?))
@@ -166,7 +167,7 @@ impl Replica {
             }
             Request::Checkpoint => self.offer_state(peer, id),
             Request::Chunks { root, hashes, bytes } => {
-                let store = self.ledger.store().clone();
+                let store = self.chain.ledger.store().clone();
                 let held = self.lease(peer, root).is_some() || store.open(root).is_some();
                 self.read_for(peer, id, move || match held {
                     true => Response::Chunks(chunks(&store, hashes, bytes)),
@@ -177,17 +178,17 @@ impl Replica {
     }
 
     fn lease(&mut self, peer: Peer, root: Hash) -> Option<&Lease> {
-        let on_disk = (self.ledger.store(), &self.checkpoints.manifest.finals[..]);
+        let on_disk = (self.chain.ledger.store(), &self.chain.manifest().finals[..]);
         self.service.leases.keep(peer, root, on_disk, self.uptime_ms)
     }
 
     /// Names the last final checkpoint, or the last state that is leased if no more can be.
     fn offer_state(&mut self, peer: Peer, id: u64) {
-        let last = self.checkpoints.manifest.finals.last().map(|it| it.block.state_root);
+        let last = self.chain.manifest().finals.last().map(|it| it.block.state_root);
         let offer = [last, self.service.leases.newest()].into_iter().flatten().find_map(|root| {
             self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
         });
-        let store = self.ledger.store().clone();
+        let store = self.chain.ledger.store().clone();
         self.read_for(peer, id, move || {
             offer.map_or(Response::Nothing, |(certificate, bytes)| {
                 let root = certificate.block.state_root;

@@ -12,8 +12,8 @@ pub(super) use self::lineage::Lineage;
 use super::Replica;
 pub(super) use crate::catch_up::Download as Sync;
 use crate::catch_up::{Imported, Target};
+use crate::chain::Chain;
 use crate::checkpoints::Checkpoint;
-use crate::tree::Chain;
 use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip, Update};
 
 /// How often a node asks for a target while it needs one.
@@ -44,29 +44,29 @@ impl Replica {
 
     /// Whether to jump to a final state at `height`.
     fn is_worth_syncing(&self, height: Height) -> bool {
-        let confirmed = self.tree.chain.confirmed().block.height;
+        let confirmed = self.chain.confirmed().block.height;
         let mut gap = self.config.settings.sync_gap_blocks;
         if confirmed == Height::ZERO && gap <= Settings::default().sync_gap_blocks {
             gap = gap.min(EMPTY_GAP_BLOCKS);
         }
         // The chain moves on while a state is fetched, so a second jump could be followed by a third.
         let far = !self.fetcher.has_jumped && height.0 >= confirmed.0.saturating_add(gap.max(1));
-        far || self.is_hopeless() && height > self.tree.chain.finalized().block.height
+        far || self.is_hopeless() && height > self.chain.finalized().block.height
     }
 
     /// Whether blocks will not get this node any further.
     fn is_hopeless(&self) -> bool {
-        let next = self.tree.chain.confirmed().block.height.next();
+        let next = self.chain.confirmed().block.height.next();
         let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
-        let offered = self.peers.sources(self.producer.is_some()).any(|(_, it)| logged(&it.status));
+        let offered = self.peers.sources(self.role.is_producer()).any(|(_, it)| logged(&it.status));
         let patience = if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES };
-        self.fetch_failures() >= patience || self.lacks_needed_state()
+        self.fetch_failures() >= patience || self.chain.lacks_needed_state()
     }
 
     /// Whether all has been done to make sure that the peers' chain goes on from this node's.
     fn may_jump(&mut self) -> bool {
-        let chain = &self.tree.chain;
-        let joins = self.execution.linked_height > chain.confirmed().block.height;
+        let chain = &self.chain.tree.trunk;
+        let joins = self.chain.linked_height() > chain.confirmed().block.height;
         chain.finalized().block.height == Height::ZERO
             || joins
             || self.is_hopeless() && self.is_lineage_checked()
@@ -74,7 +74,7 @@ impl Replica {
 
     /// The peers that may have the state at `height`.
     fn state_sources(&self, height: Height) -> Vec<Peer> {
-        let sources = self.peers.sources(self.producer.is_some());
+        let sources = self.peers.sources(self.role.is_producer());
         sources.filter(|(_, link)| link.status.checkpoint >= height).map(|(peer, _)| peer).collect()
     }
 
@@ -86,12 +86,12 @@ impl Replica {
     /// Asks for the certificate of a checkpoint. The more peers have one, the likelier it is chosen.
     fn ask_for_target(&mut self) {
         let lacks_blocks = !self.fetcher.missing.is_empty() || self.fetch_failures() > 0;
-        let in_need = lacks_blocks || self.sync.is_some() || self.lacks_needed_state();
+        let in_need = lacks_blocks || self.sync.is_some() || self.chain.lacks_needed_state();
         if !in_need || !self.reached(self.fetcher.target_due_ms) {
             return;
         }
         let mut offers = BTreeMap::<Height, Vec<Peer>>::new();
-        for (peer, link) in self.peers.sources(self.producer.is_some()) {
+        for (peer, link) in self.peers.sources(self.role.is_producer()) {
             offers.entry(link.status.checkpoint).or_default().push(peer);
         }
         offers.retain(|&height, _| self.sync.is_some() || self.is_worth_syncing(height));
@@ -108,7 +108,7 @@ impl Replica {
     fn aim_at(&mut self, target: Target) {
         self.certify(&target.certificate);
         let (block, stalled) = (target.certificate.block, self.is_sync_stalled());
-        let chain = &self.tree.chain;
+        let chain = &self.chain.tree.trunk;
         if let Some(sync) = &mut self.sync {
             if stalled && sync.block() != block && block.height > chain.finalized().block.height {
                 tracing::info!(height = %block.height, "turning to a state that peers still have");
@@ -116,11 +116,12 @@ impl Replica {
             }
         } else if !self.may_jump() {
             self.fetcher.offer = Some(target);
-        } else if self.tree.chain.find(block.hash).is_none() && self.is_worth_syncing(block.height)
+        } else if self.chain.tree.trunk.find(block.hash).is_none()
+            && self.is_worth_syncing(block.height)
         {
             self.sync = Some(Sync::new(target.clone(), self.uptime_ms));
-            let (disk, store) = (self.disk.clone(), self.ledger.store().clone());
-            let above = self.tree.chain.confirmed().block.height;
+            let (disk, store) = (self.disk.clone(), self.chain.ledger.store().clone());
+            let above = self.chain.confirmed().block.height;
             let begin = move || {
                 let target = target.or_unfinished(&*disk, above)?;
                 Ok((store.sync(target.certificate.block.state_root), target))
@@ -163,17 +164,16 @@ impl Replica {
     fn import_chunks(&mut self) {
         let Some(sync) = &mut self.sync else { return };
         let BlockRef { hash, height, .. } = sync.block();
-        let chain = &self.tree.chain;
+        let chain = &self.chain.tree.trunk;
         // A commit that was under way when the sync began may have reached the target by itself.
         let reached = chain.find(hash).is_some() || height <= chain.finalized().block.height;
         let unfinal = chain.finalized().block.height.0 + 1..chain.confirmed().block.height.0 + 1;
         if reached && sync.is_idle() {
-            (self.sync, self.tree.changed, self.pass_due) = (None, true, true);
+            (self.sync, self.chain.tree.changed, self.pass_due) = (None, true, true);
         } else if let Some(import) = sync.import() {
             let disk = self.disk.clone();
             self.run(JobKind::Import, move || import.run(&*disk), Self::imported);
-        } else if !self.committing
-            && !self.checkpoints.writing
+        } else if !self.chain.is_writing()
             && self.may_undo(unfinal)
             && let Some(state) = self.sync.as_mut().and_then(|sync| sync.take_whole())
         {
@@ -191,10 +191,11 @@ impl Replica {
     fn finish_sync(&mut self, state: StateSync) {
         let Some(sync) = &self.sync else { return };
         let certificate = sync.target.certificate.clone();
-        let stands = self.tree.chain.finalized().block.height;
-        let log_final = stands.max(self.checkpoints.log_final).min(certificate.block.height);
-        let (disk, ledger, log) = (self.disk.clone(), self.ledger.clone(), self.log.clone());
-        let mut manifest = self.checkpoints.manifest.clone();
+        let stands = self.chain.finalized().block.height;
+        let log_final = stands.max(self.chain.log_final()).min(certificate.block.height);
+        let (disk, ledger, log) =
+            (self.disk.clone(), self.chain.ledger.clone(), self.chain.log.clone());
+        let mut manifest = self.chain.manifest().clone();
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
@@ -210,12 +211,11 @@ impl Replica {
             tracing::info!(height = %tip.block.height, "fetched a final state");
             (replica.sync, replica.fetcher.has_jumped) = (None, true);
             replica.counters.state_syncs += 1;
-            (replica.checkpoints.manifest, replica.checkpoints.log_start) = (manifest, log_start);
-            replica.batches.skip_to(tip.block.height);
-            replica.tree.restart(Chain::new(tip.clone()));
+            replica
+                .with_chain(|chain, around| chain.jump(around, tip.clone(), manifest, log_start));
             replica.publish(Update::Synced(tip));
             replica.settle(Some(stands), Vec::new());
-            replica.prune();
+            replica.with_chain(Chain::prune);
         });
     }
 }

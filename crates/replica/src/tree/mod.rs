@@ -5,7 +5,7 @@
 //! candidate's ancestors are certified.
 
 mod candidate;
-mod chain;
+mod trunk;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use marrowgate_consensus::Holding;
 use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Phase, Round};
 
 pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
-pub(crate) use self::chain::{Chain, ChainBlock};
+pub(crate) use self::trunk::{Trunk, TrunkBlock};
 use crate::segments::Location;
 use crate::{Halt, Header};
 
@@ -27,7 +27,7 @@ const MAX_SOUGHT: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct Tree {
-    pub(crate) chain: Chain,
+    pub(crate) trunk: Trunk,
     candidates: BTreeMap<BlockHash, Candidate>,
     /// Blocks that conflict with the final one but have a later round or a greater height. A lock
     /// may still name one, and a peer then needs its ancestors to see for itself that it is dead.
@@ -65,13 +65,13 @@ fn keep_later(best: &mut Option<Arc<Certificate>>, new: &Arc<Certificate>) {
 }
 
 impl Tree {
-    pub(crate) fn new(chain: Chain) -> Self {
-        let certificates = [chain.finalized(), chain.confirmed()].map(|it| it.certificate.clone());
+    pub(crate) fn new(trunk: Trunk) -> Self {
+        let certificates = [trunk.finalized(), trunk.confirmed()].map(|it| it.certificate.clone());
         let [best_final, confirmed] = certificates;
         Self {
             best_confirmed: confirmed.or(best_final.clone()),
             best_final,
-            chain,
+            trunk,
             candidates: BTreeMap::new(),
             dead: BTreeMap::new(),
             sought: VecDeque::new(),
@@ -82,10 +82,10 @@ impl Tree {
 
     /// Starts again from a chain that state sync has fetched. The candidates that descend from it
     /// are logged anew, after the place in the log from which recovery now starts.
-    pub(crate) fn restart(&mut self, chain: Chain) {
+    pub(crate) fn restart(&mut self, trunk: Trunk) {
         self.candidates.retain(|_, candidate| candidate.stored == Stored::No);
         self.candidates.values_mut().for_each(|candidate| candidate.stage = Stage::Wanted);
-        (self.chain, self.changed) = (chain, true);
+        (self.trunk, self.changed) = (trunk, true);
     }
 
     pub(crate) fn get(&self, hash: BlockHash) -> Option<&Candidate> {
@@ -122,12 +122,12 @@ impl Tree {
         let wanted = self.candidates.values().filter(|candidate| !candidate.is_dormant());
         let parents =
             wanted.map(|it| (Height(it.block.height.0.saturating_sub(1)), it.block.parent));
-        let above = self.chain.finalized().block.height;
+        let above = self.trunk.finalized().block.height;
         goals.chain(parents).filter(|&(height, hash)| height > above && !self.knows(hash)).collect()
     }
 
     pub(crate) fn knows(&self, hash: BlockHash) -> bool {
-        self.get(hash).is_some() || self.chain.find(hash).is_some() || self.is_dead(hash)
+        self.get(hash).is_some() || self.trunk.find(hash).is_some() || self.is_dead(hash)
     }
 
     pub(crate) fn is_dead(&self, hash: BlockHash) -> bool {
@@ -135,7 +135,7 @@ impl Tree {
     }
 
     fn bury(&mut self, hash: BlockHash, dead: Dead) {
-        if dead.outlasts(&self.chain.finalized().block) && self.dead.len() < MAX_CANDIDATES {
+        if dead.outlasts(&self.trunk.finalized().block) && self.dead.len() < MAX_CANDIDATES {
             self.dead.insert(hash, dead);
         }
     }
@@ -218,9 +218,9 @@ impl Tree {
         if is_final {
             keep_later(&mut self.best_final, certificate);
         }
-        if let Some(ours) = self.chain.find(block.hash) {
+        if let Some(ours) = self.trunk.find(block.hash) {
             agree(ours.block, block)?;
-            if is_final && block.height > self.chain.finalized().block.height {
+            if is_final && block.height > self.trunk.finalized().block.height {
                 keep_later(&mut self.final_due, certificate);
             }
         } else if let Some(candidate) = self.candidates.get_mut(&block.hash) {
@@ -241,7 +241,7 @@ impl Tree {
     /// Stops work on the candidates that the chain no longer needs, and calls `passed` with each.
     /// Drops those that conflict with the final block.
     pub(crate) fn sweep(&mut self, mut passed: impl FnMut(&Candidate)) -> Result<(), Halt> {
-        let (finalized, confirmed) = (self.chain.finalized().block, self.chain.confirmed().block);
+        let (finalized, confirmed) = (self.trunk.finalized().block, self.trunk.confirmed().block);
         self.dead.retain(|_, dead| dead.outlasts(&finalized));
         self.sought.retain(|block| block.round > finalized.round);
         for block in self.sought.clone().into_iter().filter(|it| it.height <= finalized.height) {
@@ -250,7 +250,7 @@ impl Tree {
                 self.bury(hash, Dead { round, height, block: None, stored: Stored::No });
             }
         }
-        self.final_due.take_if(|due| self.chain.find(due.block.hash).is_none());
+        self.final_due.take_if(|due| self.trunk.find(due.block.hash).is_none());
         self.final_due.take_if(|due| due.block.height <= finalized.height);
         let mut dropped = BTreeSet::new();
         for hash in self.upward() {
@@ -324,7 +324,7 @@ pub(crate) fn agree(ours: BlockRef, theirs: BlockRef) -> Result<(), Halt> {
 
 impl marrowgate_consensus::Chain for Tree {
     fn holding(&self, hash: BlockHash) -> Holding {
-        if let Some(&ChainBlock { block, time }) = self.chain.find(hash) {
+        if let Some(&TrunkBlock { block, time }) = self.trunk.find(hash) {
             return Holding::Held { block, time };
         }
         let Some(candidate) = self.get(hash) else {
@@ -353,7 +353,7 @@ impl marrowgate_consensus::Chain for Tree {
         }
         if self.is_dead(block.hash) {
             let alive = self.get(ancestor.hash).is_some_and(|it| it.executed().is_some());
-            return (alive || self.chain.find(ancestor.hash).is_some()).then_some(false);
+            return (alive || self.trunk.find(ancestor.hash).is_some()).then_some(false);
         }
         let mut hash = block.hash;
         for (_, candidate) in self.lineage(hash) {
@@ -362,8 +362,8 @@ impl marrowgate_consensus::Chain for Tree {
                 return Some(hash == ancestor.hash);
             }
         }
-        self.chain.find(hash)?;
-        Some(self.chain.at(ancestor.height)?.block.hash == ancestor.hash)
+        self.trunk.find(hash)?;
+        Some(self.trunk.at(ancestor.height)?.block.hash == ancestor.hash)
     }
 }
 

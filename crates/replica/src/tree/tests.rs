@@ -43,7 +43,7 @@ impl Forest {
             state: state.clone(),
             certificate: None,
         };
-        let mut tree = Tree::new(Chain::new(genesis));
+        let mut tree = Tree::new(Trunk::new(genesis));
         for (_, block) in &blocks[1..] {
             tree.add(Candidate::new(
                 block.clone(),
@@ -67,14 +67,14 @@ impl Forest {
         for at in self.lineage(last).into_iter().rev().skip(1) {
             let (block, state) = (self.reference(at), self.state.clone());
             self.tree.take(block.hash);
-            self.tree.chain.extend([], Tip { block, state, certificate: None });
+            self.tree.trunk.extend([], Tip { block, state, certificate: None });
         }
     }
 
     fn finalize(&mut self, at: usize) {
         let certificate =
             Certificate { phase: Phase::Finalize, block: self.reference(at), signatures: vec![] };
-        self.tree.chain.finalize(Arc::new(certificate), self.state.clone());
+        self.tree.trunk.finalize(Arc::new(certificate), self.state.clone());
     }
 
     fn sweep(&mut self) {

@@ -23,7 +23,7 @@ impl Replica {
         let holds = |link: &Link| {
             (link.status.oldest..=link.status.confirmed).contains(&height) && !self.is_quiet(link)
         };
-        let sources = self.peers.sources(self.producer.is_some());
+        let sources = self.peers.sources(self.role.is_producer());
         sources.filter(|(_, link)| holds(link)).map(|(peer, _)| peer).collect()
     }
 
@@ -31,7 +31,7 @@ impl Replica {
     /// block is not one to fetch this way.
     pub(super) fn stripe(&mut self, hash: BlockHash) -> bool {
         let tip = self.target().map_or(0, |target| target.height.0);
-        let Some(candidate) = self.tree.get(hash) else { return false };
+        let Some(candidate) = self.chain.tree.get(hash) else { return false };
         let (height, Stage::Gathering(gathering)) = (candidate.block.height, &candidate.stage)
         else {
             return false;

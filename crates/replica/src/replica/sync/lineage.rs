@@ -24,7 +24,7 @@ pub(in crate::replica) struct Lineage {
 impl Replica {
     /// Goes on with the check, and says whether it is over.
     pub(super) fn is_lineage_checked(&mut self) -> bool {
-        let (ours, now_ms) = (self.tree.chain.finalized().block, self.uptime_ms);
+        let (ours, now_ms) = (self.chain.finalized().block, self.uptime_ms);
         self.fetcher.lineage.take_if(|it| it.block != ours.hash);
         let new = Lineage { block: ours.hash, until_ms: now_ms + PATIENCE_MS, look_ms: now_ms };
         let &mut Lineage { until_ms, look_ms, .. } = self.fetcher.lineage.get_or_insert(new);

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_ledger::{Ledger, State};
-use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Rules, Units};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
-use super::Replica;
 use super::ahead::{Ahead, Beginnings};
+use super::{Around, Chain};
 use crate::log::intact;
 use crate::recovery::restore;
 use crate::tree::{Candidate, Executed, Stage, Stored, agree};
@@ -28,14 +28,7 @@ pub(super) struct Execution {
     unrestorable: Option<BlockHash>,
     /// The weight of the last block executed.
     last_weight: Units,
-    /// The greatest height of a certified candidate that is linked to the chain.
-    pub(super) linked_height: Height,
-}
-
-impl Execution {
-    pub(super) fn is_running_ahead(&self) -> bool {
-        self.ahead.as_ref().is_some_and(Ahead::is_beginning)
-    }
+    linked_height: Height,
 }
 
 /// Runs a block, or the next of the extensions that it waits for, and gives its next stage.
@@ -74,50 +67,21 @@ fn execute(
     Ok(Stage::Executed(Executed { batches, state, outcome: Arc::new(outcome) }))
 }
 
-impl Replica {
-    pub(super) fn certify(&mut self, certificate: &Arc<Certificate>) {
-        self.compare_final(certificate);
-        let result = self.tree.certify(certificate);
-        self.check(result);
-    }
-
-    /// Starts whatever work the tree is ready for.
-    pub(super) fn work_on_tree(&mut self) -> Result<(), Halt> {
-        self.sweep()?;
-        self.fetcher.gathering.clear();
-        if self.sync.is_none() {
-            self.advance_candidates()?;
-            self.commit();
-        }
-        self.fetcher.missing = self.tree.missing();
-        self.tree.changed = false;
-        Ok(())
-    }
-
-    fn sweep(&mut self) -> Result<(), Halt> {
-        let Self { tree, counters, batches, .. } = self;
-        let mut switched = false;
-        tree.sweep(|passed| {
-            switched |= passed.executed().is_some();
-            passed.fetched.iter().for_each(|&author| batches.suspect(author));
-        })?;
-        counters.fork_switches += u64::from(switched);
-        Ok(())
-    }
-
-    fn advance_candidates(&mut self) -> Result<(), Halt> {
-        let fitting = 3 * self.params.ordinary_units.0 / self.execution.last_weight.0.max(1);
+impl Chain {
+    /// Starts the work that the candidates are ready for, and lists those that lack batches.
+    pub(crate) fn advance(&mut self, around: &mut Around<'_>) -> Result<Vec<BlockHash>, Halt> {
+        let fitting = 3 * around.io.params.ordinary_units.0 / self.execution.last_weight.0.max(1);
         let window = fitting.clamp(*WINDOW_BLOCKS.start(), *WINDOW_BLOCKS.end());
-        let confirmed = self.tree.chain.confirmed().block;
+        let confirmed = self.tree.trunk.confirmed().block;
         self.execution.linked_height = confirmed.height;
         // For each candidate that is linked to the chain, how many blocks up to it are under way.
-        let mut under_way = BTreeMap::new();
+        let (mut under_way, mut gathering) = (BTreeMap::new(), Vec::new());
         for hash in self.tree.upward() {
             let Some(candidate) = self.tree.get(hash).filter(|it| !it.is_dormant()) else {
                 continue;
             };
             let Block { parent, height, round, .. } = *candidate.block;
-            let on_chain = self.tree.chain.find(parent).map(|_| 0);
+            let on_chain = self.tree.trunk.find(parent).map(|_| 0);
             let Some(before) = on_chain.or(under_way.get(&parent).copied()) else { continue };
             check_certified(candidate)?;
             if candidate.certified {
@@ -127,23 +91,30 @@ impl Replica {
             let count = before + u64::from(candidate.executed().is_none() || due);
             under_way.insert(hash, count);
             if before < window {
-                self.gather(hash);
-                self.store(hash);
-                self.start_executing(hash);
+                self.gather(around, hash);
+                let lacks_batches = |it: &Candidate| matches!(it.stage, Stage::Gathering(_));
+                gathering.extend(self.tree.get(hash).is_some_and(lacks_batches).then_some(hash));
+                self.store(around, hash);
+                self.start_executing(around, hash);
             }
         }
-        Ok(())
+        Ok(gathering)
     }
 
-    fn gather(&mut self, hash: BlockHash) {
+    /// The greatest height of a certified candidate that is linked to the trunk.
+    pub(crate) fn linked_height(&self) -> Height {
+        self.execution.linked_height
+    }
+
+    fn gather(&mut self, around: &mut Around<'_>, hash: BlockHash) {
         let Some(candidate) = self.tree.get_mut(hash) else { return };
         match (&candidate.stage, candidate.stored) {
             (Stage::Wanted, Stored::At(body)) => {
                 candidate.stage = Stage::Loading;
                 let log = self.log.clone();
                 let load = move || Ok(intact(log.load(body))?);
-                return self.run(JobKind::Serve, load, move |replica, loaded| {
-                    let Some(candidate) = replica.tree.get_mut(hash) else { return };
+                around.run(JobKind::Serve, load, move |chain, _, loaded| {
+                    let Some(candidate) = chain.tree.get_mut(hash) else { return };
                     match (&candidate.stage, loaded) {
                         (Stage::Loading, Some((_, all))) => candidate.stage = Stage::Gathered(all),
                         (Stage::Loading, None) => {
@@ -154,16 +125,14 @@ impl Replica {
                 });
             }
             (Stage::Wanted, Stored::No) => {
-                candidate.gather(&self.params, self.uptime_ms, |hash| self.batches.get(hash));
+                candidate
+                    .gather(around.io.params, around.io.uptime_ms, |hash| around.batches.get(hash));
             }
             _ => {}
         }
-        if matches!(candidate.stage, Stage::Gathering(_)) {
-            self.fetcher.gathering.push(hash);
-        }
     }
 
-    fn store(&mut self, hash: BlockHash) {
+    fn store(&mut self, around: &mut Around<'_>, hash: BlockHash) {
         let Some(candidate) = self.tree.get(hash).filter(|it| it.stored == Stored::No) else {
             return;
         };
@@ -175,31 +144,31 @@ impl Replica {
             // A later round on a shorter branch is still to be voted on.
             block.round < best.block.round && block.height.0 + UNSYNCED_DEPTH <= best.block.height.0
         });
-        let sync = self.producer.is_some() && !is_passed;
+        let sync = around.io.me.producer().is_some() && !is_passed;
         self.tree.get_mut(hash).expect("it was just found").stored = Stored::Writing;
         let write = move || Ok(log.write_block(block, &batches, sync)?);
-        self.run(JobKind::WriteBlock, write, move |replica, body| {
-            if let Some(candidate) = replica.tree.get_mut(hash) {
+        around.run(JobKind::WriteBlock, write, move |chain, _, body| {
+            if let Some(candidate) = chain.tree.get_mut(hash) {
                 candidate.stored = Stored::At(body);
             }
         });
     }
 
-    fn start_executing(&mut self, hash: BlockHash) {
+    fn start_executing(&mut self, around: &mut Around<'_>, hash: BlockHash) {
         let Some(Candidate { block, stage: Stage::Gathered(batches), .. }) = self.tree.get(hash)
         else {
             return;
         };
         let (block, batches) = (block.clone(), batches.clone());
-        let Some(parent) = self.state_after(block.parent) else { return };
+        let Some(parent) = self.state_after(around, block.parent) else { return };
         let ahead = self.execution.ahead.as_ref().and_then(|ahead| ahead.beginnings(block.parent));
-        self.execution.last_weight = batches.iter().map(|it| it.weight(&self.params)).sum();
+        self.execution.last_weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         let ledger = self.ledger.clone();
         let work = move || execute(&ledger, &parent, ahead.as_deref(), &block, batches);
-        self.run(JobKind::Execute, work, move |replica, stage| {
-            let Some(candidate) = replica.tree.get_mut(hash) else { return };
+        around.run(JobKind::Execute, work, move |chain, _, stage| {
+            let Some(candidate) = chain.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {
                 let Block { round, producer, .. } = *candidate.block;
                 tracing::warn!(%round, %producer, reason, "a block is invalid");
@@ -211,33 +180,37 @@ impl Replica {
     }
 
     /// Whether a state of the chain was needed, and damage kept it from being recomputed.
-    pub(super) fn lacks_needed_state(&self) -> bool {
-        self.execution.unrestorable.is_some_and(|hash| self.tree.chain.find(hash).is_some())
+    pub(crate) fn lacks_needed_state(&self) -> bool {
+        self.execution.unrestorable.is_some_and(|hash| self.tree.trunk.find(hash).is_some())
     }
 
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.
-    pub(super) fn state_after(&mut self, hash: BlockHash) -> Option<State> {
+    pub(super) fn state_after(
+        &mut self,
+        around: &mut Around<'_>,
+        hash: BlockHash,
+    ) -> Option<State> {
         if let Some(candidate) = self.tree.get(hash) {
             return Some(candidate.executed()?.state.clone());
         }
-        let height = self.tree.chain.find(hash)?.block.height;
-        if let Some(state) = self.tree.chain.state_at(height) {
+        let height = self.tree.trunk.find(hash)?.block.height;
+        if let Some(state) = self.tree.trunk.state_at(height) {
             return Some(state.clone());
         }
         if self.execution.unrestorable != Some(hash)
             && !std::mem::replace(&mut self.execution.restoring, true)
         {
-            let state = self.tree.chain.state_up_to(height).clone();
-            let from = self.tree.chain.at(state.height())?.block;
+            let state = self.tree.trunk.state_up_to(height).clone();
+            let from = self.tree.trunk.at(state.height())?.block;
             let (ledger, log) = (self.ledger.clone(), self.log.clone());
             let work = move || restore(&ledger, &log, state, from, height);
-            self.run(JobKind::Restore, work, move |replica, state| {
+            around.run(JobKind::Restore, work, move |chain, _, state| {
                 match state {
-                    Some(state) => replica.tree.chain.remember(state),
-                    None => replica.execution.unrestorable = Some(hash),
+                    Some(state) => chain.tree.trunk.remember(state),
+                    None => chain.execution.unrestorable = Some(hash),
                 }
-                replica.execution.restoring = false;
-                replica.tree.changed = true;
+                chain.execution.restoring = false;
+                chain.tree.changed = true;
             });
         }
         None

@@ -1,4 +1,4 @@
-//! The confirmed chain, from the last final block up.
+//! The *trunk*: the confirmed chain, from the last final block up.
 //!
 //! While finality is stalled this grows by about 150 bytes a block. Only the final state and the
 //! last few confirmed ones stay in memory.
@@ -16,26 +16,26 @@ const RECENT_STATES: usize = 4;
 
 /// A block of the chain.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct ChainBlock {
+pub(crate) struct TrunkBlock {
     pub(crate) block: BlockRef,
     pub(crate) time: Timestamp,
 }
 
 #[derive(Debug)]
-pub(crate) struct Chain {
+pub(crate) struct Trunk {
     finalized: Tip,
     confirmed: Tip,
     /// One for each height from the final block's to the confirmed block's.
-    blocks: VecDeque<ChainBlock>,
+    blocks: VecDeque<TrunkBlock>,
     heights: BTreeMap<BlockHash, Height>,
     /// States between the two, in the order in which they were last needed.
     recent: VecDeque<State>,
 }
 
-impl Chain {
+impl Trunk {
     /// A chain of just the final block.
     pub(crate) fn new(finalized: Tip) -> Self {
-        let ours = ChainBlock { block: finalized.block, time: finalized.state.time() };
+        let ours = TrunkBlock { block: finalized.block, time: finalized.state.time() };
         Self {
             confirmed: finalized.clone(),
             finalized,
@@ -53,11 +53,11 @@ impl Chain {
         &self.confirmed
     }
 
-    pub(crate) fn at(&self, height: Height) -> Option<&ChainBlock> {
+    pub(crate) fn at(&self, height: Height) -> Option<&TrunkBlock> {
         self.blocks.get(height.0.checked_sub(self.finalized.block.height.0)? as usize)
     }
 
-    pub(crate) fn find(&self, hash: BlockHash) -> Option<&ChainBlock> {
+    pub(crate) fn find(&self, hash: BlockHash) -> Option<&TrunkBlock> {
         self.at(*self.heights.get(&hash)?)
     }
 
@@ -81,9 +81,9 @@ impl Chain {
     }
 
     /// Adds `tip`, after any blocks `between` it and the confirmed block.
-    pub(crate) fn extend(&mut self, between: impl IntoIterator<Item = ChainBlock>, tip: Tip) {
+    pub(crate) fn extend(&mut self, between: impl IntoIterator<Item = TrunkBlock>, tip: Tip) {
         for ours in
-            between.into_iter().chain([ChainBlock { block: tip.block, time: tip.state.time() }])
+            between.into_iter().chain([TrunkBlock { block: tip.block, time: tip.state.time() }])
         {
             assert_eq!(ours.block.height, self.blocks[self.blocks.len() - 1].block.height.next());
             self.heights.insert(ours.block.hash, ours.block.height);

@@ -9,19 +9,27 @@ use std::sync::Arc;
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
-use super::Replica;
+use super::{Around, Chain};
 use crate::log::intact;
 use crate::segments::Location;
 use crate::tree::{Candidate, Executed, Stage, Stored};
-use crate::{BlockLog, Halt, JobKind, LoggedBlock, Tip, Update};
+use crate::{Action, BlockLog, Halt, Job, JobKind, LoggedBlock, Tip};
 
 /// One change to the chain.
-struct Commit {
+pub(crate) struct Commit {
     /// The blocks to confirm, each with its state and the place of its body.
     blocks: Vec<(Arc<LoggedBlock>, State, Location)>,
     /// The heights of the confirmed blocks that those replace.
-    abandoned: std::ops::Range<u64>,
+    pub(crate) abandoned: std::ops::Range<u64>,
     finalized: Option<(Arc<Certificate>, State)>,
+}
+
+/// A change that has been made.
+pub(crate) struct Committed {
+    /// The height above which confirmed blocks were undone.
+    pub(crate) fork: Option<Height>,
+    pub(crate) confirmed: Vec<Arc<LoggedBlock>>,
+    pub(crate) finalized: Option<BlockRef>,
 }
 
 impl Commit {
@@ -46,35 +54,38 @@ impl Commit {
     }
 }
 
-impl Replica {
-    pub(super) fn commit(&mut self) {
+impl Chain {
+    /// The next change, unless one is being written.
+    pub(crate) fn commit_due(&mut self, around: &mut Around<'_>) -> Option<Commit> {
         if self.committing {
-            return;
+            return None;
         }
-        let Some(commit) = self.finality_due().or_else(|| self.path_to(self.best_held()?)) else {
-            return;
-        };
-        if !self.may_undo(commit.abandoned.clone()) {
-            return;
-        }
+        self.finality_due(around).or_else(|| self.path_to(self.best_held()?))
+    }
+
+    /// Writes a change that is due, and then tells the rest of the node what it was.
+    pub(crate) fn commit(&mut self, around: &mut Around<'_>, commit: Commit) {
         self.committing = true;
         let log = self.log.clone();
         let write = move || Ok((commit.write(&log)?, commit));
-        self.run(JobKind::Commit, write, |replica, (abandoned, commit)| {
-            replica.committed(commit, abandoned);
+        let job = Job::new(JobKind::Commit, write, |replica, (abandoned, commit)| {
+            let done =
+                replica.with_chain(|chain, around| chain.committed(around, commit, abandoned));
+            replica.announce(done);
         });
+        around.io.act(Action::Run(job));
     }
 
-    fn finality_due(&mut self) -> Option<Commit> {
+    fn finality_due(&mut self, around: &mut Around<'_>) -> Option<Commit> {
         let certificate = self.tree.final_due.clone()?;
-        let state = self.state_after(certificate.block.hash)?;
+        let state = self.state_after(around, certificate.block.hash)?;
         let (blocks, abandoned) = (Vec::new(), 0..0);
         Some(Commit { blocks, abandoned, finalized: Some((certificate, state)) })
     }
 
     /// The held candidate that the chain should end in, if there is one.
     fn best_held(&self) -> Option<BlockHash> {
-        let confirmed = self.tree.chain.confirmed().block.round;
+        let confirmed = self.tree.trunk.confirmed().block.round;
         let held = self.tree.candidates().filter(|(_, candidate)| candidate.held().is_some());
         let certificates = held.filter_map(|(_, candidate)| candidate.certificate.as_ref());
         let ranked = certificates.map(|it| (it.phase == Phase::Finalize, it.block));
@@ -97,44 +108,45 @@ impl Replica {
         let certificate = last.certificate.clone().filter(|it| it.phase == Phase::Finalize);
         let finalized = certificate.map(|certificate| (certificate, state.clone()));
         blocks.reverse();
-        let fork = self.tree.chain.find(blocks[0].0.block.parent)?.block.height;
-        let abandoned = fork.next().0..self.tree.chain.confirmed().block.height.next().0;
+        let fork = self.tree.trunk.find(blocks[0].0.block.parent)?.block.height;
+        let abandoned = fork.next().0..self.tree.trunk.confirmed().block.height.next().0;
         Some(Commit { blocks, abandoned, finalized })
     }
 
-    fn committed(&mut self, commit: Commit, abandoned: Vec<Candidate>) {
+    fn committed(
+        &mut self,
+        around: &mut Around<'_>,
+        commit: Commit,
+        abandoned: Vec<Candidate>,
+    ) -> Result<Committed, Halt> {
         self.committing = false;
         self.tree.changed = true;
         let fork = commit.abandoned.clone().next().map(|first| Height(first - 1));
         if let Some(above) = fork {
             let blocks = commit.abandoned.end - commit.abandoned.start;
             tracing::warn!(%above, blocks, "confirmed blocks are undone");
-            self.counters.fork_switches += 1;
-            self.counters.abandoned_blocks += blocks;
-            self.tree.chain.abandon_above(above);
+            around.counters.fork_switches += 1;
+            around.counters.abandoned_blocks += blocks;
+            self.tree.trunk.abandon_above(above);
             abandoned.into_iter().for_each(|candidate| _ = self.tree.add(candidate));
-            self.publish(Update::Abandoned { above });
         }
         let mut confirmed = Vec::new();
         for (logged, state, _) in commit.blocks {
             let (block, certificate) = (logged.reference, logged.certificate.clone());
-            self.tree.chain.extend([], Tip { block, state, certificate });
+            self.tree.trunk.extend([], Tip { block, state, certificate });
             // A final certificate may have arrived while the log was being written.
             if let Some(certificate) = self.tree.take(block.hash).and_then(|it| it.certificate) {
-                self.certify(&certificate);
+                self.tree.certify(&certificate)?;
             }
-            self.batches.confirm(block.height, &logged.block.batches);
+            around.batches.confirm(block.height, &logged.block.batches);
             self.checkpoints.count(&logged);
-            self.feed.last_confirmed = Some(logged.block.clone());
-            self.publish(Update::Confirmed(logged.clone()));
             confirmed.push(logged);
         }
-        if let Some((certificate, state)) = commit.finalized {
-            self.publish(Update::Final(certificate.block));
-            self.tree.chain.finalize(certificate, state);
-        }
-        if !confirmed.is_empty() {
-            self.settle(fork, confirmed);
-        }
+        let finalized = commit.finalized.map(|(certificate, state)| {
+            let block = certificate.block;
+            self.tree.trunk.finalize(certificate, state);
+            block
+        });
+        Ok(Committed { fork, confirmed, finalized })
     }
 }

@@ -4,12 +4,15 @@
 //! many peers. A node also checkpoints whenever its memory or the time to replay its log calls for
 //! it, and then takes the confirmed state as well if finality lags.
 
+use std::sync::Arc;
+
+use marrowgate_disk::Disk;
 use marrowgate_types::Height;
 
-use super::Replica;
+use super::{Around, Chain};
 use crate::checkpoints::{Manifest, Plan};
 use crate::tree::Candidate;
-use crate::{HeldBatch, JobKind, LoggedBlock};
+use crate::{BlockStore, HeldBatch, JobKind, LoggedBlock, Settings};
 
 /// Finality lags once the confirmed block is more than this far ahead.
 const USUAL_LEAD_BLOCKS: u64 = 2;
@@ -19,12 +22,10 @@ const USUAL_LEAD_BLOCKS: u64 = 2;
 const REPLAY_FACTOR: u64 = 2;
 
 pub(super) struct Checkpoints {
-    pub(super) manifest: Manifest,
-    /// The log's blocks up to here are final, even if their state has been lost.
-    pub(super) log_final: Height,
-    /// The first block of the log's unbroken range.
-    pub(super) log_start: Height,
-    pub(super) writing: bool,
+    manifest: Manifest,
+    log_final: Height,
+    log_start: Height,
+    writing: bool,
     pruning: bool,
     /// The size of the batches that a restart would replay.
     logged_bytes: u64,
@@ -50,40 +51,73 @@ impl Checkpoints {
         }
     }
 
+    pub(super) fn is_writing(&self) -> bool {
+        self.writing
+    }
+
+    pub(super) fn saved(&mut self, manifest: Manifest, log_start: Height) {
+        (self.manifest, self.log_start) = (manifest, log_start);
+    }
+
     pub(super) fn count(&mut self, block: &LoggedBlock) {
         self.logged_bytes += HeldBatch::total_bytes(&block.batches);
         self.moved = true;
     }
 }
 
-impl Replica {
-    pub(super) fn checkpoint(&mut self) {
-        if self.checkpoints.writing || self.sync.is_some() {
+impl Chain {
+    /// The states that are on disk.
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.checkpoints.manifest
+    }
+
+    /// The log's blocks up to here are final, even if their state has been lost.
+    pub(crate) fn log_final(&self) -> Height {
+        self.checkpoints.log_final
+    }
+
+    /// The first block of the log's unbroken range.
+    pub(crate) fn log_start(&self) -> Height {
+        self.checkpoints.log_start
+    }
+
+    /// Writes state if that is due. Peers are still fetching the state at `leased`.
+    pub(crate) fn checkpoint(
+        &mut self,
+        around: &mut Around<'_>,
+        settings: &Settings,
+        disk: &Arc<dyn Disk>,
+        blocks: &BlockStore,
+        leased: Option<Height>,
+    ) {
+        if self.checkpoints.writing {
             return;
         }
-        let Some(plan) = self.plan_checkpoint() else { return };
+        let Some(plan) = self.plan_checkpoint(settings, leased) else { return };
         (self.checkpoints.writing, self.checkpoints.logged_bytes) = (true, 0);
-        let (disk, store) = (self.disk.clone(), self.ledger.store().clone());
-        let blocks = self.block_store();
+        let (disk, store) = (disk.clone(), self.ledger.store().clone());
+        let blocks = blocks.clone();
         let write = move || {
             Ok((plan.run(&*disk, &store, &blocks)?, store.prune_is_due(), blocks.log().heights()))
         };
-        self.run(JobKind::Checkpoint, write, |replica, (manifest, prune_is_due, logged)| {
-            replica.checkpoints.manifest = manifest;
-            replica.checkpoints.log_start = *logged.start();
-            replica.checkpoints.writing = false;
-            replica.counters.checkpoints += 1;
-            if prune_is_due {
-                replica.prune();
-            }
-        });
+        around.run(
+            JobKind::Checkpoint,
+            write,
+            |chain, around, (manifest, prune_is_due, logged)| {
+                chain.checkpoints.saved(manifest, *logged.start());
+                chain.checkpoints.writing = false;
+                around.counters.checkpoints += 1;
+                if prune_is_due {
+                    chain.prune(around);
+                }
+            },
+        );
     }
 
-    fn plan_checkpoint(&mut self) -> Option<Plan> {
+    fn plan_checkpoint(&mut self, settings: &Settings, leased: Option<Height>) -> Option<Plan> {
         let Checkpoints { manifest, logged_bytes, moved, .. } = &mut self.checkpoints;
-        let settings = &self.config.settings;
         let period = settings.checkpoint_blocks.max(1);
-        let (finalized, confirmed) = (self.tree.chain.finalized(), self.tree.chain.confirmed());
+        let (finalized, confirmed) = (self.tree.trunk.finalized(), self.tree.trunk.confirmed());
         let (final_height, height) = (finalized.block.height.0, confirmed.block.height.0);
         let heavy = std::mem::take(moved)
             && self.ledger.store().dirty_bytes().max(REPLAY_FACTOR * *logged_bytes)
@@ -105,15 +139,15 @@ impl Replica {
             finalized: save_final.then(|| finalized.clone()),
             confirmed: save_confirmed.then(|| confirmed.clone()),
             side_segment: side.min().map(|body| body.segment),
-            leased: self.service.leases.lowest(),
+            leased,
         })
     }
 
-    pub(super) fn prune(&mut self) {
+    pub(crate) fn prune(&mut self, around: &mut Around<'_>) {
         if !std::mem::replace(&mut self.checkpoints.pruning, true) {
             let store = self.ledger.store().clone();
             let prune = move || Ok(store.prune()?);
-            self.run(JobKind::Prune, prune, |replica, _| replica.checkpoints.pruning = false);
+            around.run(JobKind::Prune, prune, |chain, _, _| chain.checkpoints.pruning = false);
         }
     }
 }

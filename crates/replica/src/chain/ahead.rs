@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use marrowgate_ledger::{Begun, State};
 use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp};
 
-use super::Replica;
+use super::{Around, Chain};
 use crate::tree::Candidate;
 use crate::{Halt, JobKind};
 
@@ -68,11 +68,6 @@ impl Ahead {
         (self.parent == parent).then(|| self.beginnings.clone())
     }
 
-    /// Whether its continuations have yet to end.
-    pub(super) fn is_beginning(&self) -> bool {
-        self.ended.is_none()
-    }
-
     fn is_within(&self, allowance: &Allowance, now: Timestamp, uptime_ms: u64) -> bool {
         let slot_ms = self.state.params().block_time_ms;
         100 * (uptime_ms - self.started_ms) <= allowance.most * slot_ms
@@ -80,29 +75,32 @@ impl Ahead {
     }
 }
 
-impl Replica {
-    /// Works on the block that will probably come next.
-    pub(super) fn run_ahead(&mut self) {
-        let confirmed = self.tree.chain.confirmed().block;
-        let parent = self.producer.as_ref().map_or(confirmed, |producer| producer.next_parent());
+impl Chain {
+    /// Whether the continuations of the next block have yet to end.
+    pub(crate) fn is_running_ahead(&self) -> bool {
+        self.execution.ahead.as_ref().is_some_and(|ahead| ahead.ended.is_none())
+    }
+
+    /// Works on a child of `parent`, which will probably come next.
+    pub(crate) fn run_ahead(&mut self, around: &mut Around<'_>, parent: BlockRef) {
         let awake_child =
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
-        if self.readiness.ready
-            && !self.tree.candidates().any(awake_child)
-            && self.begun_after(parent, false).is_some()
+        if !self.tree.candidates().any(awake_child)
+            && self.begun_after(around, parent, false).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
             && ahead.beginnings.get(ended).is_some_and(Begun::is_worth_extending)
-            && ahead.is_within(&RUN, self.now, self.uptime_ms)
+            && ahead.is_within(&RUN, around.io.now, around.io.uptime_ms)
         {
-            self.run_beginning(ended + 1);
+            self.run_beginning(around, ended + 1);
         }
     }
 
     /// The continuations and extensions for a child of `parent`, once the former have been run.
     /// A block that follows a failed one is not `extended`: the others may have been too slow for that.
-    pub(super) fn begun_after(
+    pub(crate) fn begun_after(
         &mut self,
+        around: &mut Around<'_>,
         parent: BlockRef,
         extended: bool,
     ) -> Option<(Vec<Continuation>, u8)> {
@@ -111,31 +109,31 @@ impl Replica {
             let begun = ahead.ended.and_then(|_| ahead.beginnings.get(extensions))?;
             return Some((begun.continuations().to_vec(), extensions));
         }
-        let state = self.state_after(parent.hash)?;
+        let state = self.state_after(around, parent.hash)?;
         self.execution.ahead = Some(Ahead {
             parent: parent.hash,
             slot_start: state.params().next_slot_start(state.time()),
             state,
             beginnings: Arc::new(Beginnings(Default::default())),
-            started_ms: self.uptime_ms,
+            started_ms: around.io.uptime_ms,
             ended: None,
             is_running: false,
             named: 0,
         });
-        self.run_beginning(0);
+        self.run_beginning(around, 0);
         None
     }
 
-    fn run_beginning(&mut self, extensions: u8) {
+    fn run_beginning(&mut self, around: &mut Around<'_>, extensions: u8) {
         let Some(ahead) = &mut self.execution.ahead else { return };
         ahead.is_running = true;
         let (state, beginnings) = (ahead.state.clone(), ahead.beginnings.clone());
         let work = move || beginnings.advance(&state, extensions).map(|()| beginnings);
-        self.run(JobKind::Begin, work, move |replica, beginnings| {
+        around.run(JobKind::Begin, work, move |chain, around, beginnings| {
             let is_same = |ahead: &&mut Ahead| Arc::ptr_eq(&ahead.beginnings, &beginnings);
-            let Some(ahead) = replica.execution.ahead.as_mut().filter(is_same) else { return };
+            let Some(ahead) = chain.execution.ahead.as_mut().filter(is_same) else { return };
             (ahead.ended, ahead.is_running) = (Some(extensions), false);
-            if ahead.is_within(&NAMED, replica.now, replica.uptime_ms) {
+            if ahead.is_within(&NAMED, around.io.now, around.io.uptime_ms) {
                 ahead.named = extensions;
             }
         });

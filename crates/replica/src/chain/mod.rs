@@ -1,0 +1,112 @@
+//! The chain: the block tree, and all the work that takes a block from proposed to final on disk.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `execute` | gathers a candidate's batches, and logs and executes it |
+//! | `ahead` | runs what the parent alone decides, before the slot |
+//! | `commit` | moves held candidates onto the trunk, and makes blocks final |
+//! | `checkpoint` | writes state to disk, and frees old state |
+//!
+//! Others add blocks, batches and certificates to the [`Tree`], and the chain does what they make due.
+
+mod ahead;
+mod checkpoint;
+mod commit;
+mod execute;
+
+use marrowgate_ledger::Ledger;
+use marrowgate_types::Height;
+
+use self::checkpoint::Checkpoints;
+pub(crate) use self::commit::Committed;
+use self::execute::Execution;
+use crate::batches::Batches;
+use crate::checkpoints::Manifest;
+use crate::io::Io;
+use crate::tree::{Tree, Trunk};
+use crate::{Action, BlockLog, Counters, Halt, Job, JobKind, Tip};
+
+pub(crate) struct Chain {
+    pub(crate) tree: Tree,
+    pub(crate) ledger: Ledger,
+    pub(crate) log: BlockLog,
+    execution: Execution,
+    committing: bool,
+    checkpoints: Checkpoints,
+}
+
+/// The rest of the node, as far as the chain may see it.
+pub(crate) struct Around<'a> {
+    pub(crate) io: Io<'a>,
+    pub(crate) batches: &'a mut Batches,
+    pub(crate) counters: &'a mut Counters,
+}
+
+impl Around<'_> {
+    fn run<T: Send + 'static>(
+        &mut self,
+        kind: JobKind,
+        work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
+        then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
+    ) {
+        let job = Job::new(kind, work, |replica, result| {
+            replica.with_chain(|chain, around| then(chain, around, result));
+        });
+        self.io.act(Action::Run(job));
+    }
+}
+
+impl Chain {
+    /// The chain as recovery left it, after replaying so many bytes of a log that is final up to
+    /// `log_final`.
+    pub(crate) fn new(
+        tree: Tree,
+        ledger: Ledger,
+        log: BlockLog,
+        manifest: Manifest,
+        log_final: Height,
+        replayed_bytes: u64,
+    ) -> Self {
+        let log_start = *log.heights().start();
+        let checkpoints = Checkpoints::new(manifest, log_final, log_start, replayed_bytes);
+        Self { tree, ledger, log, execution: Execution::default(), committing: false, checkpoints }
+    }
+
+    pub(crate) fn confirmed(&self) -> &Tip {
+        self.tree.trunk.confirmed()
+    }
+
+    pub(crate) fn finalized(&self) -> &Tip {
+        self.tree.trunk.finalized()
+    }
+
+    /// Whether a commit or a checkpoint is being written.
+    pub(crate) fn is_writing(&self) -> bool {
+        self.committing || self.checkpoints.is_writing()
+    }
+
+    /// Starts again from a final state that has been fetched and saved, with `manifest` and a log
+    /// that is unbroken from `log_start`.
+    pub(crate) fn jump(
+        &mut self,
+        around: &mut Around<'_>,
+        tip: Tip,
+        manifest: Manifest,
+        log_start: Height,
+    ) {
+        self.checkpoints.saved(manifest, log_start);
+        around.batches.skip_to(tip.block.height);
+        self.tree.restart(Trunk::new(tip));
+    }
+
+    /// Stops work on the candidates that are no longer needed.
+    pub(crate) fn sweep(&mut self, around: &mut Around<'_>) -> Result<(), Halt> {
+        let mut switched = false;
+        self.tree.sweep(|passed| {
+            switched |= passed.executed().is_some();
+            passed.fetched.iter().for_each(|&author| around.batches.suspect(author));
+        })?;
+        around.counters.fork_switches += u64::from(switched);
+        Ok(())
+    }
+}
