@@ -16,7 +16,7 @@ that a node has. This is one producer's CPU time for a slot of 100,000 transfers
 
 ## Batches ahead against blocks from the leader
 
-Both run in `experiments/block-pipeline`, which `state-root.md` describes; nodes send at 1 Gbit/s. Each
+Both ran in the model that `state-root.md` describes; nodes send at 1 Gbit/s. Each
 cell is the range over four or five blocks, from the slot until all have the block final.
 
 | Producers | Offered a block | One way | Batches ahead | The leader sends |

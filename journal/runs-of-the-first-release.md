@@ -460,7 +460,7 @@ feeds one follower, and a relay at most eight, which took 3.1 MB/s. The lag of t
 In virtual time (the command below, with 9,940 followers and quick dials) they form four levels in 3.9 s, and recover from losing a fifth in 1.8 s. But that loss leaves 14% of them
 five to ten levels deep, which would add to their lag.
 
-`cargo run --release -p marrowgate-replica --example tree -- 2940 SLOWEST_DIAL_MS SEED` runs 60 producers and 2,940 followers in virtual
+The `tree` example, then in `marrowgate-replica` and now in the simulator, runs 60 producers and 2,940 followers in virtual
 time, with empty blocks and trips of 5 ms:
 
 | A dial takes | Seeds | Levels | The last has joined after | A fifth lost: p99; the last is current after |

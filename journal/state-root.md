@@ -20,7 +20,7 @@ encoding, so it is costly to change.
 
 ## Measurements
 
-`experiments/block-pipeline` runs real replicas in virtual time, charging measured CPU time to two cores
+The simulator's `pipeline` example now times the chosen design. These figures are from its forerunner, which has the other designs too: `experiments/block-pipeline` at commit 7e425a6. It runs real replicas in virtual time, charging measured CPU time to two cores
 a node. Option 1 is modelled by holding the proposal back until the leader has executed it. Each cell is
 the range over five blocks, from the slot until the last producer has the block final. There are 400,000
 accounts, with recipients chosen evenly. The machine, a 32-core AMD EPYC, was heavily shared, which

@@ -5,6 +5,8 @@
 
 use std::fmt;
 
+use marrowgate_types::Units;
+
 use crate::{Halt, Replica};
 
 /// Jobs of one queue run one at a time, in order. Queues run beside each other.
@@ -127,6 +129,7 @@ impl JobKind {
 /// A piece of slow work.
 pub struct Job {
     kind: JobKind,
+    weight: Units,
     work: Box<dyn FnOnce() -> Done + Send>,
 }
 
@@ -146,7 +149,16 @@ impl Job {
             let result = work();
             Done(Box::new(move |replica| result.map(|value| then(replica, value))))
         };
-        Self { kind, work: Box::new(work) }
+        Self { kind, weight: Units::ZERO, work: Box::new(work) }
+    }
+
+    pub(crate) fn weighing(self, weight: Units) -> Self {
+        Self { weight, ..self }
+    }
+
+    /// The weight of the transactions that it executes, for a simulator to charge time by.
+    pub fn weight(&self) -> Units {
+        self.weight
     }
 
     /// Where it must run.

@@ -26,7 +26,7 @@ mod worker;
 
 pub use check::{Audit, Checked, Checker, Position, Violation};
 pub use clients::Clients;
-pub use cluster::{Cluster, Line, Node, Tamper, Weather};
+pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
 pub use run::{Report, Run};

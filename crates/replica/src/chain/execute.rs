@@ -7,11 +7,11 @@ use marrowgate_ledger::{Ledger, State};
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
 use super::ahead::{Ahead, Beginnings};
-use super::{Around, Chain};
+use super::{Around, Chain, job};
 use crate::log::intact;
 use crate::recovery::restore;
 use crate::tree::{Candidate, Executed, Stage, Stored, agree};
-use crate::{Halt, HeldBatch, JobKind};
+use crate::{Action, Halt, HeldBatch, JobKind};
 
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while
 /// blocks are light, so that catching up is not paced by round trips.
@@ -167,7 +167,7 @@ impl Chain {
             Stage::Executing(batches.clone());
         let ledger = self.ledger.clone();
         let work = move || execute(&ledger, &parent, ahead.as_deref(), &block, batches);
-        around.run(JobKind::Execute, work, move |chain, _, stage| {
+        let job = job(JobKind::Execute, work, move |chain, _, stage| {
             let Some(candidate) = chain.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {
                 let Block { round, producer, .. } = *candidate.block;
@@ -177,6 +177,7 @@ impl Chain {
                 candidate.stage = stage;
             }
         });
+        around.io.act(Action::Run(job.weighing(self.execution.last_weight)));
     }
 
     /// Whether a state of the chain was needed, and damage kept it from being recomputed.

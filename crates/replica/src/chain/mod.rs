@@ -49,11 +49,19 @@ impl Around<'_> {
         work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
         then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
     ) {
-        let job = Job::new(kind, work, |replica, result| {
-            replica.with_chain(|chain, around| then(chain, around, result));
-        });
-        self.io.act(Action::Run(job));
+        self.io.act(Action::Run(job(kind, work, then)));
     }
+}
+
+/// A job whose result comes back to the chain.
+fn job<T: Send + 'static>(
+    kind: JobKind,
+    work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
+    then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
+) -> Job {
+    Job::new(kind, work, |replica, result| {
+        replica.with_chain(|chain, around| then(chain, around, result))
+    })
 }
 
 impl Chain {

@@ -5,6 +5,7 @@
 
 mod line;
 mod node;
+mod processor;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::line::Line;
 pub use self::node::Node;
+pub use self::processor::Processor;
 pub use self::wire::{Tamper, Weather};
 use crate::{Audit, Checked, Seen, Setup, key};
 
@@ -35,6 +37,8 @@ enum Step {
     Dial(Endpoint),
     /// A message of so many bytes reaches the node's line.
     Arrive(Delivery, u64),
+    /// It has passed the line, and its signatures are to be checked.
+    Check(Delivery),
     Deliver(Delivery),
 }
 
@@ -43,6 +47,8 @@ struct Delivery {
     from: usize,
     link: u64,
     message: Rc<Message>,
+    /// How many its receiver checks.
+    signatures: usize,
 }
 
 /// Nodes, the network between them, and the checkers that watch both.
@@ -168,7 +174,9 @@ impl Cluster {
         self.serial += 1;
         let ticket = self.serial;
         self.asked.insert(ticket, transactions.iter().map(Transaction::id).collect());
-        self.hand(at, Event::Submit { ticket, transactions });
+        let node = &mut self.nodes[at];
+        let checked_ms = node.checks.queue(node.processor, transactions.len(), self.now_ms);
+        self.schedule(at, checked_ms, Step::Event(Event::Submit { ticket, transactions }));
         ticket
     }
 
@@ -250,6 +258,7 @@ impl Cluster {
             Step::Run { job, .. } => Some(Event::Done(job.run())),
             Step::Dial(endpoint) => self.dial(at, endpoint),
             Step::Arrive(delivery, bytes) => self.arrive(at, delivery, bytes)?,
+            Step::Check(delivery) => self.check(at, delivery)?,
             Step::Deliver(delivery) => self.deliver(at, delivery)?,
         };
         let (clock, node) = (self.clock(at), &mut self.nodes[at]);
@@ -279,7 +288,7 @@ impl Cluster {
         match action {
             Action::Send { to, packet } => self.send(at, &to, &packet)?,
             Action::Dial(endpoint) => {
-                let time_ms = self.now_ms + self.random.random_range(1..=10);
+                let time_ms = self.now_ms + self.random.random_range(1..=10 + self.weather.dial_ms);
                 self.schedule(at, time_ms, Step::Dial(endpoint));
             }
             Action::Disconnect { peer, .. } => self.unlink(at, self.identity(peer)),
@@ -306,8 +315,10 @@ impl Cluster {
         self.audit.counts[Seen::Restore] += u64::from(job.kind() == JobKind::Restore);
         self.audit.counts[Seen::Prune] += u64::from(job.kind() == JobKind::Prune);
         let node = &mut self.nodes[at];
+        let busy_ms = node.checks.yield_to(node.processor, job.weight(), self.now_ms);
         let free_ms = &mut node.queues_free_ms[job.queue() as usize];
-        let run_ms = self.now_ms.max(*free_ms) + self.random.random_range(0..=node.job_ms);
+        let run_ms =
+            self.now_ms.max(*free_ms) + busy_ms + self.random.random_range(0..=node.job_ms);
         let held = self.random.random_ratio(1, 8);
         let done_ms = run_ms + if held { self.random.random_range(1..=1 + node.job_ms) } else { 0 };
         *free_ms = done_ms + u64::from(held);

@@ -1,5 +1,6 @@
 //! One simulated machine, and what can happen to its process and its disk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, MemDisk};
@@ -8,8 +9,9 @@ use marrowgate_types::{Committee, Genesis, SecretKey};
 use rand::RngExt;
 
 use super::line::Queues;
+use super::processor::Checks;
 use super::wire::Link;
-use super::{Cluster, Line, Step};
+use super::{Cluster, Line, Processor, Step};
 use crate::{Checked, Lie, Seen, Setup};
 
 /// A machine.
@@ -32,6 +34,8 @@ pub struct Node {
     pub job_ms: u64,
     /// Its connection to the network.
     pub line: Line,
+    /// Its cores.
+    pub processor: Processor,
     /// How it lies, if it does.
     pub lie: Option<Lie>,
     /// The bytes that it has sent.
@@ -45,10 +49,11 @@ pub struct Node {
     pub(crate) camp: bool,
     pub(crate) has_twin: bool,
     /// By the other end's identity.
-    pub(super) links: Vec<Option<Link>>,
+    pub(super) links: BTreeMap<usize, Link>,
     /// What waits for its line, going out and coming in.
     pub(super) outward: Queues,
     pub(super) inward: Queues,
+    pub(super) checks: Checks,
     pub(super) starts: u64,
     /// What has come due while it is paused.
     pub(super) backlog: Option<Vec<Step>>,
@@ -90,6 +95,7 @@ impl Node {
             skew_ms: 0,
             job_ms: 1,
             line: Line::default(),
+            processor: Processor::default(),
             lie: None,
             sent_bytes: 0,
             identity,
@@ -97,9 +103,10 @@ impl Node {
             cut_off: false,
             camp: false,
             has_twin: false,
-            links: vec![None; setup.producers + setup.followers],
+            links: BTreeMap::new(),
             outward: Queues::default(),
             inward: Queues::default(),
+            checks: Checks::default(),
             starts: 0,
             backlog: None,
             deadline_ms: 0,
@@ -134,7 +141,9 @@ impl Cluster {
 
     /// Kills a node's process, which closes its links and loses nothing that it has written.
     pub fn kill(&mut self, at: usize) {
-        (0..self.nodes[at].links.len()).for_each(|other| self.unlink(at, other));
+        for other in self.nodes[at].links.keys().copied().collect::<Vec<_>>() {
+            self.unlink(at, other);
+        }
         self.end_process(at);
     }
 
@@ -151,8 +160,8 @@ impl Cluster {
 
     fn end_process(&mut self, at: usize) {
         let node = &mut self.nodes[at];
-        node.links.fill(None);
-        (node.outward, node.inward) = Default::default();
+        node.links.clear();
+        (node.outward, node.inward, node.checks) = Default::default();
         (node.replica, node.backlog) = (None, None);
     }
 

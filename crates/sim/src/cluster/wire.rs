@@ -12,7 +12,7 @@ use marrowgate_types::Phase;
 use rand::RngExt;
 
 use super::line::{Path, Queues};
-use super::{Cluster, Delivery, Step};
+use super::{Cluster, Delivery, Processor, Step};
 use crate::check::violation;
 use crate::{Checked, Seen};
 
@@ -24,6 +24,10 @@ pub type Tamper = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
 pub struct Weather {
     /// The most that is added to a trip of 2 to 5 ms.
     pub delay_ms: u64,
+    /// The most that is added to a dial of 1 to 10 ms.
+    pub dial_ms: u64,
+    /// How much longer a dial takes to fail, when nobody answers it.
+    pub unanswered_dial_ms: u64,
     /// How many in a hundred are lost.
     pub loss_percent: u32,
     /// How many in a hundred arrive twice.
@@ -58,13 +62,13 @@ impl Cluster {
     pub fn free_lines(&mut self) {
         let (mut delivering, mut arriving) = (Vec::new(), Vec::new());
         for steps in self.agenda.values_mut() {
-            delivering.extend(steps.extract_if(.., |(.., step)| matches!(step, Step::Deliver(_))));
+            delivering.extend(steps.extract_if(.., |(.., step)| matches!(step, Step::Check(_))));
             arriving.extend(steps.extract_if(.., |(.., step)| matches!(step, Step::Arrive(..))));
         }
         self.agenda.entry(self.now_ms).or_default().extend(delivering.into_iter().chain(arriving));
         for node in &mut self.nodes {
             (node.line, node.outward, node.inward) = Default::default();
-            for link in node.links.iter_mut().flatten() {
+            for link in node.links.values_mut() {
                 (link.last_ms, link.queues) = Default::default();
             }
         }
@@ -92,8 +96,8 @@ impl Cluster {
 
     /// The node at the other end of a link, if that end is still there.
     fn linked(&self, at: usize, identity: usize) -> Option<usize> {
-        let link = self.nodes[at].links[identity]?;
-        let far = self.nodes[link.to].links[self.nodes[at].identity]?;
+        let link = self.nodes[at].links.get(&identity)?;
+        let far = self.nodes[link.to].links.get(&self.nodes[at].identity)?;
         (far.number == link.number).then_some(link.to)
     }
 
@@ -122,6 +126,10 @@ impl Cluster {
                 );
             }
             Some(to) => self.link(at, to, Some(endpoint)),
+            None if self.weather.unanswered_dial_ms > 0 => {
+                let time_ms = self.now_ms + self.weather.unanswered_dial_ms;
+                self.schedule(at, time_ms, Step::Event(Event::DialFailed { endpoint }));
+            }
             None => return Some(Event::DialFailed { endpoint }),
         }
         None
@@ -141,18 +149,18 @@ impl Cluster {
                 has_gap: false,
                 pace: None,
             };
-            self.nodes[at].links[identity] = Some(link);
+            self.nodes[at].links.insert(identity, link);
             self.hand(at, Event::Connected { peer, dialled });
         }
     }
 
     pub(super) fn pace(&mut self, at: usize, identity: usize, pace: Option<Pace>) {
-        self.nodes[at].links[identity].iter_mut().for_each(|link| link.pace = pace);
+        self.nodes[at].links.entry(identity).and_modify(|link| link.pace = pace);
     }
 
     /// The pace that node `at` has set for node `from`. Nothing here holds a sender to it.
     pub fn pace_of(&self, at: usize, from: usize) -> Option<Pace> {
-        self.nodes[at].links[from]?.pace
+        self.nodes[at].links.get(&from)?.pace
     }
 
     /// Closes a node's end of a link, and the other end too if word of that can reach it.
@@ -160,7 +168,7 @@ impl Cluster {
         let far = self.linked(at, identity).filter(|&to| self.reaches(at, to));
         let far = far.map(|to| (to, self.nodes[at].identity));
         for (at, identity) in [(at, identity)].into_iter().chain(far) {
-            if self.nodes[at].links[identity].take().is_some() {
+            if self.nodes[at].links.remove(&identity).is_some() {
                 self.hand(at, Event::Disconnected { peer: self.nodes[identity].peer });
             }
         }
@@ -172,34 +180,43 @@ impl Cluster {
         let message = Message::decode(&packet.bytes);
         let message = Rc::new(message.map_err(|error| violation!(Wire, "node {from}: {error}"))?);
         self.audit.sent(from, &message)?;
-        let mut verified = false;
+        let mut signatures = None;
         for &peer in to {
             let identity = self.identity(peer);
-            let Some(Link { to, .. }) = self.nodes[from].links[identity] else { continue };
+            let Some(&Link { to, .. }) = self.nodes[from].links.get(&identity) else { continue };
             self.nodes[from].sent_bytes += packet.bytes.len() as u64;
-            if let Some(replica) = self.nodes[to].replica.as_ref().filter(|_| !verified) {
+            if let Some(replica) = self.nodes[to].replica.as_ref().filter(|_| signatures.is_none())
+            {
                 let claims = replica.verifier().claims(self.nodes[from].peer, &message);
-                claims.map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))?;
-                verified = true;
+                let claims =
+                    claims.map_err(|error| violation!(Wire, "node {from} to {to}: {error}"))?;
+                signatures = Some(claims.len());
             }
+            let cost = (packet.bytes.len() as u64, signatures.unwrap_or(0));
             match self.nodes[from].lie.and_then(|lie| lie.tell(&message, to, &mut self.audit)) {
                 Some(told) => {
-                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), packet))
+                    told.into_iter().for_each(|it| self.post(from, identity, Rc::new(it), cost))
                 }
-                None => self.post(from, identity, message.clone(), packet),
+                None => self.post(from, identity, message.clone(), cost),
             }
         }
         Ok(())
     }
 
-    fn post(&mut self, from: usize, identity: usize, message: Rc<Message>, packet: &Packet) {
+    fn post(
+        &mut self,
+        from: usize,
+        identity: usize,
+        message: Rc<Message>,
+        (bytes, signatures): (u64, usize),
+    ) {
         let Weather { delay_ms, duplicate_percent, .. } = self.weather;
         let twice = duplicate_percent > 0 && self.random.random_ratio(duplicate_percent, 100);
         self.audit.counts[Seen::Delayed] += u64::from(delay_ms > 0);
         self.audit.counts[Seen::Duplicated] += u64::from(twice);
         for message in std::iter::repeat_n(message, 1 + usize::from(twice)) {
-            let (lane, bytes) = (message.lane(), packet.bytes.len() as u64);
-            let mut link = self.nodes[from].links[identity].expect("the caller found it");
+            let lane = message.lane();
+            let mut link = self.nodes[from].links[&identity];
             let (line, far) = (self.nodes[from].line, self.nodes[link.to].line);
             let (in_mesh, now_us) = (self.in_mesh(from, link.to), self.now_ms * 1_000);
             let queues = [link.queues, self.nodes[from].outward];
@@ -216,9 +233,9 @@ impl Cluster {
             }
             let last_ms = &mut link.last_ms[lane as usize];
             *last_ms = (time_ms + self.random.random_range(2..=5 + delay_ms)).max(*last_ms);
-            let delivery = Delivery { from, link: link.number, message };
+            let delivery = Delivery { from, link: link.number, message, signatures };
             self.schedule(link.to, *last_ms, Step::Arrive(delivery, bytes));
-            self.nodes[from].links[identity] = Some(link);
+            self.nodes[from].links.insert(identity, link);
         }
     }
 
@@ -236,18 +253,29 @@ impl Cluster {
         }
         let passed_us = node.inward.pass(node.line, delivery.message.lane(), bytes, now_us);
         if passed_us == now_us {
+            return self.check(to, delivery);
+        }
+        self.schedule(to, passed_us.div_ceil(1_000), Step::Check(delivery));
+        Ok(None)
+    }
+
+    /// Takes a message through its receiver's signature checks. Votes have a thread of their own.
+    pub(super) fn check(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
+        let node = &mut self.nodes[to];
+        if delivery.message.lane() == Lane::Votes || node.processor == Processor::default() {
             return self.deliver(to, delivery);
         }
-        self.schedule(to, passed_us.div_ceil(1_000), Step::Deliver(delivery));
+        let checked_ms = node.checks.queue(node.processor, delivery.signatures, self.now_ms);
+        self.schedule(to, checked_ms, Step::Deliver(delivery));
         Ok(None)
     }
 
     pub(super) fn deliver(&mut self, to: usize, delivery: Delivery) -> Checked<Option<Event>> {
-        let Delivery { from, link: number, message } = delivery;
+        let Delivery { from, link: number, message, .. } = delivery;
         let (identity, peer) = (self.nodes[from].identity, self.nodes[from].peer);
         let reaches = self.reaches(from, to);
         let strict = !self.in_mesh(from, to);
-        let Some(link) = self.nodes[to].links[identity].as_mut().filter(|it| it.number == number)
+        let Some(link) = self.nodes[to].links.get_mut(&identity).filter(|it| it.number == number)
         else {
             return Ok(None);
         };
