@@ -27,6 +27,11 @@ pub struct Config {
     /// The operator's choices.
     pub settings: Settings,
     /// Whether the operator vouches for the disk where too few other producers can.
+    ///
+    /// It lets a chain go on after most of its producers, or its only one, were restored from
+    /// copies. It is off because a copy may lack final blocks, which are then lost and may be
+    /// contradicted. Turn it on for one start, when the node says that it waits for witnesses who
+    /// will not come. See `journal/old-disks.md`.
     pub trust_disk: bool,
     /// Whether this node is known, from outside its disk, to have started before. A vote record
     /// that has never been started on is then a copy.
@@ -64,6 +69,11 @@ impl Config {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Whether the node keeps every block whole. If this is not said, it does not.
+    ///
+    /// An archive finds any old transaction by its id or its account, with no trip to another node.
+    /// It is off because that takes tens of gigabytes a day at 2,000 transactions a second, where a
+    /// producer's piece of the same history takes about one. Turn it on for the nodes that serve
+    /// statements and audits. See `journal/history.md`.
     pub archive: Option<bool>,
     /// The size of the log's window of recent blocks.
     pub window_bytes: u64,
