@@ -36,7 +36,10 @@ pub(super) async fn drain(run: &Run) -> u64 {
     }
     let mut record = run.record.lock();
     let mut lost_with_disk = 0;
-    for (id, sent) in record.in_flight.drain().collect::<Vec<_>>() {
+    let mut missing: Vec<_> = record.in_flight.drain().collect();
+    // Only the first violations are shown, and a loss matters more than a delay or a refusal.
+    missing.sort_by_key(|(_, sent)| (!sent.acknowledged, sent.held));
+    for (id, sent) in missing {
         let node = sent.node;
         match (sent.held, sent.acknowledged) {
             (false, true) if excused(node) => lost_with_disk += 1,
