@@ -1,6 +1,6 @@
 //! One run: traffic and faults for a while, then healing and the demand for progress.
 
-use marrowgate_types::{Action, Amount, TxId};
+use marrowgate_types::{Action, Amount, Params, TxId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::check::{demand, violation};
 use crate::faults::{Fault, Limits, Repair};
 use crate::setup::{address, pick};
-use crate::{Checked, Clients, Cluster, Counts, Setup};
+use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
@@ -163,12 +163,31 @@ impl Run {
     }
 
     /// Lets time pass until `done` holds, which it must within the time for healing.
-    pub fn await_that(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> bool) -> Checked {
-        let slot_ms = self.cluster.slot_ms();
-        let end_ms = self.cluster.now_ms() + HEALING_MS + HEALING_SLOTS * slot_ms;
+    pub fn await_that(&mut self, what: &str, done: impl FnMut(&mut Self) -> bool) -> Checked {
+        self.await_or(what, done, |_| 0)
+    }
+
+    /// Lets time pass until `done` holds. Strangers may have left more steps than the time for
+    /// healing has room for, so that time lasts while blocks have held nine tenths of what they can.
+    fn await_steps(&mut self, what: &str, done: impl FnMut(&mut Self) -> bool) -> Checked {
+        let Params { block_units, step_units, .. } = self.cluster.setup.params;
+        let steps = |run: &Self| run.cluster.audit.counts[Seen::Step];
+        let (before, per_block) = (steps(self), block_units.0 / step_units.0);
+        self.await_or(what, done, |run| 10 * (steps(run) - before) / (9 * per_block))
+    }
+
+    /// Waits for the time for healing, or for as many slots as are `earned` if that is longer.
+    fn await_or(
+        &mut self,
+        what: &str,
+        mut done: impl FnMut(&mut Self) -> bool,
+        earned: impl Fn(&Self) -> u64,
+    ) -> Checked {
+        let (start_ms, slot_ms) = (self.cluster.now_ms(), self.cluster.slot_ms());
         while !done(self) {
+            let limit_ms = (HEALING_MS + HEALING_SLOTS * slot_ms).max(earned(self) * slot_ms);
             demand!(
-                self.cluster.now_ms() < end_ms,
+                self.cluster.now_ms() < start_ms + limit_ms,
                 Progress,
                 "it is never so that {what}{}",
                 self.cluster.describe()
@@ -209,7 +228,7 @@ impl Run {
         let healing_ms = self.cluster.now_ms() - start_ms;
         let owed =
             |run: &mut Self| honest.iter().find_map(|&at| Some((at, run.cluster.audit.owed(at)?)));
-        let settled = self.await_that("all is settled", |run| {
+        let settled = self.await_steps("all is settled", |run| {
             owed(run).is_none() && run.cluster.audit.open_calls() == 0
         });
         if let Some((at, id)) = owed(&mut self)
