@@ -52,7 +52,10 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
   cannot be recomputed is now a reason too.
 - **A jump across a fork.** After a lone producer was restored with `--trust-disk`, a follower that held the lost final blocks fetched the new history's state,
   and went on calling a lost transfer final. A jump now waits until one of the peers' certified blocks links to the node's own chain, which costs no trip since
-  both are asked for together. That left the jump unchecked once the block had left the peers' windows, so it is then recalled from the pieces. After 5 s without it the jump still goes ahead, or a node could be stranded by a segment that is unfinished.
+  both are asked for together. That left the jump unchecked once the block had left the peers' windows, so it is then recalled from the pieces. After 5 s without it the jump went ahead.
+  Both halves were unsound. Blocks of the lost branch that were already in the tree counted as a link, whichever branch the state was on, and a time-out shows nothing. Now the peer that offers a state
+  also names its own block at the asker's final height, the archive is asked only if it cannot, and with neither the node waits and says why. Jumping and setting the old blocks aside was the other
+  way out. It was not taken, since the one case that needs it is the one in which those blocks may be the last copy.
 
 ## Results
 

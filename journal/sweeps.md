@@ -6,12 +6,17 @@ The tests run the first 1,000 seeds. Each of these faults passed those, and need
 | --- | --- | --- |
 | `e57b29a` | at least 19; it was read before every part had ended | ten stopped the chain after clocks jumped in turn, since a minority could date a block far ahead. Two left a node behind for ever at a fork over a damaged block. Four were the simulator starting a dividend before its import had run. Three missed the throughput demanded after healing |
 | `606f21d` | 3 | 48264 lost a block that had been confirmed without a sync, on the shorter of two branches. The other two are below |
-| `ceb9e9b` | 2 | 77013 and 57561, which [the manual](../docs/simulator.md#what-a-sweep-reaches) describes. Both are open |
+| `ceb9e9b` | 2 | 77013 and 57561, which are below |
 
 A seed is a poor regression test. Two that had found a bug passed on the next build without reaching it, because other changes had moved their draws, and they were nearly
 taken as proof of the fix. A directed test that fails without the fix took their place.
 
-57561 passes when healing may take 2,000 slots instead of 200. The limit was left as it is. The right change is probably for strangers to send no more than the chain can finish.
+**77013.** One of three producers had to go back to a fork, and so to run a confirmed block again that its log had lost. The only remedy was a state sync, and nothing was
+final yet. The block is now fetched and run like any candidate, and only its state is kept. That replaced the special reason to sync: a block that nobody gives leads to one anyway.
+Undoing the chain down to the damage would have been as short, but tells clients that blocks are undone which are not.
+
+**57561** was the test's fault. Its strangers left 60 calls on a chain with room for one step a block, and healing had 290 slots. Given longer it took 334 blocks with 334 steps, so the
+chain never idled. Sending less would have thinned every other seed. That one wait now lasts for as long as blocks have held nine tenths of the steps that they can.
 
 ## What the last sweep reached
 

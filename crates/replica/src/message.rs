@@ -126,8 +126,9 @@ pub enum Request {
     /// The batches at `positions` in the list of the block with this `hash` and `height`. The asker
     /// needs no signatures checked if it knows that the block is `certified`.
     Batches { hash: BlockHash, height: Height, positions: Vec<u16>, certified: bool },
-    /// The certificate of the latest final state that can be served.
-    Checkpoint,
+    /// The certificate of the latest final state that can be served. `base` is the height of the
+    /// asker's last final block.
+    Checkpoint { base: Height },
     /// The chunks with these `hashes`, of the state with this `root`, until they reach so many `bytes`.
     /// Asking keeps that state on disk.
     Chunks { root: Hash, hashes: Vec<Hash>, bytes: u64 },
@@ -143,8 +144,9 @@ pub enum Response {
     Blocks(Vec<Header>),
     /// `batches`, whose signatures go unchecked if they are for a `certified` block.
     Batches { batches: Vec<HeldBatch>, certified: bool },
-    /// A final `certificate`, and about how many `bytes` its state has.
-    Checkpoint { certificate: Arc<Certificate>, bytes: u64 },
+    /// A final `certificate`, and about how many `bytes` its state has. `base` is the sender's own
+    /// block at the height that was named, if its log still says.
+    Checkpoint { certificate: Arc<Certificate>, bytes: u64, base: Option<BlockHash> },
     /// Chunks with their hashes.
     Chunks(Vec<(Hash, Vec<u8>)>),
 }

@@ -188,22 +188,20 @@ fn run(
     Ok(state)
 }
 
-/// Recomputes the state after the logged block at `height` from `state`, an earlier one. Gives
-/// `None` if the log is damaged, or the chain is switched meanwhile.
+/// Recomputes the state after the logged block at `height` from `state`, an earlier one. It stops
+/// short if the log is damaged, or the chain is switched meanwhile.
 pub(crate) fn restore(
     ledger: &Ledger,
     log: &BlockLog,
     mut state: State,
     mut parent: BlockRef,
     height: Height,
-) -> Result<Option<State>, Halt> {
+) -> Result<State, Halt> {
     while parent.height < height {
-        let Some(entry) = intact(log.entry(parent.height.next()))?.flatten() else {
-            return Ok(None);
-        };
-        let Some((block, batches)) = load_child(log, entry.body, parent)? else { return Ok(None) };
+        let Some(entry) = intact(log.entry(parent.height.next()))?.flatten() else { break };
+        let Some((block, batches)) = load_child(log, entry.body, parent)? else { break };
         state = run(ledger, &state, &block, &batches, entry.block)?;
         parent = entry.block;
     }
-    Ok(Some(state))
+    Ok(state)
 }

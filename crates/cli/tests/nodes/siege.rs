@@ -65,7 +65,7 @@ fn attacks(chain: ChainId) -> Vec<(&'static str, Attack)> {
     let junk = placed(&frames(&[unpayable_transfers(chain)], 20));
     let from = Request::Confirmed { from: Height(1) };
     let greed = placed(&frames(&[Message::Ask { id: 0, request: from }], 10_000));
-    let ask = Message::Ask { id: 0, request: Request::Checkpoint };
+    let ask = Message::Ask { id: 0, request: Request::Checkpoint { base: Height(1) } };
     let chatter = [Message::Join(Place::Fed), ask, Message::Join(Place::None)];
     let swollen = |count| {
         let referrals = vec![String::new(); count];

@@ -24,8 +24,6 @@ const UNSYNCED_DEPTH: u64 = 3;
 pub(super) struct Execution {
     pub(super) ahead: Option<Ahead>,
     restoring: bool,
-    /// The last block whose state could not be recomputed. A later block or a state sync gets past it.
-    unrestorable: Option<BlockHash>,
     /// The weight of the last block executed.
     last_weight: Units,
     linked_height: Height,
@@ -180,11 +178,6 @@ impl Chain {
         around.io.act(Action::Run(job.weighing(self.execution.last_weight)));
     }
 
-    /// Whether a state of the chain was needed, and damage kept it from being recomputed.
-    pub(crate) fn lacks_needed_state(&self) -> bool {
-        self.execution.unrestorable.is_some_and(|hash| self.tree.trunk.find(hash).is_some())
-    }
-
     /// The state after a block, if it is in memory. An old one of the chain is recomputed first.
     pub(super) fn state_after(
         &mut self,
@@ -198,20 +191,16 @@ impl Chain {
         if let Some(state) = self.tree.trunk.state_at(height) {
             return Some(state.clone());
         }
-        if self.execution.unrestorable != Some(hash)
+        let state = self.tree.trunk.state_up_to(height).clone();
+        if !self.tree.is_damaged_between(state.height(), height)
             && !std::mem::replace(&mut self.execution.restoring, true)
         {
-            let state = self.tree.trunk.state_up_to(height).clone();
             let from = self.tree.trunk.at(state.height())?.block;
             let (ledger, log) = (self.ledger.clone(), self.log.clone());
             let work = move || restore(&ledger, &log, state, from, height);
             around.run(JobKind::Restore, work, move |chain, _, state| {
-                match state {
-                    Some(state) => chain.tree.trunk.remember(state),
-                    None => chain.execution.unrestorable = Some(hash),
-                }
+                chain.tree.restored(state, height);
                 chain.execution.restoring = false;
-                chain.tree.changed = true;
             });
         }
         None

@@ -28,7 +28,7 @@ impl Replica {
     pub(super) fn work_on_tree(&mut self) -> Result<(), Halt> {
         self.with_chain(Chain::sweep)?;
         self.fetcher.gathering.clear();
-        if self.sync.is_none() {
+        if !self.sync.is_under_way() {
             self.fetcher.gathering = self.with_chain(Chain::advance)?;
             if let Some(commit) = self.with_chain(Chain::commit_due)
                 && self.may_undo(commit.abandoned.clone())
@@ -68,7 +68,7 @@ impl Replica {
     }
 
     pub(super) fn checkpoint(&mut self) {
-        if self.sync.is_none() {
+        if !self.sync.is_under_way() {
             let around = &mut Around {
                 io: io!(self),
                 batches: &mut self.batches,

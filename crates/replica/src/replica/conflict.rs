@@ -1,31 +1,36 @@
 //! Noticing that two final blocks conflict, and stopping in a way that lets the others notice too.
 //!
-//! The tree finds a conflict with a later final block. This finds one with an earlier block, which
-//! nothing else would look at. Producers show each other their final block whenever they link.
+//! The tree finds a conflict with a later final block that it has fetched. This finds the others:
+//! - with a certificate. Producers show each other their final block whenever they link;
+//! - with the ancestors of a final block, as they are fetched;
+//! - with a state that the node would jump to. A jump keeps the node's final blocks as history, and
+//!   they may belong to a branch that was lost when the producers were restored. So it waits until
+//!   the peer that offers the state, or else the archive, shows that they do not.
 
 use std::sync::Arc;
 
 use marrowgate_consensus::Message::Proofs;
-use marrowgate_types::{BlockRef, Certificate, Phase};
+use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
 use super::Replica;
+use crate::catch_up::Target;
 use crate::log::intact;
-use crate::{Halt, JobKind, Message, Peer, Update};
+use crate::{Halt, Header, JobKind, Message, Peer, Request, Update};
 
 /// How long a producer that has found a conflict still serves its side of it to the others.
 const LINGER_MS: u64 = 3_000;
 /// The most earlier blocks that are looked up at once.
 const MAX_LOOKUPS: usize = 256;
+/// A jump that is held up for this long is reported, and again as often.
+const DOUBT_MS: u64 = 20_000;
 
 #[derive(Default)]
 pub(super) struct Conflict {
     lookups: usize,
+    /// The final block that holds up a jump, and the uptime at which to say so.
+    doubted: Option<(BlockHash, u64)>,
     /// The conflict that was found, and the uptime at which to stop for it.
     found: Option<(Halt, u64)>,
-}
-
-fn conflicting(block: BlockRef) -> Halt {
-    Halt::ConflictingFinal { height: block.height, hash: block.hash }
 }
 
 impl Replica {
@@ -46,18 +51,98 @@ impl Replica {
         // Along one chain, heights and rounds rise together.
         let order = theirs.height.cmp(&ours.height);
         if order.is_eq() || order != theirs.round.cmp(&ours.round) {
-            self.check(Err(conflicting(theirs)));
+            self.conflicts(theirs.height, theirs.hash);
         } else if order.is_lt() && self.conflict.lookups < MAX_LOOKUPS {
             self.conflict.lookups += 1;
             let log = self.chain.log.clone();
             let look_up = move || Ok(intact(log.reference(theirs.height))?.flatten());
             self.run(JobKind::Serve, look_up, move |replica, logged| {
                 replica.conflict.lookups -= 1;
-                if logged.is_some_and(|(ours, _)| ours.hash != theirs.hash) {
-                    replica.check(Err(conflicting(theirs)));
-                }
+                logged.inspect(|&(ours, _)| _ = replica.agrees(ours, theirs.hash));
             });
         }
+    }
+
+    /// Compares this node's last final block with those of `headers` that are proven final. Each
+    /// comes before its parent.
+    pub(super) fn compare_headers(&mut self, headers: &[Header]) {
+        let (ours, mut final_parent) = (self.last_final(), None);
+        for Header { block, certificate } in headers {
+            let is_final = certificate.as_ref().is_some_and(|it| it.phase == Phase::Finalize);
+            if is_final || final_parent.is_some_and(|it| it == block.hash()) {
+                final_parent = Some(block.parent);
+                if block.height == ours.height.next() {
+                    self.agrees(ours, block.parent);
+                }
+            }
+        }
+    }
+
+    /// The last block that this node knows to be final, even if it has lost that block's state.
+    pub(super) fn last_final(&self) -> BlockRef {
+        let (held, log) = (self.chain.finalized().block, &self.chain.log);
+        let logged = Some(self.chain.log_final()).filter(|&it| it > held.height);
+        logged.and_then(|it| log.reference(it).ok()?).map_or(held, |(block, _)| block)
+    }
+
+    /// Aims at a state that `peer` offers, if its chain goes on from this node's last final block.
+    /// `base` is what the peer has at that height. A peer's word is enough to go ahead, since a lie
+    /// could only hide a conflict that takes many liars to make. Only a proof stops the node.
+    pub(super) fn vet_offer(&mut self, peer: Peer, target: Target, base: Option<BlockHash>) {
+        let ours = self.last_final();
+        if ours.height == Height::ZERO || base == Some(ours.hash) {
+            return self.aim_at(target);
+        }
+        self.report_doubt(ours);
+        if base.is_some() {
+            self.ask(peer, Request::Confirmed { from: ours.height.next() });
+        }
+        if self.conflict.lookups == MAX_LOOKUPS {
+            return;
+        }
+        self.conflict.lookups += 1;
+        let store = self.block_store();
+        let look_up = move || Ok(store.archived(ours.height.next()).map(|it| it.block.parent));
+        self.run(JobKind::Recall, look_up, move |replica, parent| {
+            replica.conflict.lookups -= 1;
+            match parent.map(|theirs| replica.agrees(ours, theirs)) {
+                Ok(true) if base.is_none() && replica.last_final() == ours => {
+                    replica.aim_at(target)
+                }
+                Ok(_) => {}
+                // The next offer finds it nearer.
+                Err(needs) => replica.archive.recall(needs, replica.uptime_ms),
+            }
+        });
+    }
+
+    fn report_doubt(&mut self, ours: BlockRef) {
+        let later = (ours.hash, self.uptime_ms + DOUBT_MS);
+        match self.conflict.doubted {
+            Some((hash, due_ms)) if hash == ours.hash && self.uptime_ms < due_ms => return,
+            Some((hash, _)) if hash == ours.hash => tracing::error!(
+                "this node stays at final block {} ({hash}), since neither its peers nor the \
+                 archive can show that their chain goes on from it. Start a node that has the next \
+                 block. If there is none, move this node's data folder aside and restart it: it \
+                 then follows its peers, whatever they have made of its final blocks",
+                ours.height
+            ),
+            _ => {}
+        }
+        self.conflict.doubted = Some(later);
+    }
+
+    /// Whether `theirs`, which is proven final at the height of `ours`, is that block. If it is
+    /// not, the node stops.
+    fn agrees(&mut self, ours: BlockRef, theirs: BlockHash) -> bool {
+        if ours.hash != theirs {
+            self.conflicts(ours.height, theirs);
+        }
+        ours.hash == theirs
+    }
+
+    fn conflicts(&mut self, height: Height, hash: BlockHash) {
+        self.check(Err(Halt::ConflictingFinal { height, hash }));
     }
 
     /// Returns `halt`, unless it is a conflict for which a producer is to stop a little later.

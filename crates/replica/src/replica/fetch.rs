@@ -8,15 +8,15 @@ mod stripes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_types::{BlockHash, Height, Phase};
+use marrowgate_types::{BlockHash, Height};
 use rand::seq::IndexedRandom;
 
 use super::Replica;
 use super::serve::BLOCKS_PER_REPLY;
-use crate::catch_up::{Pipes, Target};
+use crate::catch_up::Pipes;
 use crate::peers::Link;
 use crate::tree::Stage;
-use crate::{Halt, Header, HeldBatch, Message, Peer, Place, Request, Response};
+use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
 
 /// The most missing blocks that are asked for by hash at once.
 const MAX_BY_HASH: usize = 4;
@@ -57,11 +57,6 @@ pub(super) struct Fetcher {
     last_id: u64,
     /// When a peer may next be asked for a state to sync to.
     pub(super) target_due_ms: u64,
-    /// A state to fetch, once it is known to be on this node's own chain.
-    pub(super) offer: Option<Target>,
-    pub(super) lineage: Option<super::sync::Lineage>,
-    /// Whether it has fetched a state since it was last ready.
-    pub(super) has_jumped: bool,
     /// The batches of old blocks that are on their way, by block and position.
     stripes: Pipes<(BlockHash, u16)>,
 }
@@ -116,7 +111,7 @@ impl Replica {
     }
 
     fn wants(&self) -> Vec<Want> {
-        if self.sync.is_some() {
+        if self.sync.is_under_way() {
             return Vec::new();
         }
         let confirmed = self.chain.confirmed().block.height;
@@ -197,7 +192,10 @@ impl Replica {
     }
 
     pub(super) fn reply(&mut self, from: Peer, id: u64, response: Response) {
-        if self.sync.is_some() || matches!(response, Response::Checkpoint { .. }) {
+        if let Response::Blocks(headers) = &response {
+            self.compare_headers(headers);
+        }
+        if self.sync.is_under_way() || matches!(response, Response::Checkpoint { .. }) {
             return self.sync_reply(from, id, response);
         }
         let batches =
@@ -228,19 +226,8 @@ impl Replica {
     fn take_blocks(&mut self, headers: Vec<Header>) -> bool {
         let mut proven: BTreeSet<_> = self.fetcher.missing.iter().map(|&(_, hash)| hash).collect();
         let before = self.counters.fetched_blocks;
-        let (ours, mut final_parent) = (self.chain.finalized().block, None);
         for Header { block, certificate } in headers {
             let hash = block.hash();
-            let is_final = certificate.as_ref().is_some_and(|it| it.phase == Phase::Finalize);
-            if is_final || final_parent == Some(hash) {
-                final_parent = Some(block.parent);
-                if block.height == ours.height.next() && block.parent != ours.hash {
-                    self.check(Err(Halt::ConflictingFinal {
-                        height: ours.height,
-                        hash: block.parent,
-                    }));
-                }
-            }
             if certificate.is_none() && !proven.contains(&hash) {
                 continue;
             }

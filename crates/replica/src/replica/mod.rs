@@ -88,7 +88,7 @@ pub struct Replica {
     feed: Feed,
     service: serve::Service,
     fetcher: fetch::Fetcher,
-    sync: Option<sync::Sync>,
+    sync: sync::Sync,
     readiness: readiness::Readiness,
     conflict: conflict::Conflict,
     health: health::Health,
@@ -149,7 +149,7 @@ impl Replica {
             feed: Feed::default(),
             service: serve::Service::default(),
             fetcher: fetch::Fetcher::default(),
-            sync: None,
+            sync: sync::Sync::Idle,
             pulses: pulse::Pulses::default(),
             heartbeat: links::Heartbeat::default(),
         };

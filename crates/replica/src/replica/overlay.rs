@@ -61,10 +61,10 @@ impl Replica {
             return;
         }
         let confirmed = self.chain.confirmed().block.height;
-        let headway = (self.sync.is_some() || self.fetch_failures() > 0).then(|| Headway {
+        let headway = (self.sync.is_under_way() || self.fetch_failures() > 0).then(|| Headway {
             confirmed,
             batches: self.counters.fetched_batches,
-            state_bytes: self.sync.as_ref().map_or(0, |sync| sync.fetched_bytes),
+            state_bytes: self.sync.download().map_or(0, |sync| sync.fetched_bytes),
         });
         let waiting = Waiting {
             headway,

@@ -57,7 +57,7 @@ impl Replica {
     pub(super) fn judge_readiness(&mut self) {
         let (confirmed, finalized) = (self.chain.confirmed(), self.chain.finalized());
         let behind = self.target_height().0.saturating_sub(confirmed.block.height.0);
-        let ready = if self.sync.is_some() {
+        let ready = if self.sync.is_under_way() {
             false
         } else if self.readiness.ready {
             behind <= blocks_in(&self.params, 10_000, 8)
@@ -110,7 +110,7 @@ impl Replica {
         let (pulses, params) = (&self.pulses, &self.params);
         let is_fresh = pulses.is_fresh(params, self.now);
         let is_cut_off = !is_fresh && pulses.hears_nothing(params, self.uptime_ms);
-        match &self.sync {
+        match self.sync.download() {
             Some(sync) => sync.activity(self.uptime_ms),
             None if self.readiness.ready && is_fresh => Activity::Current,
             None if is_cut_off && self.has_something_to_show() => Activity::CutOff,

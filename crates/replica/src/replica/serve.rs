@@ -73,6 +73,12 @@ fn ancestors(
     fill_message(known.into_iter().chain(logged).take(BLOCKS_PER_REPLY), size_bytes)
 }
 
+/// The hash of the confirmed block at `height`, if it or its child is in the log.
+fn logged_hash(log: &BlockLog, height: Height) -> Option<BlockHash> {
+    let own = log.reference(height).ok()?.map(|(block, _)| block.hash);
+    own.or_else(|| Some(log.header(Height(height.0.checked_add(1)?)).ok()??.block.parent))
+}
+
 fn logged_batches(
     log: &BlockLog,
     body: Option<Location>,
@@ -165,7 +171,7 @@ impl Replica {
                     Response::Batches { batches: batches.unwrap_or_default(), certified }
                 });
             }
-            Request::Checkpoint => self.offer_state(peer, id),
+            Request::Checkpoint { base } => self.offer_state(peer, id, base),
             Request::Chunks { root, hashes, bytes } => {
                 let store = self.chain.ledger.store().clone();
                 let held = self.lease(peer, root).is_some() || store.open(root).is_some();
@@ -183,17 +189,17 @@ impl Replica {
     }
 
     /// Names the last final checkpoint, or the last state that is leased if no more can be.
-    fn offer_state(&mut self, peer: Peer, id: u64) {
+    fn offer_state(&mut self, peer: Peer, id: u64, base: Height) {
         let last = self.chain.manifest().finals.last().map(|it| it.block.state_root);
         let offer = [last, self.service.leases.newest()].into_iter().flatten().find_map(|root| {
             self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
         });
-        let store = self.chain.ledger.store().clone();
+        let (store, log) = (self.chain.ledger.store().clone(), self.chain.log.clone());
         self.read_for(peer, id, move || {
             offer.map_or(Response::Nothing, |(certificate, bytes)| {
                 let root = certificate.block.state_root;
                 let bytes = *bytes.get_or_init(|| store.estimate_bytes(root).unwrap_or(0));
-                Response::Checkpoint { certificate, bytes }
+                Response::Checkpoint { certificate, bytes, base: logged_hash(&log, base) }
             })
         });
     }

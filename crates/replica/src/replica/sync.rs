@@ -1,17 +1,13 @@
 //! State sync: when to jump to a final state instead of running the blocks up to it, and the jump.
 
-mod lineage;
-
 use std::collections::BTreeMap;
 
 use marrowgate_state::StateSync;
 use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-pub(super) use self::lineage::Lineage;
 use super::Replica;
-pub(super) use crate::catch_up::Download as Sync;
-use crate::catch_up::{Imported, Target};
+use crate::catch_up::{Download, Imported, Target};
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoint;
 use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip, Update};
@@ -26,18 +22,36 @@ const EMPTY_GAP_BLOCKS: u64 = 64;
 const HOPELESS_FAILURES: u64 = 32;
 const UNOFFERED_FAILURES: u64 = 12;
 
+/// Where a node is with fetching a state.
+#[derive(Default)]
+pub(super) enum Sync {
+    #[default]
+    Idle,
+    Fetching(Box<Download>),
+    /// It has fetched one, and has not been ready since.
+    Jumped,
+}
+
+impl Sync {
+    pub(super) fn is_under_way(&self) -> bool {
+        self.download().is_some()
+    }
+
+    pub(super) fn download(&self) -> Option<&Download> {
+        if let Self::Fetching(download) = self { Some(download) } else { None }
+    }
+
+    fn download_mut(&mut self) -> Option<&mut Download> {
+        if let Self::Fetching(download) = self { Some(download) } else { None }
+    }
+}
+
 impl Replica {
     pub(super) fn sync_state(&mut self) {
-        self.fetcher.has_jumped &= !self.readiness.ready;
-        if self.fetcher.offer.is_some()
-            && self.may_jump()
-            && let Some(target) = self.fetcher.offer.take()
-        {
-            self.aim_at(target);
+        if self.readiness.ready && matches!(self.sync, Sync::Jumped) {
+            self.sync = Sync::Idle;
         }
-        if self.sync.is_none() || self.is_sync_stalled() {
-            self.ask_for_target();
-        }
+        self.ask_for_target();
         self.ask_for_chunks();
         self.import_chunks();
     }
@@ -50,7 +64,8 @@ impl Replica {
             gap = gap.min(EMPTY_GAP_BLOCKS);
         }
         // The chain moves on while a state is fetched, so a second jump could be followed by a third.
-        let far = !self.fetcher.has_jumped && height.0 >= confirmed.0.saturating_add(gap.max(1));
+        let far =
+            matches!(self.sync, Sync::Idle) && height.0 >= confirmed.0.saturating_add(gap.max(1));
         far || self.is_hopeless() && height > self.chain.finalized().block.height
     }
 
@@ -60,16 +75,7 @@ impl Replica {
         let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
         let offered = self.peers.sources(self.role.is_producer()).any(|(_, it)| logged(&it.status));
         let patience = if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES };
-        self.fetch_failures() >= patience || self.chain.lacks_needed_state()
-    }
-
-    /// Whether all has been done to make sure that the peers' chain goes on from this node's.
-    fn may_jump(&mut self) -> bool {
-        let chain = &self.chain.tree.trunk;
-        let joins = self.chain.linked_height() > chain.confirmed().block.height;
-        chain.finalized().block.height == Height::ZERO
-            || joins
-            || self.is_hopeless() && self.is_lineage_checked()
+        self.fetch_failures() >= patience
     }
 
     /// The peers that may have the state at `height`.
@@ -78,15 +84,28 @@ impl Replica {
         sources.filter(|(_, link)| link.status.checkpoint >= height).map(|(peer, _)| peer).collect()
     }
 
-    fn is_sync_stalled(&self) -> bool {
-        let sources = |sync: &Sync| self.state_sources(sync.block().height);
-        self.sync.as_ref().is_some_and(|sync| sync.is_stalled(&sources(sync), self.uptime_ms))
+    /// Whether to start towards a final state, or turn to it because the present one has stalled.
+    fn is_wanted(&self, block: BlockRef) -> bool {
+        match self.sync.download() {
+            Some(sync) => {
+                let is_later = block.height > self.chain.finalized().block.height;
+                self.is_stalled(sync) && sync.block() != block && is_later
+            }
+            None => {
+                self.chain.tree.trunk.find(block.hash).is_none()
+                    && self.is_worth_syncing(block.height)
+            }
+        }
+    }
+
+    fn is_stalled(&self, sync: &Download) -> bool {
+        sync.is_stalled(&self.state_sources(sync.block().height), self.uptime_ms)
     }
 
     /// Asks for the certificate of a checkpoint. The more peers have one, the likelier it is chosen.
     fn ask_for_target(&mut self) {
         let lacks_blocks = !self.fetcher.missing.is_empty() || self.fetch_failures() > 0;
-        let in_need = lacks_blocks || self.sync.is_some() || self.chain.lacks_needed_state();
+        let in_need = self.sync.download().map_or(lacks_blocks, |sync| self.is_stalled(sync));
         if !in_need || !self.reached(self.fetcher.target_due_ms) {
             return;
         }
@@ -94,88 +113,88 @@ impl Replica {
         for (peer, link) in self.peers.sources(self.role.is_producer()) {
             offers.entry(link.status.checkpoint).or_default().push(peer);
         }
-        offers.retain(|&height, _| self.sync.is_some() || self.is_worth_syncing(height));
+        offers.retain(|&height, _| self.sync.is_under_way() || self.is_worth_syncing(height));
         let offers: Vec<_> = offers.into_values().collect();
         // By chance, so that liars who claim one height cannot keep the node from any other.
         let chosen = offers.choose_weighted(&mut self.random, |peers| peers.len().pow(3)).ok();
         if let Some(&peer) = chosen.and_then(|peers| peers.choose(&mut self.random)) {
             self.fetcher.target_due_ms = self.uptime_ms + ASK_GAP_MS;
-            self.ask(peer, Request::Checkpoint);
+            self.ask(peer, Request::Checkpoint { base: self.last_final().height });
         }
     }
 
-    /// Starts towards `target`, or turns to it if the present one has stalled.
-    fn aim_at(&mut self, target: Target) {
-        self.certify(&target.certificate);
-        let (block, stalled) = (target.certificate.block, self.is_sync_stalled());
-        let chain = &self.chain.tree.trunk;
-        if let Some(sync) = &mut self.sync {
-            if stalled && sync.block() != block && block.height > chain.finalized().block.height {
-                tracing::info!(height = %block.height, "turning to a state that peers still have");
-                sync.turn_to(target, self.uptime_ms);
-            }
-        } else if !self.may_jump() {
-            self.fetcher.offer = Some(target);
-        } else if self.chain.tree.trunk.find(block.hash).is_none()
-            && self.is_worth_syncing(block.height)
-        {
-            self.sync = Some(Sync::new(target.clone(), self.uptime_ms));
-            let (disk, store) = (self.disk.clone(), self.chain.ledger.store().clone());
-            let above = self.chain.confirmed().block.height;
-            let begin = move || {
-                let target = target.or_unfinished(&*disk, above)?;
-                Ok((store.sync(target.certificate.block.state_root), target))
-            };
-            self.run(JobKind::Import, begin, |replica, (state, target)| {
-                let height = target.certificate.block.height;
-                tracing::info!(%height, about_bytes = target.bytes, "fetching a final state");
-                replica.certify(&target.certificate);
-                if let Some(sync) = &mut replica.sync {
-                    sync.start(target, state);
-                }
-            });
+    /// Starts towards `target` or turns to it, if it is still wanted. It must have been vetted.
+    pub(super) fn aim_at(&mut self, target: Target) {
+        let block = target.certificate.block;
+        if !self.is_wanted(block) {
+            return;
         }
+        if let Some(sync) = self.sync.download_mut() {
+            tracing::info!(height = %block.height, "turning to a state that peers still have");
+            return sync.turn_to(target, self.uptime_ms);
+        }
+        self.sync = Sync::Fetching(Box::new(Download::new(target.clone(), self.uptime_ms)));
+        let (disk, store) = (self.disk.clone(), self.chain.ledger.store().clone());
+        let above = self.chain.confirmed().block.height;
+        let begin = move || {
+            let target = target.or_unfinished(&*disk, above)?;
+            Ok((store.sync(target.certificate.block.state_root), target))
+        };
+        self.run(JobKind::Import, begin, |replica, (state, target)| {
+            let height = target.certificate.block.height;
+            tracing::info!(%height, about_bytes = target.bytes, "fetching a final state");
+            replica.certify(&target.certificate);
+            if let Some(sync) = replica.sync.download_mut() {
+                sync.start(target, state);
+            }
+        });
     }
 
     pub(super) fn sync_reply(&mut self, from: Peer, id: u64, response: Response) {
         let chunks = match response {
-            Response::Checkpoint { certificate, bytes } => {
-                return self.aim_at(Target { certificate, bytes });
+            Response::Checkpoint { certificate, bytes, base } => {
+                self.certify(&certificate);
+                if self.is_wanted(certificate.block) {
+                    self.vet_offer(from, Target { certificate, bytes }, base);
+                }
+                return;
             }
             Response::Chunks(chunks) => chunks,
             _ => Vec::new(),
         };
-        if let Some(sync) = &mut self.sync {
+        if let Some(sync) = self.sync.download_mut() {
             sync.reply(from, id, chunks, self.uptime_ms);
         }
     }
 
     fn ask_for_chunks(&mut self) {
-        let Some(mut sync) = self.sync.take() else { return };
-        sync.expire(self.uptime_ms, |peer| self.peers.links.contains_key(&peer));
-        let mut sources = self.state_sources(sync.block().height);
-        sources.shuffle(&mut self.random);
-        for peer in sources {
-            sync.ask(peer, self.uptime_ms, |request| self.ask(peer, request));
+        let mut state = std::mem::take(&mut self.sync);
+        if let Some(sync) = state.download_mut() {
+            sync.expire(self.uptime_ms, |peer| self.peers.links.contains_key(&peer));
+            let mut sources = self.state_sources(sync.block().height);
+            sources.shuffle(&mut self.random);
+            for peer in sources {
+                sync.ask(peer, self.uptime_ms, |request| self.ask(peer, request));
+            }
         }
-        self.sync = Some(sync);
+        self.sync = state;
     }
 
     fn import_chunks(&mut self) {
-        let Some(sync) = &mut self.sync else { return };
+        let Some(sync) = self.sync.download_mut() else { return };
         let BlockRef { hash, height, .. } = sync.block();
         let chain = &self.chain.tree.trunk;
         // A commit that was under way when the sync began may have reached the target by itself.
         let reached = chain.find(hash).is_some() || height <= chain.finalized().block.height;
         let unfinal = chain.finalized().block.height.0 + 1..chain.confirmed().block.height.0 + 1;
         if reached && sync.is_idle() {
-            (self.sync, self.chain.tree.changed, self.pass_due) = (None, true, true);
+            (self.sync, self.chain.tree.changed, self.pass_due) = (Sync::Idle, true, true);
         } else if let Some(import) = sync.import() {
             let disk = self.disk.clone();
             self.run(JobKind::Import, move || import.run(&*disk), Self::imported);
         } else if !self.chain.is_writing()
             && self.may_undo(unfinal)
-            && let Some(state) = self.sync.as_mut().and_then(|sync| sync.take_whole())
+            && let Some(state) = self.sync.download_mut().and_then(|sync| sync.take_whole())
         {
             self.finish_sync(state);
         }
@@ -183,13 +202,13 @@ impl Replica {
 
     fn imported(&mut self, imported: Imported) {
         imported.liars.iter().for_each(|&it| self.shun(it, "it sent a chunk with the wrong hash"));
-        if let Some(sync) = &mut self.sync {
+        if let Some(sync) = self.sync.download_mut() {
             sync.imported(imported, self.uptime_ms);
         }
     }
 
     fn finish_sync(&mut self, state: StateSync) {
-        let Some(sync) = &self.sync else { return };
+        let Some(sync) = self.sync.download() else { return };
         let certificate = sync.target.certificate.clone();
         let stands = self.chain.finalized().block.height;
         let log_final = stands.max(self.chain.log_final()).min(certificate.block.height);
@@ -209,7 +228,7 @@ impl Replica {
         };
         self.run(JobKind::Import, work, move |replica, (tip, manifest, log_start)| {
             tracing::info!(height = %tip.block.height, "fetched a final state");
-            (replica.sync, replica.fetcher.has_jumped) = (None, true);
+            replica.sync = Sync::Jumped;
             replica.counters.state_syncs += 1;
             replica
                 .with_chain(|chain, around| chain.jump(around, tip.clone(), manifest, log_start));

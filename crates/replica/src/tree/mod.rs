@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_consensus::Holding;
+use marrowgate_ledger::State;
 use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Phase, Round};
 
 pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
@@ -39,6 +40,9 @@ pub(crate) struct Tree {
     pub(crate) best_final: Option<Arc<Certificate>>,
     /// Makes a block of the chain final, and is yet to be logged.
     pub(crate) final_due: Option<Arc<Certificate>>,
+    /// A block of the trunk that has to be run again, and that the log has lost. It is fetched and
+    /// run like any candidate, and then only its state is kept.
+    damaged: Option<BlockRef>,
     /// Whether anything has happened since the replica last looked for work in the tree.
     pub(crate) changed: bool,
 }
@@ -76,6 +80,7 @@ impl Tree {
             dead: BTreeMap::new(),
             sought: VecDeque::new(),
             final_due: None,
+            damaged: None,
             changed: true,
         }
     }
@@ -118,7 +123,8 @@ impl Tree {
     /// The certified blocks that are needed and have not arrived.
     pub(crate) fn missing(&self) -> BTreeSet<(Height, BlockHash)> {
         let best = self.best_confirmed.iter().chain(&self.best_final).map(|best| &best.block);
-        let goals = best.chain(&self.sought).map(|block| (block.height, block.hash));
+        let goals =
+            best.chain(&self.sought).chain(&self.damaged).map(|block| (block.height, block.hash));
         let wanted = self.candidates.values().filter(|candidate| !candidate.is_dormant());
         let parents =
             wanted.map(|it| (Height(it.block.height.0.saturating_sub(1)), it.block.parent));
@@ -127,7 +133,41 @@ impl Tree {
     }
 
     pub(crate) fn knows(&self, hash: BlockHash) -> bool {
-        self.get(hash).is_some() || self.trunk.find(hash).is_some() || self.is_dead(hash)
+        let is_sound = self.damaged.is_none_or(|it| it.hash != hash);
+        self.get(hash).is_some()
+            || is_sound && self.trunk.find(hash).is_some()
+            || self.is_dead(hash)
+    }
+
+    /// Keeps a state that has been recomputed on the way to the one at height `wanted`. If it falls
+    /// short, the next block could not be read.
+    pub(crate) fn restored(&mut self, state: State, wanted: Height) {
+        let height = state.height();
+        self.trunk.remember(state);
+        if height < wanted && self.damaged.is_none() && self.trunk.state_at(height).is_some() {
+            self.damaged = self.trunk.at(height.next()).map(|it| it.block);
+        }
+        self.changed = true;
+    }
+
+    /// Whether the way from the state at one height to that at another is blocked by damage.
+    pub(crate) fn is_damaged_between(&self, from: Height, to: Height) -> bool {
+        self.damaged.is_some_and(|it| from < it.height && it.height <= to)
+    }
+
+    /// Ends the wait for a damaged block, once it has been run or is no longer needed.
+    fn mend(&mut self) -> Result<(), Halt> {
+        let Some(block) = self.damaged else { return Ok(()) };
+        let state = self.get(block.hash).and_then(|it| Some(it.executed()?.state.clone()));
+        if self.trunk.find(block.hash).is_none() || block == self.trunk.finalized().block {
+            self.damaged = None;
+        } else if let Some(state) = state {
+            agree(BlockRef { state_root: state.root(), ..block }, block)?;
+            self.trunk.remember(state);
+            self.candidates.remove(&block.hash);
+            self.damaged = None;
+        }
+        Ok(())
     }
 
     pub(crate) fn is_dead(&self, hash: BlockHash) -> bool {
@@ -241,6 +281,7 @@ impl Tree {
     /// Stops work on the candidates that the chain no longer needs, and calls `passed` with each.
     /// Drops those that conflict with the final block.
     pub(crate) fn sweep(&mut self, mut passed: impl FnMut(&Candidate)) -> Result<(), Halt> {
+        self.mend()?;
         let (finalized, confirmed) = (self.trunk.finalized().block, self.trunk.confirmed().block);
         self.dead.retain(|_, dead| dead.outlasts(&finalized));
         self.sought.retain(|block| block.round > finalized.round);
@@ -295,6 +336,7 @@ impl Tree {
         proposed.truncate(MAX_UNCERTIFIED);
         // A lock or a final block may lie on a fork from before the confirmed block's round.
         let pinned = self.sought.iter().chain(self.best_final.iter().map(|best| &best.block));
+        let pinned = pinned.chain(&self.damaged);
         let tips = certified.into_iter().chain(proposed).map(|(hash, _)| hash);
         let mut needed = BTreeSet::new();
         for tip in tips.chain(pinned.map(|block| block.hash)) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{Message as Consensus, Proposal};
 use marrowgate_disk::Disk;
-use marrowgate_replica::{Halt, Message, Update};
+use marrowgate_replica::{Halt, Message, Response, Update};
 use marrowgate_types::{
     Block, BlockRef, Certificate, Continuation, Hash, Height, Phase, ProducerId, Round, Rules,
     TxId, Units, Vote,
@@ -166,8 +166,9 @@ fn a_node_that_sees_two_conflicting_final_blocks_stops() {
     assert!(matches!(net.until_halted(4), Halt::ConflictingFinal { .. }));
 }
 
-#[test]
-fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_a_later_one() {
+/// A follower that has to go back to a fork above a block which its log has lost. Its peers give it
+/// no reply that is `withheld`. Returns how many states it fetched on the way.
+fn state_syncs_past_damage_below_a_fork(withheld: fn(&Response, Height) -> bool) -> u64 {
     let mut net = Net::with(4, 1, |_, settings| settings.checkpoint_blocks = 32);
     net.until("a checkpoint has begun a new file", 30_000, |net| net.final_height(4) > 33);
     net.mid_slot();
@@ -178,6 +179,7 @@ fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_a_later_one() {
     }));
     let file = net.files(4, "blocks-").pop().unwrap();
     let end = net.nodes[4].disk.read(&file).unwrap().unwrap().len();
+    let damaged = Height(net.confirmed_height(4) + 1);
     net.run_slots(4);
     net.partition([4]);
     net.nodes[4].disk.spoil(&file, end as u64 + 20);
@@ -188,9 +190,26 @@ fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_a_later_one() {
         net.inject(4, Message::Certified { certificate, block: Some(rival) });
         net.run_ms(20);
     }
-    net.tamper = None;
+    net.tamper = Some(Box::new(move |_, _, message| match message {
+        Message::Reply { id, response } if withheld(&response, damaged) => {
+            Some(Message::Reply { id, response: Response::Nothing })
+        }
+        message => Some(message),
+    }));
     net.partition([]);
     net.pay(0, ALICE, 3);
     net.until_paid(ALICE, 3);
-    assert_eq!(net.view(4).counters.state_syncs, 1);
+    net.view(4).counters.state_syncs
+}
+
+#[test]
+fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_the_damaged_block_again() {
+    let is_state = |it: &Response, _| matches!(it, Response::Checkpoint { .. });
+    assert_eq!(state_syncs_past_damage_below_a_fork(is_state), 0);
+}
+
+#[test]
+fn a_node_that_cannot_get_the_damaged_block_below_a_fork_fetches_a_later_state() {
+    let has_it = |response: &Response, damaged| matches!(response, Response::Blocks(all) if all.iter().any(|it| it.block.height == damaged));
+    assert_eq!(state_syncs_past_damage_below_a_fork(has_it), 1);
 }

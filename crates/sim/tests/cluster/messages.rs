@@ -104,7 +104,7 @@ fn the_encoding_of_messages_is_pinned() {
         Request::Confirmed { from: height },
         Request::Ancestors { hash, height, above: Height(3) },
         Request::Batches { hash, height, positions: vec![1, 4], certified: true },
-        Request::Checkpoint,
+        Request::Checkpoint { base: height },
         Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1 },
     ];
     let responses = [
@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "e84687bd104517ca10889f9f3247e4719585757d868b34e702663a5e53baf931"
+        "bdaafa62df8c26581c177ce91fb0ce52453f0cbc1d0e26d9cd90a834c03bef90"
     );
 }

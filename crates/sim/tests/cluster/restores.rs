@@ -1,8 +1,10 @@
 //! What a producer shows of itself while it is behind, and two histories that meet.
 
-use marrowgate_replica::Halt;
+use marrowgate_replica::{Halt, Message, Response};
 use marrowgate_sim::Checker;
+use marrowgate_types::BlockHash;
 
+use crate::ALICE;
 use crate::net::Net;
 
 #[test]
@@ -46,4 +48,45 @@ fn a_producer_stops_when_it_is_shown_an_earlier_final_block_that_it_does_not_hav
     assert!(!net.view(0).ready);
     assert_eq!(net.run_until(5_000, |_| false).unwrap_err().checker, Checker::Halt);
     assert!(matches!(net.nodes[0].halt, Some(Halt::ConflictingFinal { .. })));
+}
+
+/// A follower comes back when its peers keep `keep_blocks`. While they `tamper` it must stay at its
+/// last final block, and afterwards it must jump.
+fn jumps_only_once_it_can_check(keep_blocks: u64, tamper: fn(Message) -> Option<Message>) {
+    let mut net = Net::set_up(4, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(keep_blocks), 4);
+    });
+    net.run_slots(10);
+    net.mid_slot();
+    let last = net.final_height(4);
+    net.kill(4);
+    net.pay(0, ALICE, 3);
+    net.run_slots(60);
+    net.tamper = Some(Box::new(move |_, to, it| if to == 4 { tamper(it) } else { Some(it) }));
+    net.start(4);
+    net.run_ms(60_000);
+    assert_eq!((net.final_height(4), net.view(4).counters.state_syncs), (last, 0));
+    net.tamper = None;
+    net.until_paid(ALICE, 3);
+    assert_eq!(net.view(4).counters.state_syncs, 1);
+}
+
+#[test]
+fn a_node_never_jumps_while_nobody_can_show_that_the_chain_goes_on_from_its_final_block() {
+    jumps_only_once_it_can_check(1, |it| Some(it).filter(|it| !matches!(it, Message::Archive(_))));
+}
+
+#[test]
+fn a_state_on_another_branch_is_declined_though_blocks_of_this_one_are_at_hand() {
+    jumps_only_once_it_can_check(1_000, |mut message| {
+        match &mut message {
+            Message::Reply { response: Response::Checkpoint { base, .. }, .. } => {
+                *base = Some(BlockHash([7; 32]));
+            }
+            Message::Reply { response: Response::Batches { batches, .. }, .. } => batches.clear(),
+            _ => {}
+        }
+        Some(message)
+    });
 }
