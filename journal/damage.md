@@ -26,7 +26,14 @@ each bit of the record, and happens only after a failed check.
 The catch is that wider damage gives one of those syndromes with a chance of bits / 2^32: 1 in 2,000 for a batch of 256 KiB. Torn writes
 are routine, so that would have put wrong bytes into a node sooner or later. The first plan had each caller check a correction against a
 hash or a signature. An outcome has neither, so each new record carries 4 more bytes of an unrelated hash (XXH3), which is computed when
-it is written and otherwise only to confirm a correction. Records of format 1 have none, and only their frames are corrected.
+it is written and otherwise only to confirm a correction.
+
+Records of format 1 have no such hash. At first only their frames were corrected, which cost an upgraded lone producer a block for one
+bit. Adding hashes at the upgrade would not help a bit that had already flipped. Refusing a correction where a record has a sector of
+zeros would stop torn writes from passing, but would give up on every module and frozen page. So they are corrected on the CRC's word,
+and the large ones are proved by what they mean: a batch and a block by their hashes, state by its hash, the inbox by its signatures, and
+an outcome by naming only its own block's transactions. What is left is a chance of at most 1 in 30,000 that wider damage to a vote
+record or a certificate passes, and 2^32 / bits for damage that lies wholly inside the output of calls.
 
 One wrong guess: that a flipped bit in a frame is never ambiguous. Bit 27 of the length changes only the top bit of the seal, since the
 seal is one multiplication. The test of every bit of a file found it. The least length that fits is taken.

@@ -12,7 +12,8 @@
 //! In a record of up to 512 MiB every bit spoils a CRC-32 in a way of its own, so the check also says
 //! which bit has flipped. Wider damage can imitate that, so a correction counts only if the
 //! *witness*, an unrelated hash of the payload, agrees. Records of disk format 1 have no witness and
-//! the complement of the seal. Only their frames are corrected.
+//! the complement of the seal. They are corrected on the check's word alone, which wider damage
+//! deceives once in 2^32 / bits times, so whoever reads a large one must prove it in another way.
 
 /// The largest payload of one record.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
@@ -106,12 +107,12 @@ pub(crate) fn open(offset: u64, record: &mut [u8]) -> Option<Opened> {
     if errors <= 1 {
         return Some(Opened { len: payload_len, corrected: errors == 1 });
     }
-    if is_bare || misframed > 0 {
+    if misframed > 0 {
         return None;
     }
     let bit = flipped_bit(syndrome, stored.len())?;
     stored[bit / 8] ^= 1 << (bit % 8);
-    let holds = witness(&stored[..payload_len]) == u32_at(stored, payload_len);
+    let holds = is_bare || witness(&stored[..payload_len]) == u32_at(stored, payload_len);
     holds.then_some(Opened { len: payload_len, corrected: true })
 }
 

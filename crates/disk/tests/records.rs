@@ -112,6 +112,18 @@ fn any_one_flipped_bit_is_corrected() {
 }
 
 #[test]
+fn any_one_flipped_bit_in_a_record_of_disk_format_1_is_corrected() {
+    let written = b"TEST\x01\0\0\0\xbc\x0c\x48\x5d\x02\0\0\0\x51\x37\xe9\x53\x5f\xb0\x8e\xc3hi";
+    for bit in 0..8 * written.len() {
+        let (disk, mut bytes) = (MemDisk::new(), *written);
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        disk.replace("log", &bytes).unwrap();
+        assert_eq!(load_record(&disk, "log", FORMAT).unwrap().unwrap(), b"hi");
+        assert_eq!(scanned(&disk), [b"hi"], "bit {bit}");
+    }
+}
+
+#[test]
 fn wider_damage_to_a_record_is_reported() {
     let disk = MemDisk::new();
     let (mut writer, _) = open(&disk);

@@ -74,6 +74,11 @@ impl Segment {
         Ok(self.reader.scan_framed(visit).map(drop)?)
     }
 
+    /// Whether a bit has been corrected, which in disk format 1 may have been done wrongly.
+    pub(crate) fn has_corrected(&self) -> bool {
+        self.reader.has_corrected()
+    }
+
     pub(crate) fn read_bytes(&self, at: Position) -> Result<Vec<u8>, LogError> {
         Ok(self.reader.read(at)?)
     }
@@ -97,11 +102,17 @@ impl Segments {
         }
     }
 
-    /// Visits a segment's intact records from `from` on, and the stretches that are lost.
-    pub(crate) fn scan(&self, from: Location, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
+    /// Visits a segment's intact records from `from` on, and the stretches that are lost. Each
+    /// visit also says whether a bit has been corrected so far.
+    pub(crate) fn scan(
+        &self,
+        from: Location,
+        mut visit: impl FnMut(Scanned, bool),
+    ) -> Result<(), LogError> {
         let name = self.files.name(from.segment);
-        let reader = RecordReader::find(&*self.files.disk, &name, self.format)?;
-        reader.map(|reader| reader.scan_from(from.position.offset, visit)).transpose()?;
+        if let Some(reader) = RecordReader::find(&*self.files.disk, &name, self.format)? {
+            reader.scan_from(from.position.offset, |it| visit(it, reader.has_corrected()))?;
+        }
         Ok(())
     }
 
@@ -113,7 +124,7 @@ impl Segments {
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<(), LogError> {
         let mut unbroken = true;
-        self.scan(Location::start_of(segment), |scanned| match scanned {
+        self.scan(Location::start_of(segment), |scanned, _| match scanned {
             Scanned::Record(position, bytes) if unbroken => {
                 visit(Location { segment, position }, bytes);
             }

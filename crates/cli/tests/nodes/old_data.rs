@@ -54,6 +54,10 @@ pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> T {
 
 /// Starts every node of a copy of the devnet in `folder`.
 pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
+    start_changed_copy(folder, |_| ())
+}
+
+fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
     let scratch = tempfile::tempdir().unwrap();
     copy(&Path::new(folder).join("."), scratch.path());
     // Git does not keep the modes that key files need.
@@ -63,6 +67,7 @@ pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     for home in fs::read_dir(scratch.path()).unwrap() {
         let _ = fs::remove_file(home.unwrap().path().join("data/addresses.json"));
     }
+    change(scratch.path());
     let devnet = Devnet::open(PROGRAM.as_ref(), scratch.path(), None).unwrap();
     devnet.start_all().unwrap();
     devnet.wait_ready(PATIENCE).unwrap();
@@ -71,7 +76,31 @@ pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
 
 #[test]
 fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
-    let (scratch, devnet) = start_copy(FOLDER);
+    carries_on(start_copy(FOLDER));
+}
+
+#[test]
+fn a_flipped_bit_in_every_record_of_format_1_costs_a_lone_producer_nothing() {
+    carries_on(start_changed_copy(FOLDER, |devnet| {
+        for file in fs::read_dir(devnet.join("node0/data/chain")).unwrap() {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            // A file's header and each record's frame have 12 bytes, and a frame begins with a length.
+            let mut at = 12;
+            while let Some(&len) = bytes.get(at..).and_then(|rest| rest.first_chunk()) {
+                let len = u32::from_le_bytes(len) as usize;
+                bytes
+                    .get_mut(at + 12 + at % len.max(1))
+                    .into_iter()
+                    .for_each(|it| *it ^= 1 << (at % 8));
+                at += 12 + len;
+            }
+            fs::write(path, bytes).unwrap();
+        }
+    }));
+}
+
+fn carries_on((scratch, devnet): (TempDir, Devnet)) {
     let story: Story = read_json(&scratch.path().join("story.json"));
     let node = devnet.node(0);
     let client = client(node.api());
@@ -100,6 +129,9 @@ fn a_node_finishes_the_payout_and_the_line_in_a_folder_of_format_1() {
         expected.chain([(PAYEE, withdrawn), (story.treasury, left)]).unzip();
     block_on(async {
         assert_eq!(client.balances(&addresses).await.unwrap().balances, amounts);
+        for height in 1..=first.0 {
+            client.block_outcomes(Height(height)).await.unwrap();
+        }
         let (mut steps, mut included) = (Vec::new(), Vec::new());
         for height in first.0 + 1..=withdrawals[withdrawals.len() - 1].ended_height.unwrap().0 {
             let block = client.block(Height(height)).await.unwrap();

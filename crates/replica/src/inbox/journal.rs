@@ -139,7 +139,7 @@ impl Journal {
         let mut found = Vec::new();
         let (segment, mut unbroken) = (from.segment, true);
         let genuine = |it: &Arc<Transaction>| it.body().chain == self.chain && it.claim().holds();
-        self.segments.scan(from, |scanned| match scanned {
+        self.segments.scan(from, |scanned, corrected| match scanned {
             Scanned::Record(position, bytes) => {
                 let at = Location { segment, position };
                 let (held, mut transactions) = match borsh::from_slice(bytes) {
@@ -148,7 +148,7 @@ impl Journal {
                     Ok(Record::Kept(list)) => (Held::Kept, list),
                     Ok(Record::Mark(_)) | Err(_) => return,
                 };
-                transactions.retain(|transaction| unbroken || genuine(transaction));
+                transactions.retain(|transaction| unbroken && !corrected || genuine(transaction));
                 found.push((at, held, transactions));
             }
             Scanned::Lost(bytes) => {

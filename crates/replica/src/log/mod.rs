@@ -14,7 +14,7 @@ mod listing;
 mod window;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ use self::listing::{Listing, Mark};
 use self::window::Extent;
 pub(crate) use self::window::Window;
 use self::write::Writer;
-use crate::segments::{Location, Numbered, Segments};
+use crate::segments::{Location, Numbered, Segment, Segments};
 use crate::{Header, HeldBatch};
 
 const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
@@ -228,7 +228,7 @@ impl BlockLog {
 
     pub(crate) fn header(&self, height: Height) -> Result<Option<Header>, LogError> {
         self.with_entry(height, |entry| {
-            Ok(Header { block: self.body(entry.body)?, certificate: self.certificate(entry)? })
+            Ok(Header { block: self.block_of(entry)?, certificate: self.certificate(entry)? })
         })
     }
 
@@ -274,24 +274,38 @@ impl BlockLog {
         let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
         let outcome = match newest {
             Some((_, outcome)) => outcome,
-            None => Arc::new(self.read_outcome(entry.confirmation, &confirmation.outcome)?),
+            None => Arc::new(self.read_outcome(entry, &confirmation.outcome)?),
         };
-        let block = self.body(entry.body)?;
+        let block = self.block_of(entry)?;
         let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
         Ok(Summary { reference: entry.block, block, outcome, certificate })
     }
 
-    fn read_outcome(
+    /// A confirmed block, proved by its hash.
+    fn block_of(
         &self,
-        confirmation: Location,
-        pieces: &[Position],
-    ) -> Result<Outcome, LogError> {
-        let segment = self.0.segments.open(confirmation.segment)?;
+        Entry { block: reference, body, .. }: Entry,
+    ) -> Result<Arc<Block>, LogError> {
+        let segment = self.0.segments.open(body.segment)?;
+        let (_, Body { block, .. }) = segment.read::<(u8, Body)>(body.position)?;
+        (block.hash() == reference.hash)
+            .then_some(block)
+            .ok_or_else(|| segment.damaged(body.position))
+    }
+
+    fn read_outcome(&self, entry: Entry, pieces: &[Position]) -> Result<Outcome, LogError> {
+        let segment = self.0.segments.open(entry.confirmation.segment)?;
         let mut bytes = Vec::new();
         for &piece in pieces {
             bytes.append(&mut segment.read::<(u8, Vec<u8>)>(piece)?.1);
         }
-        borsh::from_slice(&bytes).map_err(|_| segment.damaged(confirmation.position))
+        let damaged = || segment.damaged(entry.confirmation.position);
+        let outcome = borsh::from_slice(&bytes).map_err(|_| damaged())?;
+        // No hash covers an outcome, so one that was corrected is held against its block.
+        if segment.has_corrected() && !is_outcome_of(&outcome, &self.load(entry.body)?.1) {
+            return Err(damaged());
+        }
+        Ok(outcome)
     }
 
     fn read<T: BorshDeserialize>(&self, at: Location) -> Result<T, LogError> {
@@ -302,8 +316,9 @@ impl BlockLog {
     pub(crate) fn load(&self, body: Location) -> Result<(Arc<Block>, Vec<HeldBatch>), LogError> {
         let segment = self.0.segments.open(body.segment)?;
         let (_, Body { block, batches }) = segment.read::<(u8, Body)>(body.position)?;
-        let batches = batches.into_iter().map(|at| Ok(segment.read::<(u8, HeldBatch)>(at)?.1));
-        Ok((block, batches.collect::<Result<_, LogError>>()?))
+        let batches = (0..block.batches.len()).map(|at| read_batch(&segment, &block, &batches, at));
+        let batches = batches.collect::<Result<_, _>>()?;
+        Ok((block, batches))
     }
 
     /// Those of a block's batches at `positions` in its list that can be read, one at a time.
@@ -313,9 +328,31 @@ impl BlockLog {
         positions: Vec<u16>,
     ) -> Result<impl Iterator<Item = HeldBatch> + use<>, LogError> {
         let segment = self.0.segments.open(body.segment)?;
-        let (_, Body { batches, .. }) = segment.read::<(u8, Body)>(body.position)?;
-        Ok(positions.into_iter().filter_map(move |position| {
-            Some(segment.read::<(u8, HeldBatch)>(*batches.get(usize::from(position))?).ok()?.1)
-        }))
+        let (_, Body { block, batches }) = segment.read::<(u8, Body)>(body.position)?;
+        let read = move |at: u16| read_batch(&segment, &block, &batches, at.into()).ok();
+        Ok(positions.into_iter().filter_map(read))
     }
+}
+
+/// A block's batch number `index`, proved by its hash.
+fn read_batch(
+    segment: &Segment,
+    block: &Block,
+    positions: &[Position],
+    index: usize,
+) -> Result<HeldBatch, LogError> {
+    let at = *positions.get(index).ok_or_else(|| segment.damaged(Position::after(0, 0, 0)))?;
+    let (_, batch) = segment.read::<(u8, HeldBatch)>(at)?;
+    (block.batches.get(index) == Some(&batch.hash()))
+        .then_some(batch)
+        .ok_or_else(|| segment.damaged(at))
+}
+
+/// Whether all that `outcome` names is in `batches`, but for calls, which may be an earlier block's.
+fn is_outcome_of(outcome: &Outcome, batches: &[HeldBatch]) -> bool {
+    let held = batches.iter().flat_map(|batch| batch.transactions());
+    let held: BTreeSet<_> = held.map(|it| (it.id(), it.body().sender, it.body().nonce)).collect();
+    let receipts = outcome.receipts.iter().filter(|it| it.call().is_none());
+    let repeats = outcome.repeats.iter().map(|it| (it.id, it.sender, it.nonce));
+    receipts.map(|it| (it.id, it.sender, it.nonce)).chain(repeats).all(|it| held.contains(&it))
 }
