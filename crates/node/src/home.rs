@@ -259,7 +259,15 @@ impl Home {
             Some(found) if found > DISK_FORMAT => {
                 return Err(HomeError::Format { path: data, found });
             }
-            Some(1) => save(&self.upgraded_mark(), "")?,
+            Some(1) => {
+                // The receipt index is made again in any case. On a full disk, its room is what
+                // lets the first segments be sealed, and so the first blocks be deleted.
+                let index = self.history_data();
+                if index.exists() {
+                    fs::remove_dir_all(&index).map_err(at(&index))?;
+                }
+                save(&self.upgraded_mark(), "")?;
+            }
             _ => create_folder(&self.chain_data()).map_err(at(&data))?,
         }
         save(&path, &format!("{DISK_FORMAT}\n"))
@@ -297,4 +305,23 @@ fn missing_or_at(path: &Path) -> impl Fn(io::Error) -> HomeError {
 
 fn invalid<E: ToString>(path: &Path) -> impl Fn(E) -> HomeError {
     move |error| HomeError::Invalid { path: path.into(), reason: error.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_frees_the_old_receipt_index_before_it_writes_anything() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::new(folder.path());
+        fs::create_dir_all(home.history_data()).unwrap();
+        fs::write(home.history_data().join("run-0000000000"), "old").unwrap();
+        fs::write(home.data().join("FORMAT"), "1\n").unwrap();
+        // A folder in the way fails the first write, as a full disk would.
+        fs::create_dir(home.upgraded_mark()).unwrap();
+        assert!(home.is_upgraded().is_err() && !home.history_data().exists());
+        fs::remove_dir(home.upgraded_mark()).unwrap();
+        assert!(home.is_upgraded().unwrap());
+    }
 }
