@@ -77,6 +77,23 @@ A review found two more, and proved each with a test:
   piece, and later deleted the log on the strength of a count of pieces that no longer held. Being asked for a whole now makes it seal
   the segment again and count anew.
 
+## A segment that too few hold
+
+Producers that lose their disks come back by a state, so they lack the start of the open segment. With half of them wiped, too few could
+sign it, and it stayed with its last holders for good.
+
+| Option | For | Against |
+| --- | --- | --- |
+| sync only to states at segments' ends | no new message | the segment that has just ended is still open to it, and heavy load makes other checkpoints |
+| check a holder's blocks by the chain of hashes | no trust | outcomes and state roots are under no hash |
+| replay the segment | no trust | nobody has the state before it, so that is a replay from the genesis |
+| take one holder's whole table if nobody disputes it | one message | no producer may have all 64 blocks, and one who has a few cannot dispute a table |
+| **the same for each block, once a final quorum has answered** | as safe as finality: a final quorum ran the block, so an honest holder is among the answers | a liar can delay the seal by disputing, until as many as make a seal agree |
+
+The argument needs honest producers not to forget. Disk format 1 let them, so there a liar might be the only holder, and its segments
+still need a seal's worth for each block. A producer that votes for a block, never hears that it is final and then jumps also forgets it,
+and for that block counts as a lost disk.
+
 ## The index by account
 
 | Option | For | Against |
@@ -109,9 +126,6 @@ p99 of 12.7, 8.4 and 12.1 ms beside 4 MiB syncs, 6.8, 8.0 and 11.9 beside 1 MiB,
 its worst was 14 to 18 ms, and alone 9 to 17. Deleting takes no lock that a writer holds, where it used to rewrite the index under one.
 
 ## Left open
-
-A segment with too few full holders for a seal stays with those holders. A producer could check a lone holder's blocks against the chain
-of hashes, but not their outcomes or state roots, and by signing it would vouch for them. Replaying from a trusted state would settle it.
 
 Pages of frozen memory are still written whole at each checkpoint. Deltas would make a pack's chunks depend on each other, which pruning
 and damage both rely on their not doing.

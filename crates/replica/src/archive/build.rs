@@ -1,6 +1,6 @@
 //! Writing a segment's files: from the log, or from stripes that are here or have been fetched.
 
-use marrowgate_types::{Height, encode};
+use marrowgate_types::{Block, BlockHash, Height, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
 use super::compact::{pack, unpack};
@@ -48,62 +48,93 @@ impl Output {
     }
 }
 
-/// Writes the whole of a final segment, its table and any pieces that are lacking, if the log has
-/// all its blocks.
-pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Result<(), LogError> {
-    let mut parts = shelf.lacking(segment);
-    if !parts.contains(&Part::Whole) {
-        parts.push(Part::Whole);
-    }
-    let mut output = Output::begin(shelf, segment, parts)?;
-    let (table, known) = (write_blocks(shelf, log, &mut output)?, shelf.own_seal(segment));
-    let (seal, stage) = match (table, known) {
-        // A whole is made again only after some loss, so it stays until the pieces are counted anew.
-        (Some(table), Some((seal, stage))) if seal.table == table => {
-            (seal, stage.min(Stage::Sealed))
-        }
-        (Some(table), _) if shelf.sound_stage(segment) < Some(Stage::Sealed) => {
-            (Seal { table, signatures: Default::default() }, Stage::Tabled)
-        }
-        _ => return output.discard(shelf),
-    };
-    output.finish(shelf)?;
-    shelf.save_seal(&seal, stage)
+/// A segment's whole, its table and any pieces that are lacking, while its blocks are added.
+pub(super) struct Draft {
+    output: Output,
+    table: Table,
+    unwritten: Vec<u8>,
+    last: Option<BlockHash>,
 }
 
-fn write_blocks(
-    shelf: &Shelf,
-    log: &BlockLog,
-    output: &mut Output,
-) -> Result<Option<Table>, LogError> {
-    let mut table = Table { segment: output.segment, ends: Vec::new(), stripes: Vec::new() };
-    let (mut unwritten, mut parent) = (Vec::new(), None);
-    for height in shelf.heights_of(output.segment).map(Height) {
-        let Some(block) = intact(log.block(height))?.flatten() else {
-            shelf.want(output.segment, Part::Whole);
-            return Ok(None);
-        };
-        if parent.replace(block.reference.hash).is_some_and(|hash| hash != block.block.parent) {
-            return Ok(None);
+impl Draft {
+    pub(super) fn begin(shelf: &Shelf, segment: u64) -> Result<Self, LogError> {
+        let mut parts = shelf.lacking(segment);
+        if !parts.contains(&Part::Whole) {
+            parts.push(Part::Whole);
         }
+        let table = Table { segment, ends: Vec::new(), stripes: Vec::new() };
+        let output = Output::begin(shelf, segment, parts)?;
+        Ok(Self { output, table, unwritten: Vec::new(), last: None })
+    }
+
+    /// How many blocks have been added.
+    pub(super) fn blocks(&self) -> usize {
+        self.table.ends.len()
+    }
+
+    /// Adds a block, if it is a child of the last.
+    pub(super) fn add(
+        &mut self,
+        shelf: &Shelf,
+        block: &Block,
+        packed: &[u8],
+    ) -> Result<bool, LogError> {
+        let Self { output, table, unwritten, last } = self;
+        if last.replace(block.hash()).is_some_and(|hash| hash != block.parent) {
+            return Ok(false);
+        }
+        table.ends.push(table.ends.last().unwrap_or(&0) + packed.len() as u64);
+        unwritten.extend_from_slice(packed);
+        for stripe in unwritten.chunks_exact(STRIPE_BYTES) {
+            table.stripes.push(output.append(shelf, stripe)?);
+        }
+        unwritten.drain(..unwritten.len() / STRIPE_BYTES * STRIPE_BYTES);
+        Ok(true)
+    }
+
+    /// Keeps the files, unless a seal says otherwise of the segment.
+    pub(super) fn finish(self, shelf: &Shelf) -> Result<(), LogError> {
+        let Self { mut output, mut table, unwritten, .. } = self;
+        if !unwritten.is_empty() {
+            table.stripes.push(output.append(shelf, &unwritten)?);
+        }
+        let (seal, stage) = match shelf.own_seal(table.segment) {
+            // A whole is made again only after some loss, so it stays until the pieces are counted anew.
+            Some((seal, stage)) if seal.table == table => (seal, stage.min(Stage::Sealed)),
+            _ if shelf.sound_stage(table.segment) < Some(Stage::Sealed) => {
+                (Seal { table, signatures: Default::default() }, Stage::Tabled)
+            }
+            _ => return output.discard(shelf),
+        };
+        output.finish(shelf)?;
+        shelf.save_seal(&seal, stage)
+    }
+
+    pub(super) fn discard(self, shelf: &Shelf) -> Result<(), LogError> {
+        self.output.discard(shelf)
+    }
+}
+
+/// Makes a final segment's files, if the log has all its blocks.
+pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Result<(), LogError> {
+    let mut draft = Draft::begin(shelf, segment)?;
+    for height in shelf.heights_of(segment).map(Height) {
+        let Some(block) = intact(log.block(height))?.flatten() else {
+            shelf.want(segment, Part::Whole);
+            return draft.discard(shelf);
+        };
         // The log's copy will be deleted on the strength of this one.
         let packed = pack(shelf.chain, &block);
         let again = unpack(shelf.chain, &packed).ok();
         if again.is_none_or(|it| (it.reference, it.outcome) != (block.reference, block.outcome)) {
             tracing::error!(%height, "a block stays in the log, as it does not pack: report this");
-            return Ok(None);
+            return draft.discard(shelf);
         }
-        table.ends.push(table.ends.last().unwrap_or(&0) + packed.len() as u64);
-        unwritten.extend_from_slice(&packed);
-        for stripe in unwritten.chunks_exact(STRIPE_BYTES) {
-            table.stripes.push(output.append(shelf, stripe)?);
+        if !draft.add(shelf, &block.block, &packed)? {
+            return draft.discard(shelf);
         }
-        unwritten.drain(..unwritten.len() / STRIPE_BYTES * STRIPE_BYTES);
     }
-    if !unwritten.is_empty() {
-        table.stripes.push(output.append(shelf, &unwritten)?);
-    }
-    Ok(Some(table))
+    draft.finish(shelf)
 }
 
 /// Getting what this node lacks of a segment without the log.
@@ -118,8 +149,8 @@ impl Fill {
         Self { segment, begun: None, written: 0 }
     }
 
-    /// Writes what is at hand. Unless that is all, it gives itself back, with what it needs next.
-    pub(super) fn step(mut self, shelf: &Shelf) -> Result<Option<(Self, Vec<Need>)>, LogError> {
+    /// Writes what is at hand, and says what it needs next. `None` is the end.
+    pub(super) fn step(&mut self, shelf: &Shelf) -> Result<Option<Vec<Need>>, LogError> {
         let segment = self.segment;
         let (seal, stage, mut output) = match self.begun.take() {
             Some(begun) => begun,
@@ -128,7 +159,7 @@ impl Fill {
                 let own = shelf.own_seal(segment);
                 let own = own.filter(|it| it.1 > Stage::Tabled || shelf.me.is_some());
                 let Some((seal, stage)) = own.or_else(fetched) else {
-                    return Ok(Some((self, vec![Need::seal(segment)])));
+                    return Ok(Some(vec![Need::seal(segment)]));
                 };
                 (seal, stage, Output::begin(shelf, segment, shelf.lacking(segment))?)
             }
@@ -150,13 +181,13 @@ impl Fill {
                     (self.written..self.written + ahead).map_while(|it| Need::stripe(&seal, it));
                 let needs = needs.collect();
                 self.begun = Some((seal, stage, output));
-                return Ok(Some((self, needs)));
+                return Ok(Some(needs));
             };
             output.append(shelf, &bytes)?;
             self.written += 1;
         }
         self.begun = Some((seal, stage, output));
-        Ok(Some((self, Vec::new())))
+        Ok(Some(Vec::new()))
     }
 
     pub(super) fn abandon(self, shelf: &Shelf) -> Result<(), LogError> {

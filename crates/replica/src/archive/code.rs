@@ -37,7 +37,7 @@ pub struct Piece {
 
 /// What a table says of a stripe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Stripe {
+pub struct Stripe {
     pub(super) len: u32,
     pub(super) hash: Hash,
     pieces: Hash,
@@ -139,6 +139,11 @@ impl Code {
 }
 
 impl Stripe {
+    /// Describes bytes that have no pieces.
+    pub(super) fn uncoded(bytes: &[u8]) -> Self {
+        Self { len: bytes.len() as u32, hash: Hash::of(bytes), pieces: Hash::ZERO }
+    }
+
     pub(super) fn is(self, bytes: &[u8]) -> bool {
         Hash::of(bytes) == self.hash
     }

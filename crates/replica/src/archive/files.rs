@@ -32,6 +32,12 @@ pub(super) enum Stage {
     Shared,
 }
 
+impl Stage {
+    pub(super) fn is_sealed(self) -> bool {
+        self >= Self::Sealed
+    }
+}
+
 /// One of a segment's files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Part {

@@ -187,6 +187,7 @@ impl Want {
         let at_once = match self.need.stripe {
             _ if self.urgent => sources.len(),
             None => SEAL_ASKS,
+            Some(_) if self.need.item.block.is_some() => 1,
             Some(_) => self.missing(shelf).max(1),
         };
         let count = at_once.saturating_sub(awaited).min(unasked.len());

@@ -28,6 +28,7 @@ mod gather;
 mod share;
 mod shelf;
 mod store;
+mod survey;
 mod talk;
 #[cfg(test)]
 mod tests;
@@ -133,6 +134,11 @@ impl Archive {
     pub(crate) fn receive(&mut self, from: Peer, talk: Talk) -> bool {
         match talk {
             Talk::Holding(segment, holding) => self.sharing.take(from, segment, holding),
+            Talk::Outlines(segment, outlines) => {
+                if let Some(survey) = &mut self.upkeep.survey {
+                    survey.take(from, segment, outlines);
+                }
+            }
             Talk::Answer(item, it) => return self.gatherer.take(&self.store.shelf, from, item, it),
             question => self.questions.push((from, question)),
         }
@@ -161,11 +167,14 @@ impl Archive {
         };
         self.upkeep.seal(io, &self.store, finalized);
         if caught_up {
-            self.upkeep.fill(io, &self.store, &mut self.gatherer);
+            self.upkeep.fill(io, &self.store, &mut self.gatherer, &sources);
             self.upkeep.scrub(io, &self.store);
         }
         if let Some(judge) = &self.judge {
             self.sharing.pass(io, judge, &sources);
+            if let Some(survey) = self.upkeep.survey.take_if(|survey| survey.has_ended(io)) {
+                survey.conclude(io, judge);
+            }
         }
         self.gatherer.pass(io, &self.store.shelf, &sources, &mut self.random);
     }
@@ -196,28 +205,40 @@ impl Archive {
         if !has_turn || segment >= self.frontier || self.reads.get(&from) >= Some(&MAX_PEER_READS) {
             return self.answers.push(match question {
                 Talk::Ask { item, .. } => (from, Talk::Answer(item, Supply::Nothing)),
+                Talk::Survey(_) => (from, Talk::Outlines(segment, None)),
                 _ => (from, Talk::Holding(segment, None)),
             });
         }
         // Its pieces were too few. If the blocks are still in the log, this may be their last copy.
         let is_short = is_colleague
-            && matches!(question, Talk::Ask { whole: true, item, .. } if item.stripe.is_some());
+            && matches!(question, Talk::Ask { whole: true, item, .. } if item.stripe.is_some() && item.block.is_none());
         if is_short && self.store.is_logged(segment) {
             shelf.want(segment, Part::Whole);
         }
         *self.reads.entry(from).or_default() += 1;
         let key = self.judge.as_ref().and_then(|judge| judge.key.clone());
+        // A survey may pack a whole segment, which no client is to wait behind.
+        let kind =
+            if matches!(question, Talk::Survey(_)) { JobKind::Archive } else { JobKind::Recall };
+        let store = self.store.clone();
         let work = move || {
-            let Talk::Ask { item, whole, urgent } = question else {
-                let holding = talk::holding(&shelf, key.as_ref(), segment);
-                return Ok((Talk::Holding(segment, holding), None));
-            };
-            Ok(match talk::supply(&shelf, item, whole, is_colleague) {
-                Ok(supply) => (Talk::Answer(item, supply), None),
-                Err(need) => (Talk::Answer(item, Supply::Nothing), Some((need, urgent))),
+            Ok(match question {
+                Talk::Ask { item, .. } if item.block.is_some() => {
+                    (Talk::Answer(item, talk::supply_loose(&store, item)?), None)
+                }
+                Talk::Ask { item, whole, urgent } => {
+                    match talk::supply(&shelf, item, whole, is_colleague) {
+                        Ok(supply) => (Talk::Answer(item, supply), None),
+                        Err(need) => (Talk::Answer(item, Supply::Nothing), Some((need, urgent))),
+                    }
+                }
+                Talk::Survey(_) => {
+                    (Talk::Outlines(segment, survey::outlines(&store, segment)?), None)
+                }
+                _ => (Talk::Holding(segment, talk::holding(&shelf, key.as_ref(), segment)), None),
             })
         };
-        run(io, JobKind::Recall, work, move |archive, (answer, lacking)| {
+        run(io, kind, work, move |archive, (answer, lacking)| {
             archive.reads.entry(from).and_modify(|reads| *reads -= 1);
             archive.reads.retain(|_, reads| *reads > 0);
             if !is_colleague {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::cache::Cache;
 use super::code::{Code, Piece, Seal, Stripe};
 use super::files::{self, PARTIAL, Part, Read, Stage};
+use super::store::Lookup;
 use crate::{Config, LogError};
 
 /// Something that this node lacks, and can ask its peers for.
@@ -24,7 +25,7 @@ pub struct Need {
     pub(super) stripe: Option<Stripe>,
 }
 
-/// A segment's seal, or one of its stripes.
+/// A segment's seal, or one of its stripes, or a stripe of one of its blocks.
 #[derive(
     Debug,
     Clone,
@@ -38,17 +39,27 @@ pub struct Need {
 )]
 pub struct Item {
     pub(super) segment: u64,
+    /// The block's place in a segment that has no seal.
+    pub(super) block: Option<u32>,
     pub(super) stripe: Option<u32>,
 }
 
 impl Need {
     pub(super) fn seal(segment: u64) -> Self {
-        Self { item: Item { segment, stripe: None }, stripe: None }
+        Self { item: Item { segment, block: None, stripe: None }, stripe: None }
+    }
+
+    /// Stripe number `index` of one block.
+    pub(super) fn loose(segment: u64, block: u32, index: u32, stripe: Stripe) -> Self {
+        Self {
+            item: Item { segment, block: Some(block), stripe: Some(index) },
+            stripe: Some(stripe),
+        }
     }
 
     /// Stripe number `index` of a segment, if it has one.
     pub(super) fn stripe(seal: &Seal, index: u32) -> Option<Self> {
-        let item = Item { segment: seal.table.segment, stripe: Some(index) };
+        let item = Item { segment: seal.table.segment, block: None, stripe: Some(index) };
         Some(Self { item, stripe: Some(*seal.table.stripes.get(index as usize)?) })
     }
 }
@@ -279,6 +290,23 @@ impl Shelf {
         })
     }
 
+    /// Some stripes end to end, once all are at hand.
+    pub(super) fn gather(&self, stripes: impl Iterator<Item = Need>) -> Lookup<Vec<u8>> {
+        let (mut bytes, mut needs, mut count) = (Vec::new(), Vec::new(), 0);
+        for need in stripes {
+            match self.stripe(need) {
+                Some(stripe) => bytes.extend_from_slice(&stripe),
+                None => needs.push(need),
+            }
+            count += 1;
+        }
+        if needs.is_empty() {
+            return Lookup::Found(bytes);
+        }
+        self.cache.make_room_for_block(count);
+        Lookup::Elsewhere(needs)
+    }
+
     pub(super) fn stored_stripe(&self, need: Need) -> Option<Vec<u8>> {
         self.read(need, Part::Whole, |stripe, bytes| stripe.is(&bytes).then_some(bytes))
     }
@@ -299,11 +327,12 @@ impl Shelf {
 
     fn read<T>(
         &self,
-        Need { item: Item { segment, stripe: index }, stripe }: Need,
+        Need { item: Item { segment, block, stripe: index }, stripe }: Need,
         part: Part,
         check: impl FnOnce(Stripe, Vec<u8>) -> Option<T>,
     ) -> Option<T> {
-        let (index, stripe) = index.zip(stripe).filter(|_| self.parts(segment).contains(&part))?;
+        let is_here = block.is_none() && self.parts(segment).contains(&part);
+        let (index, stripe) = index.zip(stripe).filter(|_| is_here)?;
         let read = files::read_stripe(&*self.disk, self.code, (segment, part), index, stripe.len);
         let wrong = || DiskError::Damaged { name: part.name(segment), offset: 0 };
         let read = read.and_then(|(bytes, corrected)| {

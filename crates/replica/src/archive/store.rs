@@ -7,11 +7,11 @@ use marrowgate_types::Height;
 use parking_lot::Mutex;
 
 use super::code::STRIPE_BYTES;
-use super::compact::unpack;
+use super::compact::{pack, unpack};
 use super::files::{Part, Stage};
 use super::shelf::{Need, Shelf};
 use crate::checkpoints::Manifest;
-use crate::log::Window;
+use crate::log::{Window, intact};
 use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 
 /// The result of looking for a block.
@@ -22,6 +22,15 @@ pub enum Lookup<T> {
     /// It is not here. If it is final, an [`Event::Recall`](crate::Event::Recall) of this brings it
     /// nearer. Look again and send that again until it is found.
     Elsewhere(Vec<Need>),
+}
+
+impl<T> Lookup<T> {
+    pub(super) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Lookup<U> {
+        match self {
+            Self::Found(found) => Lookup::Found(convert(found)),
+            Self::Elsewhere(needs) => Lookup::Elsewhere(needs),
+        }
+    }
 }
 
 /// The block log, and the archive behind it. Reading blocks, so do it off the replica's thread.
@@ -112,26 +121,34 @@ impl BlockStore {
 
     /// A final block from behind the log, or what is needed to read it.
     pub(crate) fn archived(&self, height: Height) -> Result<LoggedBlock, Vec<Need>> {
+        let block = unpack(self.shelf.chain, &self.archived_bytes(height)?).ok();
+        block.filter(|block| block.reference.height == height).ok_or_else(Vec::new)
+    }
+
+    fn archived_bytes(&self, height: Height) -> Result<Vec<u8>, Vec<Need>> {
         let shelf = &self.shelf;
         let segment = shelf.segment_of(height);
         let seal = shelf.seal(segment).map_err(|need| vec![need])?;
         let index = height.0.checked_sub(*shelf.heights_of(segment).start());
         let span = index.and_then(|index| seal.table.span(index as usize)).ok_or_else(Vec::new)?;
         let stripes = span.start / STRIPE_BYTES..span.end.div_ceil(STRIPE_BYTES);
-        let (mut bytes, mut needs) = (Vec::new(), Vec::new());
-        for need in stripes.clone().filter_map(|index| Need::stripe(&seal, index as u32)) {
-            match shelf.stripe(need) {
-                Some(stripe) => bytes.extend_from_slice(&stripe),
-                None => needs.push(need),
-            }
+        let mut bytes = match shelf.gather(stripes.filter_map(|it| Need::stripe(&seal, it as u32)))
+        {
+            Lookup::Found(bytes) => bytes,
+            Lookup::Elsewhere(needs) => return Err(needs),
+        };
+        bytes.drain(..bytes.len().min(span.start % STRIPE_BYTES));
+        bytes.truncate(span.len());
+        Ok(bytes)
+    }
+
+    /// A final block's bytes in its segment, if this node has the block.
+    pub(super) fn packed(&self, height: Height) -> Result<Option<Vec<u8>>, LogError> {
+        let logged = || Ok(intact(self.log.block(height))?.flatten());
+        match self.archived_bytes(height) {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(_) => logged().map(|it| it.map(|block| pack(self.shelf.chain, &block))),
         }
-        if !needs.is_empty() {
-            shelf.cache.make_room_for_block(stripes.len());
-            return Err(needs);
-        }
-        let packed = bytes.get(span.start % STRIPE_BYTES..).and_then(|it| it.get(..span.len()));
-        let block = packed.and_then(|packed| unpack(shelf.chain, packed).ok());
-        block.filter(|block| block.reference.height == height).ok_or(needs)
     }
 
     /// Whether the log has all of a segment's blocks.

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Claim, Committee, Hash, ProducerId, SecretKey, Signature};
+use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature};
 
-use super::code::{self, Piece, Seal};
+use super::code::{self, Piece, STRIPE_BYTES, Seal, Stripe};
 use super::files::Stage;
 use super::shelf::{Item, Need, Shelf};
+use super::store::BlockStore;
 use crate::limits::fill_message;
-use crate::{BadMessage, Peer};
+use crate::{BadMessage, LogError, Peer};
 
 /// A message about the archive.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,10 @@ pub enum Talk {
     Poll(u64),
     /// The answer, unless the sender has no table of the segment.
     Holding(u64, Option<Holding>),
+    /// Between producers: which blocks do you have of this segment, which has no seal?
+    Survey(u64),
+    /// The hashes of each block's stripes, unless the sender cannot say yet or has a seal.
+    Outlines(u64, Option<Vec<Vec<Stripe>>>),
     /// Asks for a seal or a stripe. A producer gets pieces unless it asks for the `whole`. A follower
     /// gets what its upstream holds or can fetch, and sooner if a client is waiting.
     Ask { item: Item, whole: bool, urgent: bool },
@@ -59,7 +64,11 @@ impl Talk {
     ) -> Result<Vec<Claim>, BadMessage> {
         let colleague = from.producer().filter(|_| is_producer);
         let claims = match self {
-            Self::Poll(_) | Self::Holding(_, None) => colleague.map(|_| Vec::new()),
+            Self::Poll(_)
+            | Self::Holding(_, None)
+            | Self::Survey(_)
+            | Self::Outlines(..)
+            | Self::Ask { item: Item { block: Some(_), .. }, .. } => colleague.map(|_| Vec::new()),
             Self::Holding(_, Some(Holding { digest, signature, .. })) => colleague
                 .and_then(|signer| code::claim(committee, *digest, (signer, *signature)))
                 .map(|claim| vec![claim]),
@@ -75,7 +84,10 @@ impl Talk {
     /// The segment that it is about.
     pub(super) fn segment(&self) -> u64 {
         match self {
-            Self::Poll(segment) | Self::Holding(segment, _) => *segment,
+            Self::Poll(segment)
+            | Self::Holding(segment, _)
+            | Self::Survey(segment)
+            | Self::Outlines(segment, _) => *segment,
             Self::Ask { item, .. } | Self::Answer(item, _) => item.segment,
         }
     }
@@ -87,6 +99,20 @@ pub(super) fn holding(shelf: &Shelf, key: Option<&SecretKey>, segment: u64) -> O
     let signature =
         key.map_or(Signature::ZERO, |key| key.sign(&code::statement(shelf.chain, digest)));
     Some(Holding { digest, signature, pieces: shelf.sound_pieces(segment) })
+}
+
+/// A stripe of one block. The block's others are kept for the questions that follow.
+pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, LogError> {
+    let shelf = &store.shelf;
+    let height = item.block.and_then(|it| shelf.heights_of(item.segment).nth(it as usize));
+    if let Some(height) = height.filter(|_| !shelf.cache.has(item)) {
+        let packed = store.packed(Height(height))?.unwrap_or_default();
+        shelf.cache.make_room_for_block(packed.len().div_ceil(STRIPE_BYTES));
+        for (index, bytes) in (0..).zip(packed.chunks(STRIPE_BYTES)) {
+            shelf.cache.keep_stripe(Item { stripe: Some(index), ..item }, Arc::new(bytes.to_vec()));
+        }
+    }
+    Ok(shelf.cache.stripe(item).map_or(Supply::Nothing, Supply::Whole))
 }
 
 /// What this node can supply of `item`, or else what it would have to fetch first.

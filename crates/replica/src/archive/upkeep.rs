@@ -2,7 +2,8 @@
 //!
 //! A segment that lacks something is first tried from the log. What the log cannot give is filled in
 //! from peers, the newest first, and tried again less and less often. The two run beside each other,
-//! so a long past to fetch never holds up the sealing of new blocks.
+//! so a long past to fetch never holds up the sealing of new blocks. Where there is no seal to fill
+//! from, a producer patches the segment together after a survey.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +14,10 @@ use super::files::Part;
 use super::gather::Gatherer;
 use super::shelf::Need;
 use super::store::BlockStore;
+use super::survey::{Patch, Survey};
 use super::{Archive, run};
-use crate::JobKind;
 use crate::io::Io;
+use crate::{JobKind, LogError, Peer};
 
 /// How long a fill waits for a seal, and for a stripe.
 const SEAL_PATIENCE_MS: u64 = 3_000;
@@ -23,6 +25,8 @@ const STRIPE_PATIENCE_MS: u64 = 60_000;
 /// The wait before a failed fill is tried again doubles from the first to the longest.
 const RETRY_MS: u64 = 500;
 const LONGEST_RETRY_MS: u64 = 600_000;
+/// After so many tries without a seal, a producer asks who has which blocks.
+const SEAL_FAILURES: u32 = 1;
 /// Scrubbing reads one segment in so many slots at most, and at this rate. A year's pieces of 60
 /// producers then take about two weeks.
 const SCRUB_SLOTS: u64 = 2;
@@ -32,12 +36,38 @@ const SCRUB_BYTES_PER_S: u64 = 2 << 20;
 struct Retry {
     due_ms: u64,
     failures: u32,
+    /// What a survey has found for the next try.
+    patch: Option<Patch>,
+}
+
+/// A way to a segment's files.
+enum Way {
+    Fill(Fill),
+    Patch(Patch),
+}
+
+impl Way {
+    /// Unless this step is the last, it gives itself back, with what it needs next.
+    fn step(mut self, store: &BlockStore) -> Result<Option<(Self, Vec<Need>)>, LogError> {
+        let needs = match &mut self {
+            Self::Fill(fill) => fill.step(&store.shelf)?,
+            Self::Patch(patch) => patch.step(store)?,
+        };
+        Ok(needs.map(|needs| (self, needs)))
+    }
+
+    fn abandon(self, store: &BlockStore) -> Result<(), LogError> {
+        match self {
+            Self::Fill(fill) => fill.abandon(&store.shelf),
+            Self::Patch(patch) => patch.abandon(store),
+        }
+    }
 }
 
 struct Filling {
     segment: u64,
     /// Absent while a job has it.
-    waiting: Option<(Fill, Vec<Need>)>,
+    waiting: Option<(Way, Vec<Need>)>,
     progress_ms: u64,
 }
 
@@ -49,6 +79,7 @@ pub(super) struct Upkeep {
     sealing: Option<u64>,
     unfilled: BTreeMap<u64, Retry>,
     filling: Option<Filling>,
+    pub(super) survey: Option<Survey>,
     /// No fill is due before this.
     idle_until_ms: u64,
     next_to_scrub: u64,
@@ -108,13 +139,25 @@ impl Upkeep {
         }
     }
 
-    pub(super) fn fill(&mut self, io: &mut Io<'_>, store: &BlockStore, gatherer: &mut Gatherer) {
+    pub(super) fn patch(&mut self, segment: u64, patch: Patch) {
+        if let Some(retry) = self.unfilled.get_mut(&segment) {
+            (retry.patch, retry.due_ms, self.idle_until_ms) = (Some(patch), 0, 0);
+        }
+    }
+
+    pub(super) fn fill(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &BlockStore,
+        gatherer: &mut Gatherer,
+        sources: &[Peer],
+    ) {
         let now_ms = io.uptime_ms;
         if self.filling.is_none() && io.reached(self.idle_until_ms) {
-            let due = self.unfilled.iter().rfind(|(_, retry)| retry.due_ms <= now_ms);
-            self.filling = due.map(|(&segment, _)| {
-                let waiting = Some((Fill::new(segment), Vec::new()));
-                Filling { segment, waiting, progress_ms: now_ms }
+            let due = self.unfilled.iter_mut().rfind(|(_, retry)| retry.due_ms <= now_ms);
+            self.filling = due.map(|(&segment, retry)| {
+                let way = retry.patch.take().map_or(Way::Fill(Fill::new(segment)), Way::Patch);
+                Filling { segment, waiting: Some((way, Vec::new())), progress_ms: now_ms }
             });
             if self.filling.is_none() {
                 let dues = self.unfilled.values().map(|retry| retry.due_ms);
@@ -123,14 +166,14 @@ impl Upkeep {
             }
         }
         let Some(Filling { segment, waiting, progress_ms }) = &mut self.filling else { return };
-        let Some((fill, needs)) = waiting.take() else { return };
-        let (segment, shelf) = (*segment, store.shelf.clone());
+        let Some((way, needs)) = waiting.take() else { return };
+        let (segment, shelf, store) = (*segment, store.shelf.clone(), store.clone());
         let Some(next) = needs.first().filter(|next| !shelf.cache.has(next.item)) else {
             *progress_ms = now_ms;
             return run(
                 io,
                 JobKind::Archive,
-                move || Ok(fill.step(&shelf)?),
+                move || Ok(way.step(&store)?),
                 move |archive, it| {
                     archive.stepped(segment, it);
                 },
@@ -140,16 +183,20 @@ impl Upkeep {
         if !io.reached(*progress_ms + patience_ms) {
             let absent = needs.iter().filter(|need| !shelf.cache.has(need.item));
             absent.for_each(|&need| gatherer.want(need, false, now_ms));
-            *waiting = Some((fill, needs));
+            *waiting = Some((way, needs));
             return;
         }
         let retry = self.unfilled.entry(segment).or_default();
         retry.due_ms = now_ms + (RETRY_MS << retry.failures.min(16)).min(LONGEST_RETRY_MS);
         retry.failures += 1;
+        let lacks_seal = next.item == Need::seal(segment).item && retry.failures > SEAL_FAILURES;
+        if lacks_seal && shelf.me.is_some() && self.survey.is_none() {
+            self.survey = Some(Survey::begin(io, segment, sources));
+        }
         run(
             io,
             JobKind::Archive,
-            move || Ok(fill.abandon(&shelf)?),
+            move || Ok(way.abandon(&store)?),
             |archive, ()| {
                 archive.upkeep.filling = None;
             },
@@ -176,7 +223,7 @@ impl Upkeep {
 }
 
 impl Archive {
-    fn stepped(&mut self, segment: u64, unfinished: Option<(Fill, Vec<Need>)>) {
+    fn stepped(&mut self, segment: u64, unfinished: Option<(Way, Vec<Need>)>) {
         match (&mut self.upkeep.filling, unfinished) {
             (Some(filling), Some(waiting)) => filling.waiting = Some(waiting),
             (filling, _) => {

@@ -1,7 +1,7 @@
 //! Old blocks on disks that are restored from copies, or wiped.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::Lookup;
+use marrowgate_replica::{Lookup, Message, Talk};
 use marrowgate_types::Height;
 
 use crate::ALICE;
@@ -35,8 +35,7 @@ fn blocks_in_the_last_sound_producers_log_outlive_the_restoring_of_the_rest() {
     assert!(matches!(intact, Ok(Lookup::Found(_))));
     net.run_slots(300);
     (1..4).for_each(|at| recall_all(&mut net, at, height));
-    // Only the sound producer has all of the segment that was open, so that one gets no seal.
-    assert!(net.views().all(|view| view.counters.lacking_segments <= 1));
+    assert!(net.views().all(|view| view.counters.lacking_segments == 0));
     recall_all(&mut net, 0, height + 60);
 }
 
@@ -96,4 +95,74 @@ fn a_wiped_producer_does_not_say_that_it_lacks_nothing_while_it_catches_up() {
     net.until("it lacks some", 60_000, |net| net.view(3).counters.lacking_segments > 0);
     let wrong_ms = net.now_ms() - began_ms;
     assert!(wrong_ms < 100, "it lacked {pieces} pieces, and said 0 for {wrong_ms} ms");
+}
+
+/// Wipes producers one after another within the first segment of 128 blocks, so that each comes
+/// back with only the blocks after its state.
+fn wiped_within_a_segment(producers: usize, wiped: std::ops::Range<usize>) -> Net {
+    let mut net = Net::set_up(producers, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (128, 2);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
+    });
+    net.pay(0, ALICE, 3_000);
+    net.run_slots(12);
+    for at in wiped {
+        net.replace_disk(at, MemDisk::new());
+        net.start(at);
+        net.until("it votes again", 30_000, |net| net.view(at).voting);
+        assert!(!net.replica(at).block_log().holds(Height(5)) && net.final_height(at) < 128);
+    }
+    net
+}
+
+fn until_first_segment_is_shared(net: &mut Net) {
+    net.until("the first segment is shared, and its blocks are deleted", 300_000, |net| {
+        (0..net.nodes.len()).all(|at| {
+            net.files(at, "shared-000000000").len() == 1
+                && net.replica(at).block_log().oldest() > Height(128)
+        })
+    });
+}
+
+#[test]
+fn a_segment_is_sealed_though_all_but_one_producer_lose_their_disks_within_it() {
+    for producers in [4, 7] {
+        let mut net = wiped_within_a_segment(producers, 1..producers);
+        until_first_segment_is_shared(&mut net);
+        net.kill(0);
+        recall_all(&mut net, 1, 128);
+    }
+}
+
+#[test]
+fn a_segment_is_sealed_though_no_producer_has_all_of_it() {
+    let mut net = wiped_within_a_segment(4, 1..4);
+    net.kill(0);
+    net.run_slots(30);
+    net.start(0);
+    net.until("it votes again", 30_000, |net| net.view(0).voting);
+    assert_eq!(net.view(0).counters.state_syncs, 1);
+    until_first_segment_is_shared(&mut net);
+    recall_all(&mut net, 2, 128);
+}
+
+#[test]
+fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
+    let mut net = wiped_within_a_segment(4, 1..4);
+    net.tamper = Some(Box::new(|from, to, message| match message {
+        Message::Archive(Talk::Outlines(segment, Some(mut outlines))) if from == 3 => {
+            outlines[4] = outlines[127].clone();
+            Some(Message::Archive(Talk::Outlines(segment, Some(outlines))))
+        }
+        // The liar itself stays without the segment.
+        Message::Archive(Talk::Outlines(segment, _)) if to == 3 => {
+            Some(Message::Archive(Talk::Outlines(segment, None)))
+        }
+        other => Some(other),
+    }));
+    net.run_slots(250);
+    assert!((1..3).all(|at| net.files(at, "piece-000000000").is_empty()));
+    assert_eq!(net.files(0, "whole-000000000").len(), 1);
+    net.tamper = None;
+    until_first_segment_is_shared(&mut net);
 }
