@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
 
-use crate::block::{Block, Unfinished};
-use crate::lines::Queue;
+use crate::block::Block;
 use crate::{Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
@@ -18,7 +17,6 @@ pub struct Begun {
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
     can_extend: bool,
-    is_worth_extending: bool,
 }
 
 impl Begun {
@@ -26,23 +24,13 @@ impl Begun {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
-        let calls_wait = block.world.lines.first(Queue::ByAge, &[])?.is_some();
-        let can_extend = calls_wait || block.unfinished.is_some();
-        let mut is_worth_extending = can_extend;
-        if let Some(Unfinished { contract, .. }) = block.unfinished
-            && !calls_wait
-        {
-            let (live, steps) =
-                (block.world.schedule.live(contract)?.clone(), block.continuations.len());
-            is_worth_extending = !block.is_crowded_out(Some(&live), steps as u64)?;
-        }
-        Ok(Self { block, receipts, can_extend, is_worth_extending })
+        let can_extend = block.unfinished.is_some() || block.world.lines.has_ready()?;
+        Ok(Self { block, receipts, can_extend })
     }
 
-    /// Whether a leader should spend idle time on an extension. A busy block gives none to a step
-    /// that is neither tipped nor reserved: the slower machines need that time to keep up.
+    /// Whether a leader should spend idle time on an extension.
     pub fn is_worth_extending(&self) -> bool {
-        self.is_worth_extending
+        self.can_extend
     }
 
     /// Whether an extension would run anything.
@@ -95,8 +83,7 @@ impl Ledger {
             _ => return Err(Fault::Corrupt("version of the rules")),
         };
         let mut block = Block::after(self, world, rulebook)?;
-        block.run_continuations()?;
-        (rulebook.release_ahead)(&mut block)?;
+        (rulebook.ahead)(&mut block)?;
         Begun::new(block, Vec::new())
     }
 

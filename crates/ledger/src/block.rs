@@ -1,9 +1,8 @@
 //! A block while it is applied, and what each version of the rules decides about it.
 //!
-//! Folding, continuations, the calls that wait for a place and the released calls come first, from
-//! the parent state alone, so that they can run ahead of the slot. Then come the new transactions.
-//! Each part has a budget of its own, so none can crowd out another. Calls get theirs as shares of
-//! the block's effort.
+//! Folding, continuations and the calls that leave their lines come first, from the parent state
+//! alone, so that they can run ahead of the slot. Then come the new transactions. Each part has an
+//! offer of effort of its own, so none can crowd out another.
 
 use marrowgate_types::{
     Address, Amount, Continuation, Fuel, Params, Timestamp, Transaction, Units,
@@ -11,7 +10,7 @@ use marrowgate_types::{
 
 use crate::contracts::{BadModule, HeldCode, Modules};
 use crate::costs::TRANSFER;
-use crate::effort::Effort;
+use crate::effort::{Effort, Rates};
 use crate::prepaid::Prepaid;
 use crate::schedule::Live;
 use crate::terms::Standing;
@@ -31,18 +30,16 @@ pub(crate) type Accepted<'a> = std::result::Result<(&'a [u8], Option<Standing>),
 
 /// What differs between versions of the rules.
 pub(crate) struct Rulebook {
-    /// A whole block's effort.
-    pub(crate) effort: fn(&Params) -> Effort,
-    /// Whether effort bounds the continuations, beside `block_units`.
-    pub(crate) times_steps: fn(&Params) -> bool,
+    /// What work counts as.
+    pub(crate) rates: &'static Rates,
     /// The most that a block folds, beside what the last one staged.
     pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.
     pub(crate) first_run: fn(&Params) -> Units,
     /// The computations of a committed world, in the order in which they get spare units.
     pub(crate) queue: fn(&mut World) -> Result<Vec<Live>>,
-    /// Takes calls out of their lines, after the continuations and ahead of the slot.
-    pub(crate) release_ahead: fn(&mut Block) -> Result<()>,
+    /// Runs the continuations and takes calls out of their lines, ahead of the slot.
+    pub(crate) ahead: fn(&mut Block) -> Result<()>,
     /// All that follows once the block's time and transactions are known.
     pub(crate) finish: fn(&mut Block, Vec<&Transaction>) -> Result<()>,
     /// Judges a module, given the contract's address and its deployer.
@@ -54,7 +51,7 @@ pub(crate) struct Rulebook {
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
 }
 
-/// A step that effort has cut short.
+/// A step that effort has cut short, and that extensions go on with.
 #[derive(Clone, Copy)]
 pub(crate) struct Unfinished {
     pub(crate) contract: Address,
@@ -85,8 +82,6 @@ pub(crate) struct Block {
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
     pub(crate) effort: Effort,
-    /// What was left of it before any call was released.
-    pub(crate) effort_for_calls: u64,
     /// How many calls may be released after the new transactions.
     pub(crate) owed_releases: u64,
     pub(crate) code: HeldCode,
@@ -118,8 +113,7 @@ impl Block {
             first_step: (rulebook.first_run)(params).to_fuel(),
             free_places: 0,
             pages_to_freeze: NEW_FROZEN_PAGES,
-            effort: (rulebook.effort)(params),
-            effort_for_calls: 0,
+            effort: Effort::new(rulebook.rates, 0),
             owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         })

@@ -155,6 +155,11 @@ pub(crate) struct HeldCode {
 }
 
 impl HeldCode {
+    /// The bytes that using this code would count as loaded.
+    pub(crate) fn bytes_to_load(&self, code: &Code) -> u64 {
+        if self.modules.contains_key(&code.hash) { 0 } else { code.bytes }
+    }
+
     /// A contract's module. Unless it is held, it takes effort as if no cache had it.
     pub(crate) fn module(
         &mut self,

@@ -3,19 +3,15 @@
 //! A fee follows the usual cost of an operation, and may not depend on caches or cuts. So fees
 //! cannot bound a block's time, and effort does. It is counted from the state and the block alone,
 //! and is in no fee. A call for which none is left waits in its contract's line, which changes no
-//! result, because a call begins when it runs. No run is cut short, so a part of a block can go
-//! past its offer by one run. Continuations take effort only for their code and pages, unless
-//! `block_units` is too large to bound their time.
+//! result, because a call begins when it runs. No first run is cut short, so a part of a block can
+//! go past its offer by one.
 
 use std::collections::BTreeSet;
 
-use marrowgate_types::{Fuel, Units};
+use marrowgate_types::{Fuel, Transaction, Units};
 use marrowgate_vm::Spent;
 
 use crate::lookups::{Lookups, Mark};
-
-/// Whatever the code and pages of continuations took, calls get one part in this many of a block.
-const LEAST_SHARE: u64 = 8;
 
 /// The nanoseconds that each kind of work counts as. They are part of the rules: changing one
 /// changes the block in which a call runs.
@@ -40,14 +36,14 @@ pub(crate) struct Rates {
     pub(crate) page: u64,
 }
 
-/// What is left of one block's effort.
+/// A count of effort, and the offer to the part of the block that is running.
 #[derive(Clone)]
 pub(crate) struct Effort {
     rates: &'static Rates,
-    whole: u64,
-    left: u64,
-    /// How much of that is kept for the later parts of the block.
-    kept: u64,
+    spent: u64,
+    /// The count at which the offer is used up.
+    until: u64,
+    offered: u64,
     /// What loading modules has taken so far.
     loading: u64,
     /// The keys that have been counted. The effort bounds their number.
@@ -55,39 +51,39 @@ pub(crate) struct Effort {
 }
 
 impl Effort {
-    pub(crate) fn new(rates: &'static Rates, whole: u64) -> Self {
-        Self { rates, whole, left: whole, kept: 0, loading: 0, seen: BTreeSet::new() }
+    /// A count that begins at `spent`, with nothing on offer.
+    pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
+        Self { rates, spent, until: 0, offered: 0, loading: 0, seen: BTreeSet::new() }
     }
 
-    pub(crate) fn left(&self) -> u64 {
-        self.left
+    pub(crate) fn spent(&self) -> u64 {
+        self.spent
     }
 
     pub(crate) fn loading(&self) -> u64 {
         self.loading
     }
 
-    /// Steps that are due run whatever they take, and must not shut calls out.
-    pub(crate) fn keep_some_for_calls(&mut self) {
-        self.left = self.left.max(self.whole / LEAST_SHARE);
+    /// Offers this much to the next part of the block.
+    pub(crate) fn offer(&mut self, nanoseconds: u64) {
+        (self.until, self.offered) = (self.spent + nanoseconds, nanoseconds);
     }
 
-    /// Offers the next part of the block `taken` in `parts` of what is left.
-    pub(crate) fn offer(&mut self, taken: u64, parts: u64) {
-        self.kept = self.left - self.left * taken / parts;
+    pub(crate) fn offered(&self) -> u64 {
+        self.offered
+    }
+
+    /// What is left of the offer.
+    pub(crate) fn left(&self) -> u64 {
+        self.until.saturating_sub(self.spent)
     }
 
     pub(crate) fn is_on_offer(&self) -> bool {
-        self.left > self.kept
+        self.left() > 0
     }
 
     pub(crate) fn spend(&mut self, nanoseconds: u64) {
-        self.left = self.left.saturating_sub(nanoseconds);
-    }
-
-    /// Takes back what a part of the block has spent, and forgets its keys.
-    pub(crate) fn restore(&mut self, left: u64) {
-        (self.left, self.seen) = (left, BTreeSet::new());
+        self.spent += nanoseconds;
     }
 
     pub(crate) fn spend_on_run(&mut self, spent: Spent, for_size: Fuel, lookups: &Lookups) {
@@ -114,7 +110,8 @@ impl Effort {
         );
     }
 
-    pub(crate) fn spend_on_handling(&mut self, units: Units) {
+    pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) {
+        let units: Units = transactions.iter().map(|it| it.handling()).sum();
         self.spend(self.rates.handling * units.0);
     }
 

@@ -9,6 +9,7 @@ use crate::lines::Lane;
 use crate::prepaid::Prepaid;
 use crate::rules2::places::{Priority, has_open_place, has_own_place, ranked};
 use crate::rules2::rates::{self, RATES};
+use crate::rules2::shares::Shares;
 use crate::schedule::Live;
 use crate::world::World;
 use crate::{Result, State};
@@ -135,10 +136,11 @@ impl Forecast {
         let each = |call: &Prepaid| {
             rates::of_call(&[]) + RATES.host * call.max_units.min(first_run).to_fuel().0
         };
-        let of_effort = whole(sample.iter().map(|it| u128::from(each(it))).sum())
-            / rates::of_block(params).left();
+        let effort = whole(sample.iter().map(|it| u128::from(each(it))).sum());
+        let Shares { ahead, new, .. } = Shares::of(params);
         // Light calls get only the share that runs ahead of the slot.
-        let releasing = of_effort.max((2 * of_effort).min(count / OWED_RELEASES));
+        let releasing =
+            (effort / (ahead + new / 2)).max((effort / ahead).min(count / OWED_RELEASES));
         let long = sample.iter().filter(|call| call.max_units > first_run);
         let Some(slowest) = long.clone().min_by_key(|call| call.tip) else { return Ok(releasing) };
         let units =

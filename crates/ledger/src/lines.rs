@@ -326,6 +326,11 @@ impl Lines {
         first.map(|(key, _)| key.last_chunk().copied().map(Address).ok_or(NO_LINE)).transpose()
     }
 
+    /// Whether some call needs nothing but its turn.
+    pub(crate) fn has_ready(&mut self) -> Result<bool> {
+        Ok(self.first(Queue::ByAge, &[])?.is_some())
+    }
+
     /// The line that gets the next free place.
     pub(crate) fn next_claimant(&mut self) -> Result<Option<Address>> {
         self.first(if self.header.age_is_next { Queue::PlaceByAge } else { Queue::PlaceByTip }, &[])

@@ -249,6 +249,7 @@ impl Sandbox {
         let mut block = self.begin().resume();
         assert!(block.free_places > 0, "every place is taken");
         (block.world.time, block.first_step) = (self.tick(), next_cut());
+        block.effort.offer(u64::MAX / 2);
         sound(block.apply(&transaction));
         while let Some(live) = sound(block.world.schedule.rows.get(contract.0)).cloned() {
             let step = live.progress.steps + 1;

@@ -1,22 +1,19 @@
 //! Continuations: which computations step in a block, and each step apart from its commit.
 //!
-//! The spare units go to one computation at a time, so that locks lift early. Where they are more
-//! than any slot has time for at the worst, a step also ends when the block's effort is spent, and
-//! an extension goes on with it.
+//! The spare units go to one computation at a time, so that locks lift early. They may be more than
+//! any slot has time for at the worst, so a step also ends when its offer of effort is spent. A
+//! least step is never cut short.
 
 use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::block::{Block, Unfinished};
 use crate::execution::{Ending, Execution};
-use crate::prepaid::Progress;
+use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::Live;
 use crate::{Entry, Result};
 
 /// A timed step looks at the effort after this much: 9 ms at the worst.
 const SLICE: Units = Units(2_000);
-
-/// A block with this many steps is busy.
-const BUSY_STEPS: u64 = 8;
 
 /// What came of running a computation.
 pub(crate) struct Stepped {
@@ -28,24 +25,25 @@ pub(crate) struct Stepped {
 
 impl Block {
     /// Runs the steps that are due. Each counts as at least a least step, which bounds their number.
-    pub(crate) fn run_continuations(&mut self) -> Result<()> {
+    /// Effort ends none unless the block `is_timed`.
+    pub(crate) fn run_continuations(&mut self, is_timed: bool) -> Result<()> {
         let Params { block_units, step_units, max_live, .. } = self.world.charter.params;
-        let is_timed = (self.rulebook.times_steps)(&self.world.charter.params);
         let (due, members) = self.world.schedule.due(self.world.height);
         let mut spare = block_units - Units(members * step_units.0);
-        let queue = (self.rulebook.queue)(&mut self.world)?;
-        let is_crowded_out = is_timed && self.is_crowded_out(queue.first(), members)?;
-        self.effort.offer(if is_crowded_out { 1 } else { 6 }, 8);
-        for live in queue {
+        for live in (self.rulebook.queue)(&mut self.world)? {
             let units = if live.group == due { spare + step_units } else { spare };
             if units < step_units {
                 continue;
             }
             let (computation, step) = (live.call.id, live.progress.steps + 1);
-            let (contract, before) = (live.call.contract, live.frozen.root());
+            let Prepaid { contract, sender, tip, .. } = live.call;
+            let before = live.frozen.root();
             let Stepped { after, taken, is_cut_short } =
                 self.step(live, step, units.to_fuel(), is_timed)?;
-            if is_cut_short {
+            // One that offers nothing would have every node's idle time for as long as it lasts.
+            if is_cut_short
+                && (tip > Amount::ZERO || self.world.reservation(contract, sender)?.is_some())
+            {
                 let (position, fuel) = (self.continuations.len(), units.to_fuel() - taken);
                 self.unfinished = Some(Unfinished { contract, position, fuel });
             }
@@ -53,19 +51,8 @@ impl Block {
             spare = if passes_on { units - taken.to_units().max(step_units) } else { Units::ZERO };
             self.continuations.push(Continuation { computation, step, units, before, after });
         }
-        self.effort.keep_some_for_calls();
         self.free_places = max_live - self.world.schedule.count();
         Ok(())
-    }
-
-    /// Whether `first` in the queue gets only a little of a block's time, because it offers nothing
-    /// for it and the block has many `steps`. Calls, and the slower machines, need that time.
-    pub(crate) fn is_crowded_out(&mut self, first: Option<&Live>, steps: u64) -> Result<bool> {
-        let Some(Live { call, .. }) = first.filter(|_| steps >= BUSY_STEPS) else {
-            return Ok(false);
-        };
-        Ok(call.tip == Amount::ZERO
-            && self.world.reservation(call.contract, call.sender)?.is_none())
     }
 
     /// Goes on with a step that was cut short. It stays one step.

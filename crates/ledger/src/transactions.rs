@@ -84,10 +84,8 @@ fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = [u8; 32]> 
 }
 
 impl Block {
-    /// Applies a block's transactions, whose handling has the first claim on its effort.
+    /// Applies a block's transactions. Their calls run as far as effort is on offer.
     pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
-        self.effort.spend_on_handling(transactions.iter().map(|it| it.handling()).sum());
-        self.effort.offer(1, 1);
         self.world.accounts.rows.prefetch(accounts_of(transactions).collect())?;
         self.outcome.receipts.reserve(transactions.len());
         for group in transactions.chunks(WARMED_TRANSACTIONS) {

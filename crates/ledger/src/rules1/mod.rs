@@ -32,21 +32,38 @@ static RATES: Rates = Rates {
 };
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
-    effort,
-    times_steps: |_| false,
+    rates: &RATES,
     most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,
-    release_ahead: release::ahead,
+    ahead,
     finish,
     accept,
     hold: release::hold,
     refile: release::refile,
 };
 
-fn effort(params: &Params) -> Effort {
+/// A whole block's effort.
+fn whole(params: &Params) -> u64 {
     let continuations = RATES.instruction * params.block_units.to_fuel().0;
-    Effort::new(&RATES, continuations.max(240 * params.ordinary_units.0))
+    continuations.max(240 * params.ordinary_units.0)
+}
+
+/// Offers the next part of the block one in `parts` of what is left.
+fn offer(block: &mut Block, parts: u64) {
+    let left = whole(&block.world.charter.params).saturating_sub(block.effort.spent());
+    block.effort.offer(left / parts);
+}
+
+fn ahead(block: &mut Block) -> Result<()> {
+    block.run_continuations(false)?;
+    // Whatever their code and pages took, an eighth is left for calls.
+    let whole = whole(&block.world.charter.params);
+    block.effort = Effort::new(&RATES, block.effort.spent().min(whole - whole / 8));
+    offer(block, 4);
+    release::grant_places(block)?;
+    offer(block, 2);
+    release::release(block, u64::MAX)
 }
 
 /// The highest tip, then the least prepaid work left, then the earliest start.
@@ -65,6 +82,8 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
             Transfer { .. } | Deploy { .. } | Call(_) | Cancel { .. }
         )
     });
+    block.effort.spend_on_handling(&transactions);
+    offer(block, 1);
     block.apply_all(&transactions)?;
     release::release(block, block.owed_releases)
 }

@@ -63,8 +63,7 @@ pub(super) fn hold(block: &mut Block, call: Prepaid, input: &[u8]) -> Result<()>
     block.park(Parked { call, input: input.to_vec() }, Lane::Plain, turn)
 }
 
-pub(super) fn ahead(block: &mut Block) -> Result<()> {
-    block.effort.offer(1, 4);
+pub(super) fn grant_places(block: &mut Block) -> Result<()> {
     for _ in 0..block.free_places {
         let Some(contract) = block.world.lines.next_claimant()? else { break };
         if block.free_places == 0 || !block.effort.is_on_offer() {
@@ -73,8 +72,7 @@ pub(super) fn ahead(block: &mut Block) -> Result<()> {
         block.world.lines.header.age_is_next ^= true;
         run_head(block, contract, true)?;
     }
-    block.effort.offer(1, 2);
-    release(block, u64::MAX)
+    Ok(())
 }
 
 fn next_ready(lines: &mut Lines) -> Result<Option<Address>> {
@@ -95,12 +93,12 @@ pub(super) fn release(block: &mut Block, mut most: u64) -> Result<()> {
         && let Some(contract) = next_ready(&mut block.world.lines)?
     {
         block.world.lines.header.last_released = Some(contract);
-        let (left, loading) = (block.effort.left(), block.effort.loading());
+        let (spent, loading) = (block.effort.spent(), block.effort.loading());
         let mean_loading = (loading - loading_before) / u64::max(turns, 1);
         turns += 1;
         while most > 0
             && block.effort.is_on_offer()
-            && left - block.effort.left()
+            && block.effort.spent() - spent
                 < TURN + mean_loading.max(block.effort.loading() - loading)
             && turn(&mut block.world, contract)? == Some(Turn::Ready)
         {

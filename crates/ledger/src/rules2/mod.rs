@@ -4,6 +4,7 @@ pub(crate) mod places;
 pub(crate) mod queues;
 pub(crate) mod rates;
 mod release;
+pub(crate) mod shares;
 
 use std::collections::BTreeMap;
 
@@ -13,19 +14,17 @@ use crate::block::{Accepted, Block, Rulebook};
 use crate::contracts::Modules;
 use crate::facts::Halt;
 use crate::host::IMPORTS;
-use crate::lines::Queue;
 use crate::terms::Standing;
 use crate::{Result, upgrade};
 
-pub(crate) use release::extend;
+pub(crate) use shares::extend;
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
-    effort: rates::of_block,
-    times_steps: rates::times_steps,
-    most_folded: rates::most_folded,
+    rates: &rates::RATES,
+    most_folded: shares::most_folded,
     first_run: Params::first_run_units,
     queue: places::queue,
-    release_ahead: release::ahead,
+    ahead: shares::ahead,
     finish,
     accept,
     hold: release::hold,
@@ -37,14 +36,8 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
         let gap = Halt { from, until: block.world.time };
         block.world.facts.note_gap(gap, &block.world.charter.params)?;
     }
-    // Otherwise the few calls that one block could not run would take the effort of the next
-    // block's, and ever more would wait.
-    if block.world.lines.first(Queue::ByAge, &[])?.is_none() {
-        block.effort.restore(block.effort_for_calls);
-    }
     put_cancels_first(&mut transactions);
-    block.apply_all(&transactions)?;
-    release::release(block, block.owed_releases)
+    shares::apply_new(block, &transactions)
 }
 
 /// Moves each cancel to just before the first transaction that has the nonce which it names, if

@@ -2,7 +2,7 @@
 
 use marrowgate_types::{Address, Amount};
 
-use super::rates::{self, RATES};
+use super::rates;
 use crate::Result;
 use crate::lines::{Lane, Rank, Share, Turn};
 use crate::world::World;
@@ -30,9 +30,7 @@ pub(crate) fn refile(world: &mut World, contract: Address, spent: u64) -> Result
     // A line is ranked by the call that runs next. If an older one behind it counted, a board
     // could keep its line the oldest for ever.
     let ready = board.or(plain).map(|(next, max_units)| {
-        let due = served
-            + RATES.loading * code.bytes
-            + rates::of_first_run(&world.charter.params, max_units);
+        let due = served + rates::of_first_run(&world.charter.params, code.bytes, max_units);
         // A tip that may never be paid buys nothing.
         let tip = if max_units.to_fuel() < code.least_fuel() { Amount::ZERO } else { next.tip };
         (Rank { tip, ..next }, Share { served, due })

@@ -20,6 +20,10 @@ const TURN: u64 = 1_000_000;
 /// Finding a line, and putting it back in the queues.
 const TURN_CHANGE: u64 = 30_000;
 
+/// Once new calls have had half of their effort, one runs only if this many like it would fit. So
+/// dear calls leave the rest to cheap ones, wherever those lie in the block.
+const ROOM: u64 = 16;
+
 /// Says whether the call began. Otherwise it is long, and its run has left no trace.
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
     block.effort.spend(rates::of_call(input));
@@ -31,27 +35,30 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
     Ok(has_place)
 }
 
+/// Runs a new call if there is effort for it and nothing goes before it, and otherwise parks it.
 pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
     let (contract, world) = (call.contract, &mut block.world);
-    let row = world.contracts.get(contract.0)?.map(|row| (row.code.hash, row.cancels()));
-    let (code_hash, cancels) = row.unwrap_or((Hash::ZERO, 0));
+    let row = world.contracts.get(contract.0)?;
+    let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
+    let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
+    let most = rates::of_first_run(&world.charter.params, bytes_to_load, call.max_units);
+    let has_room = block.effort.left() > (ROOM * most).min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
     call.pins = Some(Pins { unit_price, prices: Rules::CURRENT, code_hash, cancels, position });
     // A call to no contract has no line to wait in, and fails at once.
-    let (lane, wait) =
-        if row.is_none() || block.effort.is_on_offer() && !world.would_wait(contract)? {
-            if begin(block, &call, input, false)? {
-                return Ok(());
-            }
-            (Lane::Long, Wait::Place)
-        } else {
-            let board = world.board(contract)?.filter(|board| board.goes_first);
-            let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
-            let wait =
-                world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
-            (if goes_first { Lane::Board } else { Lane::Plain }, wait)
-        };
+    let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
+        if begin(block, &call, input, false)? {
+            return Ok(());
+        }
+        (Lane::Long, Wait::Place)
+    } else {
+        let board = world.board(contract)?.filter(|board| board.goes_first);
+        let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
+        let wait =
+            world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
+        (if goes_first { Lane::Board } else { Lane::Plain }, wait)
+    };
     // A call before it runs in its place, so new calls do not slow a moving line.
     block.owed_releases += u64::from(wait == Wait::Line);
     block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
@@ -78,7 +85,7 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
 /// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
 /// cannot be cut short, so the line may also run calls for as long as that took.
 fn take_turn(block: &mut Block, contract: Address, length: u64, most: &mut u64) -> Result<()> {
-    let (left, loading) = (block.effort.left(), block.effort.loading());
+    let (spent, loading) = (block.effort.spent(), block.effort.loading());
     while block.world.lock(contract)?.is_none()
         && let Some(line) = block.world.lines.line_mut(contract)?
         && let Some(lane) = line.ready_lane()?
@@ -87,7 +94,7 @@ fn take_turn(block: &mut Block, contract: Address, length: u64, most: &mut u64) 
         *most -= 1;
         block.owed_releases = block.owed_releases.saturating_sub(1);
         let length = length + 2 * (block.effort.loading() - loading);
-        if *most == 0 || !block.effort.is_on_offer() || left - block.effort.left() >= length {
+        if *most == 0 || !block.effort.is_on_offer() || block.effort.spent() - spent >= length {
             break;
         }
     }
@@ -113,30 +120,30 @@ pub(super) fn release(block: &mut Block, mut most: u64) -> Result<()> {
         {
             lines.header.count = lines.header.count.max(share.served);
         }
-        let left = block.effort.left();
+        let before = block.effort.spent();
         take_turn(block, contract, TURN, &mut most)?;
         block.effort.spend(TURN_CHANGE);
-        let spent = left - block.effort.left();
+        let spent = block.effort.spent() - before;
         *had += spent;
         refile(&mut block.world, contract, if by_share { spent } else { 0 })?;
     }
     Ok(())
 }
 
-/// Gives each reserved contract an equal part of a quarter of the effort, and one call at least.
-fn serve_reserved(block: &mut Block) -> Result<()> {
+/// Gives each reserved contract an equal part of `effort`, and one call at least.
+pub(super) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
     let mut busy = Vec::new();
     for &contract in block.world.charter.clone().reservations.iter().flatten() {
         busy.extend(block.world.lines.rows.get(contract.0)?.map(|_| contract));
     }
-    let length = block.effort.left() / 4 / busy.len().max(1) as u64;
+    let length = effort / busy.len().max(1) as u64;
     for contract in busy {
+        block.effort.offer(length);
         // Whoever sent the first call that waits for a place, it is tried: a removed officer's then
         // fails, and does not keep the board from the place.
-        let until = block.effort.left().saturating_sub(length);
         while let Some(Turn::Open { claim: Some(_), .. }) =
             block.world.lines.rows.get(contract.0)?.map(|it| it.turn)
-            && block.effort.left() >= until.max(1)
+            && block.effort.is_on_offer()
             && is_kept_free(&mut block.world, contract)?
             && run_head(block, contract, Lane::Long, false)?
         {
@@ -149,7 +156,7 @@ fn serve_reserved(block: &mut Block) -> Result<()> {
 }
 
 /// Offers each open place once, by turns to the highest tip and to the longest wait.
-fn grant_places(block: &mut Block) -> Result<()> {
+pub(super) fn grant_places(block: &mut Block) -> Result<()> {
     for _ in 0..block.free_places {
         let Some(contract) = block.world.lines.next_claimant()? else { break };
         if block.free_places == 0
@@ -162,28 +169,5 @@ fn grant_places(block: &mut Block) -> Result<()> {
         run_head(block, contract, Lane::Long, true)?;
         refile(&mut block.world, contract, 0)?;
     }
-    Ok(())
-}
-
-pub(super) fn ahead(block: &mut Block) -> Result<()> {
-    block.effort_for_calls = block.effort.left();
-    block.effort.offer(1, 1);
-    serve_reserved(block)?;
-    block.effort.keep_some_for_calls();
-    block.effort.offer(1, 4);
-    grant_places(block)?;
-    block.effort.offer(1, 2);
-    release(block, u64::MAX)
-}
-
-/// Releases more calls, and goes on with a step that was cut short, on an effort of their own.
-pub(crate) fn extend(block: &mut Block) -> Result<()> {
-    let kept =
-        std::mem::replace(&mut block.effort, rates::of_extension(&block.world.charter.params));
-    block.effort.offer(1, if block.unfinished.is_some() { 2 } else { 1 });
-    release(block, u64::MAX)?;
-    block.effort.offer(1, 1);
-    block.resume_step()?;
-    block.effort = kept;
     Ok(())
 }

@@ -8,6 +8,8 @@ use crate::puppet::*;
 
 /// At 9 ns a fuel, two thirds of a slot.
 const MOST_UNITS: u64 = 1_333_000_000 / 9 / 500;
+/// Nine tenths of a slot, for both together.
+const MOST_IN_ALL: u64 = 1_800_000_000 / 9 / 500;
 
 fn burning(contract: Address) -> Call {
     capped(script().forever().on(contract), 250)
@@ -40,7 +42,8 @@ fn calls_past_a_blocks_effort_wait_in_order_and_end_as_they_would_have() {
     while run.len() < sent.len() {
         let (ids, units) = calls_run(&mut chain);
         run.extend(ids);
-        assert!(units <= MOST_UNITS && (units > MOST_UNITS * 2 / 3 || run.len() == sent.len()));
+        let is_full = units > MOST_UNITS * 2 / 3 || run.len() == sent.len();
+        assert!(units <= MOST_IN_ALL && is_full, "{units}");
         if let Some(&next) = sent.get(run.len()) {
             assert_eq!(chain.receipt(next).unwrap().status, Status::Waiting(Wait::Line));
         }
@@ -63,7 +66,7 @@ fn released_and_new_calls_share_one_bound_and_neither_shuts_the_other_out() {
     chain.block();
     let new = send_many(&mut chain, 5_000, &burning(contracts[1]));
     let (run, units) = calls_run(&mut chain);
-    assert!(units <= MOST_UNITS);
+    assert!(units <= MOST_IN_ALL);
     for sent in [old, new] {
         assert!(run.iter().filter(|id| sent.contains(id)).count() > run.len() / 3);
     }
@@ -104,6 +107,22 @@ fn lines_whose_code_is_loaded_again_in_every_round_leave_a_cheap_line_its_share(
 }
 
 #[test]
+fn cheap_calls_run_at_once_behind_more_dear_ones_than_the_block_has_effort_for() {
+    let fast = Params { block_time_ms: 200, block_units: Units(1_000_000), ..Params::default() };
+    for (params, count) in [(Params::default(), 1_000), (fast, 100)] {
+        let mut chain = Sandbox::with_params(params);
+        let contracts = puppets(&mut chain, 500, 0);
+        for &contract in &contracts[1..] {
+            send(&mut chain, alice(), script().forever().on(contract));
+        }
+        while chain.state().computations().unwrap().len() < 499 {
+            let cheap = send_many(&mut chain, count, &capped(script().on(contracts[0]), 40));
+            assert!(!chain.block().parked().any(|id| cheap.contains(&id)));
+        }
+    }
+}
+
+#[test]
 fn transfers_take_effort_from_calls_and_never_wait_for_it() {
     let (mut chain, contract) = one_puppet(0);
     send_many(&mut chain, 2_000, &burning(contract));
@@ -135,14 +154,16 @@ fn first_runs_that_are_discarded_take_effort_too() {
 #[test]
 fn each_lookup_counts_as_if_it_missed_the_cache_unless_the_block_has_read_that_key() {
     let (mut chain, contract) = one_puppet(0);
-    let reading =
-        |first: u32| script().get(0, &first.to_le_bytes()).times(100).counting(1).on(contract);
+    let reading = |first: u32| {
+        capped(script().get(0, &first.to_le_bytes()).times(100).counting(1).on(contract), 250)
+    };
     let mut again = chain.clone();
     (0..2_000).for_each(|index| _ = send(&mut chain, bob(), reading(100 * index)));
     let reads = 100 * calls_run(&mut chain).0.len();
-    assert!((80_000..=133_000).contains(&reads), "{reads}");
+    assert!((65_000..=111_000).contains(&reads), "{reads}");
     send_many(&mut again, 4_000, &reading(0));
-    assert!(100 * calls_run(&mut again).0.len() > 3 * reads);
+    let repeated = 100 * calls_run(&mut again).0.len();
+    assert!(2 * repeated > 5 * reads, "{repeated} against {reads}");
 }
 
 #[test]
@@ -157,8 +178,8 @@ fn code_counts_once_in_a_block_as_if_it_were_cold_and_holds_up_no_line_for_ever(
 
     contracts.iter().for_each(|&contract| _ = send(&mut chain, bob(), call(contract)));
     let first = calls_run(&mut chain).0.len();
-    // 100 ns a byte, in two thirds of a slot.
-    assert!((40..=53).contains(&first), "{first}");
+    // 100 ns a byte, in the quarter of a slot that dear new calls have.
+    assert!((18..=22).contains(&first), "{first}");
     assert_eq!(calls_run(&mut chain).0.len(), contracts.len() - first);
 }
 
@@ -181,7 +202,7 @@ fn steps_on_large_modules_take_effort_from_calls_but_leave_them_some() {
     send_many(&mut chain, 1_000, &burning(contract));
     let (_, units) = calls_run(&mut chain);
     assert_eq!(chain.continuations().len(), 60);
-    assert!((MOST_UNITS / 16..MOST_UNITS / 8).contains(&units), "{units}");
+    assert!((MOST_UNITS / 16..MOST_UNITS / 5).contains(&units), "{units}");
 }
 
 #[test]

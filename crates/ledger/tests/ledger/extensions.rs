@@ -7,7 +7,7 @@ use crate::crowd::{crowded, story};
 use crate::puppet::*;
 
 #[test]
-fn each_extension_runs_a_third_of_a_blocks_calls_and_none_changes_a_result() {
+fn each_extension_runs_more_calls_and_none_changes_a_result() {
     let (mut start, contract) = one_puppet(0);
     let write = |index: u32| script().get(0, b"last").set(b"last", &index.to_le_bytes()).idle(200);
     let sent: Vec<_> =
@@ -18,10 +18,10 @@ fn each_extension_runs_a_third_of_a_blocks_calls_and_none_changes_a_result() {
         let mut chain = start.clone();
         chain.extensions = extensions;
         let (ran, expected) =
-            (chain.block().included().count(), floor * (3 + usize::from(extensions)) / 3);
-        // Past 4,096 released calls, the half that follows the new transactions does not run.
+            (chain.block().included().count(), floor * (13 + 4 * usize::from(extensions)) / 13);
+        // Past 4,096 released calls, the part that follows the new transactions does not run.
         assert!(
-            (expected - floor * 6 / 10..expected + floor / 10).contains(&ran),
+            (expected - floor * 5 / 10..expected + floor / 10).contains(&ran),
             "{ran} for {expected}"
         );
         chain.extensions = MAX_EXTENSIONS;
@@ -49,10 +49,14 @@ fn the_slot_bounds_a_large_budget_of_steps_and_extensions_use_the_rest_in_the_sa
     let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
     let mut start = Sandbox::with_params(fast);
     let contract = puppets(&mut start, 1, 1 << 40)[0];
-    let id = send(&mut start, alice(), script().pay_many(3_000, 1).idle(500_000).on(contract));
+    let id = send(
+        &mut start,
+        alice(),
+        tipped(script().pay_many(3_000, 1).idle(500_000).on(contract), 1),
+    );
     start.block();
     let endings =
-        [(0, 18_000..=45_000), (MAX_EXTENSIONS, 199_990..=200_000)].map(|(extensions, units)| {
+        [(0, 17_000..=45_000), (MAX_EXTENSIONS, 199_990..=200_000)].map(|(extensions, units)| {
             let mut chain = start.clone();
             chain.extensions = extensions;
             let mut before = chain.state().computations().unwrap().remove(0);
@@ -67,10 +71,8 @@ fn the_slot_bounds_a_large_budget_of_steps_and_extensions_use_the_rest_in_the_sa
                     (step.step, step.before, step.after),
                     (after.steps, before.frozen, Some(after.frozen))
                 );
-                assert!(
-                    units.contains(&(after.used - before.used).0)
-                        && after.steps == before.steps + 1
-                );
+                let used = (after.used - before.used).0;
+                assert!(units.contains(&used) && after.steps == before.steps + 1, "{used}");
                 before = after;
             }
             let receipt = chain.wait(id);
@@ -90,23 +92,18 @@ fn the_current_rules_schedule_a_crowd_as_they_always_have() {
 }
 
 #[test]
-fn among_many_steps_only_one_that_tips_gets_most_of_a_short_slot() {
+fn extensions_go_only_to_a_step_that_tips_or_is_reserved() {
     let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
-    let [untipped, tipped] = [0, 1].map(|tip| {
-        let mut chain =
-            Sandbox::with_params(Params { step_gap_blocks: 2, max_live: 20, ..fast.clone() });
-        for contract in puppets(&mut chain, 16, 0) {
-            let call = script().idle(500_000).on(contract);
-            let tip = marrowgate_types::Amount(tip);
-            send(&mut chain, alice(), marrowgate_types::Call { tip, ..call });
+    let used = [(0, false), (1, false), (0, true)].map(|(tip, is_reserved)| {
+        let mut chain = Sandbox::with_params(fast.clone());
+        let contract = puppets(&mut chain, 1, 0)[0];
+        if is_reserved {
+            chain.reserve(&[contract]);
         }
-        let used = |chain: &Sandbox| -> u64 {
-            chain.state().computations().unwrap().iter().map(|live| live.used.0).sum()
-        };
-        (0..4).for_each(|_| _ = chain.block());
-        let before = used(&chain);
-        chain.block();
-        used(&chain) - before
+        send(&mut chain, alice(), tipped(script().idle(500_000).on(contract), tip));
+        chain.extensions = MAX_EXTENSIONS;
+        (0..2).for_each(|_| _ = chain.block());
+        chain.state().computations().unwrap()[0].used.0
     });
-    assert!(untipped >= 8 * 250 && 2 * untipped < tipped, "{untipped} and {tipped}");
+    assert!((18_000..25_000).contains(&used[0]) && used[1] > 200_000 && used[1] == used[2]);
 }

@@ -92,7 +92,8 @@ fn no_block_takes_more_steps_than_least_steps_fit() {
     }
     chain.block();
     for _ in 0..3 {
-        assert_eq!(chain.block().receipts.len(), 40);
+        chain.block();
+        assert_eq!(chain.continuations().len(), 40);
     }
 }
 
@@ -150,6 +151,6 @@ fn computations_that_would_freeze_a_gigabyte_at_once_start_over_several_blocks()
     for contract in puppets(&mut chain, 100, 0) {
         send(&mut chain, alice(), every_page.clone().forever().on(contract));
     }
-    let started = [(); 5].map(|()| chain.block().included().count());
+    let started = [(); 7].map(|()| chain.block().included().count());
     assert_eq!((started.iter().max(), started.iter().sum()), (Some(&34), 100));
 }

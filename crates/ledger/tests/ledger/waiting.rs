@@ -169,7 +169,7 @@ fn a_long_line_does_not_hold_up_a_short_one() {
         let [first, second, short] = next_block();
         let run = [before[0] - first, before[1] - second];
         // The oldest line has a share of its own, and an equal part of the other.
-        assert!(run[0] < 100 && run[1] >= run[0] / 6, "{run:?}");
+        assert!(run[0] < 120 && run[1] >= run[0] / 6, "{run:?}");
         assert!(short == 0 || before == [1_000, 1_000]);
         before = [first, second];
     }
