@@ -94,6 +94,10 @@ impl Chain {
 
     fn sent_by_anyone(&mut self, action: Action) -> Transaction {
         let sender = self.anyone();
+        self.sent_by(sender, action)
+    }
+
+    fn sent_by(&mut self, sender: u32, action: Action) -> Transaction {
         let nonce = Nonce(self.nonces[sender as usize]);
         self.nonces[sender as usize] += 1;
         let body =
@@ -105,6 +109,20 @@ impl Chain {
         let transfer = |_| {
             let to = member(self.anyone());
             self.sent_by_anyone(Action::Transfer { to, amount: Amount(1) })
+        };
+        (0..count).map(transfer).collect()
+    }
+
+    /// The traffic of `marrowgate bench`: one account in twenty sends, four of them a tenth of all,
+    /// and recipients follow Zipf's law.
+    fn skewed_transfers(&mut self, count: u64) -> Vec<Transaction> {
+        let accounts = self.accounts as u32;
+        let transfer = |_| {
+            let senders = if self.anyone().is_multiple_of(10) { 4 } else { accounts / 20 };
+            let sender = self.anyone() % senders;
+            let rank = f64::from(accounts + 1).powf(f64::from(self.anyone()) / f64::from(accounts));
+            let to = member(accounts.saturating_sub(rank as u32));
+            self.sent_by(sender, Action::Transfer { to, amount: Amount(1) })
         };
         (0..count).map(transfer).collect()
     }
@@ -282,6 +300,12 @@ fn main() {
     if wanted("transfers") {
         repeat("4,000 transfers", 99, chain.clone(), |chain| chain.transfers(ORDINARY));
         repeat("100,000 transfers", 9, chain.clone(), |chain| chain.transfers(100_000));
+    }
+    if wanted("skewed") {
+        for (count, blocks) in [(ORDINARY, 99), (100_000, 21), (500_000, 9)] {
+            let name = format!("{count} skewed transfers");
+            repeat(&name, blocks, chain.clone(), |chain| chain.skewed_transfers(count));
+        }
     }
     if wanted("calls") {
         repeat("10,000 calls that do nothing", 9, chain.clone(), |chain| {
