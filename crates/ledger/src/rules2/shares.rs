@@ -1,0 +1,92 @@
+//! How a block's effort is shared out.
+//!
+//! What needs only the parent's state runs ahead of the slot, in *helpings*: one that every block
+//! has, and then the extensions that its leader had time for. Each goes to the steps and then to the
+//! lines. New transactions have a share of their own, which no extension lessens.
+
+use marrowgate_types::{Params, Transaction, Units};
+
+use super::rates::RATES;
+use super::release::{grant_places, release, serve_reserved};
+use crate::Result;
+use crate::block::Block;
+use crate::effort::Effort;
+
+/// A chain with few `ordinary_units` has less effort than its slot: 2 s for the default's.
+const PER_ORDINARY_UNIT: u64 = 400;
+/// However short the slot, steps have time for this many units of the slowest code: 45 ms.
+const SURE_UNITS: Units = Units(10_000);
+/// What folding a credit counts as, against the slot.
+const FOLD: u64 = 25_000;
+/// Twice what the sure units can stage, and a little more.
+const LEAST_FOLDED: u64 = 4_096;
+
+/// The effort of each part of a block.
+pub(crate) struct Shares {
+    /// The helping that every block has: four tenths of the slot.
+    pub(crate) ahead: u64,
+    /// Each further one: two tenths, since a node cannot leave one half done.
+    extension: u64,
+    /// The new transactions: five tenths.
+    pub(crate) new: u64,
+}
+
+fn slot(params: &Params) -> u64 {
+    (1_000_000 * params.block_time_ms).min(PER_ORDINARY_UNIT * params.ordinary_units.0)
+}
+
+impl Shares {
+    pub(crate) fn of(params: &Params) -> Self {
+        let sure = RATES.instruction * params.block_units.min(SURE_UNITS).to_fuel().0;
+        let tenth = (slot(params) / 10).max(sure / 4);
+        Self { ahead: 4 * tenth, extension: 2 * tenth, new: 5 * tenth }
+    }
+}
+
+pub(super) fn most_folded(params: &Params) -> u64 {
+    LEAST_FOLDED.max(slot(params) / FOLD)
+}
+
+/// Gives out `size` of effort, and says how much more was taken: guaranteed steps run whatever they
+/// take, and must not shut the lines out.
+fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) -> Result<u64> {
+    block.effort = Effort::new(&RATES, 0);
+    block.effort.offer(if block.world.lines.has_ready()? { size / 2 } else { size });
+    steps(block)?;
+    let lines = size.saturating_sub(block.effort.spent()).max(size / 2);
+    let end = block.effort.spent() + lines;
+    serve_reserved(block, lines / 4)?;
+    block.effort.offer(lines / 4);
+    grant_places(block)?;
+    block.effort.offer(end.saturating_sub(block.effort.spent()).max(lines / 2));
+    release(block, u64::MAX)?;
+    Ok(block.effort.spent().saturating_sub(size))
+}
+
+pub(super) fn ahead(block: &mut Block) -> Result<()> {
+    let size = Shares::of(&block.world.charter.params).ahead;
+    let overrun = helping(block, size, |block| block.run_continuations(true))?;
+    block.effort = Effort::new(&RATES, overrun);
+    Ok(())
+}
+
+/// Goes on with a step that was cut short, and releases more calls.
+pub(crate) fn extend(block: &mut Block) -> Result<()> {
+    let (size, kept) = (Shares::of(&block.world.charter.params).extension, block.effort.clone());
+    helping(block, size, Block::resume_step)?;
+    block.effort = kept;
+    Ok(())
+}
+
+/// Applies the new transactions. Their handling, and what the first helping overran, have the first
+/// claim on their share, but a quarter of it is always left for their calls.
+pub(super) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
+    let share = Shares::of(&block.world.charter.params).new;
+    block.effort.spend_on_handling(transactions);
+    let calls = share.saturating_sub(block.effort.spent()).max(share / 4);
+    block.effort.offer(calls);
+    block.apply_all(transactions)?;
+    // The new transactions wait for these, so they get no more than the first half.
+    block.effort.offer(block.effort.left().saturating_sub(calls / 2));
+    release(block, block.owed_releases)
+}
