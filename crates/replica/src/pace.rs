@@ -23,7 +23,7 @@ pub struct Pace {
 
 impl Pace {
     /// How many connections the batch lane of a follower's link has once it is busy.
-    pub const WIDE_CONNECTIONS: usize = 12;
+    pub const WIDE_CONNECTIONS: usize = 24;
 
     /// For a follower with no place on either side: heartbeats, and asking for one. What is larger
     /// waits, since the feed can overtake the word that a place is granted.

@@ -1,6 +1,6 @@
 //! Widening a lane to several connections, its *strands*.
 //!
-//! Under 0.5% loss one connection carries about 2 Mbit/s between distant sites, whatever the line can
+//! Under 0.5% loss one connection carries 1 to 2 Mbit/s between distant sites, whatever the line can
 //! do. Producers escape that by having many peers. A follower has one upstream, so once its batch lane
 //! is busy the end that dialled opens more connections, and frames are dealt over them in segments.
 //!
@@ -35,7 +35,7 @@ pub(super) const MORE_STRANDS: usize = Pace::WIDE_CONNECTIONS - 1;
 const SEGMENT_BYTES: usize = 5_600;
 /// A lane that carries this much between two looks is widened.
 const BUSY_BYTES: usize = 32 << 10;
-const LOOK_GAP: Duration = Duration::from_millis(250);
+const LOOK_GAP: Duration = Duration::from_millis(200);
 pub(super) const WIDENING_TIME: Duration = Duration::from_secs(10);
 
 /// One direction of a lane.

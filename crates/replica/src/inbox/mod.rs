@@ -29,6 +29,7 @@ use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
+use crate::batches::waiting_bytes_per_block;
 use crate::limits::{blocks_in, unpaid_weight};
 use crate::segments::Location;
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
@@ -103,8 +104,12 @@ impl Inbox {
     fn remind(&mut self, pending: &Pending, height: Height) {
         // A relay forgets a block sooner, so that it does not take the next attempt for a repeat.
         let blocks = blocks_in(&self.params, 1_000, 3) - u64::from(pending.record.is_none());
-        let due = Height(height.0 + blocks);
         if let Some(overdue) = &mut self.overdue {
+            // Blocks park only so many calls, so one in a crowd is not lost because it is late.
+            let is_crowd = pending.waits && pending.record.is_some();
+            let ahead_bytes = if is_crowd { self.pool.lock().load.bytes } else { 0 };
+            let due =
+                Height(height.0 + blocks + ahead_bytes / waiting_bytes_per_block(&self.params));
             overdue.entry(due).or_default().push(pending.transaction.id());
         }
     }

@@ -4,13 +4,18 @@
 //! is acknowledged only once a keeper has it on disk too. A node that is stopping does the same with
 //! all that it holds. A keeper sends nothing on unless it is overdue, so a copy costs no room in a
 //! block while this node lives.
+//!
+//! A follower has one link for both jobs. So its first request also forwards the calls, and takes
+//! its turn in the window as they would have.
 
 use std::sync::Arc;
 
 use marrowgate_types::Transaction;
 
+use super::window::Window;
 use super::{Around, Exchange};
 use crate::inbox::{Pending, Verdict};
+use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, fill};
 use crate::{Action, Message, Peer, Refusal};
 
@@ -42,9 +47,17 @@ struct Consignment {
     answers: Vec<Withheld>,
     /// The requests that no keeper has granted yet.
     requests: Vec<Request>,
+    terms: Terms,
+    failed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Terms {
+    /// How many blocks this node expects to need for them.
     blocks: u16,
     until_ms: u64,
-    failed: bool,
+    /// Whether the first node that is asked also sends them on.
+    forwards: bool,
 }
 
 struct Request {
@@ -62,12 +75,13 @@ impl Custody {
     /// Looks for keepers of calls that will take about `blocks` to be placed, and then gives `answers`.
     pub(super) fn share(
         &mut self,
+        io: &Io<'_>,
         calls: Vec<Arc<Transaction>>,
         blocks: u16,
         answers: Vec<Withheld>,
-        uptime_ms: u64,
     ) {
-        self.consign(calls, blocks, answers, uptime_ms + ANSWER_MS);
+        let (until_ms, forwards) = (io.uptime_ms + ANSWER_MS, io.me.producer().is_none());
+        self.consign(calls, answers, Terms { blocks, until_ms, forwards });
     }
 
     /// Looks for keepers of all that a stopping node holds, for as long as it is given. What no other
@@ -76,15 +90,15 @@ impl Custody {
         pending.sort_by_key(|pending| pending.waits);
         let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
         let answer = Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
-        self.consign(transactions, 0, vec![answer], u64::MAX);
+        let terms = Terms { blocks: 0, until_ms: u64::MAX, forwards: false };
+        self.consign(transactions, vec![answer], terms);
     }
 
     fn consign(
         &mut self,
         transactions: Vec<Arc<Transaction>>,
-        blocks: u16,
         answers: Vec<Withheld>,
-        until_ms: u64,
+        terms: Terms,
     ) {
         let (mut requests, mut left) = (Vec::new(), &transactions[..]);
         while !left.is_empty() {
@@ -102,7 +116,7 @@ impl Custody {
                 next_ms,
             });
         }
-        self.consignments.push(Consignment { answers, requests, blocks, until_ms, failed: false });
+        self.consignments.push(Consignment { answers, requests, terms, failed: false });
     }
 
     /// Takes in a keeper's answer.
@@ -120,7 +134,7 @@ impl Custody {
     }
 
     /// Sends the requests that are due, and gives the answers that need wait no longer.
-    pub(super) fn pursue(&mut self, around: &mut Around<'_>) {
+    pub(super) fn pursue(&mut self, around: &mut Around<'_>, window: &mut Window) {
         if self.consignments.is_empty() {
             return;
         }
@@ -131,9 +145,9 @@ impl Custody {
                     break;
                 }
                 asked_bytes += request.bytes;
-                consignment.failed |= !request.pursue(around, &keepers, consignment.blocks);
+                consignment.failed |= !request.pursue(around, window, &keepers, consignment.terms);
             }
-            consignment.failed |= around.io.reached(consignment.until_ms);
+            consignment.failed |= around.io.reached(consignment.terms.until_ms);
         }
         let retry_after_ms = around.io.params.block_time_ms.min(PATIENCE_MS);
         for ended in self.consignments.extract_if(.., |it| it.failed || it.requests.is_empty()) {
@@ -149,7 +163,13 @@ impl Custody {
 
 impl Request {
     /// Asks the next of `keepers` if that is due, and says whether there is still hope.
-    fn pursue(&mut self, around: &mut Around<'_>, keepers: &[Peer], blocks: u16) -> bool {
+    fn pursue(
+        &mut self,
+        around: &mut Around<'_>,
+        window: &mut Window,
+        keepers: &[Peer],
+        terms: Terms,
+    ) -> bool {
         // A producer's requests go round its peers, since one lossy connection carries little.
         let first = if around.io.me.producer().is_some() { self.id as usize } else { 0 };
         let in_turn = keepers.iter().cycle().skip(first % keepers.len().max(1)).take(keepers.len());
@@ -158,9 +178,13 @@ impl Request {
             return self.refusals < self.asked.len()
                 && self.asked.iter().any(|it| keepers.contains(it));
         };
-        if around.io.reached(self.next_ms) {
+        let (blocks, forwarded) = (terms.blocks, terms.forwards && self.asked.is_empty());
+        if around.io.reached(self.next_ms) && (!forwarded || window.has_room(true)) {
+            if forwarded {
+                window.send(self.transactions[0].id().0, self.bytes, true, around.io.uptime_ms);
+            }
             let transactions = self.transactions.iter().map(|it| Transaction::clone(it)).collect();
-            let keep = Exchange::Keep { id: self.id, blocks, transactions };
+            let keep = Exchange::Keep { id: self.id, blocks, forwarded, transactions };
             around.io.send(vec![keeper], &Message::Mempool(keep));
             self.asked.push(keeper);
             self.next_ms = around.io.uptime_ms + PATIENCE_MS * self.asked.len() as u64;

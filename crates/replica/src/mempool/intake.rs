@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use hashbrown::HashSet;
 use marrowgate_types::{BlockHash, Height, Transaction, Units};
 use parking_lot::Mutex;
 
 use super::custody::Withheld;
 use super::{Around, Exchange, Mempool};
 use crate::batches::waiting_bytes_per_block;
-use crate::inbox::{Answer, Inbox, Load, Report, Source, Submission, Verdict};
+use crate::inbox::{Answer, Class, Inbox, Load, Report, Source, Submission, Verdict};
 use crate::io::Io;
 use crate::limits::resend_weight;
 use crate::log::intact;
@@ -179,9 +180,9 @@ impl Mempool {
         around.run(JobKind::Settle, settle, Self::act_on);
     }
 
-    fn act_on(&mut self, around: &mut Around<'_>, Report { answers, send, load, oldest }: Report) {
+    fn act_on(&mut self, around: &mut Around<'_>, report: Report) {
+        let Report { answers, mut send, load, oldest } = report;
         (self.intake.load, self.intake.oldest) = (load, oldest);
-        self.outbox.extend(send, around.io.uptime_ms);
         // No other node could see a lone producer's calls into a block.
         let alone = around.io.producers == 1 && around.io.me.producer().is_some();
         let (mut calls, mut withheld) = (Vec::new(), Vec::new());
@@ -195,10 +196,16 @@ impl Mempool {
                 _ => answer(&mut around.io, source, verdicts),
             }
         }
+        if !calls.is_empty() && around.io.me.producer().is_none() {
+            // The request for a keeper forwards them.
+            let asked: HashSet<_> = calls.iter().map(|call| call.id()).collect();
+            send.retain(|it| it.class != Class::Waiting || !asked.contains(&it.transaction.id()));
+        }
+        self.outbox.extend(send, around.io.uptime_ms);
         if !calls.is_empty() {
             let blocks = load.bytes / waiting_bytes_per_block(around.io.params);
             let blocks = blocks.try_into().unwrap_or(u16::MAX);
-            self.custody.share(calls, blocks, withheld, around.io.uptime_ms);
+            self.custody.share(&around.io, calls, blocks, withheld);
         }
     }
 }

@@ -143,7 +143,7 @@ impl Mempool {
         self.notice_new_upstream(around);
         self.outbox.pass(around);
         self.send_receipts(around);
-        self.custody.pursue(around);
+        self.custody.pursue(around, &mut self.outbox.window);
         self.admit(around);
     }
 
@@ -167,8 +167,12 @@ impl Mempool {
     pub(crate) fn receive(&mut self, around: &mut Around<'_>, from: Peer, message: Exchange) {
         let is_placed = around.peers.links.get(&from).is_some_and(|link| link.gives != Place::None);
         match message {
-            Exchange::Keep { id, blocks, transactions } if is_placed || around.is_mesh(from) => {
+            Exchange::Keep { id, blocks, forwarded, transactions }
+                if is_placed || around.is_mesh(from) =>
+            {
+                let copy = (forwarded && is_placed).then(|| transactions.clone());
                 self.submit(around, Source::Keep { peer: from, id, blocks }, transactions);
+                copy.into_iter().for_each(|copy| self.take_forwarded(around, from, copy));
             }
             Exchange::Keep { .. } => {}
             Exchange::Kept { id, all } => self.custody.answered(from, id, all),

@@ -41,7 +41,7 @@ const FORWARD_GAP_MS: u64 = 5;
 pub(super) struct Outbox {
     /// By class.
     queues: [Queue; Class::ALL.len()],
-    window: Window,
+    pub(super) window: Window,
     pub(super) spreader: Spreader,
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
@@ -206,6 +206,7 @@ impl Outbox {
     fn forward(&mut self, around: &mut Around<'_>) {
         let (params, now_ms) = (around.io.params, around.io.uptime_ms);
         let upstream = around.upstream.filter(|_| around.ready);
+        self.window.allow_for_stalls();
         self.window.update(now_ms, 1);
         let Some(upstream) = upstream else {
             return self.queues.iter_mut().for_each(|queue| queue.held_up_ms = None);

@@ -37,18 +37,25 @@ pub(super) struct Window {
     landed_bytes: usize,
     quickest_ms: u64,
     latest_ms: u64,
+    /// Whether all flights share one link, on which a lost packet holds them all up for a round trip.
+    stalls: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        let (flights, landed, landed_bytes, latest_ms) = Default::default();
-        Self { flights, landed, landed_bytes, quickest_ms: FIRST_GUESS_MS, latest_ms }
+        let (flights, landed, landed_bytes, latest_ms, stalls) = Default::default();
+        Self { flights, landed, landed_bytes, quickest_ms: FIRST_GUESS_MS, latest_ms, stalls }
     }
 }
 
 impl Window {
     fn horizon_ms(&self) -> u64 {
-        self.quickest_ms + QUEUE_MS
+        self.quickest_ms + QUEUE_MS + if self.stalls { self.quickest_ms.min(QUEUE_MS) } else { 0 }
+    }
+
+    /// Keeps the window from taking the stalls of a single lossy link for a queue.
+    pub(super) fn allow_for_stalls(&mut self) {
+        self.stalls = true;
     }
 
     fn size_bytes(&self) -> usize {

@@ -17,6 +17,8 @@ pub enum Exchange {
         id: u64,
         /// How many blocks the asker expects to need for them.
         blocks: u16,
+        /// Whether they are forwarded up the tree too, so that they cross a follower's link once.
+        forwarded: bool,
         /// What to keep.
         transactions: Vec<Transaction>,
     },
