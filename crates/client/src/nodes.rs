@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use marrowgate_api::header;
+use marrowgate_api::{ErrorCode, Problem, header};
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
 use tokio::sync::{Semaphore, watch};
@@ -27,6 +27,9 @@ const SUSPECT_AGE_MS: u64 = 1_250;
 /// More requests wait in the client. Otherwise each would open a connection to a node that is
 /// already late. This many carry 18,000 a second over a round trip of 110 ms.
 const MAX_REQUESTS: usize = 2_048;
+/// A node that is too busy for a submission is spared others for this long. Refusing each of thousands
+/// would cost it nearly as much as taking them, and they would queue here meanwhile.
+const SPARING: Duration = Duration::from_millis(50);
 
 /// How fit a node is for use, worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +64,8 @@ pub(crate) struct Nodes {
     pub(crate) seen: Seen,
     /// Places for requests under way. Streams and questions of health need none.
     pub(crate) places: Semaphore,
+    /// The node that last refused a submission as busy, when it did, and its words.
+    busy: Mutex<Option<(usize, Instant, Problem)>>,
     chosen: watch::Sender<usize>,
     vigil: Mutex<Weak<AbortOnDropHandle<()>>>,
     /// When the last search for a better node failed. It is held during a search.
@@ -69,12 +74,13 @@ pub(crate) struct Nodes {
 
 impl Nodes {
     pub(crate) fn new(http: reqwest::Client, endpoints: Vec<Endpoint>) -> Self {
-        let (chosen, vigil, searched) = Default::default();
+        let (busy, chosen, vigil, searched) = Default::default();
         Self {
             http,
             endpoints,
             seen: Seen::new(),
             places: Semaphore::new(MAX_REQUESTS),
+            busy,
             chosen,
             vigil,
             searched,
@@ -84,6 +90,20 @@ impl Nodes {
     /// The position of the node in use.
     pub(crate) fn chosen(&self) -> usize {
         *self.chosen.borrow()
+    }
+
+    pub(crate) fn note_refusal(&self, node: usize, problem: &Problem) {
+        if problem.code == ErrorCode::Busy {
+            *self.busy.lock() = Some((node, Instant::now(), problem.clone()));
+        }
+    }
+
+    /// The answer that a submission to `node` gets here, if that node has only just been too busy.
+    pub(crate) fn standing_refusal(&self, node: usize) -> Option<Problem> {
+        let busy = self.busy.lock();
+        let (.., problem) =
+            busy.as_ref().filter(|(it, at, _)| *it == node && at.elapsed() < SPARING)?;
+        Some(problem.clone())
     }
 
     /// Returns once the node in use is another than `node`.

@@ -9,7 +9,7 @@ use marrowgate_api::{ErrorCode, Verdict};
 use marrowgate_types::{Action, Transaction};
 use tokio::time::sleep;
 
-use crate::transport::{Request, Tried};
+use crate::transport::{Request, SUBMIT, Tried};
 use crate::{Client, Error, Result};
 
 /// A request is kept well below the node's limits, so that a full node wastes little on it, and
@@ -38,8 +38,7 @@ impl Client {
     }
 
     async fn verdicts(&self, sent: &[impl BorshSerialize]) -> Tried<Vec<Verdict>> {
-        let Tried { result, left_a_node } =
-            self.try_fetch(&Request::binary("/v1/transactions", sent)).await;
+        let Tried { result, left_a_node } = self.try_fetch(&Request::binary(SUBMIT, sent)).await;
         let result =
             result.and_then(|reply| self.one_each(self.decode_binary(&reply)?, sent.len()));
         Tried { result, left_a_node }

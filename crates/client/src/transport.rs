@@ -19,8 +19,9 @@ use crate::seen::number;
 use crate::{Client, Error, Result};
 
 const JSON: &str = "application/json";
+pub(crate) const SUBMIT: &str = "/v1/transactions";
 /// What these routes answer is never stale, though their node may be.
-const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", "/v1/transactions", "/metrics"];
+const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", SUBMIT, "/metrics"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What to ask of a node.
@@ -109,6 +110,9 @@ impl Client {
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
         let Request { route, media_type, ref body, timeout } = *request;
         let _place = self.nodes.places.acquire().await;
+        if let Some(problem) = self.nodes.standing_refusal(node).filter(|_| route == SUBMIT) {
+            return Err(problem.into());
+        }
         let separator = if route.contains('?') { '&' } else { '?' };
         let demand = self.nodes.seen.demand(self.allow_stale);
         let url = format!("{route}{separator}at={}&{demand}", self.level);
@@ -117,7 +121,11 @@ impl Client {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),
         };
-        let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await?;
+        let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await;
+        if let (Err(Error::Refused(problem)), SUBMIT) = (&response, route) {
+            self.nodes.note_refusal(node, problem);
+        }
+        let response = response?;
         if !ALWAYS_SERVED.contains(&route) {
             self.nodes.seen.note_staleness(response.headers());
         }

@@ -80,6 +80,7 @@ struct Api {
     pins: Pins,
     activity: activity::Recorder,
     gate: submit::Gate,
+    groups: submit::Queues,
     metrics: metrics::Metrics,
     stop: CancellationToken,
 }
@@ -163,6 +164,7 @@ pub(crate) async fn serve(
         pins: Pins::default(),
         activity: activity::Recorder::default(),
         gate: submit::Gate::default(),
+        groups: submit::Queues::default(),
         metrics,
         settings,
         checker,

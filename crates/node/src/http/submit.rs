@@ -6,10 +6,10 @@
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
+mod gate;
 mod gather;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
@@ -17,9 +17,10 @@ use marrowgate_api::{
 };
 use marrowgate_replica::Refusal;
 use marrowgate_types::{Action, Address, Body, Nonce, Signature, Timestamp, Transaction, TxId};
-use parking_lot::Mutex;
 use utoipa::ToSchema;
 
+pub(super) use self::gate::Gate;
+pub(super) use self::gather::Queues;
 use super::freshness::not_ready;
 use super::reply::{Encoding, Refused, Reply, binary, json};
 use super::request::{Payload, Query};
@@ -39,28 +40,6 @@ const MAX_UNCHECKED: usize = 32_768;
 enum Submission {
     One(Box<JsonTransaction>),
     Many(Vec<JsonTransaction>),
-}
-
-/// The way in for transactions.
-#[derive(Default)]
-pub(super) struct Gate {
-    /// While the pool is full, requests are refused before their signatures cost anything.
-    closed: Mutex<Option<(Instant, Problem)>>,
-    queues: gather::Queues,
-}
-
-impl Gate {
-    fn pass(&self) -> Reply<()> {
-        match &*self.closed.lock() {
-            Some((until, problem)) if Instant::now() < *until => Err(problem.clone().into()),
-            _ => Ok(()),
-        }
-    }
-
-    fn close(&self, problem: &Problem) {
-        let pause = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
-        *self.closed.lock() = Some((Instant::now() + pause, problem.clone()));
-    }
 }
 
 /// What is needed of a transaction after the replica has taken it.
@@ -110,13 +89,12 @@ pub(super) async fn submit(
     let doubt = standing.doubt().map(|cause| not_ready(&cause));
     let unmet = standing.require(demand, crate::now()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
+    has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.
     let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
-        (decode(&api, &payload, is_lone)?, payload)
+        (decode(&payload, is_lone)?, payload)
     } else {
-        has_room(&api)?;
-        let shared = api.0.clone();
-        let decoding = move || Ok((decode(&shared, &payload, is_lone)?, payload));
+        let decoding = move || Ok((decode(&payload, is_lone)?, payload));
         Box::pin(api.lanes.signatures.run(decoding)).await?
     };
     if let Some(doubt) = &doubt {
@@ -151,12 +129,11 @@ fn has_room(api: &Api) -> Reply<()> {
     if api.checker.backlog() >= MAX_UNCHECKED {
         return Err(Refused::busy("checking signatures"));
     }
-    api.gate.pass()
+    api.gate.pass(&api.checker)
 }
 
 /// Decodes without the size limits, so that an oversized transaction gets a verdict of its own.
-fn decode(api: &Api, payload: &Payload, is_lone: bool) -> Reply<Checked> {
-    has_room(api)?;
+fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
     let sent: Vec<(Body, Signature)> = if payload.is_binary {
         payload.borsh()?
     } else {
@@ -208,7 +185,7 @@ async fn hand_over(
         }
         _ => None,
     };
-    verdicts.iter().find_map(is_full).inspect(|problem| api.gate.close(problem));
+    verdicts.iter().find_map(is_full).inspect(|problem| api.gate.shut(problem));
     if !verdicts.iter().any(|(verdict, _)| is_refused_for_good(verdict)) {
         return Ok(verdicts.into_iter().map(|(verdict, _)| verdict).collect());
     }

@@ -55,7 +55,7 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
         Vec::new()
     };
     let request = Request { transactions, answer };
-    api.gate.queues.0[queue].lock().get_or_insert_with(start).push(request);
+    api.groups.0[queue].lock().get_or_insert_with(start).push(request);
     match answered.await {
         Ok(answers) => answers,
         // The process is ending, which the client sees as an unknown outcome.
@@ -66,7 +66,7 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
 async fn make_groups(api: Arc<Api>, queue: usize) {
     loop {
         let waiting = {
-            let mut queue = api.gate.queues.0[queue].lock();
+            let mut queue = api.groups.0[queue].lock();
             let Some(waiting) = queue.take().filter(|it| !it.is_empty()) else { return };
             *queue = Some(Vec::with_capacity(waiting.len()));
             waiting
