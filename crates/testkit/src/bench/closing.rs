@@ -22,7 +22,8 @@ pub(super) async fn drain(run: &Run) -> u64 {
             let mut in_flight = record.in_flight.values();
             (
                 in_flight.len(),
-                in_flight.all(|sent| !sent.held && sent.acknowledged && excused(sent.node)),
+                in_flight
+                    .all(|sent| !sent.held && sent.acknowledged.is_some() && excused(sent.node)),
             )
         };
         if count != left {
@@ -38,10 +39,10 @@ pub(super) async fn drain(run: &Run) -> u64 {
     let mut lost_with_disk = 0;
     let mut missing: Vec<_> = record.in_flight.drain().collect();
     // Only the first violations are shown, and a loss matters more than a delay or a refusal.
-    missing.sort_by_key(|(_, sent)| (!sent.acknowledged, sent.held));
+    missing.sort_by_key(|(_, sent)| (sent.acknowledged.is_none(), sent.held));
     for (id, sent) in missing {
         let node = sent.node;
-        match (sent.held, sent.acknowledged) {
+        match (sent.held, sent.acknowledged.is_some()) {
             (false, true) if excused(node) => lost_with_disk += 1,
             (false, true) => {
                 record.violations.add(format!("node {node} acknowledged {id}, which is lost"))

@@ -98,7 +98,7 @@ impl Delivery {
             let Some(in_flight) = record.in_flight.get_mut(&id) else { continue };
             in_flight.node = nodes[client.node()];
             let Verdict::Refused(problem) = verdict else {
-                in_flight.acknowledged = true;
+                in_flight.acknowledged.get_or_insert(self.run.now());
                 acknowledged.push(transaction);
                 continue;
             };

@@ -20,6 +20,7 @@ mod scenario;
 mod script;
 mod senders;
 mod setup;
+mod stages;
 mod tally;
 mod target;
 mod traffic;
@@ -50,6 +51,7 @@ pub use self::scenario::{
 };
 use self::senders::Senders;
 use self::setup::Setup;
+pub use self::stages::StageFigures;
 pub use self::tally::TallyFigures;
 use self::target::Nodes;
 pub use self::target::Target;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use marrowgate_client::api::{BlockOutcomes, BlockSummary, Outcome, TxStatus};
 use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_types::{Amount, Height, Params, ProducerId, TxId, Units};
+use marrowgate_types::{Amount, Height, Params, ProducerId, Timestamp, TxId, Units};
 use tokio::sync::watch;
 
 use super::book::Book;
@@ -70,7 +70,8 @@ pub(super) struct InFlight {
     senders: usize,
     /// The node that its sender is talking to.
     pub(super) node: usize,
-    pub(super) acknowledged: bool,
+    /// When a node first said that it has it on disk.
+    pub(super) acknowledged: Option<Ms>,
     /// Whether a final block holds it, as a waiting call or a computation.
     pub(super) held: bool,
     effect: Effect,
@@ -82,6 +83,8 @@ pub(super) struct InFlight {
 /// An ordinary transaction that became final.
 pub(super) struct Sample {
     pub(super) due: Ms,
+    /// If that answer was lost or is still on its way, when it was due.
+    pub(super) acknowledged: Ms,
     pub(super) senders: u32,
     pub(super) height: Height,
     /// Whether, as it was sent, its sender had sent a waiting call that had not yet run.
@@ -93,6 +96,8 @@ pub(super) struct Seen {
     block: BlockSummary,
     /// When each node announced it.
     pub(super) announced: Vec<Option<Ms>>,
+    pub(super) first_announced: Ms,
+    pub(super) slot_start: Ms,
     /// When its outcomes had been fetched.
     pub(super) fetched: Ms,
 }
@@ -121,6 +126,9 @@ pub(super) struct Record {
     pub(super) confirmed: BTreeMap<Height, (Ms, usize)>,
     /// For the senders of each node, when they heard that a height was final.
     pub(super) heard: Vec<BTreeMap<Height, Ms>>,
+    /// When their node had then told them the status of a transaction, and the last that they sent.
+    pub(super) told: Vec<BTreeMap<Height, Ms>>,
+    pub(super) last_sent: Vec<TxId>,
     /// For each node, the times from losing it to hearing from it again.
     pub(super) outages: Vec<Vec<(Ms, Option<Ms>)>>,
     /// For each node, until when readers avoid it because a request to it got no answer.
@@ -139,6 +147,9 @@ pub(super) struct Record {
     /// The furthest that the bench itself fell behind its schedule.
     pub(super) generator_lag: Ms,
     unit_price: Amount,
+    block_time_ms: u64,
+    /// The wall clock when the load began.
+    began: Timestamp,
     /// See `Load::crowded`.
     crowded: bool,
     /// The last block that the bench's own computations can have crowded, by starting together.
@@ -160,6 +171,8 @@ impl Record {
             finals: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             heard: vec![BTreeMap::new(); senders],
+            told: vec![BTreeMap::new(); senders],
+            last_sent: vec![TxId::ZERO; senders],
             outages: vec![Vec::new(); nodes],
             avoided_until: vec![0; nodes],
             violations: Violations::default(),
@@ -172,6 +185,8 @@ impl Record {
             reads_checked: 0,
             generator_lag: 0,
             unit_price: params.unit_price,
+            block_time_ms: params.block_time_ms,
+            began: marrowgate_node::now(),
             crowded,
             crowded_until: Height::ZERO,
         }
@@ -184,7 +199,8 @@ impl Record {
         }
         let waiting = effect.sender().and_then(|(from, _)| self.waiting_calls.get(&from));
         let sender_waits = waiting.is_some_and(|&calls| calls > 0);
-        let (node, acknowledged, held, charged) = (0, false, false, Amount::ZERO);
+        let (node, acknowledged, held, charged) = (0, None, false, Amount::ZERO);
+        self.last_sent[senders] = id;
         let sent =
             InFlight { due, senders, node, acknowledged, held, effect, charged, sender_waits };
         self.in_flight.insert(id, sent);
@@ -218,7 +234,15 @@ impl Record {
     /// Notes that `node` calls `block` final, and checks that no node says otherwise (P1).
     pub(super) fn announce(&mut self, node: usize, block: BlockSummary, now: Ms) {
         let nodes = self.outages.len();
-        let unseen = || Seen { block, announced: vec![None; nodes], fetched: now };
+        let slot_start = Timestamp(block.time.0 - block.time.0 % self.block_time_ms);
+        let slot_start = slot_start.ms_since(self.began).min(now.into()) as Ms;
+        let unseen = || Seen {
+            block,
+            announced: vec![None; nodes],
+            first_announced: now,
+            slot_start,
+            fetched: now,
+        };
         let seen = self.finals.entry(block.height).or_insert_with(unseen);
         seen.announced[node].get_or_insert(now);
         if (seen.block.hash, seen.block.state_root) != (block.hash, block.state_root) {
@@ -266,7 +290,8 @@ impl Record {
         sent: &mut InFlight,
     ) -> Result<(), &'static str> {
         let InFlight { due, senders, sender_waits, .. } = *sent;
-        let sample = Sample { due, senders: senders as u32, height, sender_waits };
+        let acknowledged = sent.acknowledged.unwrap_or(due);
+        let sample = Sample { due, acknowledged, senders: senders as u32, height, sender_waits };
         let succeeded = outcome.status == TxStatus::Succeeded;
         match sent.effect {
             Effect::Operation { ref progress, ref pays } => {

@@ -8,7 +8,8 @@ use super::background::WaitingFigures;
 use super::faults::FaultFigures;
 use super::followers::FollowerFigures;
 use super::payout::PayoutFigures;
-use super::record::{Ms, Record, Sample};
+use super::record::{Ms, Record};
+use super::stages::{self, StageFigures, Timelines};
 use super::tally::TallyFigures;
 use super::usage::{self, Usage};
 
@@ -28,6 +29,10 @@ pub struct Report {
     pub worst_window_p99_ms: u32,
     /// When that window began, in seconds since the load began.
     pub worst_window_at_s: usize,
+    /// The p99 of those that were due in the first 10 s, the next 10 s, and so on.
+    pub windows_p99_ms: Vec<u32>,
+    /// Where the waits went.
+    pub stages: Vec<StageFigures>,
     /// The ordinary transactions of senders who had a call waiting, if there were any.
     pub waiting_senders: Option<Waits>,
     /// The ordinary transactions, over the time from the first being due to the last being final.
@@ -98,21 +103,16 @@ pub(super) fn percentile(values: &mut [Ms], percent: usize) -> Ms {
     rank.checked_sub(1).map_or(0, |index| *values.select_nth_unstable(index).1)
 }
 
-/// When the sender saw its transaction final. One who has yet to hear waits at least until the `end`.
-fn seen(record: &Record, sample: &Sample, end: Ms) -> Ms {
-    let heard = record.heard[sample.senders as usize].range(sample.height..).next();
-    heard.map_or(end, |(_, &at)| at).max(record.finals[&sample.height].fetched)
-}
-
 impl Report {
     /// The figures that come from the record.
     pub(super) fn new(record: &Record, duration: Ms) -> Self {
         let mut by_second = vec![Vec::new(); (duration as usize).div_ceil(1_000).max(1)];
         let (mut last_seen, mut of_waiting_senders) = (duration, Vec::new());
         let end = record.confirmed.values().map(|&(at, _)| at).max().unwrap_or(duration);
+        let timelines = Timelines::new(record, end);
         for sample in &record.samples {
             let (seen, second) =
-                (seen(record, sample, end), (sample.due as usize / 1_000).min(by_second.len() - 1));
+                (timelines.seen(sample), (sample.due as usize / 1_000).min(by_second.len() - 1));
             last_seen = last_seen.max(seen);
             let wait = seen.saturating_sub(sample.due);
             by_second[second].push(wait);
@@ -125,12 +125,15 @@ impl Report {
         let confirmed: Vec<Ms> = record.confirmed.values().map(|&(at, _)| at).collect();
         let mut lags = Vec::new();
         for block in record.finals.values() {
-            let first = block.announced.iter().flatten().min().unwrap_or(&0);
-            lags.extend(block.announced.iter().flatten().map(|time| time - first));
+            lags.extend(block.announced.iter().flatten().map(|time| time - block.first_announced));
         }
+        let p99_ms = percentile(&mut waits, 99);
+        let windows = by_second.chunks(WINDOW_S).map(|it| percentile(&mut it.concat(), 99));
         Self {
             p50_ms: percentile(&mut waits, 50),
-            p99_ms: percentile(&mut waits, 99),
+            p99_ms,
+            windows_p99_ms: windows.collect(),
+            stages: timelines.figures(p99_ms),
             max_ms: percentile(&mut waits, 100),
             worst_window_p99_ms,
             worst_window_at_s,
@@ -169,6 +172,7 @@ impl fmt::Display for Report {
             f,
             "wait     p50 {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms; p99 of the worst 10 s {worst_window_p99_ms} ms"
         )?;
+        stages::show(f, &self.stages)?;
         writeln!(
             f,
             "blocks   {blocks}, at most {longest_block_gap_ms} ms apart; steps at most {longest_step_gap_blocks} blocks apart"

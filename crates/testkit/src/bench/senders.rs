@@ -52,6 +52,17 @@ impl Senders {
     }
 }
 
+/// Asks for a status, as `Client::send` does when it hears of a block. One stands for all senders'.
+async fn look(run: Arc<Run>, senders: usize, height: Height) {
+    let id = run.record.lock().last_sent[senders];
+    while run.senders[senders].client.transaction(id).await.is_err() {
+        if run.load_over.run_until_cancelled(sleep(RETRY_PAUSE)).await.is_none() {
+            break;
+        }
+    }
+    run.record.lock().told[senders].entry(height).or_insert(run.now());
+}
+
 /// Notes when these senders hear that each block above `after` is final. It never returns.
 pub(super) async fn listen(run: Arc<Run>, senders: usize, mut after: Height) {
     let client = &run.senders[senders].client;
@@ -70,6 +81,7 @@ pub(super) async fn listen(run: Arc<Run>, senders: usize, mut after: Height) {
                 }
             }
             run.record.lock().heard[senders].entry(after).or_insert(run.now());
+            tokio::spawn(look(run.clone(), senders, after));
         }
     };
     let come_back = async {

@@ -15,6 +15,7 @@ const SAMPLE_PAUSE: Duration = Duration::from_secs(2);
 const SAMPLE_GAP: Duration = Duration::from_millis(4);
 /// More nodes than this are shown as a summary for each role.
 const MAX_LISTED: usize = 8;
+const STAGE: &str = "marrowgate_wait_stage_seconds";
 
 /// What one node cost while the load ran.
 #[derive(Debug, Clone, Serialize)]
@@ -27,6 +28,8 @@ pub struct Usage {
     pub resident_mb: u64,
     /// What it sent to other nodes, in thousands of bytes a second.
     pub sent_kb_per_s: u64,
+    /// The mean of each stage of its `wait_stage_seconds`, in milliseconds and in order.
+    pub stages_ms: Vec<(String, f64)>,
 }
 
 struct Sample {
@@ -34,14 +37,22 @@ struct Sample {
     busy_s: f64,
     resident_bytes: f64,
     sent_bytes: f64,
+    /// Each stage's name, seconds and count.
+    stages: Vec<(String, [f64; 2])>,
 }
 
 async fn sample(run: &Run, node: usize) -> Option<Sample> {
     let text = timeout(REQUEST_TIMEOUT, run.nodes[node].metrics()).await.ok()?.ok()?;
-    let metric = |name| {
+    let metric = |name: &str| {
         text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     };
+    let stage = |line: &str| {
+        let (name, _) = line.strip_prefix(STAGE)?.strip_prefix("_sum{stage=\"")?.split_once('"')?;
+        let part = |part| metric(&format!("{STAGE}_{part}{{stage=\"{name}\"}}"));
+        Some((name.to_owned(), [part("sum")?, part("count")?]))
+    };
     Some(Sample {
+        stages: text.lines().filter_map(stage).collect(),
         at: Instant::now(),
         busy_s: metric("process_cpu_seconds_total")?,
         resident_bytes: metric("process_resident_memory_bytes")?,
@@ -53,7 +64,7 @@ async fn sample(run: &Run, node: usize) -> Option<Sample> {
 pub(super) async fn measure(run: Arc<Run>, node: usize) -> Usage {
     let pause = SAMPLE_PAUSE.max(SAMPLE_GAP * run.nodes.len() as u32);
     let (mut busy_s, mut sent_bytes, mut up_s, mut resident) = (0.0, 0.0, f64::EPSILON, 0.0_f64);
-    let mut previous: Option<Sample> = None;
+    let (mut previous, mut stages) = (None::<Sample>, Vec::new());
     let mut wait = SAMPLE_GAP * node as u32;
     while run.load_over.run_until_cancelled(sleep(wait)).await.is_some() {
         let latest = sample(&run, node).await;
@@ -65,10 +76,18 @@ pub(super) async fn measure(run: Arc<Run>, node: usize) -> Usage {
             busy_s += new.busy_s - old.busy_s;
             sent_bytes += (new.sent_bytes - old.sent_bytes).max(0.0);
             up_s += (new.at - old.at).as_secs_f64();
+            stages.resize(stages.len().max(new.stages.len()), (String::new(), [0.0; 2]));
+            for (total, (old, new)) in stages.iter_mut().zip(old.stages.iter().zip(&new.stages)) {
+                *total = (new.0.clone(), [0, 1].map(|at| total.1[at] + new.1[at] - old.1[at]));
+            }
         }
         (previous, wait) = (latest, pause);
     }
+    let mean = |(name, [seconds, count]): (String, [f64; 2])| {
+        (count > 0.0).then(|| (name, (10_000.0 * seconds / count).round() / 10.0))
+    };
     Usage {
+        stages_ms: stages.into_iter().filter_map(mean).collect(),
         role: run.roster.roles[node],
         cpu_cores: (10_000.0 * busy_s / up_s).round() / 10_000.0,
         resident_mb: (resident / 1e6) as u64,
@@ -78,6 +97,10 @@ pub(super) async fn measure(run: Arc<Run>, node: usize) -> Usage {
 
 /// Writes a line for each of `nodes`, or for each role if they are many.
 pub(super) fn show(f: &mut fmt::Formatter<'_>, nodes: &[Usage]) -> fmt::Result {
+    if let Some(first) = nodes.first().filter(|it| !it.stages_ms.is_empty()) {
+        let each: Vec<_> = first.stages_ms.iter().map(|(it, ms)| format!("{it} {ms:.0}")).collect();
+        writeln!(f, "stages   mean ms at node 0: {}", each.join(", "))?;
+    }
     if nodes.len() <= MAX_LISTED {
         return nodes.iter().enumerate().try_for_each(|(number, node)| {
             let Usage { cpu_cores, resident_mb, sent_kb_per_s, .. } = node;
