@@ -10,14 +10,18 @@ use marrowgate_ledger::BadModule;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_types::MAX_CODE_BYTES;
 use serde_json::Value;
+use wasm_encoder::{CustomSection, Section};
 
 use crate::survey::{self, BadStorage};
 use crate::tidy::tidy;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 /// Every call pays for its memory, and the linker's own stack is 1 MiB. A sum that overflows must
-/// fail the call, whatever the project's profile says.
-const DEPLOY: [&str; 2] = ["-Clink-arg=-zstack-size=32768", "-Coverflow-checks=on"];
+/// fail the call, whatever the project's profile says, and so must a read of another contract's
+/// collection as other types.
+const DEPLOY: [&str; 3] =
+    ["-Clink-arg=-zstack-size=32768", "-Coverflow-checks=on", "--cfg=marrowgate_typed"];
+const TYPES_SECTION: &str = "marrowgate.types";
 /// Optimising would drop the records that the survey reads. Warnings have been shown once already.
 const SURVEY: [&str; 4] =
     ["--cfg=marrowgate_survey", "-Copt-level=0", "-Cdebug-assertions=off", "-Awarnings"];
@@ -66,19 +70,27 @@ pub enum BuildError {
 /// Compiles the project in `dir` with its release profile. Cargo reports on standard error.
 pub fn build(dir: &Path) -> Result<Built, BuildError> {
     let path = compile(dir, Purpose::Deploy)?;
-    let code = tidy(&std::fs::read(&path)?)?;
+    let mut code = tidy(&std::fs::read(&path)?)?;
+    let types = survey(dir)?;
+    // An older SDK leaves no records, and an empty list would deny that it has any collection.
+    if !types.is_empty() {
+        CustomSection { name: TYPES_SECTION.into(), data: types.into() }.append_to(&mut code);
+    }
     if code.len() > MAX_CODE_BYTES {
         return Err(BuildError::TooLarge(code.len()));
     }
     Sandbox::new().state().ledger().check_module(&code)?;
     let interface = Interface::of_module(&code)?.ok_or(BuildError::NoInterface)?;
-    check_storage(dir)?;
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into();
     Ok(Built { name, code, interface })
 }
 
 /// Checks that no two collections of the contract in `dir` have one prefix, as [`build`] does.
 pub fn check_storage(dir: &Path) -> Result<(), BuildError> {
+    survey(dir).map(drop)
+}
+
+fn survey(dir: &Path) -> Result<Vec<u8>, BuildError> {
     Ok(survey::check(&std::fs::read(compile(dir, Purpose::Survey)?)?, dir)?)
 }
 

@@ -1,4 +1,5 @@
-//! Finds the collections of a contract that have one prefix, and so would overwrite each other.
+//! Finds the collections of a contract that have one prefix, and so would overwrite each other,
+//! and lists the fingerprints of their types.
 //!
 //! It reads the records that the SDK's `storage/site.rs` leaves in a module built for the survey.
 //! The compiler has worked out each prefix, so it does not matter how or where one is written.
@@ -40,10 +41,12 @@ struct Site<'a> {
     file: &'a str,
     line: u32,
     column: u32,
+    fingerprint: [u8; 8],
 }
 
-/// Checks the module that was built for the survey from the project in `dir`.
-pub(crate) fn check(module: &[u8], dir: &Path) -> Result<(), BadStorage> {
+/// Checks the module that was built for the survey from the project in `dir`, and gives the
+/// fingerprints of its collections.
+pub(crate) fn check(module: &[u8], dir: &Path) -> Result<Vec<u8>, BadStorage> {
     let after = |mark| (0..module.len()).filter_map(move |at| module[at..].strip_prefix(mark));
     if after(MADE_AT_RUN_TIME).next().is_some() {
         return Err(BadStorage::MadeAtRunTime);
@@ -56,7 +59,8 @@ pub(crate) fn check(module: &[u8], dir: &Path) -> Result<(), BadStorage> {
         return Err(BadStorage::Indirect(site.to_string()));
     }
     let shared = sites.chunk_by(|a, b| a.prefix == b.prefix).find(|sites| sites.len() > 1);
-    shared.map_or(Ok(()), |sites| {
+    let fingerprints = sites.iter().flat_map(|site| site.fingerprint).collect();
+    shared.map_or(Ok(fingerprints), |sites| {
         let collections =
             sites.iter().map(|site| match site.source(dir).as_deref().and_then(name_in) {
                 Some(name) => format!("{name} ({site})"),
@@ -72,11 +76,12 @@ pub(crate) fn check(module: &[u8], dir: &Path) -> Result<(), BadStorage> {
 impl<'a> Site<'a> {
     fn read(record: &'a [u8]) -> Option<Self> {
         let (&prefix, rest) = record.split_first()?;
+        let (&fingerprint, rest) = rest.split_first_chunk()?;
         let (&line, rest) = rest.split_first_chunk()?;
         let (&column, rest) = rest.split_first_chunk()?;
         let file = std::ffi::CStr::from_bytes_until_nul(rest).ok()?.to_str().ok()?;
         let [line, column] = [line, column].map(u32::from_le_bytes);
-        Some(Self { prefix, file, line, column })
+        Some(Self { prefix, file, line, column, fingerprint })
     }
 
     /// Its file up to the site, if that can be read.

@@ -9,7 +9,7 @@ pub struct Origin {
     pub nonce: u64,
     /// The first block that held the call.
     pub held_height: u64,
-    /// How many of this contract's computations have been cancelled or stopped. A cancel undoes
+    /// How many of its computations, and of its board's waiting calls, were cancelled. That undoes
     /// every write, so this is the only trace of one.
     pub cancels: u64,
     /// That count when a block first held the call. It is lower if one was cancelled while the

@@ -61,7 +61,7 @@ impl Shape {
     }
 }
 
-/// A type that can be an argument, a result or an event. `#[data]` implements it.
+/// A type that can be an argument, a result, an event or stored. `#[data]` implements it.
 #[diagnostic::on_unimplemented(note = "mark your own struct or enum with `#[data]`")]
 pub trait Describe {
     /// How it is encoded.

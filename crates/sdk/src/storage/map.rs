@@ -8,19 +8,23 @@ use core::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::site::Site;
+use super::types::Fingerprint;
 use super::{Key, KeyBytes, OWN_STORE, Snapshot, decode, read, write};
 use crate::entry::SHORT_BYTES;
+use crate::interface::Describe;
 use crate::{OrFail, host};
 
 /// A map in this contract's storage. It is read through [`MapReader`].
 pub struct Map<K, V> {
     own: MapReader<K, V>,
+    fingerprint: Fingerprint,
     _site: Site,
 }
 
 /// A map of another contract. Its prefix may be one that this contract uses too.
 pub struct ForeignMap<K, V> {
     prefix: u8,
+    fingerprint: Fingerprint,
     types: PhantomData<(K, V)>,
 }
 
@@ -35,13 +39,19 @@ pub struct MapReader<K, V, const WHOLE: bool = true> {
 impl<K: Key, V: BorshSerialize> Map<K, V> {
     /// The map with this prefix, which no other collection of the contract may have.
     #[track_caller]
-    pub const fn new(prefix: u8) -> Self {
+    pub const fn new(prefix: u8) -> Self
+    where
+        K: Describe,
+        V: Describe,
+    {
+        let fingerprint = Fingerprint::of_map::<K, V>(prefix);
         let own = MapReader { store: OWN_STORE, prefix, types: PhantomData };
-        Self { own, _site: Site::of(prefix) }
+        Self { own, fingerprint, _site: Site::of(prefix, fingerprint) }
     }
 
     /// The map with the same prefix in another contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> MapReader<K, V> {
+        self.fingerprint.check(snapshot.store, self.prefix);
         MapReader { store: snapshot.store, ..self.own }
     }
 
@@ -64,14 +74,15 @@ impl<K, V> Deref for Map<K, V> {
     }
 }
 
-impl<K, V> ForeignMap<K, V> {
+impl<K: Describe, V: Describe> ForeignMap<K, V> {
     /// The map with this prefix. `K` and `V` must be as the other contract declares them.
     pub const fn new(prefix: u8) -> Self {
-        Self { prefix, types: PhantomData }
+        Self { prefix, fingerprint: Fingerprint::of_map::<K, V>(prefix), types: PhantomData }
     }
 
     /// The map in that contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> MapReader<K, V> {
+        self.fingerprint.check(snapshot.store, self.prefix);
         MapReader { store: snapshot.foreign_store(), prefix: self.prefix, types: PhantomData }
     }
 }

@@ -5,12 +5,14 @@
 //! sees its own writes. A key may take 255 bytes and a value 8 KiB.
 //!
 //! A read fails the call unless its type takes up exactly the stored bytes. Only
-//! [`MapReader::heads`] and [`ValueReader::head`] leave some unread.
+//! [`MapReader::heads`] and [`ValueReader::head`] leave some unread. Reading another contract's
+//! collection as other types than its own fails too, if `contract build` made both modules.
 
 mod key;
 mod map;
 mod site;
 mod snapshot;
+mod types;
 mod value;
 
 use alloc::vec;

@@ -4,10 +4,11 @@
 //! `--cfg marrowgate_survey`. There each collection carries a record of its declaration, which
 //! ends up in the module's data. In the module that is deployed, a site takes no room.
 //!
-//! A record is `marrowgate.site:`, the prefix, the line and the column in four bytes each, and the
-//! file's name, which a zero ends.
+//! A record is `marrowgate.site:`, the prefix, the fingerprint in eight bytes, the line and the
+//! column in four each, and the file's name, which a zero ends.
 
 use super::INITIALISED_KEY;
+use super::types::Fingerprint;
 
 const RECORD_BYTES: usize = if cfg!(marrowgate_survey) { 1024 } else { 0 };
 
@@ -17,7 +18,7 @@ pub(super) struct Site {
 
 impl Site {
     #[track_caller]
-    pub(super) const fn of(prefix: u8) -> Self {
+    pub(super) const fn of(prefix: u8, types: Fingerprint) -> Self {
         assert!(prefix != INITIALISED_KEY[0], "the prefix 0 is the SDK's own");
         let mut record = [0; RECORD_BYTES];
         if cfg!(marrowgate_survey) {
@@ -25,7 +26,8 @@ impl Site {
             core::hint::black_box("marrowgate.made-at-run-time");
             let at = core::panic::Location::caller();
             let rest = put(&mut record, b"marrowgate.site:");
-            let rest = put(put(rest, &[prefix]), &at.line().to_le_bytes());
+            let rest = put(put(rest, &[prefix]), &types.0.to_le_bytes());
+            let rest = put(rest, &at.line().to_le_bytes());
             put(put(rest, &at.column().to_le_bytes()), at.file().as_bytes());
         }
         Self { _record: record }

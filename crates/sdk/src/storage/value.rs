@@ -6,18 +6,22 @@ use core::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::site::Site;
+use super::types::Fingerprint;
 use super::{OWN_STORE, Snapshot, read, write};
 use crate::host;
+use crate::interface::Describe;
 
 /// One value in this contract's storage. It is read through [`ValueReader`].
 pub struct Value<V> {
     own: ValueReader<V>,
+    fingerprint: Fingerprint,
     _site: Site,
 }
 
 /// One value of another contract. Its prefix may be one that this contract uses too.
 pub struct ForeignValue<V> {
     key: [u8; 1],
+    fingerprint: Fingerprint,
     ty: PhantomData<V>,
 }
 
@@ -31,13 +35,18 @@ pub struct ValueReader<V> {
 impl<V: BorshSerialize> Value<V> {
     /// The value with this prefix, which no other collection of the contract may have.
     #[track_caller]
-    pub const fn new(prefix: u8) -> Self {
+    pub const fn new(prefix: u8) -> Self
+    where
+        V: Describe,
+    {
+        let fingerprint = Fingerprint::of_value::<V>(prefix);
         let own = ValueReader { store: OWN_STORE, key: [prefix], ty: PhantomData };
-        Self { own, _site: Site::of(prefix) }
+        Self { own, fingerprint, _site: Site::of(prefix, fingerprint) }
     }
 
     /// The value with the same prefix in another contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> ValueReader<V> {
+        self.fingerprint.check(snapshot.store, self.key[0]);
         ValueReader { store: snapshot.store, ..self.own }
     }
 
@@ -60,14 +69,15 @@ impl<V> Deref for Value<V> {
     }
 }
 
-impl<V> ForeignValue<V> {
+impl<V: Describe> ForeignValue<V> {
     /// The value with this prefix. `V` must be as the other contract declares it.
     pub const fn new(prefix: u8) -> Self {
-        Self { key: [prefix], ty: PhantomData }
+        Self { key: [prefix], fingerprint: Fingerprint::of_value::<V>(prefix), ty: PhantomData }
     }
 
     /// The value in that contract's storage.
     pub fn at(&self, snapshot: Snapshot) -> ValueReader<V> {
+        self.fingerprint.check(snapshot.store, self.key[0]);
         ValueReader { store: snapshot.foreign_store(), key: self.key, ty: PhantomData }
     }
 }
