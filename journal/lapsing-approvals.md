@@ -36,6 +36,26 @@ An amendment lapses with any change of the register, so of several pending moves
 approved stands. Tying each to the rows that it touches would be kinder, but needs a revision in every row
 and one rule more to explain. An import carries many moves under one approval.
 
+## A cancel of a call that only waits
+
+At first only computations counted, so that a stranger could not void approvals with junk calls. A review
+cancelled a last approval while it waited, and another officer's spare one paid. The commands cancelled
+their own spares, which helped neither a command that had died nor another client.
+
+| Count | Verdict |
+| --- | --- |
+| every cancel | a stranger lapses any proposal for two size fees |
+| the cancel of each proposal apart | the ledger sees four methods with four inputs for one proposal, and would have to run code to tell which |
+| a waiting call's cancel, if its sender is on the board | chosen: one read of the board, which parking makes already |
+
+One officer can now lapse the others' pending payments at will. They could before, by sending a last
+approval and cancelling it, and the remedy is the same: new officers are the one action that ignores cancels.
+
+It also removed a mechanism. A command that cancelled its spare would now lapse the call ahead, and a spare
+can no longer do harm, so the commands leave it. The price is a prepaid fee that stays held for the wait.
+
+A cancel that beats its target to a block names only a nonce, and no contract. That approval was never given.
+
 ## Stopping a payout
 
 I first planned a proposal in the register whose last approval would end the fund's call. The ledger
@@ -82,3 +102,22 @@ I first let whatever was pending or waiting at the upgrade stand until the next 
 of the original faults surviving that way. Lapsing everything would break a chain that is stopped in the
 middle of its work. So each is judged by the evidence that there is, and lapses when in doubt: a waiting
 dividend by the snapshot that the dividend ahead of it kept, and a move by its member's departures.
+
+**A cancel before the upgrade** left no write, so its other approvals look like any pending proposal.
+
+| Option | Verdict |
+| --- | --- |
+| tell officers to `revoke` them | the first answer, and no fix |
+| lapse every pending payout | sound, but a dividend with one approval of two should survive an upgrade |
+| start the fund's count of cancels at 1 if any proposal is in doubt | one stale proposal would lapse every waiting call |
+| remove each proposal that is in doubt | chosen |
+
+The evidence is in the accounts. The released commands take an officer's nonce from the payment's id, so an
+officer whose first such nonce is used, whose call is not open and who is no approver, sent an approval that
+ended in nothing. A payout whose approvers did not use those nonces has no such evidence, and lapses. Only the
+ledger sees nonces, so the move does this, and again when a call that was frozen across it lands its own copy of
+the storage. What is left is a payout that the commands began and a hand-made call finished and cancelled.
+
+**A wrong guess.** Five of 1,500 upgrade stories failed, and I took all for lapses that the model did not know. Three
+were. In the other two, a dividend in the old form was sent *after* the upgrade and lapsed for nothing, because the
+fund could not tell when the old code had last been able to change the register. The move now records that time.

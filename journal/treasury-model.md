@@ -32,3 +32,5 @@ Within 170 stories the released contracts break ten of the model's rules, and a 
 Halts, abandoned imports, an overdrawn fund, and votes while the register is half loaded. Before an
 upgrade it also leaves out what the first release kept no record of: a reused or corrected id, and an
 approval that should already have lapsed.
+
+It knows the documented cases in which something that the first release left lapses for doubt. Without them 3 of 1,500 upgrade stories failed.

@@ -129,7 +129,7 @@ before a block held either. The second waited with its fee reserved, and paid if
 I built only the last. The line gives every officer the same order, so exactly the spares give way.
 It costs the loser two size fees. What is left is a command that dies between sending and the next
 block, in the very block of a race; running it again mends that. A tally that finds the same one
-running ahead of it gives way likewise.
+running ahead of it gives way likewise. The ledger's [count of cancels](lapsing-approvals.md) has since replaced all this giving way.
 
 ## Three ways for a stranger to take the lock
 

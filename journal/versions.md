@@ -39,13 +39,16 @@ The first release itself wrote `crowd-1.txt`: roots and outcomes of 140 blocks w
 Looking up a successor by hash at every call would have made a result depend on the program's files for ever. The move stores the new code in the contract's row
 and keeps the old beside it for a frozen call, which is also what an upgrade by an authority will need.
 
+The move's modules were first links to the treasury's, so any later rebuild would have changed the roots of stored blocks with no test failing. They are now copies.
+One test pins their hash, and another fails when the treasury's differ from them. Each says what to do before a release, and what after.
+
 ## A board stops a call without running
 
 The natural design, a method of the register that ends the fund's call, fails exactly when it is needed most: an officer's junk call can hold the register.
 Having the ledger run a view for the board would count effort for each parked call. So a module declares where in storage its board lies, and the ledger reads
 it there and counts the members' stops. The same declaration gives the officers their lane, and old treasuries get both with the new modules.
 
-Only computations count as cancelled. If waiting calls did, a stranger could void every pending approval by sending a call and cancelling it.
+A waiting call counts as cancelled only if it was the board's. Otherwise a stranger could void every pending approval by sending a call and cancelling it.
 
 ## Halts
 

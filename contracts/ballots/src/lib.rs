@@ -17,7 +17,7 @@ use marrowgate_treasury_types::{
     Ballot, BallotAction, Basis, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
     MAX_QUESTION_BYTES, Proposal, ProposalId, Question, Standing, Tally, Who, check_text, likeness,
 };
-use treasury_core::approvals::Approvals;
+use treasury_core::approvals::{Approvals, require_no_cancel_meanwhile};
 use treasury_core::labels::{self, UNPAID_BACKLOG};
 use treasury_core::layout::{RECOVERY, Register};
 
@@ -136,6 +136,7 @@ mod methods {
             return tally;
         }
         require!(!poll.takes_votes(), "the ballot is still open");
+        require_no_cancel_meanwhile();
         let tally = poll.roll(&id).count(poll.choices);
         save(poll.number, &Ballot { closed: true, tally: Some(tally.clone()), ..ballot });
         let tallied = Tallied { id, tally };
@@ -152,6 +153,7 @@ mod methods {
     /// Pays out money that was sent here, to where the officers have agreed in the register.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn recover() -> Amount {
+        require_no_cancel_meanwhile();
         let unpaid = RECOVERY.at(REGISTER.0).get().filter(|it| RECOVERED.get() != Some(it.1));
         let (recovery, number) =
             unpaid.or_fail("the officers have approved no recovery that is unpaid");

@@ -12,7 +12,7 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::approvals::{Approvals, Lapse};
 use treasury_core::labels::{self, UNPAID_BACKLOG};
-use treasury_core::layout::Register;
+use treasury_core::layout::{FIRST_RELEASE_UNTIL_MS, Register};
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
@@ -173,7 +173,8 @@ fn may_have_changed_unrecorded(revision: u64) -> bool {
     let ahead = dividends.find(|dividend| dividend.time_ms <= context.held_ms);
     // All this is read whether or not the call waited, so that it costs what its simulation did.
     let differs = ahead.is_some_and(|dividend| paid_from(&dividend).summary().revision != revision);
-    differs & (context.held_ms < context.time_ms)
+    let until_ms = FIRST_RELEASE_UNTIL_MS.at(REGISTER.0).get().unwrap_or(0);
+    differs & (context.held_ms < context.time_ms) & (context.held_ms <= until_ms)
 }
 
 fn check_payee(to: &Address) {

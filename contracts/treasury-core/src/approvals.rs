@@ -5,9 +5,11 @@
 //! block another.
 //!
 //! An approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
-//! leaves no write. So the ledger counts cancels, and the other approvals lapse by that count.
+//! leaves no write. So the ledger counts the cancels of running calls, and of officers' waiting ones,
+//! and the other approvals lapse by that count.
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
@@ -22,7 +24,7 @@ use crate::layout::{FORMER, Register, Term};
 const MOST_DEPARTURES_READ: usize = 150;
 
 /// What officers approve.
-pub trait Action: BorshSerialize + BorshDeserialize {
+pub trait Action: BorshSerialize + BorshDeserialize + Describe {
     /// Whether its call waits in another line than the register's changes, which can so pass it.
     const WAITS_APART: bool = true;
 
@@ -34,12 +36,12 @@ pub trait Action: BorshSerialize + BorshDeserialize {
         None
     }
 
-    /// Whether the first release may have made a change that overtook it. It recorded no order.
+    /// Whether the first release may have overtaken or cancelled it, and recorded neither.
     fn may_be_overtaken(&self) -> bool {
         false
     }
 
-    /// Whether it ends with a cancelled computation of its contract.
+    /// Whether it ends with a cancel that its contract counts.
     fn lapses_on_cancel(&self) -> bool {
         true
     }
@@ -73,19 +75,21 @@ impl Action for RegisterAction {
     }
 
     /// A move may be, if its member has ever left an address, or if that would take long to tell.
+    /// Several changes may have run for long enough to be cancelled.
     fn may_be_overtaken(&self) -> bool {
         let Self::Amend(changes) = self else { return false };
         let moves = |member: &String| {
             changes.iter().any(|it| matches!(it, Change::Move { id, .. } | Change::MoveBack { id, .. } if id == member))
         };
         let mut departures = FORMER.heads::<(Cause, String)>().iter();
-        departures.by_ref().take(MOST_DEPARTURES_READ).any(|(_, (_, id))| moves(&id))
+        changes.len() > 1
+            || departures.by_ref().take(MOST_DEPARTURES_READ).any(|(_, (_, id))| moves(&id))
             || departures.next().is_some()
     }
 
     /// Any one officer can cause a cancel, and must not be able to put off their own removal.
     fn lapses_on_cancel(&self) -> bool {
-        matches!(self, Self::Amend(_))
+        !matches!(self, Self::SetOfficers(_))
     }
 }
 
@@ -106,10 +110,17 @@ impl Lapse {
         let cause = match self {
             Self::Officers => "the officers have changed",
             Self::Members => "the register has changed",
-            Self::Cancel => "a running call was cancelled or stopped",
+            Self::Cancel => "an officer's call was cancelled or stopped",
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
     }
+}
+
+/// For what one officer may do alone: fails a call that waited behind one that was then cancelled.
+pub fn require_no_cancel_meanwhile() {
+    let origin = origin();
+    let why = "an officer's call was cancelled or stopped while this one waited: send it again";
+    require!(origin.cancels == origin.cancels_when_held, "{why}");
 }
 
 /// What approvals are held against.

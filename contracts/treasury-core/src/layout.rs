@@ -27,6 +27,8 @@ pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
 pub const TERM: Value<Term> = Value::new(b'o');
 /// The latest recovery that the officers have approved, and how many they have.
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
+/// The last moment at which the first release may have changed the register. The ledger writes it.
+pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 
 /// The [`key_of`] an id.
 pub type IdKey = [u8; 16];

@@ -15,7 +15,7 @@ use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
-use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
+use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status, upgrade};
 
 impl Block {
     /// Puts a call at the back of a lane. If its line is new, that has `turn`.
@@ -90,6 +90,11 @@ impl Block {
             None => return Ok(None),
             Some(Location::Waiting { contract, ticket }) => {
                 let parked = self.world.lines.line(contract)?.get(ticket)?;
+                // A stranger's cancels must not be able to void what a board has approved.
+                if self.world.board(contract)?.is_some_and(|board| board.members.contains(&sender))
+                {
+                    self.count_cancel(contract)?;
+                }
                 let was_first = self.world.lines.remove(contract, ticket)?;
                 (self.rulebook.refile)(&mut self.world, contract, was_first)?;
                 self.world.open_calls.set(key, None);
@@ -101,15 +106,20 @@ impl Block {
             }
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();
-                if let Some(standing) = &mut self.world.contract_mut(contract)?.standing {
-                    standing.cancels += 1;
-                }
+                self.count_cancel(contract)?;
                 self.unlock(&live)?;
                 (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
             }
         };
         self.fail(&call, Entry::Updated, progress, layer, cause.into())?;
         Ok(Some(call.id))
+    }
+
+    fn count_cancel(&mut self, contract: Address) -> Result<()> {
+        if let Some(standing) = &mut self.world.contract_mut(contract)?.standing {
+            standing.cancels += 1;
+        }
+        Ok(())
     }
 
     /// Moves the credits to the call's layer once they are too many to keep at hand.
@@ -151,13 +161,16 @@ impl Block {
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        Host { effects, stores, .. }: Host,
+        Host { effects, stores, outlook, .. }: Host,
         ending: Ending,
     ) -> Result<()> {
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
         self.world.contract_mut(call.contract)?.storage = stores.into_own()?;
+        if outlook.is_none() {
+            upgrade::mend_storage(&mut self.world, call.contract)?;
+        }
         let accounts = &mut self.world.accounts;
         if let Some(watcher) = self.ledger.landing_watcher() {
             let mut credits = effects.credits.clone();

@@ -78,7 +78,8 @@ pub(crate) struct Standing {
     /// An account, or a contract whose board decides.
     pub(crate) authority: Option<Address>,
     pub(crate) board: Option<BoardPlace>,
-    /// Its computations that were cancelled or stopped.
+    /// Its computations that were cancelled or stopped, and the waiting calls that members of its
+    /// board have cancelled.
     pub(crate) cancels: u64,
 }
 

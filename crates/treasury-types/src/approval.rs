@@ -41,7 +41,7 @@ pub struct Basis {
     pub revision: u64,
     /// How often the officers have changed.
     pub term: u32,
-    /// How many of the contract's computations have been cancelled or stopped.
+    /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
     pub cancels: u64,
 }
 

@@ -1,13 +1,13 @@
 //! Keeps a payment to as many live calls as it needs.
 //!
-//! The fund pays an id once, and cancelling a payout that runs makes every other approval lapse. But
-//! a spare call holds its prepaid fee, and would pay if the one ahead were cancelled while it only
-//! waited. An officer's *attempts* at an id therefore take their nonces from a sequence that the id
-//! fixes, and each is made only when the one before has ended. Two that are made at once share a
-//! nonce: the chain admits one, and a cancel of either names both.
+//! The fund pays an id once, and an officer's cancel makes every other approval lapse, so a spare
+//! call pays nothing. But it holds its prepaid fee while it waits. An officer's *attempts* at an id
+//! therefore take their nonces from a sequence that the id fixes, and each is made only when the one
+//! before has ended. Two that are made at once share a nonce: the chain admits one, and a cancel of
+//! either names both.
 //!
-//! Different officers share no nonce, and no node knows all that is pending. So an officer looks
-//! again once a block holds their call, and cancels it if the calls ahead make it a *spare*.
+//! Different officers share no nonce, so two may still send the last approval at once. The second
+//! must leave theirs to wait: cancelling it would lapse the first.
 
 use std::collections::BTreeSet;
 
@@ -29,15 +29,6 @@ pub enum Attempt {
     Follow(TxId),
 }
 
-/// An officer's waiting call that the payment does not need. They should cancel it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Spare {
-    /// What the cancel names.
-    pub nonce: Nonce,
-    /// The call ahead of it that pays.
-    pub payer: TxId,
-}
-
 /// An officer's first attempt that has not ended.
 enum Latest {
     /// No block holds it, though it may be pending.
@@ -53,40 +44,16 @@ pub async fn next_attempt(
     order: &Order,
 ) -> Result<Attempt, Error> {
     let client = &client.at(Level::Confirmed);
-    let calls = Calls::read(client, treasury, officer, order, Level::Final).await?;
+    let calls = Calls::read(client, treasury, officer, order).await?;
     match &calls.own {
         Latest::Unused(nonce) => {
-            let payer = calls.payer(client, order, u64::MAX).await?;
+            let payer = calls.payer(client, order).await?;
             Ok(payer.map_or(Attempt::Send(*nonce), Attempt::Follow))
         }
         Latest::Live(call) if calls.approves(client, call, order).await? => {
             Ok(Attempt::Follow(call.id))
         }
         Latest::Live(call) => Err(Error::UnderWay { id: order.id.clone(), call: call.id }),
-    }
-}
-
-/// The call of `officer` for `order`, if a block holds it and it is a spare. Of any number of
-/// officers who ask, those whose calls are needed get none.
-pub async fn spare_attempt(
-    client: &Client,
-    treasury: Treasury,
-    officer: Address,
-    order: &Order,
-) -> Result<Option<Spare>, Error> {
-    // No nonce is picked here, so there is no need to wait until an earlier end is final.
-    let (client, ends) = (&client.at(Level::Confirmed), Level::Confirmed);
-    loop {
-        let Latest::Live(own) = latest(client, treasury, officer, &order.id, ends).await? else {
-            return Ok(None);
-        };
-        let Some(own_place) = place(&own) else { return Ok(None) };
-        let calls = Calls::read(client, treasury, officer, order, ends).await?;
-        // Places can be compared only if the line has not moved while they were read.
-        if matches!(&calls.own, Latest::Live(again) if place(again) == Some(own_place)) {
-            let payer = calls.payer(client, order, own_place).await?;
-            return Ok(payer.map(|payer| Spare { nonce: own.nonce, payer }));
-        }
     }
 }
 
@@ -107,18 +74,17 @@ impl Calls {
         treasury: Treasury,
         officer: Address,
         order: &Order,
-        ends: Level,
     ) -> Result<Self, Error> {
         let reader = Reader::new(client, treasury);
         let officers = reader.officers().await?;
         let mut others = Vec::new();
         for &other in officers.addresses.iter().filter(|&&other| other != officer) {
-            if let Latest::Live(call) = latest(client, treasury, other, &order.id, ends).await? {
+            if let Latest::Live(call) = latest(client, treasury, other, &order.id).await? {
                 others.push(*call);
             }
         }
         others.sort_by_key(place);
-        let own = latest(client, treasury, officer, &order.id, ends).await?;
+        let own = latest(client, treasury, officer, &order.id).await?;
         // Read after the calls, so that an approval which is recorded meanwhile is not missed.
         let mut proposals: Vec<Proposal<FundAction>> = reader.proposals_of(treasury.fund).await?;
         proposals.retain(|proposal| proposal.action.order == *order);
@@ -153,15 +119,10 @@ impl Calls {
         Ok(is_for_order && (stands || call.status == TxStatus::Running))
     }
 
-    /// The other officer's call that brings the last approval, if it is ahead of the place `before`.
-    async fn payer(
-        &self,
-        client: &Client,
-        order: &Order,
-        before: u64,
-    ) -> Result<Option<TxId>, Error> {
+    /// The other officer's call that brings the last approval.
+    async fn payer(&self, client: &Client, order: &Order) -> Result<Option<TxId>, Error> {
         let mut approvers = self.approvers.clone();
-        for call in self.others.iter().take_while(|call| place(call) < Some(before)) {
+        for call in &self.others {
             if self.approves(client, call, order).await? {
                 approvers.insert(call.sender);
                 if call.status == TxStatus::Running || approvers.len() >= self.threshold {
@@ -178,13 +139,11 @@ fn place(call: &TransactionInfo) -> Option<u64> {
     call.waiting.as_ref().map(|waiting| waiting.place)
 }
 
-/// An attempt has ended once its end has reached the level `ends`.
 async fn latest(
     client: &Client,
     treasury: Treasury,
     officer: Address,
     id: &str,
-    ends: Level,
 ) -> Result<Latest, Error> {
     let Hash(digest) = Hash::of(&encode(&(treasury.fund, id)));
     let mut nonce = start_of_word(u64::from_le_bytes(digest.as_chunks().0[0]));
@@ -193,7 +152,7 @@ async fn latest(
             NonceUse::Unused => return Ok(Latest::Unused(nonce)),
             NonceUse::By(call) if !call.status.has_ended() => return Ok(Latest::Live(call)),
             // Until its end is final, a change of fork could revive it.
-            NonceUse::By(call) if !call.outcome().has_ended_at(ends) => {
+            NonceUse::By(call) if !call.outcome().has_ended_at(Level::Final) => {
                 client.wait(call.id, Wait::FINAL, |_| {}).await?;
             }
             NonceUse::By(_) | NonceUse::Forgotten => {}

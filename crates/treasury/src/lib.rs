@@ -2,8 +2,8 @@
 //!
 //! [`Treasury`] builds every operation as a plain call and does no I/O. [`Reader`] reads a treasury
 //! through a node, and [`create`] and [`import`] send the many transactions that a sheet takes.
-//! Ask [`next_attempt`] before sending a payment that may have been sent before, and
-//! [`spare_attempt`] once a block holds it. Bind an approval with [`on`] to what its officer saw.
+//! Ask [`next_attempt`] before sending a payment that may have been sent before.
+//! Bind an approval with [`on`] to what its officer saw.
 
 mod attempt;
 mod basis;
@@ -21,7 +21,7 @@ pub mod sheet;
 mod stranding;
 pub mod units;
 
-pub use attempt::{Attempt, Spare, next_attempt, spare_attempt};
+pub use attempt::{Attempt, next_attempt};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;

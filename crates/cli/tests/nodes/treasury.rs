@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use marrowgate_client::Wait;
-use marrowgate_client::api::Level;
+use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_treasury::{ImportPlan, Member, Reader, Register, RegisterAction, Replaced};
 use marrowgate_types::{Action, Address, Amount, Hash, Params, TxId, Units, encode};
 use serde_json::{Value, json};
@@ -104,6 +104,14 @@ impl Office {
                 serde_json::from_reader(child.0.stdout.take().unwrap()).unwrap();
             serde_json::from_value(printed["id"].take()).unwrap()
         })
+    }
+
+    /// Waits until one of two calls runs, and the other waits behind it.
+    fn running_and_spare(&self, [one, other]: [TxId; 2]) -> (TxId, TxId) {
+        let client = self.network.client(0);
+        support::until("a spare", || block_on(client.lines()).unwrap().lines.pop());
+        let running = block_on(client.computations()).unwrap().computations[0].id;
+        (running, if running == one { other } else { one })
     }
 
     fn until(&self, call: TxId, status: &str) {
@@ -286,7 +294,8 @@ fn repeats_of_a_pending_dividend_are_all_stopped_by_one_cancel() {
 }
 
 #[test]
-fn of_two_officers_who_send_the_last_approval_at_once_the_second_cancels_and_follows_the_first() {
+fn of_two_officers_who_send_the_last_approval_at_once_the_second_does_not_pay_when_the_first_cancels()
+ {
     let (office, treasury) = slow_office(3);
     let [ann, bob, cat] = ["ann", "bob", "member"].map(|key| office.address(key));
     office.run("ann", &format!("transfer {cat} 100"));
@@ -298,22 +307,29 @@ fn of_two_officers_who_send_the_last_approval_at_once_the_second_cancels_and_fol
         let proposal = office.run("ann", &dividend)["proposal"].take();
         [dividend, format!("treasury approve {treasury} {}", proposal.as_str().unwrap())]
     });
-    let payers = payers.map(|[dividend, approve]| {
+    let status = |call| block_on(client.transaction(call)).unwrap().unwrap();
+    let [_, [first, spare]] = payers.map(|[dividend, approve]| {
         let calls = office.race([("bob", &dividend), ("member", &approve)]);
-        assert_eq!(calls[0], calls[1]);
-        block_on(client.transaction(calls[0])).unwrap().unwrap()
+        let mut calls = calls.map(|call| {
+            support::until("a block", || {
+                Some(status(call)).filter(|it| it.status != TxStatus::Pending)
+            })
+        });
+        calls.sort_by_key(|call| call.waiting.as_ref().map(|waiting| waiting.place));
+        calls
     });
-    let lines = block_on(client.at(Level::Confirmed).lines()).unwrap().lines;
-    assert_eq!(lines.iter().map(|line| line.length).collect::<Vec<_>>(), [1]);
-    for payer in payers.iter().rev() {
-        let key = if payer.sender == bob { "bob" } else { "member" };
-        office.run(key, &format!("cancel {}", payer.id));
-    }
+    let key = |sender| if sender == bob { "bob" } else { "member" };
+    assert!(first.waiting.is_some());
+    office.run(key(first.sender), &format!("cancel {}", first.id));
+    let running = block_on(client.computations()).unwrap().computations.remove(0).id;
+    office.run(key(status(running).sender), &format!("cancel {running}"));
+    office.until(spare.id, "failed");
+    assert!(status(spare.id).failure.unwrap().message.contains("lapsed"));
     office.assert_nothing_is_paid(treasury);
 }
 
 #[test]
-fn a_spare_approval_whose_command_was_killed_is_cancelled_by_running_it_again() {
+fn a_spare_approval_whose_command_was_killed_does_not_outlive_a_cancel() {
     let (office, treasury) = slow_office(3);
     let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
     office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 1"));
@@ -321,27 +337,25 @@ fn a_spare_approval_whose_command_was_killed_is_cancelled_by_running_it_again() 
     let sent = office.without_blocks(|| {
         ["ann", "bob"].map(|key| office.pending(key, &dividend)).map(|(_killed, call)| call)
     });
-    let client = office.network.client(0);
-    support::until("a spare", || block_on(client.lines()).unwrap().lines.pop());
-    let calls = ["ann", "bob"].map(|key| office.start(key, &dividend));
-    assert_eq!(calls[0], calls[1]);
-    office.run(if calls[0] == sent[0] { "ann" } else { "bob" }, &format!("cancel {}", calls[0]));
+    let (first, spare) = office.running_and_spare(sent);
+    assert_eq!(["ann", "bob"].map(|key| office.start(key, &dividend)), [first; 2]);
+    office.run(if first == sent[0] { "ann" } else { "bob" }, &format!("cancel {first}"));
+    office.until(spare, "failed");
     office.assert_nothing_is_paid(treasury);
 }
 
 #[test]
-fn of_two_tallies_that_are_sent_at_once_the_second_is_cancelled() {
+fn of_two_tallies_that_are_sent_at_once_the_second_ends_with_a_cancel_of_the_first() {
     let (office, treasury) = slow_office(3);
     let ballot = |verb| format!("treasury ballot {verb} {treasury} --id agm");
     office.run("ann", &format!("{} Merge?", ballot("open")));
     office.run("ann", &ballot("close"));
-    let racers =
-        office.without_blocks(|| [(); 2].map(|()| office.pending("ann", &ballot("tally"))));
-    let client = office.network.client(0);
-    let failure = |call| block_on(client.transaction(call)).unwrap()?.failure;
-    let spare = support::until("a cancel", || racers.iter().find_map(|(_, call)| failure(*call)));
-    assert_eq!(spare.code, "cancelled");
-    assert_eq!(block_on(client.computations()).unwrap().computations.len(), 1);
+    let sent =
+        office.without_blocks(|| [(); 2].map(|()| office.pending("ann", &ballot("tally")).1));
+    let (first, spare) = office.running_and_spare(sent);
+    office.run("ann", &format!("cancel {first}"));
+    office.until(spare, "failed");
+    office.assert_nothing_is_paid(treasury);
 }
 
 #[test]

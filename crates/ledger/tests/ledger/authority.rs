@@ -141,3 +141,20 @@ fn only_the_steward_reserves_and_only_a_few_times() {
     assert!(!chain.state().contract(all[0]).unwrap().unwrap().reserved);
     assert_eq!(chain.state().reservations().len(), 7);
 }
+
+#[test]
+fn the_cancel_of_a_waiting_call_counts_only_if_its_sender_is_on_the_board() {
+    let (mut chain, _) = one_puppet(0);
+    let [ann, ben, _] = officers(&mut chain);
+    let contract = chain.deploy(alice(), &with_board(0, true), &[]);
+    chain.fund(contract, RICH);
+    seat(&mut chain, contract, &[ann], 1);
+    hold(&mut chain, contract);
+    for (sender, cancels) in [(ben, 0), (alice(), 0), (ann, 1)] {
+        let waiting = send(&mut chain, sender, script().on(contract));
+        chain.block();
+        let nonce = chain.receipt(waiting).unwrap().nonce;
+        assert_eq!(act(&mut chain, sender, Action::Cancel { nonce }).status, Status::Succeeded);
+        assert_eq!(chain.state().contract(contract).unwrap().unwrap().cancels, cancels);
+    }
+}

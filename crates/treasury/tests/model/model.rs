@@ -25,6 +25,8 @@ pub(crate) struct Fund {
     pub(crate) paid: BTreeMap<String, Order>,
     /// Each dividend's id and rows, oldest first.
     pub(crate) dividends: Vec<(String, Rows)>,
+    /// When each of them began, and the register's revision then.
+    beginnings: Vec<(u64, u64)>,
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
 
@@ -40,6 +42,7 @@ pub(crate) struct Ballot {
     pub(crate) votes: BTreeMap<Person, Vote>,
     closes_ms: Option<u64>,
     is_closed: bool,
+    is_tallied: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -62,6 +65,8 @@ pub(crate) struct Model {
     pub(crate) is_half_loaded: bool,
     term: u64,
     revision: u64,
+    /// The time of the first release's last block.
+    upgraded_ms: u64,
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -91,6 +96,7 @@ impl Model {
             is_half_loaded: false,
             term: 0,
             revision: 0,
+            upgraded_ms: 0,
             approvals: Approvals::default(),
             fund: Fund::default(),
             ballots: Ballots::default(),
@@ -110,7 +116,9 @@ impl Model {
         }
     }
 
-    pub(crate) fn land(&mut self, part: Part, next: Self) {
+    pub(crate) fn land(&mut self, part: Part, mut next: Self) {
+        // A call that waited behind this one may have been cancelled meanwhile.
+        next.approvals(part).cancels = self.approvals(part).cancels;
         match part {
             Part::Fund => self.fund = next.fund,
             Part::Ballots => self.ballots = next.ballots,
@@ -126,6 +134,16 @@ impl Model {
         let all = parts.into_iter().flat_map(|approvals| &approvals.all);
         all.filter(|(.., approvers)| !approvers.is_empty())
             .map(|(act, seen, _)| (act.clone(), *seen))
+    }
+
+    /// Drops what the first release may have cancelled or overtaken. No story sends a payout as the
+    /// commands do, so all of those are in doubt.
+    pub(crate) fn upgrade(&mut self, last_ms: u64) {
+        self.upgraded_ms = last_ms;
+        self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
+        self.approvals.all.retain(|(act, ..)| {
+            !matches!(act, Act::Move { id, .. } if self.register.has_left_an_address(id))
+        });
     }
 
     pub(crate) fn count_cancel(&mut self, part: Part) {
@@ -162,11 +180,13 @@ impl Model {
                 *owner,
                 at,
             ),
-            Request::Tally(id) => {
+            Request::Tally { id, cancels } => {
                 is_officer?;
                 let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
                 require(!ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
-                ballot.is_closed = true;
+                let stands = ballot.is_tallied || *cancels == self.ballots.approvals.cancels;
+                require(stands, Rule::LapsesWithCancel)?;
+                (ballot.is_closed, ballot.is_tallied) = (true, true);
                 let mut shares = vec![0; 2];
                 for (person, &Vote { choice, .. }) in &ballot.votes {
                     shares[usize::from(choice)] += u128::from(ballot.roll[person]);
@@ -179,7 +199,10 @@ impl Model {
     pub(crate) fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
         require(then.revision == now.revision || !act.uses_members(), Rule::LapsesWithRegister)?;
-        require(then.cancels == now.cancels, Rule::LapsesWithCancel)
+        require(
+            then.cancels == now.cancels || matches!(act, Act::SetOfficers(_)),
+            Rule::LapsesWithCancel,
+        )
     }
 
     /// Those whose approvals of `act` still hold, and the rule by which any others have lapsed.
@@ -212,7 +235,7 @@ impl Model {
             return Ok((Verdict::Pending(approvers.len()), rule(Rule::EnoughApprovals)));
         }
         approvers.clear();
-        self.take(act)?;
+        self.take(act, at)?;
         Ok((Verdict::Done, Rule::EnoughApprovals))
     }
 
@@ -232,6 +255,10 @@ impl Model {
                         Rule::RetiredIsNotPaid,
                     );
                 }
+                let ahead = self.fund.beginnings.iter().rfind(|(ms, _)| *ms <= at.held_ms);
+                let is_in_doubt = at.held_ms <= self.upgraded_ms
+                    && ahead.is_some_and(|(_, revision)| *revision != self.revision);
+                require(!is_in_doubt, Rule::LapsesWithRegister)?;
                 require(!self.is_half_loaded, Rule::HalfLoaded)
             }
             Act::Open { id, closes_ms } => {
@@ -249,9 +276,9 @@ impl Model {
         }
     }
 
-    fn take(&mut self, act: &Act) -> Result<(), Rule> {
+    fn take(&mut self, act: &Act, at: Moment) -> Result<(), Rule> {
         match act {
-            Act::Pay(order) => self.pay(order),
+            Act::Pay(order) => self.pay(order, at),
             Act::Open { id, closes_ms } => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
                 let roll =
@@ -261,6 +288,7 @@ impl Model {
                     votes: BTreeMap::new(),
                     closes_ms: *closes_ms,
                     is_closed: false,
+                    is_tallied: false,
                 };
                 self.ballots.opened.insert(id.clone(), ballot);
             }
@@ -284,7 +312,7 @@ impl Model {
         Ok(())
     }
 
-    fn pay(&mut self, order: &Order) {
+    fn pay(&mut self, order: &Order, at: Moment) {
         let members = &self.register.members;
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
         let part = |row: &Member| Amount(order.amount.0 * u128::from(row.shares) / total);
@@ -294,6 +322,7 @@ impl Model {
             PaymentKind::Dividend => {
                 let rows = members.iter().map(|(&who, row)| (who, (row.clone(), part(row))));
                 self.fund.dividends.push((order.id.clone(), rows.collect()));
+                self.fund.beginnings.push((at.now_ms, self.revision));
                 members.values().map(|row| (row.address, part(row))).collect()
             }
         };

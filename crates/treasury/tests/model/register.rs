@@ -42,6 +42,11 @@ impl Register {
         ids.len() == self.people && self.ids.len() == self.people
     }
 
+    /// Whether whoever has had this id was the last to give up some address.
+    pub(crate) fn has_left_an_address(&self, id: &str) -> bool {
+        self.givers.values().any(|&person| self.ids.contains(&(person, id.into())))
+    }
+
     /// The member who has this key, or who left the register with it.
     pub(crate) fn owner_of(&self, key: Address) -> Option<Person> {
         let person = *self.holders.get(&key)?;

@@ -64,12 +64,6 @@ impl Story {
         step(self)
     }
 
-    pub(crate) fn upgrade(&mut self) {
-        self.world.log.push("the chain is upgraded".into());
-        self.world.chain.sandbox.upgrade();
-        self.world.contracts = Contracts::Current;
-    }
-
     fn is_current(&self) -> bool {
         self.world.contracts == Contracts::Current
     }
@@ -316,8 +310,16 @@ impl Story {
         if self.chance(0.4) {
             return self.propose(Act::Close { id: id.clone() }, treasury.close_ballot(&id));
         }
-        self.world.send(officer, treasury.tally(&id, ROOM), Request::Tally(id));
+        self.tally(officer, id);
         self.world.block()
+    }
+
+    fn tally(&mut self, officer: Address, id: String) {
+        let (call, cancels) = (
+            self.world.chain.treasury.tally(&id, ROOM),
+            self.world.model.seen(Part::Ballots).cancels,
+        );
+        self.world.send(officer, call, Request::Tally { id, cancels });
     }
 
     /// The vote waits, and meanwhile someone is moved. Chance alone seldom lines this up.
@@ -327,7 +329,7 @@ impl Story {
         self.propose(Act::Open { id: id.clone(), closes_ms: None }, open)?;
         self.propose(Act::Close { id: id.clone() }, treasury.close_ballot(&id))?;
         let officer = self.officer();
-        self.world.send(officer, treasury.tally(&id, ROOM), Request::Tally(id));
+        self.tally(officer, id);
         self.world.block().and_then(|()| self.vote()).and_then(|()| self.relocate())
     }
 

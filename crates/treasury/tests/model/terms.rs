@@ -71,14 +71,18 @@ pub(crate) enum Request {
         cast_ms: u64,
         owner: Option<Person>,
     },
-    Tally(String),
+    /// `cancels` is the count when a block first held it.
+    Tally {
+        id: String,
+        cancels: u64,
+    },
 }
 
 impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
             Self::Approve { act, .. } | Self::Revoke(act) => act.part(),
-            Self::Vote { .. } | Self::Tally(_) => Part::Ballots,
+            Self::Vote { .. } | Self::Tally { .. } => Part::Ballots,
         }
     }
 }

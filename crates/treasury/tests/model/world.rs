@@ -118,6 +118,15 @@ impl World {
         self.chain.sandbox.state().time().0 + SLOT_MS
     }
 
+    pub(crate) fn upgrade(&mut self) {
+        self.log.push("the chain is upgraded".into());
+        self.chain.sandbox.upgrade();
+        self.contracts = Contracts::Current;
+        let last_ms = self.next_ms() - SLOT_MS;
+        let coming = self.open.values_mut().filter_map(|open| Some(&mut open.judged.as_mut()?.2));
+        coming.chain([&mut self.model]).for_each(|model| model.upgrade(last_ms));
+    }
+
     pub(crate) fn fault(&self, rule: Rule, what: impl std::fmt::Display) -> Fault {
         let story = format!("{}\n{rule:?}: {what}", self.log.join("\n"));
         // The keys and the staff are each one byte repeated, and that byte is name enough.
@@ -174,7 +183,7 @@ impl World {
         let (part, now_ms) = (open.request.part(), self.next_ms() - SLOT_MS);
         if receipt.failure().is_some_and(|it| ["cancelled", "stopped"].contains(&it.cause.code())) {
             self.log.push(format!("{now_ms}:   the call of {} is ended", open.at.held_ms));
-            if open.judged.is_some() {
+            if open.judged.is_some() || self.model.officers.addresses.contains(&open.at.sender) {
                 self.model.count_cancel(part);
             }
             return self.expect(Rule::OnlyOfficers, true, open.may_be_ended);
@@ -206,7 +215,7 @@ impl World {
             _ if receipt.failure().is_some() => Verdict::Nothing,
             Request::Revoke(_) => Verdict::Nothing,
             Request::Vote { .. } => Verdict::Done,
-            Request::Tally(_) => {
+            Request::Tally { .. } => {
                 Verdict::Tallied(borsh::from_slice::<Tally>(output).unwrap().shares)
             }
             Request::Approve { act, .. } => match borsh::BorshDeserialize::deserialize(&mut output)

@@ -1,10 +1,11 @@
 //! An approval holds only while what it was given on holds, and the officers can stop a payout.
 
 use marrowgate_ledger::Status;
+use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
     Ballot, Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
 };
-use marrowgate_types::{Action, Address, Amount, Call, TxId};
+use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -122,7 +123,7 @@ fn a_cancel_ends_the_recorded_approvals_and_the_spare_one() {
         let spare = chain.send(CAT, form(&chain, grant.clone()));
         let nonce = chain.sandbox.receipt(running).unwrap().nonce;
         chain.sandbox.send(BOB, Action::Cancel { nonce });
-        chain.fails(spare, "lapsed, because a running call was cancelled");
+        chain.fails(spare, "lapsed, because an officer's call was cancelled");
         assert_eq!(pending(&chain), []);
         chain.refuses(CAT, form(&chain, treasury.approve(Part::Fund, proposal, COUNT)), "lapsed");
 
@@ -131,6 +132,59 @@ fn a_cancel_ends_the_recorded_approvals_and_the_spare_one() {
         assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
         chain.done::<Payment>(ANN, again);
     });
+}
+
+fn cancel(chain: &mut Chain, id: TxId) {
+    let (sender, nonce) = chain.sandbox.receipt(id).map(|it| (it.sender, it.nonce)).unwrap();
+    chain.sandbox.send(sender, Action::Cancel { nonce });
+    chain.fails(id, "cancelled");
+}
+
+#[test]
+fn cancelling_a_last_approval_that_only_waits_ends_the_spare_one_and_a_strangers_cancel_nothing() {
+    both_forms(|form| {
+        let (chain, running) = busy();
+        let treasury = chain.treasury;
+        for call in [treasury.dividend("d", AMOUNT, COUNT), treasury.withdraw("w", ANN, AMOUNT)] {
+            let (mut chain, call) = (chain.clone(), form(&chain, call));
+            let [junk, _, last, spare] =
+                [STRANGER, ANN, BOB, CAT].map(|sender| chain.send(sender, call.clone()));
+            chain.sandbox.block();
+            cancel(&mut chain, junk);
+            assert!(matches!(
+                output(&chain.clone().sandbox.wait(last)),
+                Decision::<Payment>::Done(_)
+            ));
+
+            cancel(&mut chain, last);
+            chain.fails(spare, "lapsed");
+            assert_eq!(chain.sandbox.wait(running).status, Status::Succeeded);
+            assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - Amount(COUNT.into()));
+        }
+    });
+}
+
+#[test]
+fn a_cancel_in_the_register_ends_an_import_but_cannot_put_off_an_officers_removal() {
+    let all = members(40, 64);
+    let params = Params { block_units: Units(600), max_live: 4, ..Params::default() };
+    let mut chain = Chain::deployed_on(Sandbox::with_params(params));
+    let treasury = chain.treasury;
+    chain.run_all(treasury.init(&Officers::sole(ANN)).map(|call| (ANN, call)));
+    chain.import(&chain.plan(&all));
+    let mut chain = chain.with_officers(2);
+    let import = treasury.begin_import(&chain.plan(&all[1..]));
+    let removal = treasury.set_officers(&Officers { addresses: vec![ANN, CAT], threshold: 2 });
+    let [import, removal] =
+        [import, removal].map(|call| first_approval::<Summary>(&mut chain, ANN, call));
+    let leaves: Vec<_> = all[..32].iter().map(|it| Change::Remove { id: it.id.clone() }).collect();
+    first_approval::<Summary>(&mut chain, ANN, treasury.amend(&leaves));
+    let long = chain.send(BOB, treasury.amend(&leaves));
+    chain.sandbox.send(ANN, Action::Stop { contract: treasury.register, computation: long });
+    chain.sandbox.send(CAT, Action::Stop { contract: treasury.register, computation: long });
+    chain.fails(long, "stopped");
+    chain.refuses(CAT, treasury.approve(Part::Register, import, 0), "lapsed");
+    chain.done::<Summary>(CAT, treasury.approve(Part::Register, removal, 0));
 }
 
 #[test]

@@ -2,14 +2,17 @@
 //!
 //! Never rebuild the modules in `released`: they are the ones that chains hold.
 
+use marrowgate_client::start_of_word;
 use marrowgate_ledger::Status;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
-    Ballot, Change, Chunk, ImportPlan, Member, Officers, Part, Payment, RegisterAction, Row,
-    Summary, Tally, Treasury, Who, units,
+    Ballot, Change, Chunk, Decision, ImportPlan, Member, Officers, Part, Payment, RegisterAction,
+    Row, Summary, Tally, Treasury, Who, units,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
-use marrowgate_types::{Action, Address, Amount, Call, Params, Units, encode};
+use marrowgate_types::{
+    Action, Address, Amount, Body, Call, Hash, Params, Signature, Transaction, TxId, Units, encode,
+};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -228,4 +231,70 @@ fn no_new_id_may_look_like_an_old_one_however_many_those_are() {
     chain.done::<Payment>(ANN, prepaid(&chain, "я-Q2"));
     assert_eq!(chain.view::<u64>(treasury.fund, "backlog", ()), 0);
     chain.refuses(ANN, withdraw("Я-Q1"), "looks like");
+}
+
+/// Sends an officer's first attempt at the payment `id`, as the first release's commands did.
+fn attempt(chain: &mut Chain, officer: Address, id: &str, call: &Call) -> TxId {
+    let Hash(digest) = Hash::of(&encode(&(chain.treasury.fund, id)));
+    let nonce = start_of_word(u64::from_le_bytes(digest.as_chunks().0[0]));
+    let plain = chain.sandbox.transaction(officer, Action::Call(call.clone()));
+    let body = Body { nonce, ..plain.body().clone() };
+    let id = chain.sandbox.submit(Transaction::new(body, Signature::ZERO).unwrap());
+    chain.sandbox.block();
+    id
+}
+
+#[test]
+fn the_approvals_of_what_the_first_release_cancelled_lapse_and_the_others_carry_on() {
+    let mut chain = released(&members(10_000, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let dividend = |id| treasury.dividend(id, Amount(1 << 80), 10_000);
+    let withdrawal = treasury.withdraw("w", NEW, Amount(5));
+    let cancel = |chain: &mut Chain, id| {
+        let nonce = chain.sandbox.receipt(id).unwrap().nonce;
+        chain.sandbox.send(BOB, Action::Cancel { nonce });
+        chain.fails(id, "cancelled");
+    };
+    for id in ["cancelled", "pending", "running", "waiting"] {
+        attempt(&mut chain, ANN, id, &dividend(id));
+    }
+    attempt(&mut chain, ANN, "w", &withdrawal);
+    first_approval::<Payment>(&mut chain, ANN, dividend("by hand"));
+    let by_hand = chain.send(BOB, dividend("by hand"));
+    chain.sandbox.block();
+    cancel(&mut chain, by_hand);
+    let running = attempt(&mut chain, BOB, "cancelled", &dividend("cancelled"));
+    let waiting = attempt(&mut chain, BOB, "w", &withdrawal);
+    [waiting, running].into_iter().for_each(|id| cancel(&mut chain, id));
+
+    // A call that is frozen across the move lands a storage that the move has not seen.
+    let mut busy = chain.clone();
+    let open = ["running", "waiting"].map(|id| attempt(&mut busy, BOB, id, &dividend(id)));
+    for (mut chain, open) in [(chain, &[][..]), (busy, &open)] {
+        chain.sandbox.upgrade();
+        for &id in open {
+            assert!(matches!(output(&chain.sandbox.wait(id)), Decision::<Payment>::Done(_)));
+        }
+        for call in [dividend("cancelled"), dividend("by hand"), withdrawal.clone()] {
+            first_approval::<Payment>(&mut chain, CAT, call);
+        }
+        chain.done::<Payment>(CAT, dividend("pending"));
+    }
+}
+
+#[test]
+fn an_old_treasury_runs_the_modules_that_a_new_one_does() {
+    let (mut old, new) = (released(&members(1, 8)), Chain::deployed());
+    old.sandbox.upgrade();
+    old.sandbox.block();
+    let modules = |Chain { sandbox, treasury: Treasury { fund, register, ballots } }: Chain| {
+        [fund, register, ballots].map(|it| sandbox.state().contract(it).unwrap().unwrap().code_hash)
+    };
+    assert_eq!(
+        modules(old),
+        modules(new),
+        "Old treasuries lack a change to the contracts. If no release has had rules 2, copy the three \
+         modules from crates/treasury/wasm to crates/ledger/src/upgrade. Otherwise leave those files \
+         as they are, and replace the modules in the move to a new version of the rules."
+    );
 }

@@ -1,11 +1,9 @@
-//! Sending a call to a treasury, so that no spare one is left behind, and saying what came of it.
+//! Sending a call to a treasury, unless the same is under way, and saying what came of it.
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_treasury::{
-    Attempt, Decision, Error, Order, Spare, Treasury, next_attempt, on, spare_attempt,
-};
+use marrowgate_treasury::{Attempt, Decision, Error, Order, Treasury, next_attempt, on};
 use marrowgate_types::{Action, Address, Call, Nonce, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
@@ -54,8 +52,8 @@ impl SendArgs {
 impl Desk<'_> {
     /// Sends `call` and prints the transaction, with what `describe` makes of its output.
     ///
-    /// If the same call is running, that one is followed instead. A second would wait behind it,
-    /// and do the work after all if the first were cancelled.
+    /// If the same call is running, that one is followed instead. A second would only wait behind it,
+    /// with its fee held.
     pub(super) async fn send<T: BorshDeserialize>(
         &self,
         call: Call,
@@ -80,18 +78,13 @@ impl Desk<'_> {
         Ok(on(approval, basis))
     }
 
-    /// Sends `call`, and returns the transaction to follow: this one, or one like it that began first.
     async fn start(&self, call: Call) -> anyhow::Result<TxId> {
-        let transaction =
-            self.session.signer.sign(Action::Call(self.prepare(call.clone()).await?))?;
-        let until = if self.session.is_hasty() { Until::None } else { Until::Held };
-        let sent = self.session.send_until(transaction, until).await?;
-        if sent.waiting.is_some()
-            && let Some(first) = self.books.running_as(&call).await?.filter(|&id| id != sent.id)
-        {
-            return self.give_way(sent.nonce, first).await;
-        }
-        Ok(sent.id)
+        let transaction = self.session.signer.sign(Action::Call(self.prepare(call).await?))?;
+        Ok(self.session.send_until(transaction, self.until_held()).await?.id)
+    }
+
+    fn until_held(&self) -> Until {
+        if self.session.is_hasty() { Until::None } else { Until::Held }
     }
 
     /// Sends `call`, which approves `order`, unless enough calls for that are under way.
@@ -101,14 +94,10 @@ impl Desk<'_> {
             Some(id) => Attempt::Follow(id),
             None => self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?,
         };
-        let mut id = match attempt {
+        let id = match attempt {
             Attempt::Follow(id) => under_way(id),
             Attempt::Send(nonce) => self.attempt(nonce, call).await?,
         };
-        let spare = spare_attempt(client, self.treasury, signer.address(), order);
-        if let Some(Spare { nonce, payer }) = self.ask(spare).await? {
-            id = self.give_way(nonce, payer).await?;
-        }
         self.follow_payment(id).await
     }
 
@@ -144,26 +133,14 @@ impl Desk<'_> {
 
     /// Sends a payment's call, and returns the transaction that has its nonce.
     async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TxId> {
-        // Only a block shows whether another officer was quicker, so even `--wait none` waits for one.
-        let is_alone = self.books.reader.officers().await?.addresses.len() == 1;
-        let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
         let action = Action::Call(self.prepare(call.clone()).await?);
         let transaction = self.session.signer.sign_with(nonce, action)?;
-        let sent = self.session.send_until(transaction, until).await?;
+        let sent = self.session.send_until(transaction, self.until_held()).await?;
         Ok(match sent.failure.and_then(|failure| failure.winner) {
             // An earlier attempt was still pending. If a cancel won instead, this has failed.
             Some(winner) if self.books.is_like(winner, &call).await? => under_way(winner),
             _ => sent.id,
         })
-    }
-
-    /// Cancels the signer's call, which waits behind `first` for the same work, and returns that.
-    /// The cancel fails only if the call has ended, which leaves nothing to stop.
-    async fn give_way(&self, nonce: Nonce, first: TxId) -> anyhow::Result<TxId> {
-        eprintln!("the same was sent at the same time and came first: cancelling your call");
-        let cancel = self.session.signer.sign(Action::Cancel { nonce })?;
-        self.session.send_until(cancel, Until::Held).await?;
-        Ok(under_way(first))
     }
 
     async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
