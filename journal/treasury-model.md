@@ -34,3 +34,6 @@ upgrade it also leaves out what the first release kept no record of: a reused or
 approval that should already have lapsed.
 
 It knows the documented cases in which something that the first release left lapses for doubt. Without them 3 of 1,500 upgrade stories failed.
+Running all 1,500 then found two more things. A leaver of the first release was forgotten if that release had moved
+another member onto their address: fixed. And a vote that waited across the upgrade failed if the old code had moved its member
+meanwhile. That recorded no time, so the vote cannot be told from one by a key that was stolen and already retired. It stays refused, and the stories leave it out.

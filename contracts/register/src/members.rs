@@ -218,8 +218,9 @@ impl Edit {
         awaited_in: Option<u64>,
     ) -> u64 {
         let number = holding.number();
-        // The record that this replaces may be all that tells of an earlier id.
+        // The record that this replaces may be all that tells of an earlier id, or of a leaver.
         if let Some(earlier) = REGISTER.corrected_from(from, holding) {
+            trace_leaver(&earlier, from);
             add_aliases(number, [earlier, Person::holding(holding)]);
         }
         let detail = Added(Some(Detail { number, time_ms: self.time_ms, awaited_in }));
@@ -235,13 +236,17 @@ fn traced(address: &Address, last: Departure) -> Departure {
     if last.detail.0.is_some() || REGISTER.cause(&last) != Cause::Left {
         return last;
     }
-    let (key, number) = (key_of(&last.id), last.number());
-    if !TRACES.contains(&key) {
-        TRACES.insert(&key, &Trace { number, address: *address, awaited_in: None, is_back: false });
-    }
+    trace_leaver(&Person::departed(&last), address);
     let left = Departure { cause: Cause::Left, ..detailed(last) };
     FORMER.insert(address, &left);
     left
+}
+
+fn trace_leaver(&Person { number, ref id }: &Person, &address: &Address) {
+    let key = key_of(id);
+    if !TRACES.contains(&key) {
+        TRACES.insert(&key, &Trace { number, address, awaited_in: None, is_back: false });
+    }
 }
 
 /// Without a detail, a departure is judged as the first release's.

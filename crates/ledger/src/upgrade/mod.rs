@@ -101,7 +101,7 @@ mod tests {
         let hash = Hash::of(&SUCCESSORS.map(|(_, code)| code).concat());
         assert_eq!(
             hash.to_string(),
-            "8b97b8891a8530834f45f8d250511caabd0b73d642c17f1c64374eccc1835ccf",
+            "2f443beaf470bb1524a78126ca311adba988cd940b20e65bb1f12ee533e174ce",
             "These modules are part of rules 2. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

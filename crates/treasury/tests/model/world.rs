@@ -232,10 +232,16 @@ impl World {
     }
 
     /// Whether the first release has left no record from which the right answers could be told: an
-    /// id was reused or corrected, an approval has lapsed, or a call runs that should not have begun.
+    /// id was reused or corrected, an approval has lapsed, a waiting vote's key has changed hands, or a
+    /// call runs that should not have begun.
     pub(crate) fn is_past_mending(&mut self) -> bool {
-        let is_wrong =
-            |open: &Open| open.judged.as_ref().is_some_and(|it| it.0 == Verdict::Nothing);
+        let is_wrong = |open: &Open| match (&open.judged, &open.request) {
+            (Some((verdict, ..)), _) => *verdict == Verdict::Nothing,
+            (None, Request::Vote { owner, .. }) => {
+                *owner != self.model.register.owner_of(open.at.sender)
+            }
+            _ => false,
+        };
         if !self.model.register.ids_name_people() || self.open.values().any(is_wrong) {
             return true;
         }
