@@ -22,8 +22,21 @@ helper function leave identical records, so a site that is not in a constant's o
 
 Reading only a value's first fields was a documented feature, which the payout loop uses. It also made
 a `u128` read as `u32` succeed. A read must now use up the bytes, and `heads` asks for the old way.
-Types of one length still pass for each other. Storing a type's fingerprint with each value would catch
-that, but would change what the released contracts' storage means.
+
+## A value read as another type of its length
+
+`u64::MAX` read as `i64` gave -1, two fields in the other order were swapped, and a wrong key type found nothing.
+
+| Option | Why not |
+| --- | --- |
+| A fingerprint with each value | It changes what the released contracts' storage means, and costs in every write |
+| Compare the modules at deployment | Which contract a collection is read at is decided at run time |
+| A host function that reads the other module | A kept snapshot is storage alone, with no module |
+| **A list of fingerprints, which the deployment puts in storage** | Chosen. Every snapshot has it, and a call reads it once for each collection |
+
+The second build already knows every collection, so it makes the list. Names of fields count, since swapped
+fields differ in nothing else. A module of the first release says nothing of its types anywhere, so no reader can check them.
+The treasury's contracts share one crate of declarations, and would only pay for the check, so they leave it out.
 
 ## A repeated key in a map argument
 

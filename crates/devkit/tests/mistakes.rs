@@ -85,3 +85,49 @@ fn compiled_contracts_of_this_repository_keep_their_collections_apart() {
         check_storage(&dir).unwrap_or_else(|error| panic!("{}: {error}", dir.display()));
     }
 }
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_reads_of_another_contracts_collection_as_other_types_fail_the_call() {
+    let pair = "#[data] struct Pair { gross: u8, net: u8 }";
+    let items = format!(
+        "{pair} const TOTAL: Value<u64> = Value::new(b't'); const PAIRS: Map<u32, Pair> = Map::new(b'p');"
+    );
+    let body = "TOTAL.set(&u64::MAX); PAIRS.insert(&1, &Pair { gross: 9, net: n }); n";
+    let owner = built("owner", &items, body).unwrap().code;
+    let items = format!(
+        "{pair} #[data] struct Swapped {{ net: u8, gross: u8 }}
+        const TOTAL: ForeignValue<u64> = ForeignValue::new(b't');
+        const PAIRS: ForeignMap<u32, Pair> = ForeignMap::new(b'p');
+        const SIGNED: ForeignValue<i64> = ForeignValue::new(b't');
+        const SHARED: Value<i64> = Value::new(b't');
+        const SWAPPED: ForeignMap<u32, Swapped> = ForeignMap::new(b'p');
+        const SIGNED_KEYS: Map<i32, Pair> = Map::new(b'p');
+        const ELSEWHERE: ForeignValue<u64> = ForeignValue::new(b'u');"
+    );
+    let body = "Snapshot::named(0).keep(&n); let it = Snapshot::kept(&n).unwrap();
+        let right = TOTAL.at(it).get().unwrap() as u8 - PAIRS.at(it).get(&1).unwrap().net;
+        match n {
+            1 => SIGNED.at(it).get().unwrap() as u8,
+            2 => SHARED.at(it).get().unwrap() as u8,
+            3 => SWAPPED.at(it).get(&1).unwrap().net,
+            4 => SIGNED_KEYS.at(it).contains(&1) as u8,
+            5 => ELSEWHERE.at(it).get().is_some() as u8,
+            _ => right,
+        }";
+    let reader = built("reader", &items, body).unwrap().code;
+    // The list is the last section. A module of the first release has none.
+    let name = owner.windows(16).rposition(|it| it == b"marrowgate.types").unwrap();
+    for (code, is_listed) in [(&owner[..], true), (&owner[..name - 3], false)] {
+        let mut chain = Chain::new();
+        let user = chain.user(0);
+        let owner = chain.deploy(user, code, &[]);
+        let reader = chain.deploy(user, &reader, &[owner]);
+        chain.call(user, owner, "run", json!({ "n": 5 })).unwrap();
+        assert_eq!(chain.call(user, reader, "run", json!({ "n": 0 })).unwrap(), 250);
+        for n in (1..=5).filter(|_| is_listed) {
+            let refusal = chain.call(user, reader, "run", json!({ "n": n })).unwrap_err();
+            assert!(refusal.contains("no collection with the prefix"), "{n}: {refusal}");
+        }
+    }
+}

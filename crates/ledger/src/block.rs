@@ -25,8 +25,9 @@ const NEW_FROZEN_PAGES: usize = 16_384;
 /// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
 pub(crate) const OWED_RELEASES: u64 = 4_096;
 
-/// The code that a deployment stores, and the contract's standing.
-pub(crate) type Accepted<'a> = std::result::Result<(&'a [u8], Option<Standing>), BadModule>;
+/// The code that a deployment stores, the contract's standing, and the types that it declares.
+pub(crate) type Accepted<'a> =
+    std::result::Result<(&'a [u8], Option<Standing>, Option<Vec<u8>>), BadModule>;
 
 /// What differs between versions of the rules.
 pub(crate) struct Rulebook {

@@ -11,6 +11,17 @@ const MAX_BOARD_KEY_BYTES: usize = 6;
 const CAPS_SECTION: &str = "marrowgate.caps";
 /// Each call reads through the caps.
 const MAX_CAPS_BYTES: usize = 8 * 1024;
+const TYPES_SECTION: &str = "marrowgate.types";
+/// Eight bytes for each prefix that the SDK allows.
+const MAX_TYPES_BYTES: usize = 255 * 8;
+/// Where a contract's storage holds that section, so that every snapshot has it.
+pub(crate) const TYPES_KEY: &[u8] = b"\0types";
+
+/// What the module says of the types that it stores, or the name of a section that is too long.
+pub(crate) fn declared_types(module: &Module) -> Result<Option<Vec<u8>>, &'static str> {
+    let Some(section) = module.custom_section(TYPES_SECTION) else { return Ok(None) };
+    (section.len() <= MAX_TYPES_BYTES).then(|| Some(section.to_vec())).ok_or(TYPES_SECTION)
+}
 
 /// Each cap is its units, the length of its method's name in one byte, and that name.
 fn take_cap<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Units)> {

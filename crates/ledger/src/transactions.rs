@@ -3,6 +3,7 @@
 //! One whose nonce is used does nothing at all. Any other uses up its nonce and pays for its size,
 //! as far as its sender can, whatever else becomes of it.
 
+use marrowgate_state::Value;
 use marrowgate_types::{Action, Address, Amount, Genesis, Nonce, Transaction, Units};
 
 use crate::accounts::{NonceUse, share_word};
@@ -11,7 +12,9 @@ use crate::block::Block;
 use crate::contracts::{Code, ContractRow};
 use crate::lines::Lane;
 use crate::prepaid::{Prepaid, plain_fee, reserve};
+use crate::stores::Space;
 use crate::table::numbered;
+use crate::terms::TYPES_KEY;
 use crate::world::{Location, World};
 use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
 
@@ -208,7 +211,7 @@ impl Block {
                 return Ok(Err(Cause::NoSuchContract { address }));
             }
         }
-        let Ok((code, standing)) =
+        let Ok((code, standing, types)) =
             (self.rulebook.accept)(self.ledger.modules(), code, contract, deployer)
         else {
             return Ok(Err(Cause::BadModule));
@@ -217,7 +220,10 @@ impl Block {
             self.world.facts.add_contracts([contract])?;
         }
         let (store, reads) = (self.ledger.store(), reads.to_vec());
-        let (code, storage) = (Code::new(store, code)?, store.tree());
+        let (code, mut storage) = (Code::new(store, code)?, store.tree());
+        if let Some(types) = types {
+            storage.insert(&Space::Data.key(TYPES_KEY), Value::new(types))?;
+        }
         let row = ContractRow { deployer, reads, code, storage, standing, former: None };
         self.world.contracts.set(contract.0, Some(row));
         Ok(Ok(()))

@@ -89,5 +89,5 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
 }
 
 fn accept<'a>(modules: &Modules, code: &'a [u8], _: Address, _: Address) -> Accepted<'a> {
-    modules.load(code, &IMPORTS[..FIRST_IMPORTS]).map(|_| (code, None))
+    modules.load(code, &IMPORTS[..FIRST_IMPORTS]).map(|_| (code, None, None))
 }

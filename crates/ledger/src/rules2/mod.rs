@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use marrowgate_types::{Action, Address, Hash, Params, Transaction};
 
 use crate::block::{Accepted, Block, Rulebook};
-use crate::contracts::Modules;
+use crate::contracts::{BadModule, Modules};
 use crate::facts::Halt;
 use crate::host::IMPORTS;
-use crate::terms::Standing;
+use crate::terms::{Standing, declared_types};
 use crate::{Result, upgrade};
 
 pub(crate) use shares::extend;
@@ -72,6 +72,7 @@ pub(crate) fn accept<'a>(
     deployer: Address,
 ) -> Accepted<'a> {
     let code = upgrade::successor(Hash::of(code)).unwrap_or(code);
-    let board = modules.board_of(&modules.load(code, &IMPORTS)?)?;
-    Ok((code, Some(Standing::new(contract, board, Some(deployer)))))
+    let module = modules.load(code, &IMPORTS)?;
+    let standing = Standing::new(contract, modules.board_of(&module)?, Some(deployer));
+    Ok((code, Some(standing), declared_types(&module).map_err(BadModule::Section)?))
 }

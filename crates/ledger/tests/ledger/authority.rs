@@ -110,8 +110,10 @@ fn a_board_can_be_made_the_authority_of_another_contract() {
 #[test]
 fn a_malformed_declaration_is_refused() {
     let long_key = encode(&(0u8, 0u16, true, vec![0u8; 7]));
-    let (board, caps) = ("marrowgate.board", "marrowgate.caps");
-    for (name, contents) in [(board, &b"x"[..]), (board, &long_key), (caps, &[9; 12])] {
+    let (board, caps, types) = ("marrowgate.board", "marrowgate.caps", "marrowgate.types");
+    for (name, contents) in
+        [(board, &b"x"[..]), (board, &long_key), (caps, &[9; 12]), (types, &[9; 2_041])]
+    {
         let refusal = Sandbox::new().state().ledger().check_module(&with_section(name, contents));
         assert_eq!(refusal, Err(BadModule::Section(name)));
     }

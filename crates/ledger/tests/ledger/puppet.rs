@@ -286,6 +286,7 @@ pub(crate) fn tipped(call: Call, tip: u128) -> Call {
 
 /// The puppet with one more custom section, of fewer than 100 bytes.
 pub(crate) fn with_section(name: &str, contents: &[u8]) -> Vec<u8> {
-    let head = [0, (1 + name.len() + contents.len()) as u8, name.len() as u8];
+    let size = 1 + name.len() + contents.len();
+    let head = [0, size as u8 | 0x80, (size >> 7) as u8, name.len() as u8];
     [&CODE[..], &head, name.as_bytes(), contents].concat()
 }
