@@ -1,8 +1,67 @@
 # Prometheus alerts for nodes that are scraped at /metrics under the job "marrowgate".
-# The windows suit 2 s blocks, and a scrape at least once a minute. alerts-test.yml tests them.
+# The windows suit 2 s blocks, and a scrape at least once a minute. With a scrape and an evaluation
+# every 15 s, the first seven fire within a minute. The two test files beside this one check both paces.
 groups:
   - name: marrowgate
     rules:
+      - alert: MarrowgateRisingWait
+        expr: >-
+          sum without (stage) (
+            irate(marrowgate_wait_stage_seconds_sum{stage=~"proposal|batches|execution|vote_sync|prepare|confirm|finalize|commit"}[3m])
+          ) / ignoring (stage) irate(marrowgate_wait_stage_seconds_count{stage="commit"}[3m]) > 0.8
+        for: 25s
+        labels: { severity: page }
+        annotations:
+          summary: "Blocks are final {{ $value | humanizeDuration }} after their slot. `marrowgate producers` names who is slow."
+
+      - alert: MarrowgateSlowSyncs
+        expr: max by (producer) (marrowgate_producer_disk_strained) == 1
+        for: 25s
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.producer }} takes over 200 ms to save a vote."
+
+      - alert: MarrowgateStrainedMachine
+        expr: >-
+          max by (producer) (marrowgate_producer_processor_strained + marrowgate_producer_link_strained) > 0
+        for: 25s
+        labels: { severity: ticket }
+        annotations:
+          summary: "The processor or the link of {{ $labels.producer }} cannot keep up. `marrowgate producers` says which."
+
+      - alert: MarrowgateRestarted
+        expr: changes(process_start_time_seconds{job="marrowgate"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node has restarted {{ $value }} times in ten minutes. If nobody did that, its log says why."
+
+      - alert: MarrowgateNoMargin
+        expr: marrowgate_final_margin < 1 and marrowgate_final_quorum < marrowgate_producers
+        for: 25s
+        labels: { severity: page }
+        annotations:
+          summary: No more producers may fail. `marrowgate producers` names those that have.
+
+      - alert: MarrowgateProducerIsFollower
+        expr: >-
+          marrowgate_producer{role="producer"} == 0
+          or (marrowgate_producer == 0 and max_over_time(marrowgate_producer[1d]) == 1)
+        labels: { severity: page }
+        annotations:
+          summary: The node should be a producer, and only follows. Its key.json is not the one that the genesis names.
+
+      - alert: MarrowgatePayoutStalled
+        expr: >-
+          marrowgate_urgent_computations > 0
+          and (
+            max_over_time(marrowgate_urgent_step_blocks[1m]) > 8
+            or idelta(marrowgate_confirmed_height[3m]) == 0
+          )
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: A computation that tips or is reserved, such as a payout, gets few steps or none. It is outbid, or blocks have stopped.
+
       - alert: MarrowgateDown
         expr: up{job="marrowgate"} == 0
         for: 1m
@@ -42,13 +101,6 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The producer is missing its turns. Check its clock, disk, load and links.
-
-      - alert: MarrowgateNoMargin
-        expr: marrowgate_final_margin < 1 and marrowgate_final_quorum < marrowgate_producers
-        for: 45s
-        labels: { severity: page }
-        annotations:
-          summary: No more producers may fail. `marrowgate producers` names those that have.
 
       - alert: MarrowgateWrongClock
         expr: abs(marrowgate_clock_error_seconds) > 0.5

@@ -111,6 +111,38 @@ export interface Activity {
   blocks: BlockActivity[];
 }
 
+export interface ProducerInfo {
+  id: number;
+  name: string;
+  healthy: boolean;
+  /** `healthy`, or else why not. */
+  condition: string;
+  height: number | null;
+  missed_turns: number;
+  vote_delay_ms: number | null;
+  round_trip_ms: number | null;
+  clock_error_ms: number | null;
+  /** What of its machine cannot keep up, by its own word: `processor`, `disk` or `link`. */
+  strain: string | null;
+  sync_ms: number | null;
+  /** For how long, in each second, its work waits for a processor. */
+  processor_wait_ms: number | null;
+  link_delay_ms: number | null;
+  backlog_bytes: number | null;
+}
+
+export interface Producers {
+  height: number;
+  /** The producer whose view this is, or null for a follower's. */
+  seen_by: number | null;
+  stale: boolean;
+  /** How many more may fail before finality stops. */
+  margin: number;
+  /** How many more may fail before blocks stop. */
+  block_margin: number;
+  producers: ProducerInfo[];
+}
+
 export interface Account {
   height: number;
   address: Address;

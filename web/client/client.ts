@@ -77,6 +77,11 @@ export class Client {
     return this.#http.request("/v1/activity");
   }
 
+  /** Each producer's health as the node sees it, and how many more may fail. */
+  producers(): Promise<api.Producers> {
+    return this.#http.request("/v1/producers");
+  }
+
   async account(address: api.Address): Promise<api.Account> {
     return this.#read(`/v1/accounts/${segment(address)}`);
   }

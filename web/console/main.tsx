@@ -13,6 +13,7 @@ import { BlockPage } from "./pages/block.tsx";
 import { DividendPage } from "./pages/dividend.tsx";
 import { KeyPage } from "./pages/key.tsx";
 import { OverviewPage } from "./pages/overview.tsx";
+import { ProducersPage } from "./pages/producers.tsx";
 import { TransactionPage } from "./pages/transaction.tsx";
 import { InTreasury, TreasuryPage } from "./pages/treasury.tsx";
 import { Notice, Text } from "./parts/basics.tsx";
@@ -33,6 +34,8 @@ function Page({ hash }: { hash: string }) {
       return <OverviewPage />;
     case "key":
       return <KeyPage />;
+    case "producers":
+      return <ProducersPage />;
     case "block":
       if (/^\d{1,15}$/.test(subject)) return <BlockPage height={Number(subject)} />;
       break;

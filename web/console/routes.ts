@@ -7,6 +7,7 @@ const to = (...parts: (string | number)[]) => `#/${parts.map(encodeURIComponent)
 export const routes = {
   overview: to(),
   key: to("key"),
+  producers: to("producers"),
   block: (height: number | string) => to("block", height),
   transaction: (id: string) => to("transaction", id),
   account: (address: string) => to("account", address),

@@ -28,6 +28,22 @@ test("a paused node gets a banner within 15 s, which goes when it wakes", async 
   await miss("does not answer");
 });
 
+test("the producers' page names the one that is silent, and the margin that is left", async (t) => {
+  const { page, open, see, shoot } = await visit(t, browser, net.api);
+  const margin = () =>
+    page.locator(".figure", { hasText: "Margin for finality" }).locator("strong").textContent();
+  await open();
+  await page.getByText("Their health").click();
+  await until(async () => (await margin()) === "1");
+  const name = (await net.client.genesis()).producers[2]?.name ?? "";
+  await net.pausing([2], async () => {
+    await see("unreachable");
+    await page.locator("tr", { hasText: name }).getByText("unreachable").waitFor();
+    await until(async () => (await margin()) === "0");
+    await shoot("producers");
+  });
+});
+
 test("a chain that has stopped has no rate and no time left, on an open page or a new one", async (t) => {
   const [early, late] = [await visit(t, browser, net.api), await visit(t, browser, net.api)];
   const rate = () =>

@@ -48,4 +48,14 @@ pub struct ProducerInfo {
     pub round_trip_ms: Option<u64>,
     /// How far its clock is ahead of the time that the producers keep together.
     pub clock_error_ms: Option<i64>,
+    /// What of its machine cannot keep up, by its own word: `processor`, `disk` or `link`.
+    pub strain: Option<String>,
+    /// How long it takes to save a vote.
+    pub sync_ms: Option<u32>,
+    /// For how long, in each second, its work waits for a processor.
+    pub processor_wait_ms: Option<u32>,
+    /// The median of its round trips to the other producers.
+    pub link_delay_ms: Option<u32>,
+    /// The median of what waits to be sent to each of them.
+    pub backlog_bytes: Option<u32>,
 }

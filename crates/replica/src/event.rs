@@ -89,6 +89,8 @@ pub enum Event {
     },
     /// A client waits for an old block, as a [`Lookup`](crate::Lookup) describes.
     Recall(Vec<crate::Need>),
+    /// The driver has measured this node's machine. The replica adds the link's delay.
+    Measured(crate::Vitals),
     /// A job has run.
     Done(Done),
 }

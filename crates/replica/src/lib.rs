@@ -48,6 +48,7 @@ mod stages;
 mod tree;
 mod verify;
 mod view;
+mod vitals;
 mod votes;
 
 pub use archive::{BlockStore, Holding, Item, Lookup, Need, Seal, Supply, Talk};
@@ -72,4 +73,5 @@ pub use verify::Verifier;
 pub use view::{
     Activity, Condition, Counters, PeerView, ProducerView, Relation, Tip, Update, View,
 };
+pub use vitals::{Strain, Vitals};
 pub use votes::create_producer;

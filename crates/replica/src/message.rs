@@ -101,6 +101,8 @@ pub struct Status {
     pub path: Vec<Peer>,
     /// Where it can be dialled.
     pub endpoint: Option<Endpoint>,
+    /// What a producer has measured of its machine.
+    pub vitals: crate::Vitals,
 }
 
 /// What a node gives a follower.

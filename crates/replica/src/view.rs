@@ -126,6 +126,8 @@ pub struct ProducerView {
     pub round_trip_ms: Option<u64>,
     /// How far its clock is ahead of the time that the producers keep together.
     pub clock_error_ms: Option<i64>,
+    /// What it last said of its machine.
+    pub vitals: Option<crate::Vitals>,
 }
 
 /// What is wrong with a producer, if anything.

@@ -177,6 +177,9 @@ function Producers({ blocks }: { blocks: BlockActivity[] }) {
           );
         })}
       </ul>
+      <p>
+        <a href={routes.producers}>Their health, and how many more may fail</a>
+      </p>
     </Card>
   );
 }

@@ -15,17 +15,35 @@ pub(crate) async fn run(global: &Global) -> anyhow::Result<()> {
 
 struct Report<'a>(&'a Producers);
 
-fn cells(it: &ProducerInfo) -> [String; 7] {
+const HEADS: [&str; 11] = [
+    "producer",
+    "state",
+    "block",
+    "missed turns",
+    "vote delay",
+    "round trip",
+    "clock",
+    "disk sync",
+    "core wait",
+    "link delay",
+    "backlog",
+];
+
+fn cells(it: &ProducerInfo) -> [String; HEADS.len()] {
     let known = |text: Option<String>| text.unwrap_or("-".into());
     let ms = |ms: Option<u64>| known(ms.map(|ms| format!("{ms} ms")));
     [
         printable(&it.name),
-        it.condition.clone(),
+        printable(&it.condition),
         known(it.height.map(|height| height.to_string())),
         it.missed_turns.to_string(),
         ms(it.vote_delay_ms),
         ms(it.round_trip_ms),
         known(it.clock_error_ms.map(|ms| format!("{ms:+} ms"))),
+        ms(it.sync_ms.map(u64::from)),
+        known(it.processor_wait_ms.map(|ms| format!("{}%", ms / 10))),
+        ms(it.link_delay_ms.map(u64::from)),
+        known(it.backlog_bytes.map(|bytes| format!("{} kB", bytes / 1_000))),
     ]
 }
 
@@ -39,9 +57,7 @@ fn margin(margin: i32, what: &str) -> String {
 
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let heads =
-            ["producer", "state", "block", "missed turns", "vote delay", "round trip", "clock"];
-        let rows = [heads.map(String::from)].into_iter().chain(self.0.producers.iter().map(cells));
+        let rows = [HEADS.map(String::from)].into_iter().chain(self.0.producers.iter().map(cells));
         let rows: Vec<_> = rows.collect();
         let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
         for row in &rows {
@@ -50,6 +66,14 @@ impl Display for Report<'_> {
                 .enumerate()
                 .map(|(column, cell)| format!("{cell:width$}", width = width(column).unwrap_or(0)));
             writeln!(f, "{}", padded.collect::<Vec<_>>().join("  ").trim_end())?;
+        }
+        for it in &self.0.producers {
+            if let Some(part) = &it.strain {
+                write!(f, "\nThe {} of {} cannot keep up.", printable(part), printable(&it.name))?;
+            }
+        }
+        if self.0.producers.iter().any(|it| it.strain.is_some()) {
+            writeln!(f)?;
         }
         if self.0.stale {
             writeln!(

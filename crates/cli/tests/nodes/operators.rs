@@ -133,20 +133,6 @@ fn a_follower_that_advertises_no_address_takes_no_port_for_peers() {
 }
 
 #[test]
-fn every_metric_that_the_example_alerts_use_is_served() {
-    let network = Network::launch(1, 0, |_| ());
-    let served = block_on(network.client(0).metrics()).unwrap();
-    let alerts = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
-    let alerts = fs::read_to_string(alerts).unwrap();
-    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    let used: Vec<_> = words.filter(|word| word.starts_with("marrowgate_")).collect();
-    assert!(!used.is_empty());
-    for name in used {
-        assert!(served.contains(&format!("\n{name} ")), "{name}");
-    }
-}
-
-#[test]
 fn of_two_nodes_with_one_key_one_stops_and_asks_for_its_operator() {
     let mut network = Network::launch(4, 0, |_| ());
     let mut claims = Ports::default();
@@ -166,6 +152,37 @@ fn of_two_nodes_with_one_key_one_stops_and_asks_for_its_operator() {
     let status = until("one to stop", || original.exit_status().or(twin.0.try_wait().unwrap()));
     assert_eq!(status.code(), Some(78));
     network.pay_through(1, Wait::FINAL);
+}
+
+#[test]
+fn any_producer_names_the_one_that_is_starved_of_its_processor() {
+    let network = Network::launch(4, 0, |_| ());
+    let (starved, api) = (network.devnet.node(2), network.devnet.node(0).api());
+    until("the cause", || {
+        starved.pause().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        starved.resume().unwrap();
+        let seen = json(network.dir.path(), &format!("producers --api {api}"));
+        (seen["producers"][2]["strain"] == "processor").then_some(())
+    });
+}
+
+#[test]
+fn a_producer_has_every_metric_that_the_alerts_and_the_dashboard_read() {
+    let mut network = Network::launch(2, 0, |_| ());
+    network.pay_through(0, Wait::FINAL);
+    let read = [
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../deploy/dashboard.json"),
+    ];
+    let words = read.iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let names: Vec<_> =
+        words.filter(|it| it.starts_with("marrowgate_") || it.starts_with("process_")).collect();
+    assert!(names.len() > 40);
+    let metrics = block_on(network.client(0).metrics()).unwrap();
+    let served: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
+    let missing: Vec<_> = names.iter().filter(|name| !served.contains(name)).collect();
+    assert!(missing.is_empty(), "{missing:?}");
 }
 
 #[test]

@@ -7,8 +7,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use marrowgate_api::Verdict;
-use marrowgate_ledger::{Fault, State};
+use marrowgate_ledger::{Computation, Fault, State};
 use marrowgate_replica::View;
+use marrowgate_types::{Amount, Timestamp};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet};
@@ -44,7 +45,8 @@ pub(super) struct Metrics {
 impl Metrics {
     pub(super) fn register(node: &Handle) -> Self {
         let mut registry = node.registry().lock();
-        registry.register_collector(Box::new(Gauges(node.watch())));
+        registry
+            .register_collector(Box::new(Gauges { views: node.watch(), started: crate::now() }));
         let registry = registry.sub_registry_with_prefix("marrowgate");
         let metrics = Self::default();
         registry.register("http_requests", "Requests answered", metrics.requests.clone());
@@ -89,27 +91,49 @@ pub(super) async fn metrics(api: App) -> Reply {
 /// The figures that are read when they are asked for. One that cannot be read is left out, which an
 /// alert can tell from a zero.
 #[derive(Debug)]
-struct Gauges(watch::Receiver<Arc<View>>);
+struct Gauges {
+    views: watch::Receiver<Arc<View>>,
+    started: Timestamp,
+}
 
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let state = self.0.borrow().confirmed.state.clone();
+        let state = self.views.borrow().confirmed.state.clone();
         let memory =
             resident_bytes().map(|n| ("process_resident_memory_bytes", "Resident memory", n));
-        figures::write_gauges(&mut encoder, work(&state).into_iter().flatten().chain(memory))?;
+        let start = ("process_start_time_seconds", "When it started", self.started.0 / 1_000);
+        let gauges = work(&state).into_iter().flatten().chain(memory).chain([start]);
+        figures::write_gauges(&mut encoder, gauges)?;
         let time = clock_gettime(ClockId::ProcessCPUTime);
         let cpu = ConstCounter::new(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);
         figures::write(&mut encoder, "process_cpu_seconds", "User and system time", cpu)
     }
 }
 
-fn work(state: &State) -> Result<[Figure; 5], Fault> {
+fn work(state: &State) -> Result<[Figure; 7], Fault> {
     let (live, lines) = (state.computations()?, state.lines(None, MAX_LINES)?);
-    let age = live.iter().map(|live| state.height().0 - live.last_step.0).max().unwrap_or(0);
+    let age = |live: &Computation| state.height().0 - live.last_step.0;
+    let is_reserved = |contract| state.reservations().iter().flatten().any(|&it| it == contract);
+    let urgent = || live.iter().filter(|it| it.tip > Amount::ZERO || is_reserved(it.contract));
+    let (age, urgent_age) = (live.iter().map(age).max(), urgent().map(age).max());
     let waiting = lines.iter().map(|line| line.length).sum();
     Ok([
         ("marrowgate_live_computations", "Computations that are live", live.len() as u64),
-        ("marrowgate_oldest_step_blocks", "The longest that one has gone without a step", age),
+        (
+            "marrowgate_oldest_step_blocks",
+            "The longest that one has gone without a step",
+            age.unwrap_or(0),
+        ),
+        (
+            "marrowgate_urgent_computations",
+            "Those that tip or are reserved",
+            urgent().count() as u64,
+        ),
+        (
+            "marrowgate_urgent_step_blocks",
+            "The longest that one of those has gone without a step",
+            urgent_age.unwrap_or(0),
+        ),
         ("marrowgate_waiting_lines", "Contracts with calls waiting", lines.len() as u64),
         ("marrowgate_waiting_calls", "Calls that wait", waiting),
         (

@@ -1,15 +1,17 @@
 //! The threads that run the replica's jobs: one for each queue, so each queue keeps its order.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use marrowgate_replica::{Event, Job, Queue};
+use marrowgate_replica::{Event, Job, JobKind, Queue};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use super::Input;
+use super::vitals::SyncTime;
 use crate::crash::Trap;
 use crate::process::Priority;
 
@@ -21,6 +23,7 @@ impl Workers {
     pub(super) fn start(
         results: &mpsc::Sender<Input>,
         trap: Option<Arc<Trap>>,
+        sync_time: &SyncTime,
         registry: &mut Registry,
     ) -> io::Result<Self> {
         let times = JobTimes::new_with_constructor(|| {
@@ -30,6 +33,7 @@ impl Workers {
         let start = |queue: Queue| {
             let (sender, jobs) = mpsc::channel::<Job>();
             let (results, trap, times) = (results.clone(), trap.clone(), times.clone());
+            let sync_time = sync_time.clone();
             std::thread::Builder::new().name(format!("{queue:?}").to_lowercase()).spawn(
                 move || {
                     priority_of(queue).assume();
@@ -42,6 +46,9 @@ impl Workers {
                         let _ = results.send(Input::Event(Event::Done(done)));
                         let seconds = start.elapsed().as_secs_f64();
                         times.get_or_create(&[("job", kind.name())]).observe(seconds);
+                        if kind == JobKind::SaveVotes {
+                            sync_time.store((1e3 * seconds) as u32, Ordering::Relaxed);
+                        }
                     }
                 },
             )?;

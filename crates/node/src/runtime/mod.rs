@@ -8,6 +8,7 @@
 //! | `vote-lane` | the votes lane of every link but a guest's, with its signature checks | normal |
 //! | `bulk-lanes` | the other lanes of those links | normal |
 //! | `batch-checks` | the signatures in batches | normal |
+//! | `vitals` | on a producer, measuring its machine | normal |
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
@@ -23,6 +24,7 @@ mod log;
 mod metrics;
 mod producers;
 mod room;
+mod vitals;
 
 use std::io;
 use std::net::SocketAddr;
@@ -299,7 +301,11 @@ impl Parts<'_> {
             views: views.clone(),
         }));
         let trap = self.options.crash_at.map(|point| Trap::set(point, views.clone()));
-        let workers = Workers::start(&input_sender, trap, ours)?;
+        let sync_time = vitals::SyncTime::default();
+        let workers = Workers::start(&input_sender, trap, &sync_time, ours)?;
+        if is_producer {
+            vitals::start(sync_time, transport.clone(), input_sender.clone())?;
+        }
 
         let handle = Handle::new(genesis.clone(), &replica, views, registry, input_sender);
         let driver = Driver {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use marrowgate_replica::{Condition, ProducerView, View};
+use marrowgate_replica::{Condition, ProducerView, Strain, View};
 use marrowgate_types::Genesis;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, LabelValueEncoder};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -65,6 +65,24 @@ pub(super) fn write(
     })?;
     each.write("producer_clock_error_seconds", "How far its clock is ahead", |it| {
         it.clock_error_ms.map(seconds)
+    })?;
+    each.write("producer_sync_seconds", "How long it takes to save a vote", |it| {
+        Some(seconds(it.vitals?.sync_ms))
+    })?;
+    each.write("producer_processor_wait_ratio", "The share of time that it lacks a core", |it| {
+        Some(seconds(it.vitals?.processor_wait_ms))
+    })?;
+    each.write("producer_link_delay_seconds", "Its median round trip to the others", |it| {
+        Some(seconds(it.vitals?.link_delay_ms))
+    })?;
+    each.write("producer_backlog_bytes", "The median of what it has yet to send to each", |it| {
+        Some(ConstGauge::new(it.vitals?.backlog_bytes))
+    })?;
+    Strain::ALL.into_iter().try_for_each(|(strain, part)| {
+        let help = format!("1 if its {part} cannot keep up");
+        each.write(&format!("producer_{part}_strained"), &help, |it| {
+            Some(ConstGauge::new(i64::from(it.vitals?.strain() == Some(strain))))
+        })
     })
 }
 

@@ -111,6 +111,11 @@ impl Drop for Link {
 }
 
 impl Link {
+    pub(super) fn backlog_bytes(&self) -> usize {
+        let lanes = SEND_QUEUE_BYTES.iter().zip(&self.queues);
+        lanes.map(|(all, queue)| all - queue.free_bytes.available_permits()).sum()
+    }
+
     pub(super) fn start(
         transport: &Arc<Transport>,
         peer: Address,

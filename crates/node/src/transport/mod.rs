@@ -192,6 +192,14 @@ impl Transport {
         });
     }
 
+    /// The median of what waits to be sent to each other producer.
+    pub(crate) fn median_backlog_bytes(&self) -> usize {
+        let backlog = |link: &Link| link.in_mesh.then(|| link.backlog_bytes());
+        let mut backlogs: Vec<_> = self.links.lock().values().filter_map(backlog).collect();
+        backlogs.sort_unstable();
+        backlogs.get(backlogs.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    }
+
     /// Sets how fast the link to `peer` is read. A follower's starts at a stranger's pace.
     pub(crate) fn set_pace(&self, peer: Address, pace: Option<Pace>) {
         if let Some(link) = self.links.lock().get(&peer) {

@@ -27,10 +27,9 @@ const REMINDER_GAP_MS: u64 = 300_000;
 
 /// One measurement of another producer.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Reading {
+struct Reading {
     /// How far its clock is ahead of this node's.
     ahead_ms: i64,
-    pub(super) round_trip_ms: u64,
     uptime_ms: u64,
 }
 
@@ -73,13 +72,10 @@ impl Clocks {
         Timestamp(now.0.saturating_add_signed(self.correction_ms))
     }
 
-    pub(super) fn reading(&self, producer: ProducerId) -> Option<Reading> {
-        self.readings[producer.index()]
-    }
-
     /// How far a producer's clock is ahead of the producers' time, if that is known.
     pub(super) fn error_ms(&self, producer: ProducerId) -> Option<i64> {
-        let ahead_ms = if producer == self.me { 0 } else { self.reading(producer)?.ahead_ms };
+        let ahead_ms =
+            if producer == self.me { 0 } else { self.readings[producer.index()]?.ahead_ms };
         Some(ahead_ms.saturating_sub(self.correction_ms))
     }
 
@@ -100,7 +96,7 @@ impl Clocks {
             // Either way may have taken nearly the whole trip.
             let agrees = ahead_ms.unsigned_abs() <= round_trip_ms / 2 + AGREEMENT_MS;
             let ahead_ms = if agrees { 0 } else { ahead_ms };
-            self.readings[peer.index()] = Some(Reading { ahead_ms, round_trip_ms, uptime_ms });
+            self.readings[peer.index()] = Some(Reading { ahead_ms, uptime_ms });
         }
     }
 
@@ -142,6 +138,7 @@ impl Replica {
             return;
         };
         let Some(exchange) = pulse.clocks() else { return };
+        self.health.timed_trip(peer, self.now.0.abs_diff(exchange.1.0));
         let (clocks, last_block) = (&mut producer.clocks, self.chain.confirmed().state.time());
         clocks.measure(peer, exchange, self.now, self.uptime_ms);
         clocks.agree(self.now, last_block, self.uptime_ms);

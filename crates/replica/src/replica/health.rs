@@ -2,14 +2,15 @@
 //!
 //! Missed turns are read from the chain, in which every round that is skipped is a leader's turn.
 //! So all nodes count the same, and a producer too slow to notice its own turn is counted too.
-//! A follower knows no more than the chain shows. A producer also hears the others' votes.
+//! A follower knows no more than the chain shows. A producer also hears the others' votes, and
+//! what each has [measured of itself](crate::Vitals).
 
 use marrowgate_consensus::{Fitness, leader};
 use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Vote};
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
-use crate::{Condition, LoggedBlock, Peer, ProducerView};
+use crate::{Condition, LoggedBlock, Peer, ProducerView, Vitals};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
@@ -27,6 +28,7 @@ struct Seen {
     vote_delay_ms: Option<u64>,
     /// The round of the last vote in that mean.
     timed: Round,
+    round_trip_ms: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -35,12 +37,14 @@ pub(super) struct Health {
     since: Timestamp,
     last: BlockRef,
     seen: Vec<Seen>,
+    /// What the driver has measured of this node's machine.
+    pub(super) measured: Vitals,
 }
 
 impl Health {
     pub(super) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
         let seen = vec![Seen::default(); committee.size()];
-        Self { since, last, seen }
+        Self { since, last, seen, measured: Vitals::default() }
     }
 
     /// Takes the next confirmed block.
@@ -73,10 +77,25 @@ impl Health {
         self.seen[producer.index()].missed_turns
     }
 
+    pub(super) fn timed_trip(&mut self, to: ProducerId, round_trip_ms: u64) {
+        self.seen[to.index()].round_trip_ms = Some(round_trip_ms);
+    }
+
+    /// This node's own.
+    pub(super) fn vitals(&self) -> Vitals {
+        let link_delay_ms = self.median(|it| it.round_trip_ms).try_into().unwrap_or(u32::MAX);
+        Vitals { link_delay_ms, ..self.measured }
+    }
+
     fn slow_ms(&self) -> u64 {
-        let mut delays: Vec<_> = self.seen.iter().filter_map(|it| it.vote_delay_ms).collect();
-        delays.sort_unstable();
-        2 * delays.get(delays.len().saturating_sub(1) / 2).unwrap_or(&0) + SLOW_MS
+        2 * self.median(|it| it.vote_delay_ms) + SLOW_MS
+    }
+
+    /// Over the producers of which the figure is known, and of two in the middle the lower.
+    fn median(&self, figure: impl Fn(&Seen) -> Option<u64>) -> u64 {
+        let mut known: Vec<_> = self.seen.iter().filter_map(figure).collect();
+        known.sort_unstable();
+        known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0)
     }
 }
 
@@ -87,7 +106,8 @@ impl Replica {
     }
 
     fn producer_view(&self, id: ProducerId, slow_ms: u64) -> ProducerView {
-        let Seen { missed_turns, absent, height, vote_delay_ms, .. } = self.health.seen[id.index()];
+        let Seen { missed_turns, absent, height, vote_delay_ms, round_trip_ms, .. } =
+            self.health.seen[id.index()];
         let mut view = ProducerView {
             condition: if absent { Condition::Absent } else { Condition::Healthy },
             height,
@@ -95,6 +115,7 @@ impl Replica {
             vote_delay_ms,
             round_trip_ms: None,
             clock_error_ms: None,
+            vitals: None,
         };
         let Some(producer) = self.role.producer() else { return view };
         let (is_me, link) =
@@ -112,7 +133,8 @@ impl Replica {
         };
         let own = is_me.then(|| self.chain.confirmed().block.height);
         view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
-        view.round_trip_ms = producer.clocks.reading(id).map(|reading| reading.round_trip_ms);
+        view.round_trip_ms = link.and(round_trip_ms);
+        view.vitals = is_me.then(|| self.health.vitals()).or(link.map(|it| it.status.vitals));
         view.clock_error_ms = producer.clocks.error_ms(id);
         view
     }

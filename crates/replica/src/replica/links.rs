@@ -73,6 +73,7 @@ impl Replica {
             checkpoint: self.chain.manifest().final_height(),
             path: self.position().path(),
             endpoint: self.config.advertise.clone(),
+            vitals: self.health.vitals(),
         }
     }
 

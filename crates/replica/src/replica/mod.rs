@@ -178,6 +178,7 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.hand_over(around, ticket))
             }
             Event::Recall(needs) => self.archive.recall(needs, self.uptime_ms),
+            Event::Measured(vitals) => self.health.measured = vitals,
             Event::Done(done) => {
                 let result = done.apply(self);
                 self.check(result);
