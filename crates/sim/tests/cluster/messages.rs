@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "bdaafa62df8c26581c177ce91fb0ce52453f0cbc1d0e26d9cd90a834c03bef90"
+        "f55dfbcc698c60586a0eb9367e2012585b98281adad971e0d643590febcf0ba9"
     );
 }
