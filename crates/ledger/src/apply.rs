@@ -28,11 +28,6 @@ impl Begun {
         Ok(Self { block, receipts, can_extend })
     }
 
-    /// Whether a leader should spend idle time on an extension.
-    pub fn is_worth_extending(&self) -> bool {
-        self.can_extend
-    }
-
     /// Whether an extension would run anything.
     pub fn can_extend(&self) -> bool {
         self.can_extend

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Answer, Message as Consensus, Proposal, Summary};
 use marrowgate_replica::{Exchange, Header, HeldBatch, Message, Response, Status, Supply, Talk};
-use marrowgate_types::{Batch, Block, Continuation, Height, Round};
+use marrowgate_types::{Batch, Block, Continuation, Height, MAX_EXTENSIONS, Round};
 
 use crate::{Audit, Seen};
 
@@ -29,10 +29,12 @@ pub enum Lie {
     Misleads,
     /// Claims to have every block and state, and serves them altered.
     ServesBadData,
+    /// Proposes blocks with every extension, whatever it had time for.
+    Overfills,
 }
 
 impl Lie {
-    /// Every lie.
+    /// The lies that seeds draw. Overfilling costs nothing where work takes no time.
     pub const ALL: [Self; 8] = [
         Self::WithholdsBatches,
         Self::WithholdsVotes,
@@ -60,6 +62,7 @@ impl Lie {
                 Message::Status(status) => return Some(vec![boast(status)]),
                 message => (Seen::BadSyncData, vec![spoil(message)?]),
             },
+            Self::Overfills => return overfill(message),
             Self::OmitsStep => (Seen::OmittedStep, forge(message, audit, |it| _ = it.remove(0))?),
             Self::RepeatsStep => (Seen::RepeatedStep, forge(message, audit, |it| it.push(it[0]))?),
             Self::ForgesStep => {
@@ -126,6 +129,11 @@ fn forge(
     change(&mut block.continuations);
     audit.forged(block.hash());
     Some(propose(proposal, block))
+}
+
+fn overfill(message: &Message) -> Option<Vec<Message>> {
+    let Message::Consensus(Consensus::Proposal(proposal)) = message else { return None };
+    Some(propose(proposal, Block { extensions: MAX_EXTENSIONS, ..(*proposal.block).clone() }))
 }
 
 fn falsify(step: &mut Continuation) {

@@ -1,19 +1,20 @@
 //! Running ahead of the slot: the part of the next block that its parent's state alone decides.
 //!
 //! The ledger counts every call as the slowest possible, so honest calls leave the machine idle.
-//! While calls wait or a step is unfinished, and there is time, a node therefore runs *extensions*, one job each. A leader
-//! names those that it had finished in good time. The others have run a little further, so they
-//! mostly have them too. A block that names more is worked on one extension at a time, between
-//! the jobs of other blocks, so a leader who names too many loses only its own round.
+//! While calls wait or a step is unfinished, and there is time, a node therefore runs *extensions*,
+//! one job each. A leader names those that it had finished in good time. The others have run a
+//! little further, so they mostly have them too. A node that lacks some runs them between the jobs
+//! of other blocks, and soon gives up unless a majority has voted for the block. So a leader who
+//! names too many loses its round, and the slot goes to the next.
 
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_ledger::{Begun, State};
-use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp};
+use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp, Units};
 
-use super::{Around, Chain};
-use crate::tree::Candidate;
-use crate::{Halt, JobKind};
+use super::{Around, Chain, job};
+use crate::tree::{Candidate, Stage};
+use crate::{Action, Halt, JobKind};
 
 /// How long extensions go on, in percent of a slot.
 struct Allowance {
@@ -27,8 +28,13 @@ struct Allowance {
 const NAMED: Allowance = Allowance { most: 55, margin: 15 };
 /// Every node starts a further extension within this.
 const RUN: Allowance = Allowance { most: 70, margin: 5 };
+/// A proposal's missing extensions get a quarter of a slot, and at least this.
+const LEAST_PATIENCE_MS: u64 = 250;
+/// The weight of transactions that takes as long as an extension may, for each millisecond of a slot.
+const EXTENSION_UNITS_PER_MS: u64 = 2_000;
 
 /// A child of one parent as it is begun, and after each extension. Jobs fill it in order.
+#[derive(Default)]
 pub(super) struct Beginnings([OnceLock<Begun>; MAX_EXTENSIONS as usize + 1]);
 
 impl Beginnings {
@@ -46,6 +52,26 @@ impl Beginnings {
     pub(super) fn get(&self, extensions: u8) -> Option<&Begun> {
         self.0[usize::from(extensions)].get()
     }
+
+    /// Starts [`Self::advance`] as a job.
+    fn start(
+        self: Arc<Self>,
+        around: &mut Around<'_>,
+        parent: State,
+        extensions: u8,
+        then: impl FnOnce(&mut Chain, &mut Around<'_>, Arc<Self>) + Send + 'static,
+    ) {
+        let extends = self.0.iter().map_while(OnceLock::get).last().is_some_and(Begun::can_extend);
+        let weight = u64::from(extends) * EXTENSION_UNITS_PER_MS * parent.params().block_time_ms;
+        let work = move || self.advance(&parent, extensions).map(|()| self);
+        around.io.act(Action::Run(job(JobKind::Begin, work, then).weighing(Units(weight))));
+    }
+}
+
+/// A block that names extensions which this node had not run.
+pub(super) struct Lagging {
+    beginnings: Arc<Beginnings>,
+    since_ms: u64,
 }
 
 /// The work on the next block.
@@ -58,16 +84,13 @@ pub(super) struct Ahead {
     /// The extensions of the last job that has ended, unless the first still runs.
     ended: Option<u8>,
     is_running: bool,
+    /// What the last job took.
+    last_job_ms: u64,
     /// The extensions that a block of this node would name.
     named: u8,
 }
 
 impl Ahead {
-    /// What has been run for the children of `parent`.
-    pub(super) fn beginnings(&self, parent: BlockHash) -> Option<Arc<Beginnings>> {
-        (self.parent == parent).then(|| self.beginnings.clone())
-    }
-
     fn is_within(&self, allowance: &Allowance, now: Timestamp, uptime_ms: u64) -> bool {
         let slot_ms = self.state.params().block_time_ms;
         100 * (uptime_ms - self.started_ms) <= allowance.most * slot_ms
@@ -89,8 +112,10 @@ impl Chain {
             && self.begun_after(around, parent, false).is_some()
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
-            && ahead.beginnings.get(ended).is_some_and(Begun::is_worth_extending)
+            && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)
             && ahead.is_within(&RUN, around.io.now, around.io.uptime_ms)
+            // One that ran into the slot would hold up the block's own transactions.
+            && (ended == 0 || ahead.last_job_ms < ahead.slot_start.ms_since(around.io.now))
         {
             self.run_beginning(around, ended + 1);
         }
@@ -114,28 +139,75 @@ impl Chain {
             parent: parent.hash,
             slot_start: state.params().next_slot_start(state.time()),
             state,
-            beginnings: Arc::new(Beginnings(Default::default())),
+            beginnings: Arc::default(),
             started_ms: around.io.uptime_ms,
             ended: None,
             is_running: false,
+            last_job_ms: 0,
             named: 0,
         });
         self.run_beginning(around, 0);
         None
     }
 
+    /// What has been run for a candidate's parent, once that has the extensions which it names.
+    /// Until then this works towards them, and the candidate counts as being executed.
+    pub(super) fn beginnings_for(
+        &mut self,
+        around: &mut Around<'_>,
+        hash: BlockHash,
+        parent: &State,
+    ) -> Option<Arc<Beginnings>> {
+        let (tree, lagging) = (&mut self.tree, &mut self.execution.lagging);
+        lagging.retain(|&hash, _| tree.get(hash).is_some_and(|it| it.batches().is_some()));
+        let candidate = tree.get_mut(hash)?;
+        let Lagging { beginnings, since_ms } = lagging.remove(&hash).unwrap_or_else(|| {
+            let ahead = self.execution.ahead.as_ref();
+            let ahead = ahead.filter(|ahead| ahead.parent == candidate.block.parent);
+            let beginnings = ahead.map(|ahead| ahead.beginnings.clone()).unwrap_or_default();
+            Lagging { beginnings, since_ms: around.io.uptime_ms }
+        });
+        let extensions = candidate.block.extensions;
+        if extensions == 0 || beginnings.get(extensions).is_some() {
+            return Some(beginnings);
+        }
+        let patience_ms = LEAST_PATIENCE_MS.max(parent.params().block_time_ms / 4);
+        if !candidate.certified && around.io.uptime_ms - since_ms >= patience_ms {
+            let (round, producer) = (candidate.block.round, candidate.block.producer);
+            tracing::info!(%round, %producer, extensions, "a proposal names more than there is time for");
+            // A certificate would wake it.
+            candidate.stage = Stage::Dormant;
+            return None;
+        }
+        candidate.stage = Stage::Executing(candidate.batches()?.to_vec());
+        lagging.insert(hash, Lagging { beginnings: beginnings.clone(), since_ms });
+        beginnings.start(around, parent.clone(), extensions, move |chain, _, _| {
+            if let Some(candidate) = chain.tree.get_mut(hash)
+                && let Stage::Executing(batches) = &mut candidate.stage
+            {
+                candidate.stage = Stage::Gathered(std::mem::take(batches));
+            }
+        });
+        None
+    }
+
     fn run_beginning(&mut self, around: &mut Around<'_>, extensions: u8) {
         let Some(ahead) = &mut self.execution.ahead else { return };
         ahead.is_running = true;
-        let (state, beginnings) = (ahead.state.clone(), ahead.beginnings.clone());
-        let work = move || beginnings.advance(&state, extensions).map(|()| beginnings);
-        around.run(JobKind::Begin, work, move |chain, around, beginnings| {
-            let is_same = |ahead: &&mut Ahead| Arc::ptr_eq(&ahead.beginnings, &beginnings);
-            let Some(ahead) = chain.execution.ahead.as_mut().filter(is_same) else { return };
-            (ahead.ended, ahead.is_running) = (Some(extensions), false);
-            if ahead.is_within(&NAMED, around.io.now, around.io.uptime_ms) {
-                ahead.named = extensions;
-            }
-        });
+        let (state, began_ms) = (ahead.state.clone(), around.io.uptime_ms);
+        ahead.beginnings.clone().start(
+            around,
+            state,
+            extensions,
+            move |chain, around, beginnings| {
+                let is_same = |ahead: &&mut Ahead| Arc::ptr_eq(&ahead.beginnings, &beginnings);
+                let Some(ahead) = chain.execution.ahead.as_mut().filter(is_same) else { return };
+                (ahead.ended, ahead.is_running) = (Some(extensions), false);
+                ahead.last_job_ms = around.io.uptime_ms - began_ms;
+                if ahead.is_within(&NAMED, around.io.now, around.io.uptime_ms) {
+                    ahead.named = extensions;
+                }
+            },
+        );
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
-use super::ahead::{Ahead, Beginnings};
+use super::ahead::{Ahead, Beginnings, Lagging};
 use super::{Around, Chain, job};
 use crate::log::intact;
 use crate::recovery::restore;
@@ -23,17 +23,18 @@ const UNSYNCED_DEPTH: u64 = 3;
 #[derive(Default)]
 pub(super) struct Execution {
     pub(super) ahead: Option<Ahead>,
+    pub(super) lagging: BTreeMap<BlockHash, Lagging>,
     restoring: bool,
     /// The weight of the last block executed.
     last_weight: Units,
     linked_height: Height,
 }
 
-/// Runs a block, or the next of the extensions that it waits for, and gives its next stage.
+/// Runs a block whose extensions have been run, and gives its next stage.
 fn execute(
     ledger: &Ledger,
     parent: &State,
-    ahead: Option<&Beginnings>,
+    beginnings: &Beginnings,
     block: &Block,
     batches: Vec<HeldBatch>,
 ) -> Result<Stage, Halt> {
@@ -47,15 +48,11 @@ fn execute(
         return Ok(Stage::Invalid("it names earlier rules than its parent"));
     }
     // What ran ahead of the slot ran under the current rules.
-    let begun = match ahead.filter(|_| block.rules == Rules::CURRENT) {
-        Some(ahead) => {
-            ahead.advance(parent, block.extensions)?;
-            let Some(begun) = ahead.get(block.extensions) else {
-                return Ok(Stage::Gathered(batches));
-            };
-            begun
-        }
-        None => &ledger.begin_as(block, parent)?,
+    let begun = if block.rules == Rules::CURRENT {
+        beginnings.advance(parent, 0)?;
+        beginnings.get(block.extensions).expect("the extensions have been run")
+    } else {
+        &ledger.begin_as(block, parent)?
     };
     if begun.continuations() != block.continuations {
         return Ok(Stage::Invalid("its continuations are not those that are due"));
@@ -159,12 +156,12 @@ impl Chain {
         };
         let (block, batches) = (block.clone(), batches.clone());
         let Some(parent) = self.state_after(around, block.parent) else { return };
-        let ahead = self.execution.ahead.as_ref().and_then(|ahead| ahead.beginnings(block.parent));
+        let Some(beginnings) = self.beginnings_for(around, hash, &parent) else { return };
         self.execution.last_weight = batches.iter().map(|it| it.weight(around.io.params)).sum();
         self.tree.get_mut(hash).expect("it was just found").stage =
             Stage::Executing(batches.clone());
         let ledger = self.ledger.clone();
-        let work = move || execute(&ledger, &parent, ahead.as_deref(), &block, batches);
+        let work = move || execute(&ledger, &parent, &beginnings, &block, batches);
         let job = job(JobKind::Execute, work, move |chain, _, stage| {
             let Some(candidate) = chain.tree.get_mut(hash) else { return };
             if let Stage::Invalid(reason) = stage {

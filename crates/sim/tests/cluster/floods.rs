@@ -1,10 +1,11 @@
-//! What a follower with a place can make the nodes above it do.
+//! What a follower with a place can make the nodes above it do, and a leader its voters.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::{Message, Place, Relation, Request, Response, Update};
+use marrowgate_sim::{Lie, Processor};
 use marrowgate_types::{Body, Nonce, Transaction, Units};
 
 use crate::ALICE;
@@ -162,4 +163,22 @@ fn a_follower_reads_without_limit_only_from_producers_and_its_upstream() {
             assert!(link.relation != Relation::Downstream || pace.unwrap().bytes_per_s >= 8 << 20);
         }
     }
+}
+
+#[test]
+fn a_leader_who_names_more_extensions_than_there_is_time_for_costs_no_slot() {
+    let mut net = Net::with(4, 0, |params, _| params.block_time_ms = 2_000);
+    let slow = net.deploy_loop(Units(2_000));
+    net.run_slots(2);
+    let flood: Vec<_> = (0..9_000).map(|_| net.sign(slow.clone())).collect();
+    assert!(net.submit(0, flood).iter().all(Result::is_ok));
+    net.nodes.iter_mut().for_each(|node| node.processor = Processor::SMALL);
+    net.nodes[3].lie = Some(Lie::Overfills);
+    net.run_slots(1);
+    let first = net.view(0).finalized.block;
+    net.run_slots(12);
+    let last = net.view(0).finalized;
+    let blocks = last.block.height.0 - first.height.0;
+    assert!(blocks >= 12 && last.block.round.0 - first.round.0 > blocks, "{first:?} {blocks}");
+    assert_eq!(last.state.lines(None, 1).unwrap().len(), 1, "the flood has lasted");
 }
