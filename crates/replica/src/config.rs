@@ -107,7 +107,7 @@ impl Default for Settings {
             checkpoint_bytes: 96 << 20,
             cache_bytes: 192 << 20,
             pool_bytes: 128 << 20,
-            max_followers: 8,
+            max_followers: 3,
             sync_gap_blocks: 1_000,
             recognise_copies: true,
         }

@@ -66,7 +66,8 @@ pub use mempool::Exchange;
 pub use message::{
     Header, Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status,
 };
-pub use pace::{Allowance, Pace};
+pub use overlay::Tending;
+pub use pace::{Allowance, Pace, wide_connections};
 pub use replica::Replica;
 pub use stages::{StageTimes, WaitStage};
 pub use verify::Verifier;

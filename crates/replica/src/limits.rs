@@ -12,6 +12,8 @@ pub(crate) const FORWARD_BYTES: usize = 128 << 10;
 pub(crate) const MAX_BLOCK_BATCHES: usize = 4_096;
 /// The most receipts in one message.
 pub(crate) const MAX_RECEIPTS: usize = 1_024;
+/// The most batches that a follower names to a new upstream.
+pub(crate) const MAX_HOLDS: usize = 4_096;
 /// The most chunks of state in one request.
 pub(crate) const MAX_CHUNKS_ASKED: usize = 1_024;
 /// The longest endpoint.

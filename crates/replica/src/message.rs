@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_types::{Block, BlockHash, Certificate, Hash, Height, Transaction, encode};
 
-use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse};
+use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
 
 /// Nodes talk only if this is equal.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 /// The priority of a message. Order is kept within a lane, and not between lanes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +85,8 @@ pub enum Message {
     Pulse(Pulse),
     /// Between archives.
     Archive(crate::Talk),
+    /// Along a link of the follower tree.
+    Tending(Tending),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -99,6 +101,10 @@ pub struct Status {
     /// The nodes through which blocks reach it, from a producer to itself. It is empty while the
     /// node is cut off or catching up.
     pub path: Vec<Peer>,
+    /// The sum of the round trips of the far links on that path.
+    pub way_ms: u16,
+    /// How many more followers it could feed, or how many too many it does.
+    pub vacancies: i16,
     /// Where it can be dialled.
     pub endpoint: Option<Endpoint>,
     /// What a producer has measured of its machine.
@@ -183,6 +189,7 @@ impl Message {
             | Self::Status(_)
             | Self::Pulse(_)
             | Self::Join(_)
+            | Self::Tending(_)
             | Self::Placed { .. }
             | Self::Ask { .. } => Lane::Votes,
             // A certified block follows its batches, so that nobody asks for what is on its way.
@@ -206,6 +213,7 @@ impl Message {
             Self::Certified { .. } => "certified",
             Self::UpToDate => "up_to_date",
             Self::Join(_) => "join",
+            Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",
             Self::Ask { .. } => "ask",
             Self::Reply { .. } => "reply",

@@ -10,6 +10,12 @@ use crate::MAX_MESSAGE_BYTES;
 /// What may be spent at once, as the time that it takes to earn.
 const BURST_MS: u64 = 1_000;
 
+/// How many connections the batch lane of a link has once it is busy, given how many such `links` share
+/// the traffic: one for a follower, and one to each peer for a producer.
+pub fn wide_connections(links: usize) -> usize {
+    (240 / links.max(1)).clamp(2, 24)
+}
+
 /// The most that is read on each lane of a link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Pace {
@@ -22,9 +28,6 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// How many connections the batch lane of a follower's link has once it is busy.
-    pub const WIDE_CONNECTIONS: usize = 24;
-
     /// For a follower with no place on either side: heartbeats, and asking for one. What is larger
     /// waits, since the feed can overtake the word that a place is granted.
     pub const STRANGER: Self =

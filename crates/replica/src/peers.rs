@@ -9,6 +9,10 @@ use crate::{Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
 
 /// A node is quiet once it has missed this many heartbeats.
 const QUIET_BEATS: u64 = 3;
+/// It has stalled if a heartbeat is later than this. One lost packet makes a shorter silence.
+const STALL_MS: u64 = 350;
+/// A round trip up to this long is as good as none, and mostly measures the nodes at its ends.
+const NEAR_MS: u64 = 15;
 
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
@@ -18,6 +22,12 @@ pub(crate) struct Link {
     pub(crate) heard_ms: u64,
     /// Whether any message has come. Until then `heard_ms` is only when the link opened.
     pub(crate) has_spoken: bool,
+    /// When it last stalled, or would not feed this node.
+    pub(crate) failed_ms: Option<u64>,
+    /// The shortest time that it has taken to grant a place.
+    pub(crate) round_trip_ms: Option<u64>,
+    /// The recent batches that it says it has, until it is fed.
+    pub(crate) holds: Option<Vec<u64>>,
     /// What this node gives the peer.
     pub(crate) gives: Place,
     /// What the peer gives this node.
@@ -33,6 +43,19 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// Notes that a message has come.
+    pub(crate) fn hear(&mut self, params: &Params, uptime_ms: u64) {
+        if self.heard_ms + heartbeat_ms(params) + STALL_MS < uptime_ms {
+            self.failed_ms = Some(uptime_ms);
+        }
+        (self.heard_ms, self.has_spoken) = (uptime_ms, true);
+    }
+
+    /// The round trips of the far links from a producer to this node, if the peer fed it.
+    pub(crate) fn way_ms(&self) -> u64 {
+        u64::from(self.status.way_ms) + self.round_trip_ms.filter(|&ms| ms > NEAR_MS).unwrap_or(0)
+    }
+
     /// The uptime from which the peer counts as quiet, unless it is heard again.
     pub(crate) fn quiet_ms(&self, params: &Params) -> u64 {
         self.heard_ms + QUIET_BEATS * heartbeat_ms(params)

@@ -11,11 +11,12 @@ use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Seat
 
 use crate::batches::Checked;
 use crate::limits::{
-    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_RECEIPTS,
+    MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
     MAX_REFERRALS, batch_weight,
 };
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
+    Tending,
 };
 
 /// Checks messages and transactions before they reach the replica, on any thread.
@@ -86,7 +87,12 @@ impl Verifier {
                 return self.certificate(certificate, block.as_deref());
             }
             Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
-            Message::Join(_) => require(from.producer().is_none(), "only followers join")?,
+            Message::Join(_) | Message::Tending(Tending::Move) => {
+                require(from.producer().is_none(), "only followers join")?
+            }
+            Message::Tending(Tending::Holds(names)) => {
+                require(names.len() <= MAX_HOLDS, "too many batches are named")?
+            }
             Message::Placed { referrals, .. } => {
                 require(referrals.len() <= MAX_REFERRALS, "there are too many referrals")?;
                 short(referrals)?;
@@ -107,7 +113,10 @@ impl Verifier {
                 require(names.len() <= MAX_RECEIPTS, "there are too many receipts")?;
             }
             Message::Mempool(Exchange::Kept { .. }) => {}
-            Message::Ask { .. } | Message::UpToDate | Message::Pulse(_) => {}
+            Message::Ask { .. }
+            | Message::UpToDate
+            | Message::Tending(Tending::Beat)
+            | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
                 let asked = !self.is_producer || from.producer().is_some();
                 require(asked, "producers ask nothing of followers")?;

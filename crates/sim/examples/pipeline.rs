@@ -18,7 +18,8 @@ fn main() -> Checked {
     let ordinary_units = Units(argument(4, Params::default().ordinary_units.0));
     let params = Params { ordinary_units, ..Params::default() };
     let mut cluster = Cluster::new(Setup { params, ..Setup::new(producers, 0) }, 0)?;
-    let line = Line { kbit_per_s: Some(1_000_000), delay_ms: argument(3, 0) / 2, loss_per_10k: 0 };
+    let line =
+        Line { kbit_per_s: Some(1_000_000), delay_ms: argument(3, 0) / 2, ..Line::default() };
     cluster.nodes.iter_mut().for_each(|it| (it.line, it.processor) = (line, Processor::SMALL));
     cluster.nodes[0].updates = Some(Vec::new());
     let (chain, [sender, to]) =

@@ -10,6 +10,7 @@
 //! | `clients`, `worker` | the traffic, and the contract that most of it calls |
 //! | `faults`, `lies`, `strangers` | what goes wrong, within the fault model |
 //! | `run`, `sweep` | one seed from its start to its healing, and many seeds |
+//! | `survey` | measures the follower tree under load |
 
 mod check;
 mod clients;
@@ -21,6 +22,7 @@ mod lies;
 mod run;
 mod setup;
 mod strangers;
+mod survey;
 mod sweep;
 mod worker;
 
@@ -32,5 +34,6 @@ pub use lies::Lie;
 pub use run::{Report, Run};
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;
+pub use survey::{Findings, Survey};
 pub use sweep::{Sweep, simulate};
 pub use worker::Work;

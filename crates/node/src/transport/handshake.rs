@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::greeting::{Greeting, HandshakeError};
 use super::link::Origin;
 use super::reach::{connect_any, look_up};
-use super::strands::MORE_STRANDS;
 use super::tls::Connection;
 use super::{LANES, Transport};
 
@@ -168,7 +167,8 @@ impl Transport {
         theirs: Greeting,
     ) {
         let widens = usize::from(theirs.lane) >= LANES;
-        let (first, count) = if widens { (LANES as u8, MORE_STRANDS) } else { (0, LANES) };
+        let (first, count) =
+            if widens { (LANES as u8, self.more_strands(theirs.key)) } else { (0, LANES) };
         let greeting = theirs.opening(theirs.dial, first);
         let known = partial.iter().position(|link| link.greeting == greeting);
         let mut link = known.and_then(|index| partial.remove(index)).unwrap_or_else(|| {

@@ -96,7 +96,7 @@ pub(super) struct Link {
     pub(super) pace: watch::Sender<Option<Pace>>,
     /// Whether both ends are producers.
     pub(super) in_mesh: bool,
-    /// For a follower's link, until it has been widened.
+    /// Until it has been widened.
     pub(super) widening: Option<Widening>,
     queues: Vec<SendQueue>,
     closed: CancellationToken,
@@ -133,7 +133,7 @@ impl Link {
             let pool = transport.pools.of(lane, guest);
             move_to(pool, &mut connection)?;
             let (reading, writing, widening) = braid(connection);
-            if lane == WIDE_LANE && !in_mesh {
+            if lane == WIDE_LANE {
                 link.widening = Some(widening);
             }
             let (frames, queued) = mpsc::unbounded_channel();

@@ -151,11 +151,7 @@ impl Transport {
             ("peer_connections", "Connections accepted on the peer port", &self.accepted),
             ("peer_overflows", "Links dropped because the peer read too slowly", &self.overflows),
             ("peer_shed_frames", "Bulk messages that a slow producer was not sent", &self.shed),
-            (
-                "peer_widenings",
-                "Busy followers' links that were given more connections",
-                &self.widenings,
-            ),
+            ("peer_widenings", "Busy links that were given more connections", &self.widenings),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -1,8 +1,8 @@
 //! Widening a lane to several connections, its *strands*.
 //!
 //! Under 0.5% loss one connection carries 1 to 2 Mbit/s between distant sites, whatever the line can
-//! do. Producers escape that by having many peers. A follower has one upstream, so once its batch lane
-//! is busy the end that dialled opens more connections, and frames are dealt over them in segments.
+//! do. So once a link's batch lane is busy, the end that dialled opens more connections, and frames
+//! are dealt over them in segments. The fewer links a node's traffic has, the more each gets.
 //!
 //! Both ends deal in the same order, so segments need no numbers, and nothing is held for reordering.
 //! Each direction changes over at a mark in its stream.
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use futures_util::future::try_join_all;
-use marrowgate_replica::{Lane, Pace};
+use marrowgate_replica::{Lane, Pace, wide_connections};
 use marrowgate_types::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -29,13 +29,14 @@ use super::{LANES, Transport};
 
 /// The lane that widens.
 pub(super) const WIDE_LANE: usize = Lane::Batches as usize;
-/// The connections that it gains. They greet as the lanes after the last.
-pub(super) const MORE_STRANDS: usize = Pace::WIDE_CONNECTIONS - 1;
 /// The most that goes on one strand before the next has its turn. With its header it fills four packets.
 const SEGMENT_BYTES: usize = 5_600;
-/// A lane that carries this much between two looks is widened.
-const BUSY_BYTES: usize = 32 << 10;
-const LOOK_GAP: Duration = Duration::from_millis(200);
+/// A lane that carries this much is widened. One connection between distant sites may carry little more.
+const BUSY_BYTES_PER_MS: usize = 80;
+/// The time over which that is judged. A follower that has just moved needs its feed at once. Between
+/// producers a burst is no reason, and lone messages get over a lost packet sooner on one connection.
+const LOOK_MS: usize = 200;
+const MESH_LOOK_MS: usize = 1_000;
 pub(super) const WIDENING_TIME: Duration = Duration::from_secs(10);
 
 /// One direction of a lane.
@@ -128,15 +129,25 @@ impl Writing {
 }
 
 impl Transport {
+    fn is_in_mesh(&self, peer: Address) -> bool {
+        self.is_producer(peer) && self.is_producer(self.greeting.key)
+    }
+
+    /// The connections that the link to `peer` gains. They greet as the lanes after the last.
+    pub(super) fn more_strands(&self, peer: Address) -> usize {
+        wide_connections(if self.is_in_mesh(peer) { self.committee.size() } else { 1 }) - 1
+    }
+
     /// At the end that dialled: waits until the lane is busy, and widens it.
     pub(super) async fn widen_when_busy(
         &self,
         (peer, origin, address): (Address, Origin, SocketAddr),
         carried_bytes: &AtomicUsize,
     ) {
+        let look_ms = if self.is_in_mesh(peer) { MESH_LOOK_MS } else { LOOK_MS };
         loop {
-            sleep(LOOK_GAP).await;
-            if carried_bytes.swap(0, Ordering::Relaxed) < BUSY_BYTES {
+            sleep(Duration::from_millis(look_ms as u64)).await;
+            if carried_bytes.swap(0, Ordering::Relaxed) < BUSY_BYTES_PER_MS * look_ms {
                 continue;
             }
             let opened = timeout(WIDENING_TIME, self.open_strands(peer, origin, address)).await;
@@ -165,7 +176,7 @@ impl Transport {
             connection.flush().await?;
             Ok(connection)
         };
-        let mut strands = try_join_all((LANES..LANES + MORE_STRANDS).map(open)).await?;
+        let mut strands = try_join_all((LANES..LANES + self.more_strands(peer)).map(open)).await?;
         strands[0].read_u8().await?;
         Ok(strands)
     }

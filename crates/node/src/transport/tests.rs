@@ -11,7 +11,6 @@ use tokio::sync::mpsc;
 use super::greeting::HandshakeError;
 use super::handshake::MAX_HANDSHAKES;
 use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
-use super::strands::MORE_STRANDS;
 use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -216,27 +215,30 @@ async fn a_producer_that_does_not_read_loses_bulk_frames_and_keeps_its_votes() {
 }
 
 #[tokio::test]
-async fn a_busy_follower_s_lane_widens_and_keeps_its_frames_whole_and_in_order_both_ways() {
-    let (mut follower, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
-    follower.link_to(&mut b).await;
-    b.transport.set_pace(follower.address, None);
+async fn a_busy_lane_widens_and_keeps_its_frames_whole_and_in_order_both_ways() {
+    widen(End::new(PRODUCERS).await).await;
+    widen(End::new(0).await).await;
+}
+
+async fn widen(mut a: End) {
+    let mut b = End::new(1).await;
+    a.link_to(&mut b).await;
+    b.transport.set_pace(a.address, None);
     let sizes = [0, 1, 5_600, 5_601, 0, 100_000, MAX_FRAME_BYTES, 7];
     let content = |size: usize| (0..size).map(|i| (i % 251) as u8).collect::<Vec<_>>();
     let (start, mut wide_rounds) = (Instant::now(), 0);
     while wide_rounds < 3 {
-        wide_rounds += follower.transport.widenings.get() * b.transport.widenings.get();
+        wide_rounds += a.transport.widenings.get() * b.transport.widenings.get();
         for size in sizes {
-            follower.send(&b, 1, content(size));
-            b.send(&follower, 1, content(size));
+            a.send(&b, 1, content(size));
+            b.send(&a, 1, content(size));
         }
         for size in sizes {
-            assert!(
-                b.frame().await.0 == content(size) && follower.frame().await.0 == content(size)
-            );
+            assert!(b.frame().await.0 == content(size) && a.frame().await.0 == content(size));
         }
         assert!(start.elapsed() < PATIENCE);
     }
-    assert_eq!(b.transport.accepted.get() as usize, LANES + MORE_STRANDS);
+    assert_eq!(b.transport.accepted.get() as usize, LANES + b.transport.more_strands(a.address));
 }
 
 #[tokio::test]
@@ -244,7 +246,7 @@ async fn a_stranger_cannot_widen_its_link() {
     let (mut stranger, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
     stranger.link_to(&mut b).await;
     let mut strands = Vec::new();
-    for lane in LANES..LANES + MORE_STRANDS {
+    for lane in LANES..LANES + b.transport.more_strands(stranger.address) {
         let greeting = stranger.transport.greeting.opening(0, lane as u8);
         strands.push(stranger.connect_as(greeting, &b).await.unwrap());
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use marrowgate_types::Transaction;
 
-use super::window::Window;
+use super::window::{Name, Window};
 use super::{Around, Exchange};
 use crate::inbox::{Pending, Verdict};
 use crate::io::Io;
@@ -120,10 +120,10 @@ impl Custody {
     }
 
     /// Takes in a keeper's answer.
-    pub(super) fn answered(&mut self, from: Peer, id: u64, kept: bool) {
+    pub(super) fn answered(&mut self, window: &mut Window, from: Peer, id: u64, kept: bool) {
         for Consignment { requests, .. } in &mut self.consignments {
             match requests.iter().position(|it| it.id == id && it.asked.contains(&from)) {
-                Some(at) if kept => drop(requests.remove(at)),
+                Some(at) if kept => window.receipt(from, requests.remove(at).name()),
                 Some(at) => {
                     let request = &mut requests[at];
                     (request.refusals, request.next_ms) = (request.refusals + 1, 0);
@@ -162,6 +162,10 @@ impl Custody {
 }
 
 impl Request {
+    fn name(&self) -> Name {
+        self.transactions[0].id().0
+    }
+
     /// Asks the next of `keepers` if that is due, and says whether there is still hope.
     fn pursue(
         &mut self,
@@ -181,7 +185,7 @@ impl Request {
         let (blocks, forwarded) = (terms.blocks, terms.forwards && self.asked.is_empty());
         if around.io.reached(self.next_ms) && (!forwarded || window.has_room(true)) {
             if forwarded {
-                window.send(self.transactions[0].id().0, self.bytes, true, around.io.uptime_ms);
+                window.send(self.name(), self.bytes, true, around.io.uptime_ms);
             }
             let transactions = self.transactions.iter().map(|it| Transaction::clone(it)).collect();
             let keep = Exchange::Keep { id: self.id, blocks, forwarded, transactions };

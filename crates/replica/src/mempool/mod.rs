@@ -175,7 +175,9 @@ impl Mempool {
                 copy.into_iter().for_each(|copy| self.take_forwarded(around, from, copy));
             }
             Exchange::Keep { .. } => {}
-            Exchange::Kept { id, all } => self.custody.answered(from, id, all),
+            Exchange::Kept { id, all } => {
+                self.custody.answered(&mut self.outbox.window, from, id, all)
+            }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
                 names.into_iter().for_each(|name| self.outbox.receipt(from, name));

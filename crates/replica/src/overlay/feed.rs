@@ -1,20 +1,29 @@
 //! Feeding the followers that hold a place here.
 //!
 //! A node passes a certified block on before running it, so each level adds one trip and one
-//! certificate check.
+//! certificate check. It remembers its recent batches, and a follower that comes from another
+//! upstream is first sent those that it lacks, so it has nothing to fetch.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_types::{Block, Certificate, Phase, Round};
 
+use super::Tending;
 use crate::io::Io;
-use crate::limits::{batch_interval_ms, fill_message};
+use crate::limits::{MAX_HOLDS, batch_interval_ms, fill};
+use crate::pace::forwarded_bytes_per_s;
 use crate::peers::Peers;
 use crate::tree::Tree;
-use crate::{HeldBatch, Message, Peer};
+use crate::{Allowance, HeldBatch, Message, Peer, Place};
 
-/// Batches are relayed at once when this many bytes have gathered.
-const RELAY_BYTES: usize = 16 << 10;
+/// A producer gathers batches for this long, or up to this size. A follower passes them on at once.
+const GATHER_MS: u64 = 20;
+const BUNDLE_BYTES: usize = 32 << 10;
+/// A new follower is sent the batches of this long ago. It names those of half as long again, since
+/// they may have reached it sooner.
+const RECENT_MS: u64 = 2_000;
+const BEAT_MS: u64 = 150;
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -23,10 +32,27 @@ pub(crate) struct Feed {
     bundle_bytes: usize,
     /// When the first of them came.
     bundled_ms: u64,
+    /// Those that have been passed on, each with when.
+    recent: VecDeque<(u64, HeldBatch)>,
+    /// What has been sent again to new followers.
+    resent: Allowance,
+    beat_ms: u64,
     /// The rounds of the last confirmed and final blocks that were announced.
     confirmed: Round,
     finalized: Round,
     pub(crate) last_confirmed: Option<Arc<Block>>,
+}
+
+fn short_name(batch: &HeldBatch) -> u64 {
+    u64::from_le_bytes(*batch.hash().0.first_chunk().expect("a hash is longer"))
+}
+
+fn send_in_bundles(io: &mut Io<'_>, to: &[Peer], mut batches: &[HeldBatch]) {
+    while !batches.is_empty() && !to.is_empty() {
+        let bundle = fill(BUNDLE_BYTES, batches.iter().cloned(), HeldBatch::size_bytes);
+        batches = &batches[bundle.len()..];
+        io.send(to.to_vec(), &Message::Batches(bundle));
+    }
 }
 
 impl Feed {
@@ -38,8 +64,28 @@ impl Feed {
         self.bundle.push(batch);
     }
 
-    /// Sends a new follower the latest certificates.
-    pub(crate) fn welcome(&self, io: &mut Io<'_>, tree: &Tree, peer: Peer) {
+    /// What to tell a new upstream that this node has.
+    pub(super) fn holds(&self) -> Vec<u64> {
+        self.recent.iter().rev().take(MAX_HOLDS).map(|(_, batch)| short_name(batch)).collect()
+    }
+
+    /// Sends a new follower the latest certificates, after the recent batches if it says which it `holds`.
+    pub(crate) fn welcome(
+        &mut self,
+        io: &mut Io<'_>,
+        tree: &Tree,
+        peer: Peer,
+        holds: Option<Vec<u64>>,
+    ) {
+        if let Some(holds) = holds.filter(|_| self.resent.due_ms() <= io.uptime_ms) {
+            let holds = BTreeSet::from_iter(holds);
+            let recent = self.recent.iter().filter(|(at_ms, _)| at_ms + RECENT_MS > io.uptime_ms);
+            let lacking = recent.filter(|(_, batch)| !holds.contains(&short_name(batch)));
+            let lacking: Vec<_> = lacking.map(|(_, batch)| batch.clone()).collect();
+            let bytes = HeldBatch::total_bytes(&lacking);
+            self.resent.spend(io.uptime_ms, bytes, forwarded_bytes_per_s(io.params));
+            send_in_bundles(io, &[peer], &lacking);
+        }
         for certificate in tree.best_confirmed.iter().chain(&tree.best_final).cloned() {
             let block = self.block_of(tree, &certificate);
             io.send(vec![peer], &Message::Certified { certificate, block });
@@ -61,17 +107,24 @@ impl Feed {
         };
         let confirmed = newer(&tree.best_confirmed, self.confirmed);
         let finalized = newer(&tree.best_final, self.finalized);
-        let flush = confirmed.is_some() || self.bundle_bytes >= RELAY_BYTES;
-        let due_ms = self.bundled_ms + batch_interval_ms(io.params);
+        let (downstream, now_ms) = (peers.downstream(), io.uptime_ms);
+        if !downstream.is_empty() && io.reached(self.beat_ms) {
+            self.beat_ms = now_ms + BEAT_MS;
+            io.reached(self.beat_ms);
+            io.send(downstream.clone(), &Message::Tending(Tending::Beat));
+        }
+        let gathers = io.me.producer().is_some() && !downstream.is_empty();
+        let flush = !gathers || confirmed.is_some() || self.bundle_bytes >= BUNDLE_BYTES;
+        let due_ms = self.bundled_ms + GATHER_MS.min(batch_interval_ms(io.params));
         if !self.bundle.is_empty() && (flush || io.reached(due_ms)) {
             self.bundle_bytes = 0;
-            while !self.bundle.is_empty() {
-                let count = fill_message(&self.bundle, |batch| batch.size_bytes()).len();
-                io.send(
-                    peers.downstream(),
-                    &Message::Batches(self.bundle.drain(..count).collect()),
-                );
-            }
+            send_in_bundles(io, &downstream, &self.bundle);
+            let is_in_tree =
+                peers.links.values().any(|it| (it.gives, it.gets) != (Place::None, Place::None));
+            self.recent.extend(self.bundle.drain(..).filter(|_| is_in_tree).map(|it| (now_ms, it)));
+        }
+        while self.recent.pop_front_if(|(at_ms, _)| *at_ms + RECENT_MS * 3 / 2 <= now_ms).is_some()
+        {
         }
         for certificate in confirmed.into_iter().chain(finalized) {
             let round = certificate.block.round;
@@ -80,7 +133,7 @@ impl Feed {
                 let block = self.block_of(tree, &certificate).filter(|_| new);
                 self.confirmed = self.confirmed.max(round);
                 self.finalized = if is_final { round } else { self.finalized };
-                io.send(peers.downstream(), &Message::Certified { certificate, block });
+                io.send(downstream.clone(), &Message::Certified { certificate, block });
             }
         }
     }

@@ -5,13 +5,14 @@
 //! nobody takes an upstream whose path runs through itself.
 //!
 //! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. With
-//! no upstream, a spare that can feed it is asked at once, whatever else is under way.
+//! no upstream, a spare that can feed it is asked at once, whatever else is under way. With
+//! one, it may move to a better spare, and leaves the old upstream only when the new one has agreed.
 
 use rand::RngExt;
 
 use super::search::{Backoff, Leads, Need};
 use super::watch::Watch;
-use super::{Around, Waiting};
+use super::{Around, Feed, Tending, Waiting, choice};
 use crate::limits::heartbeat_ms;
 use crate::peers::Link;
 use crate::{Action, Endpoint, Message, Peer, Place};
@@ -22,12 +23,19 @@ const ENOUGH_SPARES: usize = 2;
 /// A follower that loses a spare and has enough others looks for the next after between one and two
 /// times this many heartbeats, which leaves the network to those who have lost their upstream.
 const CALM_BEATS: u64 = 12;
+/// A follower moves after between one and this many heartbeats, so that others' moves show first.
+const MOVE_BEATS: u64 = 4;
+/// A spare that has not answered in two of its round trips and this long is given up.
+const ANSWER_MS: u64 = 400;
 
 #[derive(Default)]
 pub(crate) struct Follower {
     state: State,
     /// When the rest ends, or the attempt is given up.
     until_ms: u64,
+    asked_ms: u64,
+    /// When to move, if a spare is still the better upstream then.
+    move_ms: Option<u64>,
     backoff: Backoff,
     leads: Leads,
     watch: Watch,
@@ -57,7 +65,7 @@ impl Follower {
     }
 
     /// Does what is due.
-    pub(crate) fn pass(&mut self, around: &mut Around<'_>, waiting: Waiting) {
+    pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
         if let Some(upstream) = self.watch.upstream_to_leave(around, waiting) {
             self.leave(around, upstream);
         }
@@ -67,7 +75,7 @@ impl Follower {
             self.leave(around, spare);
         }
         self.take_stock(around);
-        let rescue = Self::fittest_spare(around).filter(|_| self.need == Need::Upstream);
+        let rescue = if self.need == Need::Upstream { choice::rescuer(around) } else { None };
         let is_over = match self.state {
             State::Resting => false,
             State::Asking(peer, _) if !around.peers.links.contains_key(&peer) => true,
@@ -80,12 +88,13 @@ impl Follower {
             }
             self.fail(around);
         }
-        if self.state != State::Resting || self.need == Need::Nothing {
+        if self.state != State::Resting {
             return;
         }
-        if let Some(spare) = rescue.filter(|spare| around.peers.links.contains_key(spare)) {
-            self.ask(around, spare);
-        } else if around.io.reached(self.until_ms) {
+        let rescue = rescue.and_then(|_| choice::rescuer(around));
+        if let Some(spare) = rescue.or_else(|| self.move_due(around)) {
+            self.ask(around, feed, spare, Place::Fed);
+        } else if self.need != Need::Nothing && around.io.reached(self.until_ms) {
             match self.leads.next(around) {
                 Some(endpoint) => {
                     around.io.act(Action::Dial(endpoint.clone()));
@@ -121,12 +130,12 @@ impl Follower {
         }
     }
 
-    fn fittest_spare(around: &Around<'_>) -> Option<Peer> {
-        let fit = |link: &Link| link.gets == Place::Spare && around.position().can_feed(link);
-        // A spare whose claim made this node leave its upstream must now make the claim good.
-        let rank = |link: &Link| (!around.is_ahead(link), link.status.path.len());
-        let spares = around.peers.links.iter().filter(|(_, link)| fit(link));
-        spares.min_by_key(|(_, link)| rank(link)).map(|(&peer, _)| peer)
+    fn move_due(&mut self, around: &mut Around<'_>) -> Option<Peer> {
+        let better = choice::improvement(around);
+        let (now_ms, beat_ms) = (around.io.uptime_ms, heartbeat_ms(around.io.params));
+        let draw = || now_ms + around.random.random_range(beat_ms..=MOVE_BEATS * beat_ms);
+        self.move_ms = better.map(|_| self.move_ms.unwrap_or_else(draw));
+        self.move_ms.take_if(|at_ms| around.io.reached(*at_ms)).and(better)
     }
 
     fn enter(&mut self, around: &mut Around<'_>, state: State, for_ms: u64) {
@@ -134,11 +143,34 @@ impl Follower {
         around.io.reached(self.until_ms.max(around.io.uptime_ms + 1));
     }
 
-    fn ask(&mut self, around: &mut Around<'_>, peer: Peer) {
-        let place = if around.peers.upstream().is_some() { Place::Spare } else { Place::Fed };
-        self.up_to_date &= place == Place::Spare;
-        around.io.send(vec![peer], &Message::Join(place));
-        self.enter(around, State::Asking(peer, place), self.backoff.patience_ms());
+    fn ask(&mut self, around: &mut Around<'_>, feed: &Feed, peer: Peer, place: Place) {
+        let moves = place == Place::Fed && around.peers.upstream().is_some();
+        self.up_to_date &= place == Place::Spare || moves;
+        if place == Place::Fed && around.ready {
+            around.io.send(vec![peer], &Message::Tending(Tending::Holds(feed.holds())));
+        }
+        let request = if moves { Message::Tending(Tending::Move) } else { Message::Join(place) };
+        around.io.send(vec![peer], &request);
+        // A spare is known to answer quickly, so long as nothing has failed.
+        let known_ms = around.peers.links[&peer].round_trip_ms.filter(|_| self.backoff.is_fresh());
+        let patience_ms = known_ms.map_or(self.backoff.patience_ms(), |ms| 2 * ms + ANSWER_MS);
+        self.asked_ms = around.io.uptime_ms;
+        self.enter(around, State::Asking(peer, place), patience_ms);
+    }
+
+    /// Takes the place that was asked for. An upstream that it replaces becomes a spare.
+    fn take(&mut self, around: &mut Around<'_>, peer: Peer, place: Place) {
+        if let Some((old, _)) = around.peers.upstream().filter(|_| place == Place::Fed) {
+            tracing::info!(from = %old, to = %peer, "moving to a better upstream");
+            around.peers.links.entry(old).and_modify(|link| link.gets = Place::Spare);
+            around.io.send(vec![old], &Message::Join(Place::Spare));
+        }
+        let took_ms = around.io.uptime_ms - self.asked_ms;
+        around.peers.links.entry(peer).and_modify(|link| {
+            link.gets = place;
+            link.round_trip_ms = Some(link.round_trip_ms.map_or(took_ms, |ms| ms.min(took_ms)));
+        });
+        self.enter(around, State::Resting, 0);
     }
 
     fn fail(&mut self, around: &mut Around<'_>) {
@@ -161,6 +193,7 @@ impl Follower {
     pub(crate) fn dial_ended(
         &mut self,
         around: &mut Around<'_>,
+        feed: &Feed,
         endpoint: &Endpoint,
         peer: Option<Peer>,
     ) {
@@ -171,7 +204,10 @@ impl Follower {
             wanted && unused && !around.peers.shunned.contains_key(peer)
         };
         match peer.filter(usable) {
-            Some(peer) => self.ask(around, peer),
+            Some(peer) if around.peers.upstream().is_some() => {
+                self.ask(around, feed, peer, Place::Spare)
+            }
+            Some(peer) => self.ask(around, feed, peer, Place::Fed),
             None if awaited => self.fail(around),
             None => {}
         }
@@ -191,6 +227,15 @@ impl Follower {
             return;
         }
         let (has_blocks, dependent) = (position.can_feed(link), position.shares_fate(link));
+        if !granted && place == Place::Spare && link.gets == Place::Spare {
+            // It cannot feed this node now, and is a spare as before.
+            around
+                .peers
+                .links
+                .entry(peer)
+                .and_modify(|it| it.failed_ms = Some(around.io.uptime_ms));
+            return self.fail(around);
+        }
         if granted && place == Place::Fed {
             self.leads.add_seeds(around, &referrals);
         }
@@ -204,8 +249,7 @@ impl Follower {
             self.backoff = Backoff::default();
         }
         if taken {
-            around.peers.links.entry(peer).and_modify(|link| link.gets = place);
-            return self.enter(around, State::Resting, 0);
+            return self.take(around, peer, place);
         }
         self.leave(around, peer);
         if asked {

@@ -4,15 +4,17 @@
 //! | --- | --- |
 //! | `follow` | the lower end of a link: one state machine that gets an upstream and spares |
 //! | `search` | whom it tries next, and how soon |
-//! | `watch` | when it leaves its upstream |
+//! | `watch`, `choice` | when it leaves its upstream, and for which spare |
 //! | `places`, `feed` | the upper end: giving places, and feeding those who hold one |
 
+mod choice;
 mod feed;
 mod follow;
 pub(crate) mod places;
 mod search;
 mod watch;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Height, Params};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,6 +25,17 @@ use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
 use crate::{Action, Config, Peer};
+
+/// What the two ends of a link in the tree say besides asking for places and granting them.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Tending {
+    /// Down a feed, so often that its end is soon noticed.
+    Beat,
+    /// Ahead of asking to be fed: the first bytes of the hashes of the sender's recent batches.
+    Holds(Vec<u64>),
+    /// A spare that has an upstream asks to be fed, if there is a vacancy.
+    Move,
+}
 
 /// The rest of the node, as far as the tree's parts may see it.
 pub(crate) struct Around<'a> {

@@ -5,13 +5,16 @@
 
 use rand::seq::SliceRandom;
 
-use super::Around;
+use super::{Around, Position};
 use crate::limits::{MAX_DEPTH, MAX_REFERRALS};
+use crate::peers::Link;
 use crate::{Message, Peer, Place, Settings, Status};
 
 /// A follower that feeds any feeds this many, and so do the producers between them. With one, the
 /// tree would be a line whose only free place is under its last node, which might be a liar.
 const LEAST_FAN_OUT: usize = 2;
+/// A follower has at least this many places for spares, since each follower looks for several.
+const SPARE_PLACES: usize = 8;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
 /// A follower that asks for a place more often than this in a heartbeat loses its link, since each
@@ -26,8 +29,23 @@ pub(crate) fn fan_out(settings: &Settings, me: Peer, producers: usize) -> usize 
     }
 }
 
-/// Answers a follower that asks for a place, and says whether it is now fed and was not before.
-pub(crate) fn join(around: &mut Around<'_>, status: &Status, peer: Peer, asked: Place) -> bool {
+/// How many more followers a node could feed. Spares that lose their upstream can take it below zero.
+pub(crate) fn vacancies(settings: &Settings, position: Position<'_>) -> i16 {
+    let is_fed = |link: &&Link| link.gives == Place::Fed && !position.is_quiet(link);
+    let fed = position.peers.links.values().filter(is_fed).count();
+    let most = fan_out(settings, position.me, position.producers);
+    (most as i64 - fed as i64).clamp(i16::MIN.into(), i16::MAX.into()) as i16
+}
+
+/// Answers a follower that asks for a place, and says whether it is now fed and was not before. One
+/// that `can_wait` is fed only if there is a vacancy.
+pub(crate) fn join(
+    around: &mut Around<'_>,
+    status: &Status,
+    peer: Peer,
+    asked: Place,
+    can_wait: bool,
+) -> bool {
     let Some(link) = around.peers.links.get_mut(&peer) else { return false };
     link.joins += u32::from(asked != Place::None);
     if link.joins > MAX_JOINS {
@@ -35,8 +53,12 @@ pub(crate) fn join(around: &mut Around<'_>, status: &Status, peer: Peer, asked: 
         return false;
     }
     let held = link.gives;
-    let granted = asked != Place::None && make_room(around, status, peer, held, asked);
-    let place = if granted { asked } else { Place::None };
+    let is_welcome = asked != Place::None && (!can_wait || status.vacancies > 0);
+    let place = match (asked, held) {
+        _ if is_welcome && make_room(around, status, peer, held, asked) => asked,
+        (Place::Fed, Place::Spare) => Place::Spare,
+        _ => Place::None,
+    };
     around.peers.links.entry(peer).and_modify(|link| link.gives = place);
     if asked != Place::None {
         tell_place(around, status, peer, asked, place);
@@ -44,7 +66,7 @@ pub(crate) fn join(around: &mut Around<'_>, status: &Status, peer: Peer, asked: 
     place == Place::Fed && held != Place::Fed
 }
 
-/// Spares bring the places up to twice the fan-out, and a spare is always fed when it asks.
+/// A spare is always fed when it asks.
 fn make_room(
     around: &mut Around<'_>,
     status: &Status,
@@ -59,8 +81,10 @@ fn make_room(
     let most = fan_out(&around.config.settings, around.io.me, around.io.producers);
     let (fed, peers) = (around.peers.downstream(), &around.peers);
     let placed = peers.matching(|_, link| link.gives != Place::None).len();
-    let alike = if asked == Place::Fed { fed.len() } else { placed - fed.len() };
-    if held != Place::None || alike < most && placed < 2 * most {
+    let is_relay = around.io.me.producer().is_none() && most > 0;
+    let spares = if is_relay { most.max(SPARE_PLACES) } else { most };
+    let has_room = if asked == Place::Fed { fed.len() < most } else { placed - fed.len() < spares };
+    if held != Place::None || has_room && placed < most + spares {
         return true;
     }
     // Followers that cannot be dialled must not fill the tree's upper levels and stop its growth.

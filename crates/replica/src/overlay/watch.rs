@@ -1,11 +1,9 @@
-//! When a follower leaves its upstream: if that is silent, cut off, behind, stalling or deep, or keeps it waiting.
+//! When a follower leaves its upstream: if that is silent, cut off, or behind, or keeps it waiting.
 //!
 //! It waits for three things: what it has asked for, a block with the oldest transaction that it
 //! has acknowledged, and word of how fresh its chain is. Each has its own clock, or an upstream could
 //! keep one back for ever by supplying the others. Spares are no help there: transactions take only
 //! the one way up, and there are fewer places for spares than followers would like.
-
-use std::collections::VecDeque;
 
 use marrowgate_types::Height;
 
@@ -22,14 +20,9 @@ const LEAST_STARVED_BLOCKS: u64 = 12;
 /// An upstream that kept a follower waiting now has the likeliest free place, so it is passed over
 /// for this long. It may be blameless, and the only node there is.
 const AVOIDED_BEATS: u64 = 4;
-/// An upstream stalls when it says nothing for a heartbeat and this long, while a spare is heard. It
-/// is left if it does so this often in this time. One lost packet makes a shorter silence.
-const STALL_MS: u64 = 200;
-const MAX_STALLS: usize = 3;
-const STALLS_WITHIN_MS: u64 = 15_000;
-/// Losses hang whole branches under others. A follower with more than this many nodes above it moves
-/// to a spare that saves two levels.
-const DEEP_NODES: usize = 6;
+/// An upstream is left when it says nothing for this long while a spare is heard. That is three of
+/// its beats, and more than one lost packet takes to repair.
+const SILENT_MS: u64 = 500;
 
 /// What a node is waiting for.
 pub(crate) struct Waiting {
@@ -58,8 +51,6 @@ pub(super) struct Watch {
     word: Wait<(Peer, u64)>,
     /// Since when the upstream has given cause to leave it.
     faltering_ms: Option<u64>,
-    /// When each of its recent stalls began.
-    stalls_ms: VecDeque<u64>,
 }
 
 /// Where a node stands while it waits, and since when.
@@ -88,7 +79,7 @@ impl Watch {
         let starved = self.is_starved(around, waiting);
         let (now_ms, beat_ms) = (around.io.uptime_ms, heartbeat_ms(around.io.params));
         let Some((upstream, link)) = around.peers.upstream() else {
-            (self.faltering_ms, self.stalls_ms) = Default::default();
+            self.faltering_ms = None;
             return None;
         };
         let (heard_ms, quiet_ms) = (link.heard_ms, link.quiet_ms(around.io.params));
@@ -99,27 +90,20 @@ impl Watch {
         };
         let (rooted, lagging) =
             (position.is_rooted(), spares().any(|spare| around.is_ahead(spare)));
-        let above = link.status.path.len();
-        let deep = above > DEEP_NODES && spares().any(|spare| spare.status.path.len() + 2 <= above);
-        let others_are_heard = spares().any(|spare| spare.heard_ms > heard_ms + beat_ms / 4);
-        let quiet = around.io.reached(quiet_ms);
-        let stalls = around.io.reached(heard_ms + beat_ms + STALL_MS) && others_are_heard;
-        if stalls && self.stalls_ms.back() != Some(&heard_ms) {
-            self.stalls_ms.push_back(heard_ms);
-        }
-        self.stalls_ms.retain(|since_ms| since_ms + STALLS_WITHIN_MS > now_ms);
-        let stalling = stalls && self.stalls_ms.len() >= MAX_STALLS;
-        if rooted && !lagging && !starved && !stalling && !deep {
+        let others_are_heard = spares().any(|spare| spare.heard_ms > heard_ms + SILENT_MS / 2);
+        let silent = around.io.reached(heard_ms + SILENT_MS) && others_are_heard
+            || around.io.reached(quiet_ms);
+        if rooted && !lagging && !starved && !silent {
             self.faltering_ms = None;
             return None;
         }
         // An upstream that has lost its own usually has another within one round trip.
         let since_ms = *self.faltering_ms.get_or_insert(now_ms);
-        if !quiet && !stalling && !around.io.reached(since_ms + beat_ms) {
+        if !silent && !around.io.reached(since_ms + beat_ms) {
             return None;
         }
-        tracing::info!(%upstream, quiet, lagging, starved, stalling, deep, "leaving the upstream");
-        (self.faltering_ms, self.stalls_ms) = Default::default();
+        tracing::info!(%upstream, silent, lagging, starved, "leaving the upstream");
+        self.faltering_ms = None;
         if starved {
             *self = Self::default();
             around.peers.shunned.insert(upstream, now_ms + AVOIDED_BEATS * beat_ms);

@@ -72,6 +72,11 @@ impl Replica {
             oldest: self.chain.log_start(),
             checkpoint: self.chain.manifest().final_height(),
             path: self.position().path(),
+            way_ms: self
+                .peers
+                .upstream()
+                .map_or(0, |(_, it)| it.way_ms().try_into().unwrap_or(u16::MAX)),
+            vacancies: self.vacancies(),
             endpoint: self.config.advertise.clone(),
             vitals: self.health.vitals(),
         }

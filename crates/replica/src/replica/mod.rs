@@ -55,8 +55,8 @@ use crate::overlay::Feed;
 use crate::peers::Peers;
 use crate::recovery::{Recovered, recover};
 use crate::{
-    Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Peer, Pool, Update,
-    Verifier, View,
+    Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Peer, Pool, Tending,
+    Update, Verifier, View,
 };
 
 /// One node.
@@ -285,7 +285,7 @@ impl Replica {
 
     fn receive(&mut self, from: Peer, message: Message) {
         let Some(link) = self.peers.links.get_mut(&from) else { return };
-        (link.heard_ms, link.has_spoken) = (self.uptime_ms, true);
+        link.hear(&self.params, self.uptime_ms);
         let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
             Message::Consensus(message) => {
@@ -322,7 +322,10 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
             Message::Archive(talk) => self.hear_of_archive(from, talk),
-            Message::Join(place) => self.join(from, place),
+            Message::Join(place) => self.join(from, place, false),
+            Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
+            Message::Tending(Tending::Holds(names)) => link.holds = Some(names),
+            Message::Tending(Tending::Beat) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => self.serve(from, id, request),
             Message::Reply { id, response } => self.reply(from, id, response),

@@ -29,10 +29,10 @@ impl Replica {
     }
 
     /// Lets a follower work. A producer looks for no place, and takes none.
-    fn with_follower(&mut self, work: impl FnOnce(&mut Follower, &mut Around<'_>)) {
-        self.with_overlay(|role, _, _, around| {
+    fn with_follower(&mut self, work: impl FnOnce(&mut Follower, &Feed, &mut Around<'_>)) {
+        self.with_overlay(|role, feed, _, around| {
             if let Role::Follower(follower) = role {
-                work(follower, around);
+                work(follower, feed, around);
             }
         });
     }
@@ -56,6 +56,10 @@ impl Replica {
         places::fan_out(&self.config.settings, self.me, self.verifier.committee.size())
     }
 
+    pub(super) fn vacancies(&self) -> i16 {
+        places::vacancies(&self.config.settings, self.position())
+    }
+
     pub(super) fn follow(&mut self) {
         if self.role.is_producer() {
             return;
@@ -72,22 +76,29 @@ impl Replica {
             word_ms: self.pulses.heard_ms,
             confirmed,
         };
-        self.with_follower(|follower, around| follower.pass(around, waiting));
+        self.with_follower(|follower, feed, around| follower.pass(around, feed, waiting));
     }
 
     pub(super) fn dial_ended(&mut self, endpoint: &Endpoint, peer: Option<Peer>) {
-        self.with_follower(|follower, around| follower.dial_ended(around, endpoint, peer));
+        self.with_follower(|follower, feed, around| {
+            follower.dial_ended(around, feed, endpoint, peer)
+        });
     }
 
     pub(super) fn placed(&mut self, peer: Peer, place: Place, referrals: Vec<Endpoint>) {
-        self.with_follower(|follower, around| follower.placed(around, peer, place, referrals));
+        self.with_follower(|follower, _, around| follower.placed(around, peer, place, referrals));
+        if place == Place::Fed {
+            // A new upstream can date its word only once it has had a pulse.
+            self.pulses.hurry();
+        }
     }
 
-    pub(super) fn join(&mut self, peer: Peer, asked: Place) {
+    pub(super) fn join(&mut self, peer: Peer, asked: Place, can_wait: bool) {
         let status = self.status();
         self.with_overlay(|_, feed, tree, around| {
-            if places::join(around, &status, peer, asked) {
-                feed.welcome(&mut around.io, tree, peer);
+            let holds = around.peers.links.get_mut(&peer).and_then(|link| link.holds.take());
+            if places::join(around, &status, peer, asked, can_wait) {
+                feed.welcome(&mut around.io, tree, peer, holds);
             }
         });
     }

@@ -14,6 +14,8 @@ const HEADER_BYTES: u64 = 74;
 const NEAR_TRIP_MS: u64 = 3;
 /// A producer is not sent the batches that would wait longer than this.
 const STALE_US: u64 = 3_000_000;
+/// The trips between three sites.
+const SITE_TRIPS_MS: [[u64; 3]; 3] = [[0, 20, 30], [20, 0, 45], [30, 45, 0]];
 
 /// A machine's connection to the network. The default has no limit, delay or loss.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -24,11 +26,19 @@ pub struct Line {
     pub delay_ms: u64,
     /// How many in ten thousand of the packets that it sends are lost, and sent again by TCP.
     pub loss_per_10k: u64,
+    /// Which of three sites it is at. Their round trips are 40, 60 and 90 ms.
+    pub site: usize,
 }
 
 impl Line {
     /// 100 Mbit/s and 0.5% loss, with round trips of about 60 ms between two such lines.
-    pub const ORDINARY: Self = Self { kbit_per_s: Some(100_000), delay_ms: 14, loss_per_10k: 50 };
+    pub const ORDINARY: Self =
+        Self { kbit_per_s: Some(100_000), delay_ms: 14, loss_per_10k: 50, site: 0 };
+
+    /// The same line, with only the delays between sites.
+    pub fn at_site(site: usize) -> Self {
+        Self { delay_ms: 0, site, ..Self::ORDINARY }
+    }
 }
 
 /// When each lane's queue will be empty.
@@ -82,7 +92,7 @@ pub(super) struct Path {
 impl Path {
     pub(super) fn new(from: Line, to: Line, connections: usize) -> Self {
         Self {
-            delay_ms: from.delay_ms + to.delay_ms,
+            delay_ms: from.delay_ms + to.delay_ms + SITE_TRIPS_MS[from.site][to.site],
             loss_per_10k: from.loss_per_10k,
             connections: connections as u64,
         }

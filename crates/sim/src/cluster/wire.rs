@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use marrowgate_consensus as consensus;
-use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer};
+use marrowgate_replica::{Endpoint, Event, Lane, Message, Pace, Packet, Peer, wide_connections};
 use marrowgate_types::Phase;
 use rand::RngExt;
 
@@ -223,8 +223,8 @@ impl Cluster {
             if in_mesh && queues.iter().any(|queues| queues.sheds(lane, now_us)) {
                 return;
             }
-            let is_wide = !in_mesh && lane == Lane::Batches;
-            let path = Path::new(line, far, if is_wide { Pace::WIDE_CONNECTIONS } else { 1 });
+            let wide = wide_connections(if in_mesh { self.setup.producers } else { 1 });
+            let path = Path::new(line, far, if lane == Lane::Batches { wide } else { 1 });
             let left_us = self.nodes[from].outward.pass(line, lane, bytes, now_us);
             let mut time_ms = link.queues.cross(path, lane, bytes, left_us) / 1_000 + path.delay_ms;
             let stall = path.stall_per_10k(bytes);

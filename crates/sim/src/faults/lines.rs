@@ -34,6 +34,7 @@ impl Run {
             kbit_per_s: Some(pick(random, &[256, 2_000, 20_000])),
             delay_ms: pick(random, &[0, 15, 60]),
             loss_per_10k: pick(random, &[0, 50, 500]),
+            site: 0,
         };
         let (all, bursts): (bool, _) = (random.random(), pick(random, &[1, 1, 5]));
         let nodes = self.cluster.nodes.iter_mut().enumerate();

@@ -185,18 +185,20 @@ fn a_follower_leaves_an_upstream_that_keeps_blocks_back() {
 }
 
 #[test]
-fn a_follower_leaves_an_upstream_that_keeps_stalling_but_not_one_that_stalls_now_and_then() {
-    for (running_ms, stays) in [(100, false), (9_100, true)] {
+fn a_follower_leaves_an_upstream_that_stalls_and_stays_away_but_not_one_that_is_briefly_late() {
+    for (stopped_ms, running_ms, stays) in
+        [(900, 100, false), (1_300, 600, false), (300, 700, true)]
+    {
         let mut net = Net::with(4, 1, |params, _| params.block_time_ms = 2_000);
         net.run_slots(5);
         let upstream = related(&net, 4, Relation::Upstream);
-        for _ in 0..5 {
+        for _ in 0..40 {
             net.pause(upstream[0]);
-            net.run_ms(900);
+            net.run_ms(stopped_ms);
             net.resume(upstream[0]);
             net.run_ms(running_ms);
+            assert_eq!(related(&net, 4, Relation::Upstream) == upstream, stays);
         }
-        assert_eq!(related(&net, 4, Relation::Upstream) == upstream, stays);
     }
 }
 

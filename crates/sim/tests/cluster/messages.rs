@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "f55dfbcc698c60586a0eb9367e2012585b98281adad971e0d643590febcf0ba9"
+        "76e62d54a7d545c5b31c5f60ab64254a3bf703a387ca6b50a12678a64217a1d2"
     );
 }

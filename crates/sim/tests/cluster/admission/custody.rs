@@ -42,7 +42,10 @@ fn acknowledged_calls_to_a_locked_contract_outlive_a_producer_or_a_follower() {
     for (node, restart) in [(3, false), (3, true), (4, false), (4, true)] {
         let (mut net, calls) = locked(4, 1);
         // Nothing gets on by the usual way.
-        net.tamper = Some(Box::new(move |from, _, message| {
+        net.tamper = Some(Box::new(move |from, _, mut message| {
+            if let Message::Mempool(Exchange::Keep { forwarded, .. }) = &mut message {
+                *forwarded = false;
+            }
             let usual = matches!(message, Message::Batches(_) | Message::Transactions(_));
             (from != node || !usual).then_some(message)
         }));
@@ -64,6 +67,17 @@ fn a_keeper_sends_nothing_while_the_first_holder_does() {
     net.run_slots(30);
     assert_eq!(repeats(&net), 0);
     assert!(net.views().all(|view| view.counters.pool_transactions == 0));
+}
+
+#[test]
+fn a_crowd_of_calls_crosses_a_follower_s_link_once() {
+    let (mut net, calls) = locked(4, 1);
+    let (before, bytes) =
+        (net.nodes[4].sent_bytes, calls.iter().map(Transaction::size_bytes).sum::<usize>());
+    assert_eq!(net.submit(4, calls), vec![Ok(()); CROWD]);
+    until_parked(&mut net);
+    let percent = 100 * (net.nodes[4].sent_bytes - before) / bytes as u64;
+    assert!(percent < 130 && repeats(&net) == 0, "{percent}%");
 }
 
 #[test]
