@@ -50,7 +50,7 @@ impl Replica {
         best.filter(|best| !self.chain.tree.is_dead(best.hash))
     }
 
-    fn target_height(&self) -> Height {
+    pub(super) fn target_height(&self) -> Height {
         self.target().map_or(Height::ZERO, |target| target.height)
     }
 

@@ -28,8 +28,10 @@ pub(super) enum Sync {
     #[default]
     Idle,
     Fetching(Box<Download>),
-    /// It has fetched one, and has not been ready since.
-    Jumped,
+    /// It has fetched one, and has not been ready since. The chain was then `behind_blocks` further.
+    Jumped {
+        behind_blocks: u64,
+    },
 }
 
 impl Sync {
@@ -48,7 +50,7 @@ impl Sync {
 
 impl Replica {
     pub(super) fn sync_state(&mut self) {
-        if self.readiness.ready && matches!(self.sync, Sync::Jumped) {
+        if self.readiness.ready && matches!(self.sync, Sync::Jumped { .. }) {
             self.sync = Sync::Idle;
         }
         self.ask_for_target();
@@ -58,15 +60,23 @@ impl Replica {
 
     /// Whether to jump to a final state at `height`.
     fn is_worth_syncing(&self, height: Height) -> bool {
+        self.is_far(height) || self.is_hopeless() && height > self.chain.finalized().block.height
+    }
+
+    fn is_far(&self, height: Height) -> bool {
         let confirmed = self.chain.confirmed().block.height;
         let mut gap = self.config.settings.sync_gap_blocks;
         if confirmed == Height::ZERO && gap <= Settings::default().sync_gap_blocks {
             gap = gap.min(EMPTY_GAP_BLOCKS);
         }
-        // The chain moves on while a state is fetched, so a second jump could be followed by a third.
-        let far =
-            matches!(self.sync, Sync::Idle) && height.0 >= confirmed.0.saturating_add(gap.max(1));
-        far || self.is_hopeless() && height > self.chain.finalized().block.height
+        // The chain moves on while a state is fetched, so only what has been lost since then counts.
+        // Otherwise a second jump could be followed by a third.
+        let excused = match self.sync {
+            Sync::Idle => 0,
+            Sync::Jumped { behind_blocks } => behind_blocks,
+            Sync::Fetching(_) => return false,
+        };
+        height.0 >= (confirmed.0 + excused).saturating_add(gap.max(1))
     }
 
     /// Whether blocks will not get this node any further.
@@ -105,7 +115,9 @@ impl Replica {
     /// Asks for the certificate of a checkpoint. The more peers have one, the likelier it is chosen.
     fn ask_for_target(&mut self) {
         let lacks_blocks = !self.fetcher.missing.is_empty() || self.fetch_failures() > 0;
-        let in_need = self.sync.download().map_or(lacks_blocks, |sync| self.is_stalled(sync));
+        // One that runs blocks more slowly than they come lacks none.
+        let is_behind = lacks_blocks || self.is_far(self.target_height());
+        let in_need = self.sync.download().map_or(is_behind, |sync| self.is_stalled(sync));
         if !in_need || !self.reached(self.fetcher.target_due_ms) {
             return;
         }
@@ -228,7 +240,8 @@ impl Replica {
         };
         self.run(JobKind::Import, work, move |replica, (tip, manifest, log_start)| {
             tracing::info!(height = %tip.block.height, "fetched a final state");
-            replica.sync = Sync::Jumped;
+            let behind_blocks = replica.target_height().0.saturating_sub(tip.block.height.0);
+            replica.sync = Sync::Jumped { behind_blocks };
             replica.counters.state_syncs += 1;
             replica
                 .with_chain(|chain, around| chain.jump(around, tip.clone(), manifest, log_start));

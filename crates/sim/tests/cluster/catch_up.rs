@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
 use marrowgate_replica::{Message, Response, Update};
+use marrowgate_sim::Processor;
 use marrowgate_types::{Action, Address, Amount, Hash, Height, Phase, Units, encode};
 
 use crate::ALICE;
@@ -128,6 +129,26 @@ fn a_sync_whose_target_is_pruned_turns_to_a_later_one() {
     net.tamper = None;
     net.until("it is ready", 10_000, |net| net.view(3).ready);
     assert!(net.replica(3).block_log().heights().start().0 > 100);
+}
+
+#[test]
+fn a_node_that_runs_blocks_more_slowly_than_they_come_jumps_each_time_it_has_lost_the_gap() {
+    let mut net = Net::with(4, 0, |_, settings| settings.sync_gap_blocks = 40);
+    net.run_slots(5);
+    // A transfer takes it four slots.
+    let unit_ns = 4 * net.slot_ms() * 1_000_000 / 43;
+    net.nodes[3].processor = Processor { unit_ns, ..Processor::SMALL };
+    let mut most_behind = 0;
+    for _ in 0..400 {
+        let transfer = net.transfers(ALICE, 1);
+        assert!(net.submit(0, transfer)[0].is_ok());
+        net.run_slots(1);
+        most_behind = most_behind
+            .max(net.confirmed_height(0) - net.confirmed_height(3).min(net.confirmed_height(0)));
+    }
+    assert!(net.view(3).counters.state_syncs >= 3 && most_behind < 120, "{most_behind} behind");
+    net.until("it is ready", 500 * net.slot_ms(), |net| net.view(3).ready);
+    net.until_paid(ALICE, 400);
 }
 
 #[test]
