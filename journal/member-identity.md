@@ -72,5 +72,10 @@ replace it. Clients also go past the time of the vote that stands, for members w
 
 ## What is left
 
-- An id that was reused under the first release stays one member in the dividends of that time.
+- An id that was reused under the first release stays one member. That release wrote the same records for a newcomer
+  with a leaver's id as for a member who was given a new address, and a test shows it. Taking them for two would cost every such
+  member their past dividends and their vote in an open ballot, and that release's docs promised that an id is a member.
+  The same holds for an import that it left half loaded: a member whom a loaded chunk took out looks like one who left years before.
+  A dividend paid while the id was free would tell the two apart, but only sometimes, and only by reading every dividend for each line of a statement.
+  Each line does name the address that was paid.
 - Changing id and address in one import makes a new member. The import shows it as a removal and an addition.

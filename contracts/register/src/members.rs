@@ -194,7 +194,8 @@ impl Edit {
         let (address, holding) = find(id);
         let (key, number) = (key_of(id), self.vacate(&address, &holding, cause, awaited_in));
         ADDRESSES.remove(&key);
-        TRACES.insert(&key, &Trace { number, address, awaited_in, is_back: false });
+        TRACES
+            .insert(&key, &Trace { number, address, awaited_in, is_back: false, is_guess: false });
         self.summary.members -= 1;
         self.summary.total_shares -= u128::from(holding.shares);
     }
@@ -220,7 +221,7 @@ impl Edit {
         let number = holding.number();
         // The record that this replaces may be all that tells of an earlier id, or of a leaver.
         if let Some(earlier) = REGISTER.corrected_from(from, holding) {
-            trace_leaver(&earlier, from);
+            trace_leaver(&earlier, from, true);
             add_aliases(number, [earlier, Person::holding(holding)]);
         }
         let detail = Added(Some(Detail { number, time_ms: self.time_ms, awaited_in }));
@@ -236,16 +237,16 @@ fn traced(address: &Address, last: Departure) -> Departure {
     if last.detail.0.is_some() || REGISTER.cause(&last) != Cause::Left {
         return last;
     }
-    trace_leaver(&Person::departed(&last), address);
+    trace_leaver(&Person::departed(&last), address, false);
     let left = Departure { cause: Cause::Left, ..detailed(last) };
     FORMER.insert(address, &left);
     left
 }
 
-fn trace_leaver(&Person { number, ref id }: &Person, &address: &Address) {
+fn trace_leaver(&Person { number, ref id }: &Person, &address: &Address, is_guess: bool) {
     let key = key_of(id);
-    if !TRACES.contains(&key) {
-        TRACES.insert(&key, &Trace { number, address, awaited_in: None, is_back: false });
+    if TRACES.get(&key).is_none_or(|trace| trace.is_guess) {
+        TRACES.insert(&key, &Trace { number, address, awaited_in: None, is_back: false, is_guess });
     }
 }
 

@@ -47,8 +47,10 @@ impl Register {
             // The first release did not record whether the member came back elsewhere.
             None => {
                 let (person, trace) = (Person::departed(departure), key_of(&departure.id));
-                let has_trace =
-                    TRACES.at(self.0).get(&trace).is_some_and(|it| it.number == person.number);
+                let has_trace = TRACES
+                    .at(self.0)
+                    .get(&trace)
+                    .is_some_and(|it| it.number == person.number && !it.is_guess);
                 !has_trace && self.row_of(&person).is_none() && !self.counts().inherited
             }
         };

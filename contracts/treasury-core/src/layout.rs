@@ -92,6 +92,8 @@ pub struct Trace {
     pub awaited_in: Option<u64>,
     /// Whether they have come back under another id.
     pub is_back: bool,
+    /// Whether the first release may have taken them out at another address, and not at this one.
+    pub is_guess: bool,
 }
 
 /// What the register counts beside its summary.

@@ -189,6 +189,13 @@ impl State {
         Ok(highest.map_or(Amount::ZERO, |tip| Amount(tip.0.saturating_add(1))))
     }
 
+    /// An estimate of the blocks that a new call of this cost would span, its first included, in a
+    /// contract that has no line and no reservation.
+    pub fn estimate_blocks(&self, units: Units, tip: Amount) -> Result<u64> {
+        let nobody = Address([0; 32]);
+        Forecast::of(self)?.new_call(nobody, nobody, units, tip)
+    }
+
     fn running_receipt(&self, live: &Live) -> Receipt {
         live.call.receipt(self.ledger().genesis(), Entry::Included, Status::Running, live.progress)
     }

@@ -5,6 +5,15 @@ use marrowgate_ledger::sandbox::Sandbox;
 use crate::puppet::*;
 
 #[test]
+fn a_calls_span_in_a_free_contract_is_estimated_from_its_units() {
+    let (mut chain, contract) = one_puppet(0);
+    let (state, call) = (chain.state().clone(), capped(script().idle(95_000).on(contract), 96_000));
+    let estimate = state.estimate_blocks(call.max_units, call.tip).unwrap();
+    chain.call(alice(), call);
+    assert_eq!(estimate, chain.state().height().0 - state.height().0);
+}
+
+#[test]
 fn a_waiting_call_and_a_simulation_count_the_long_calls_that_are_ahead() {
     for ahead in [1, 5, 600] {
         let (mut chain, contract) = one_puppet(0);

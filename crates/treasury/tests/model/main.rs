@@ -86,19 +86,22 @@ fn the_contracts_do_what_the_docs_say() {
 #[test]
 fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
     let world = World::new(Contracts::ToUpgrade);
-    // The last ten once went wrong.
-    tell_all(seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_144])), |seed| {
-        let mut story = begin(&world, seed);
-        for _ in 0..seed % 40 {
-            let mut next = story.clone();
-            let agrees = next.step().and_then(|()| next.world.check_views()).is_ok();
-            if agrees && !next.world.is_past_mending() {
-                story = next;
+    // Those past 80 once went wrong.
+    tell_all(
+        seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_113, 1_144])),
+        |seed| {
+            let mut story = begin(&world, seed);
+            for _ in 0..seed % 40 {
+                let mut next = story.clone();
+                let agrees = next.step().and_then(|()| next.world.check_views()).is_ok();
+                if agrees && !next.world.is_past_mending() {
+                    story = next;
+                }
             }
-        }
-        story.world.upgrade();
-        story
-    });
+            story.world.upgrade();
+            story
+        },
+    );
 }
 
 #[test]

@@ -298,3 +298,16 @@ fn an_old_treasury_runs_the_modules_that_a_new_one_does() {
          as they are, and replace the modules in the move to a new version of the rules."
     );
 }
+
+/// This is why an id that the first release reused stays one member.
+#[test]
+fn the_first_release_recorded_a_reused_id_as_it_did_a_change_of_address() {
+    let (mut moved, bob) = (paid_and_voted(), member("bob", BOB, 10));
+    let mut reused = moved.clone();
+    moved.import(&moved.plan(&[member("007", NEW, 90), bob]));
+    reused.amend(&[Change::Remove { id: "007".into() }]);
+    // Its client retired the address that an id had left, whenever that id came back.
+    reused.amend(&[Change::Add(member("007", NEW, 90)), Change::Retire { address: OLD }]);
+    let [moved, reused] = [moved, reused].map(|chain| chain.register());
+    assert_eq!((moved.members, moved.former), (reused.members, reused.former));
+}

@@ -80,11 +80,8 @@ impl Desk<'_> {
 
     async fn start(&self, call: Call) -> anyhow::Result<TxId> {
         let transaction = self.session.signer.sign(Action::Call(self.prepare(call).await?))?;
-        Ok(self.session.send_until(transaction, self.until_held()).await?.id)
-    }
-
-    fn until_held(&self) -> Until {
-        if self.session.is_hasty() { Until::None } else { Until::Held }
+        let until = if self.session.is_hasty() { Until::None } else { Until::Held };
+        Ok(self.session.send_until(transaction, until).await?.id)
     }
 
     /// Sends `call`, which approves `order`, unless enough calls for that are under way.
@@ -133,9 +130,12 @@ impl Desk<'_> {
 
     /// Sends a payment's call, and returns the transaction that has its nonce.
     async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TxId> {
+        // Only a block shows it to the other officers' commands, so even `--wait none` waits for one.
+        let is_alone = self.books.reader.officers().await?.addresses.len() == 1;
+        let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
         let action = Action::Call(self.prepare(call.clone()).await?);
         let transaction = self.session.signer.sign_with(nonce, action)?;
-        let sent = self.session.send_until(transaction, self.until_held()).await?;
+        let sent = self.session.send_until(transaction, until).await?;
         Ok(match sent.failure.and_then(|failure| failure.winner) {
             // An earlier attempt was still pending. If a cancel won instead, this has failed.
             Some(winner) if self.books.is_like(winner, &call).await? => under_way(winner),
