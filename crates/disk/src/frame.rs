@@ -62,17 +62,19 @@ fn witness(payload: &[u8]) -> u32 {
     twox_hash::XxHash3_64::oneshot(payload) as u32
 }
 
-/// Adds the record that belongs at `offset` to `buffer`, and gives its stored length.
-pub(crate) fn push(buffer: &mut Vec<u8>, offset: u64, payload: &[u8]) -> u32 {
+/// Adds the record that belongs at `offset` to `buffer`, and gives its stored length. `write` adds
+/// the payload.
+pub(crate) fn push(buffer: &mut Vec<u8>, offset: u64, write: impl FnOnce(&mut Vec<u8>)) -> u32 {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; FRAME_BYTES]);
+    write(buffer);
+    let payload = &buffer[start + FRAME_BYTES..];
     assert!(payload.len() <= MAX_RECORD_BYTES, "a record of {} bytes is too large", payload.len());
-    let (start, len) = (buffer.len(), (payload.len() + WITNESS_BYTES) as u32);
-    let seal = !bare_seal(offset, len);
-    buffer.reserve(FRAME_BYTES + len as usize);
-    buffer.extend_from_slice([len, seal, 0].map(u32::to_le_bytes).as_flattened());
-    buffer.extend_from_slice(payload);
-    buffer.extend_from_slice(&witness(payload).to_le_bytes());
-    let (frame, stored) = buffer[start..].split_at_mut(FRAME_BYTES);
-    frame[8..].copy_from_slice(&check(seal, stored).to_le_bytes());
+    let (len, witness) = ((payload.len() + WITNESS_BYTES) as u32, witness(payload));
+    buffer.extend_from_slice(&witness.to_le_bytes());
+    let (seal, (frame, stored)) =
+        (!bare_seal(offset, len), buffer[start..].split_at_mut(FRAME_BYTES));
+    frame.copy_from_slice([len, seal, check(seal, stored)].map(u32::to_le_bytes).as_flattened());
     len
 }
 

@@ -9,6 +9,7 @@
 mod frame;
 mod fs;
 mod mem;
+mod number;
 mod path;
 mod record;
 
@@ -18,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
+pub use number::{push_number, take_number};
 pub use path::{create_folder, replace_file, sync_name};
 pub use record::{
     Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record,

@@ -86,7 +86,8 @@ pub fn save_record_with<R: AsRef<[u8]>>(
 ) -> Result<(), DiskError> {
     let contents = |identity| {
         let mut bytes = format.header();
-        frame::push(&mut bytes, HEADER_BYTES as u64, record(identity).as_ref());
+        let record = record(identity);
+        frame::push(&mut bytes, HEADER_BYTES as u64, |it| it.extend_from_slice(record.as_ref()));
         bytes
     };
     disk.replace_with(name, &contents).map_err(DiskError::io(name))
@@ -296,7 +297,12 @@ impl RecordWriter {
     /// # Panics
     /// If it is longer than [`MAX_RECORD_BYTES`](crate::MAX_RECORD_BYTES).
     pub fn append(&mut self, record: &[u8]) -> Position {
-        let len = frame::push(&mut self.buffer, self.size, record);
+        self.append_with(|buffer| buffer.extend_from_slice(record))
+    }
+
+    /// The same for a record that `write` adds to the end of a buffer, which saves a copy.
+    pub fn append_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Position {
+        let len = frame::push(&mut self.buffer, self.size, write);
         let at = Position { offset: self.size, len };
         self.size += at.stored_bytes();
         at
@@ -325,6 +331,11 @@ impl RecordWriter {
         }
         .inspect_err(|error| self.failure = Some(error.kind()))
         .map_err(DiskError::io(&self.reader.name))
+    }
+
+    /// The bytes that are yet to be flushed.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     /// The file's length, counting what is still buffered.

@@ -33,7 +33,8 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = Manifest::load(&**disk, genesis)?;
     let checkpoints = saved.iter().flat_map(Manifest::all);
-    let (log, bodies) = BlockLog::open(disk, checkpoints.map(|it| it.segment).max().unwrap_or(0))?;
+    let (log, bodies) =
+        BlockLog::open(disk, genesis.chain(), checkpoints.map(|it| it.segment).max().unwrap_or(0))?;
     let blocks = BlockStore::open(disk, log.clone(), config)?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, DiskError, Format, Position, RecordReader, RecordWriter, Scanned};
-use marrowgate_types::encode;
 
 use crate::LogError;
+
+/// Records go to the system once there are this many bytes, while they are still in the processor's cache.
+const BUFFER_BYTES: usize = 256 << 10;
 
 /// Where a record is. Later records have greater locations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -98,8 +100,12 @@ impl Segments {
         let name = self.files.name(segment);
         match RecordReader::find(&*self.files.disk, &name, self.format)? {
             Some(reader) => Ok(Segment { reader, name }),
-            None => Err(DiskError::Damaged { name, offset: 0 }.into()),
+            None => Err(self.damaged(segment, 0)),
         }
+    }
+
+    pub(crate) fn damaged(&self, segment: u64, offset: u64) -> LogError {
+        DiskError::Damaged { name: self.files.name(segment), offset }.into()
     }
 
     /// Visits a segment's intact records from `from` on, and the stretches that are lost. Each
@@ -172,6 +178,14 @@ impl Appender {
     }
 
     pub(crate) fn append(&mut self, record: &impl BorshSerialize) -> Result<Location, LogError> {
+        self.append_with(|buffer| record.serialize(buffer).expect("writing to memory cannot fail"))
+    }
+
+    /// Adds the record that `write` puts at the end of a buffer.
+    pub(crate) fn append_with(
+        &mut self,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<Location, LogError> {
         let Segments { files, format } = &self.segments;
         let writer = match &mut self.writer {
             Some(writer) => writer,
@@ -180,7 +194,10 @@ impl Appender {
                 vacant.insert(RecordWriter::open(&*files.disk, &name, *format, |_| {})?)
             }
         };
-        Ok(Location { segment: self.segment, position: writer.append(&encode(record)) })
+        if writer.buffered_bytes() >= BUFFER_BYTES {
+            writer.flush()?;
+        }
+        Ok(Location { segment: self.segment, position: writer.append_with(write) })
     }
 
     /// Makes the records readable.

@@ -3,11 +3,11 @@
 use marrowgate_types::{Block, BlockHash, Height, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
-use super::compact::{pack, unpack};
 use super::files::{Part, Partial, Stage};
 use super::shelf::{Need, Shelf};
+use super::store::BlockStore;
+use crate::LogError;
 use crate::log::intact;
-use crate::{BlockLog, LogError};
 
 /// How many stripes ahead a fill asks for, and how many it writes in one job.
 const FILL_STRIPES: u32 = 24;
@@ -48,18 +48,20 @@ impl Output {
     }
 }
 
-/// A segment's whole, its table and any pieces that are lacking, while its blocks are added.
+/// A segment's table and the files that it lacks, while its blocks are added.
 pub(super) struct Draft {
     output: Output,
     table: Table,
+    /// Less than a stripe.
     unwritten: Vec<u8>,
     last: Option<BlockHash>,
 }
 
 impl Draft {
-    pub(super) fn begin(shelf: &Shelf, segment: u64) -> Result<Self, LogError> {
+    /// With `whole`, it writes that as well, whether or not this node keeps it.
+    pub(super) fn begin(shelf: &Shelf, segment: u64, whole: bool) -> Result<Self, LogError> {
         let mut parts = shelf.lacking(segment);
-        if !parts.contains(&Part::Whole) {
+        if whole && !parts.contains(&Part::Whole) {
             parts.push(Part::Whole);
         }
         let table = Table { segment, ends: Vec::new(), stripes: Vec::new() };
@@ -72,24 +74,47 @@ impl Draft {
         self.table.ends.len()
     }
 
-    /// Adds a block, if it is a child of the last.
-    pub(super) fn add(
-        &mut self,
-        shelf: &Shelf,
-        block: &Block,
-        packed: &[u8],
-    ) -> Result<bool, LogError> {
-        let Self { output, table, unwritten, last } = self;
-        if last.replace(block.hash()).is_some_and(|hash| hash != block.parent) {
-            return Ok(false);
+    /// Adds some of a block's bytes.
+    pub(super) fn extend(&mut self, shelf: &Shelf, mut bytes: &[u8]) -> Result<(), LogError> {
+        while let Some(rest) = bytes.split_off(..STRIPE_BYTES - self.unwritten.len()) {
+            self.unwritten.extend_from_slice(rest);
+            self.table.stripes.push(self.output.append(shelf, &self.unwritten)?);
+            self.unwritten.clear();
         }
-        table.ends.push(table.ends.last().unwrap_or(&0) + packed.len() as u64);
-        unwritten.extend_from_slice(packed);
-        for stripe in unwritten.chunks_exact(STRIPE_BYTES) {
-            table.stripes.push(output.append(shelf, stripe)?);
+        self.unwritten.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Notes that those were the last of `block`, and says whether it is a child of the one before.
+    pub(super) fn end_block(&mut self, block: &Block) -> bool {
+        self.table
+            .ends
+            .push((self.table.stripes.len() * STRIPE_BYTES + self.unwritten.len()) as u64);
+        self.last.replace(block.hash()).is_none_or(|hash| hash == block.parent)
+    }
+
+    /// Adds the log's blocks up to `last`, and ends the segment if that is all of it. Otherwise it
+    /// gives itself back, unless the log lacks a block.
+    pub(super) fn grow(
+        mut self,
+        store: &BlockStore,
+        last: Height,
+    ) -> Result<Option<Self>, LogError> {
+        let (shelf, segment) = (&store.shelf, self.table.segment);
+        for height in shelf.heights_of(segment).skip(self.blocks()).map(Height) {
+            if height > last {
+                return Ok(Some(self));
+            }
+            let read = intact(store.log.packed(height, |bytes| self.extend(shelf, bytes)))?;
+            if read.is_none() {
+                shelf.want(segment, Part::Whole);
+            }
+            if read.flatten().is_none_or(|block| !self.end_block(&block)) {
+                return self.discard(shelf).map(|()| None);
+            }
         }
-        unwritten.drain(..unwritten.len() / STRIPE_BYTES * STRIPE_BYTES);
-        Ok(true)
+        self.finish(shelf)?;
+        store.trim_log().map(|()| None)
     }
 
     /// Keeps the files, unless a seal says otherwise of the segment.
@@ -113,28 +138,6 @@ impl Draft {
     pub(super) fn discard(self, shelf: &Shelf) -> Result<(), LogError> {
         self.output.discard(shelf)
     }
-}
-
-/// Makes a final segment's files, if the log has all its blocks.
-pub(super) fn seal_from_log(shelf: &Shelf, log: &BlockLog, segment: u64) -> Result<(), LogError> {
-    let mut draft = Draft::begin(shelf, segment)?;
-    for height in shelf.heights_of(segment).map(Height) {
-        let Some(block) = intact(log.block(height))?.flatten() else {
-            shelf.want(segment, Part::Whole);
-            return draft.discard(shelf);
-        };
-        // The log's copy will be deleted on the strength of this one.
-        let packed = pack(shelf.chain, &block);
-        let again = unpack(shelf.chain, &packed).ok();
-        if again.is_none_or(|it| (it.reference, it.outcome) != (block.reference, block.outcome)) {
-            tracing::error!(%height, "a block stays in the log, as it does not pack: report this");
-            return draft.discard(shelf);
-        }
-        if !draft.add(shelf, &block.block, &packed)? {
-            return draft.discard(shelf);
-        }
-    }
-    draft.finish(shelf)
 }
 
 /// Getting what this node lacks of a segment without the log.

@@ -7,14 +7,14 @@
 //!
 //! | Node | Keeps of each segment |
 //! | --- | --- |
-//! | a producer | the seal and its piece, and the whole until every piece is held |
+//! | a producer | the seal and its piece, and the blocks in its log until every piece is held |
 //! | an archive | the seal and the whole, beside any piece |
 //! | any other follower | nothing |
 //!
 //! Invariants:
 //! - A producer or an archive deletes a block from its log only once it holds its share of that
 //!   block's segment.
-//! - A producer deletes a whole only once every piece is held. It never deletes a piece.
+//! - A producer deletes its last copy of a segment only once every piece is held. It never deletes a piece.
 //! - Nothing is served or stored unless it matches a table that this node made, or that is sealed.
 //!
 //! No block, vote or answer waits for any of this.
@@ -22,7 +22,6 @@
 mod build;
 mod cache;
 mod code;
-mod compact;
 mod files;
 mod gather;
 mod share;
@@ -108,7 +107,7 @@ impl Archive {
             answers: Vec::new(),
             served: Allowance::default(),
         };
-        archive.store.shelf.wholes().into_iter().for_each(|it| archive.share_if_unshared(it));
+        archive.store.shelf.unshared().into_iter().for_each(|it| archive.share_if_unshared(it));
         archive
     }
 
@@ -188,7 +187,8 @@ impl Archive {
     fn share_if_unshared(&mut self, segment: u64) {
         let shelf = &self.store.shelf;
         let unshared = shelf.stage(segment).is_some_and(|stage| stage < Stage::Shared);
-        if self.judge.is_some() && unshared && shelf.holds(segment, Part::Whole) {
+        let is_here = || shelf.holds(segment, Part::Whole) || self.store.is_logged(segment);
+        if self.judge.is_some() && unshared && is_here() {
             self.sharing.add(segment);
         }
     }

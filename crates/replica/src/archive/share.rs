@@ -1,6 +1,6 @@
-//! A producer's way from a segment's table to deleting its whole.
+//! A producer's way from a segment's table to deleting its blocks.
 //!
-//! It polls the others, one segment at a time. Their signatures make the seal. The whole may go once
+//! It polls the others, one segment at a time. Their signatures make the seal. The blocks may go once
 //! a final quorum hold their own pieces, which outlasts the liars among them, and somebody holds
 //! every other piece. If a seat stays absent, one producer stands in for it. If that one does not,
 //! the next does, and in the end every producer keeps the piece itself. So no rule depends on the
@@ -20,7 +20,7 @@ use crate::{JobKind, LogError, Message, Peer};
 /// How long a poll waits for its last answers.
 const POLL_MS: u64 = 2_000;
 /// How long a seat may be absent before its piece is kept by another, in the time of so many
-/// segments. As many wholes wait meanwhile.
+/// segments. As many stay in the log meanwhile.
 const PATIENCE_SEGMENTS: u64 = 8;
 /// How many stand-ins are waited for, one after the other.
 const STAND_INS: u64 = 2;
@@ -67,7 +67,7 @@ enum Verdict {
 }
 
 impl Sharing {
-    /// Sees to a segment whose whole is here.
+    /// Sees to a segment whose blocks are here.
     pub(super) fn add(&mut self, segment: u64) {
         self.pending.entry(segment).or_default();
         self.idle_until_ms = 0;
@@ -157,6 +157,7 @@ impl Judge {
             mine.for_each(|piece| shelf.want(segment, Part::Piece(piece)));
         }
         self.store.release(segment)?;
+        self.store.trim_log()?;
         Ok(verdict)
     }
 

@@ -154,6 +154,14 @@ impl Shelf {
         files.iter().filter(|(_, part)| *part == Part::Whole).map(|&(segment, _)| segment).collect()
     }
 
+    /// The segments that have a table, and are not known to be shared.
+    pub(super) fn unshared(&self) -> Vec<u64> {
+        let files = &self.catalog.lock().files;
+        let unshared =
+            files.iter().filter(|(_, part)| matches!(part, Part::Seal(it) if *it < Stage::Shared));
+        unshared.map(|&(segment, _)| segment).collect()
+    }
+
     /// The first segment from `segment` on that has any file, or else the first of all.
     pub(super) fn next_held(&self, segment: u64) -> Option<u64> {
         let files = &self.catalog.lock().files;

@@ -7,10 +7,10 @@ use marrowgate_types::Height;
 use parking_lot::Mutex;
 
 use super::code::STRIPE_BYTES;
-use super::compact::{pack, unpack};
 use super::files::{Part, Stage};
 use super::shelf::{Need, Shelf};
 use crate::checkpoints::Manifest;
+use crate::log::packing::unpack;
 use crate::log::{Window, intact};
 use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 
@@ -144,11 +144,14 @@ impl BlockStore {
 
     /// A final block's bytes in its segment, if this node has the block.
     pub(super) fn packed(&self, height: Height) -> Result<Option<Vec<u8>>, LogError> {
-        let logged = || Ok(intact(self.log.block(height))?.flatten());
-        match self.archived_bytes(height) {
-            Ok(bytes) => Ok(Some(bytes)),
-            Err(_) => logged().map(|it| it.map(|block| pack(self.shelf.chain, &block))),
-        }
+        self.archived_bytes(height).map(Some).or_else(|_| {
+            let mut bytes = Vec::new();
+            let take = |part: &[u8]| {
+                bytes.extend_from_slice(part);
+                Ok(())
+            };
+            Ok(intact(self.log.packed(height, take))?.flatten().map(|_| bytes))
+        })
     }
 
     /// Whether the log has all of a segment's blocks.
@@ -186,10 +189,11 @@ impl BlockStore {
 
     /// Whether this node does its part for a segment without the log. Followers have none to do.
     fn is_behind_log(&self, segment: u64) -> bool {
-        let has_table = self.shelf.sound_stage(segment).is_some();
-        let again = self.shelf.is_wanted(segment, Part::Whole) && self.shelf.me.is_some();
-        let mut parts = self.shelf.share().chain(again.then_some(Part::Whole));
-        parts.all(|part| has_table && self.shelf.holds(segment, part))
+        let (shelf, stage) = (&self.shelf, self.shelf.sound_stage(segment));
+        let is_last_copy = || stage < Some(Stage::Shared) && self.is_logged(segment);
+        let whole = shelf.me.is_some() && (shelf.is_wanted(segment, Part::Whole) || is_last_copy());
+        let mut parts = shelf.share().chain(whole.then_some(Part::Whole));
+        parts.all(|part| stage.is_some() && shelf.holds(segment, part))
     }
 
     /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.
@@ -198,7 +202,8 @@ impl BlockStore {
         let safe = if shelf.me.is_some() { Stage::Shared } else { Stage::Sealed };
         let done = shelf.sound_stage(segment) >= Some(safe)
             && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
-        if done && !shelf.keeps_wholes() && !shelf.is_wanted(segment, Part::Whole) {
+        let is_spare = shelf.parts(segment).contains(&Part::Whole) && !shelf.keeps_wholes();
+        if done && is_spare && !shelf.is_wanted(segment, Part::Whole) {
             shelf.remove(segment, Part::Whole)?;
         }
         Ok(())

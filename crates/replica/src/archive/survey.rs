@@ -15,12 +15,12 @@ use marrowgate_types::{BlockHash, Height, ProducerId, Rules};
 
 use super::build::Draft;
 use super::code::{STRIPE_BYTES, Stripe};
-use super::compact::unpack;
 use super::share::Judge;
 use super::shelf::Need;
 use super::store::{BlockStore, Lookup};
 use super::talk::Talk;
 use crate::io::Io;
+use crate::log::packing::unpack;
 use crate::{JobKind, LogError, LoggedBlock, Message, Peer};
 
 /// How long a survey waits for its last answers. Each may have to pack a whole segment.
@@ -120,7 +120,7 @@ impl Patch {
         let shelf = &store.shelf;
         if self.draft.is_none() {
             match self.is_anchored(store)? {
-                Lookup::Found(true) => self.draft = Some(Draft::begin(shelf, self.segment)?),
+                Lookup::Found(true) => self.draft = Some(Draft::begin(shelf, self.segment, true)?),
                 Lookup::Found(false) => return Ok(None),
                 Lookup::Elsewhere(needs) => return Ok(Some(needs).filter(|it| !it.is_empty())),
             }
@@ -131,9 +131,9 @@ impl Patch {
             Lookup::Elsewhere(needs) => return Ok(Some(needs)),
         };
         let mut draft = self.draft.take().expect("it was begun above");
-        match found {
-            Some((block, packed)) if draft.add(shelf, &block.block, &packed)? => {}
-            _ => return draft.discard(shelf).map(|()| None),
+        found.iter().try_for_each(|(_, packed)| draft.extend(shelf, packed))?;
+        if found.is_none_or(|(block, _)| !draft.end_block(&block.block)) {
+            return draft.discard(shelf).map(|()| None);
         }
         if draft.blocks() == self.outlines.len() {
             return draft.finish(shelf).map(|()| None);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::Height;
 
-use super::build::{Fill, scrub, seal_from_log};
+use super::build::{Draft, Fill, scrub};
 use super::files::Part;
 use super::gather::Gatherer;
 use super::shelf::Need;
@@ -64,6 +64,13 @@ impl Way {
     }
 }
 
+struct Growing {
+    segment: u64,
+    /// Absent while a job has it.
+    draft: Option<Draft>,
+    added: Height,
+}
+
 struct Filling {
     segment: u64,
     /// Absent while a job has it.
@@ -77,6 +84,9 @@ pub(super) struct Upkeep {
     frontier: u64,
     untried: BTreeSet<u64>,
     sealing: Option<u64>,
+    growing: Option<Growing>,
+    /// The first segment that has not begun to grow.
+    ungrown: u64,
     unfilled: BTreeMap<u64, Retry>,
     filling: Option<Filling>,
     pub(super) survey: Option<Survey>,
@@ -105,29 +115,64 @@ impl Upkeep {
         let new = std::mem::replace(&mut self.frontier, frontier)..frontier;
         let changed = shelf.take_changed().into_iter().filter(|&segment| segment < frontier);
         self.untried.extend(new.chain(changed).filter(|&segment| shelf.lacks_any(segment)));
-        let filling = self.filling.as_ref().map(|filling| filling.segment);
+        self.grow(io, store, finalized);
+        let busy = [
+            self.filling.as_ref().map(|it| it.segment),
+            self.growing.as_ref().map(|it| it.segment),
+        ];
         while self.sealing.is_none()
-            && let Some(&segment) = self.untried.iter().find(|&&it| Some(it) != filling)
+            && let Some(&segment) = self.untried.iter().find(|&&it| !busy.contains(&Some(it)))
         {
             self.untried.remove(&segment);
             let is_whole =
                 shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_some();
-            if is_whole || !store.is_logged(segment) {
+            if is_whole || !shelf.lacks_any(segment) || !store.is_logged(segment) {
                 self.fill_if_lacking(store, segment);
                 continue;
             }
             self.unfilled.remove(&segment);
             self.sealing = Some(segment);
             let store = store.clone();
-            let work = move || {
-                seal_from_log(&store.shelf, &store.log, segment)?;
-                Ok(store.trim_log()?)
-            };
-            run(io, JobKind::Archive, work, move |archive, ()| {
+            let work =
+                move || Ok(Draft::begin(&store.shelf, segment, false)?.grow(&store, finalized)?);
+            run(io, JobKind::Archive, work, move |archive, _| {
                 archive.upkeep.sealing = None;
                 archive.wrote(segment);
             });
         }
+    }
+
+    /// Codes the open segment's blocks as they become final, while the system still has them in
+    /// memory. A segment for which that fails is tried again once it is complete.
+    fn grow(&mut self, io: &mut Io<'_>, store: &BlockStore, finalized: Height) {
+        let (segment, first) = (self.frontier, *store.shelf.heights_of(self.frontier).start());
+        let (segment, draft) = match &mut self.growing {
+            Some(Growing { segment, draft, added }) if *added < finalized && draft.is_some() => {
+                (*segment, draft.take())
+            }
+            None if self.ungrown <= segment
+                && first <= finalized.0
+                && store.shelf.lacks_any(segment) =>
+            {
+                (segment, None)
+            }
+            _ => return,
+        };
+        (self.growing, self.ungrown) =
+            (Some(Growing { segment, draft: None, added: finalized }), segment + 1);
+        let store = store.clone();
+        let work = move || {
+            let draft = draft.map_or_else(|| Draft::begin(&store.shelf, segment, false), Ok)?;
+            Ok(draft.grow(&store, finalized)?)
+        };
+        run(io, JobKind::Archive, work, move |archive, draft| {
+            let has_ended = draft.is_none();
+            archive.upkeep.growing =
+                (!has_ended).then_some(Growing { segment, draft, added: finalized });
+            if has_ended {
+                archive.share_if_unshared(segment);
+            }
+        });
     }
 
     pub(super) fn fill_if_lacking(&mut self, store: &BlockStore, segment: u64) {

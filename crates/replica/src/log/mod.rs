@@ -11,10 +11,12 @@
 
 mod index;
 mod listing;
+pub(crate) mod packing;
+mod read;
 mod window;
 mod write;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,7 +24,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, DiskError, Format, Position};
 use marrowgate_ledger::Outcome;
-use marrowgate_types::{Block, BlockRef, Certificate, Hash, Height, Round, Timestamp, Transaction};
+use marrowgate_types::{
+    Block, BlockRef, Certificate, ChainId, Hash, Height, Round, Timestamp, Transaction,
+};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::index::Entry;
@@ -31,7 +35,7 @@ use self::listing::{Listing, Mark};
 use self::window::Extent;
 pub(crate) use self::window::Window;
 use self::write::Writer;
-use crate::segments::{Location, Numbered, Segment, Segments};
+use crate::segments::{Location, Numbered, Segments};
 use crate::{Header, HeldBatch};
 
 const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
@@ -121,11 +125,15 @@ struct Confirmation {
 
 /// A record is one of these bytes, then its content.
 mod tag {
-    pub(super) const BATCH: u8 = 0;
+    /// Disk format 1 has batches and outcomes in their plain encodings.
+    pub(super) const PLAIN_BATCH: u8 = 0;
     pub(super) const BODY: u8 = 1;
-    pub(super) const OUTCOME: u8 = 2;
+    pub(super) const PLAIN_OUTCOME: u8 = 2;
     pub(super) const CONFIRMATION: u8 = 3;
     pub(super) const FINAL: u8 = 4;
+    /// These are [packed](crate::log::packing).
+    pub(super) const BATCH: u8 = 5;
+    pub(super) const OUTCOME: u8 = 6;
 }
 
 /// The block log. Reading blocks, so do it off the replica's thread.
@@ -134,6 +142,7 @@ pub struct BlockLog(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
+    chain: ChainId,
     segments: Segments,
     listings: Numbered,
     /// Taken before the other locks, and held throughout a change of file.
@@ -149,6 +158,7 @@ impl BlockLog {
     /// segment `at_least` or a later one. New records go there too.
     pub(crate) fn open(
         disk: &Arc<dyn Disk>,
+        chain: ChainId,
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
@@ -176,7 +186,10 @@ impl BlockLog {
         orphans.try_for_each(|orphan| listings.remove(orphan))?;
         let writer = Mutex::new(Writer::new(segments.resume(at_least)?));
         let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
-        Ok((Self(Arc::new(Shared { segments, listings, files, writer, index, newest })), bodies))
+        Ok((
+            Self(Arc::new(Shared { chain, segments, listings, files, writer, index, newest })),
+            bodies,
+        ))
     }
 
     /// The unbroken range of heights that ends at the last confirmed block. It never holds 0, and
@@ -212,23 +225,12 @@ impl BlockLog {
         Ok(self.entry(height)?.map(|entry| (entry.block, entry.time)))
     }
 
-    /// The confirmed block at `height`, without its batches.
-    pub fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
-        self.with_entry(height, |entry| self.summarise(entry))
-    }
-
-    /// The confirmed block at `height`.
-    pub fn block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
-        self.with_entry(height, |entry| {
-            let Summary { reference, block, outcome, certificate } = self.summarise(entry)?;
-            let batches = self.load(entry.body)?.1;
-            Ok(LoggedBlock { reference, block, batches, outcome, certificate })
-        })
-    }
-
     pub(crate) fn header(&self, height: Height) -> Result<Option<Header>, LogError> {
         self.with_entry(height, |entry| {
-            Ok(Header { block: self.block_of(entry)?, certificate: self.certificate(entry)? })
+            Ok(Header {
+                block: self.confirmed_block(entry)?,
+                certificate: self.certificate(entry)?,
+            })
         })
     }
 
@@ -269,90 +271,7 @@ impl BlockLog {
         Ok(self.read::<Body>(body)?.block)
     }
 
-    fn summarise(&self, entry: Entry) -> Result<Summary, LogError> {
-        let confirmation: Confirmation = self.read(entry.confirmation)?;
-        let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
-        let outcome = match newest {
-            Some((_, outcome)) => outcome,
-            None => Arc::new(self.read_outcome(entry, &confirmation.outcome)?),
-        };
-        let block = self.block_of(entry)?;
-        let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
-        Ok(Summary { reference: entry.block, block, outcome, certificate })
-    }
-
-    /// A confirmed block, proved by its hash.
-    fn block_of(
-        &self,
-        Entry { block: reference, body, .. }: Entry,
-    ) -> Result<Arc<Block>, LogError> {
-        let segment = self.0.segments.open(body.segment)?;
-        let (_, Body { block, .. }) = segment.read::<(u8, Body)>(body.position)?;
-        (block.hash() == reference.hash)
-            .then_some(block)
-            .ok_or_else(|| segment.damaged(body.position))
-    }
-
-    fn read_outcome(&self, entry: Entry, pieces: &[Position]) -> Result<Outcome, LogError> {
-        let segment = self.0.segments.open(entry.confirmation.segment)?;
-        let mut bytes = Vec::new();
-        for &piece in pieces {
-            bytes.append(&mut segment.read::<(u8, Vec<u8>)>(piece)?.1);
-        }
-        let damaged = || segment.damaged(entry.confirmation.position);
-        let outcome = borsh::from_slice(&bytes).map_err(|_| damaged())?;
-        // No hash covers an outcome, so one that was corrected is held against its block.
-        if segment.has_corrected() && !is_outcome_of(&outcome, &self.load(entry.body)?.1) {
-            return Err(damaged());
-        }
-        Ok(outcome)
-    }
-
     fn read<T: BorshDeserialize>(&self, at: Location) -> Result<T, LogError> {
         Ok(self.0.segments.open(at.segment)?.read::<(u8, T)>(at.position)?.1)
     }
-
-    /// The block whose body is at `body`, with its batches.
-    pub(crate) fn load(&self, body: Location) -> Result<(Arc<Block>, Vec<HeldBatch>), LogError> {
-        let segment = self.0.segments.open(body.segment)?;
-        let (_, Body { block, batches }) = segment.read::<(u8, Body)>(body.position)?;
-        let batches = (0..block.batches.len()).map(|at| read_batch(&segment, &block, &batches, at));
-        let batches = batches.collect::<Result<_, _>>()?;
-        Ok((block, batches))
-    }
-
-    /// Those of a block's batches at `positions` in its list that can be read, one at a time.
-    pub(crate) fn batches(
-        &self,
-        body: Location,
-        positions: Vec<u16>,
-    ) -> Result<impl Iterator<Item = HeldBatch> + use<>, LogError> {
-        let segment = self.0.segments.open(body.segment)?;
-        let (_, Body { block, batches }) = segment.read::<(u8, Body)>(body.position)?;
-        let read = move |at: u16| read_batch(&segment, &block, &batches, at.into()).ok();
-        Ok(positions.into_iter().filter_map(read))
-    }
-}
-
-/// A block's batch number `index`, proved by its hash.
-fn read_batch(
-    segment: &Segment,
-    block: &Block,
-    positions: &[Position],
-    index: usize,
-) -> Result<HeldBatch, LogError> {
-    let at = *positions.get(index).ok_or_else(|| segment.damaged(Position::after(0, 0, 0)))?;
-    let (_, batch) = segment.read::<(u8, HeldBatch)>(at)?;
-    (block.batches.get(index) == Some(&batch.hash()))
-        .then_some(batch)
-        .ok_or_else(|| segment.damaged(at))
-}
-
-/// Whether all that `outcome` names is in `batches`, but for calls, which may be an earlier block's.
-fn is_outcome_of(outcome: &Outcome, batches: &[HeldBatch]) -> bool {
-    let held = batches.iter().flat_map(|batch| batch.transactions());
-    let held: BTreeSet<_> = held.map(|it| (it.id(), it.body().sender, it.body().nonce)).collect();
-    let receipts = outcome.receipts.iter().filter(|it| it.call().is_none());
-    let repeats = outcome.repeats.iter().map(|it| (it.id, it.sender, it.nonce));
-    receipts.map(|it| (it.id, it.sender, it.nonce)).chain(repeats).all(|it| held.contains(&it))
 }

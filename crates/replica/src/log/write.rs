@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Block, BlockRef, Certificate, Height, encode};
+use marrowgate_types::{Block, BlockRef, Certificate, Height};
 
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
 use crate::HeldBatch;
+use crate::log::packing::{pack_batch, pack_outcome};
 use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
@@ -38,8 +39,13 @@ impl BlockLog {
         sync: bool,
     ) -> Result<Location, LogError> {
         let Writer { appender, marks } = &mut *self.0.writer.lock();
-        let batches =
-            batches.iter().map(|batch| Ok(appender.append(&(tag::BATCH, batch))?.position));
+        let batches = batches.iter().map(|batch| {
+            let write = |record: &mut Vec<u8>| {
+                record.push(tag::BATCH);
+                pack_batch(self.0.chain, batch, record);
+            };
+            Ok(appender.append_with(write)?.position)
+        });
         let (round, batches) = (block.round, batches.collect::<Result<_, LogError>>()?);
         let body = appender.append(&(tag::BODY, Body { block, batches }))?;
         if sync { appender.sync() } else { appender.flush() }?;
@@ -49,7 +55,8 @@ impl BlockLog {
 
     /// Makes `block` the last confirmed one, in place of any other branch.
     pub(crate) fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
-        let encoded = encode(&block.outcome);
+        let mut encoded = Vec::new();
+        pack_outcome(&block.outcome, &block.transactions().collect::<Vec<_>>(), &mut encoded);
         let Writer { appender, marks } = &mut *self.0.writer.lock();
         let pieces = encoded.chunks(OUTCOME_PIECE_BYTES);
         let outcome = pieces.map(|piece| Ok(appender.append(&(tag::OUTCOME, piece))?.position));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Lookup, Message, Supply, Talk};
+use marrowgate_replica::{BlockStore, Lookup, Message, Supply, Talk};
 use marrowgate_sim::{Lie, Line};
 use marrowgate_types::{Height, Units};
 
@@ -27,6 +27,15 @@ fn frugal(producers: usize, followers: usize) -> Net {
 
 fn count(net: &Net, at: usize, prefix: &str) -> usize {
     net.files(at, prefix).len()
+}
+
+/// How many of the first three producers have all of a segment's blocks on their own disks.
+fn copies(net: &Net, segment: u64) -> usize {
+    let stores = (0..3).map(|at| net.replica(at).block_store());
+    let is_here = |store: &BlockStore, height| {
+        store.holds(height) && matches!(store.block(height), Ok(Lookup::Found(_)))
+    };
+    stores.filter(|store| (1..=4).all(|it| is_here(store, Height(4 * segment + it)))).count()
 }
 
 /// Gets a block at a node, as its API would, and says how long that took.
@@ -120,9 +129,9 @@ fn nothing_is_deleted_while_a_seat_is_absent_until_another_stands_in() {
     let first = net.final_height(0) / 4 + 1;
     let held = |net: &Net, name: String| (0..3).filter(|&at| count(net, at, &name) > 0).count();
     net.run_slots(24);
-    assert_eq!(held(&net, format!("whole-{first:09}")), 3);
+    assert_eq!(copies(&net, first), 3);
     assert_eq!(held(&net, format!("piece-{first:09}-3")), 0);
-    net.until("the wholes are gone", 60_000, |net| held(net, format!("whole-{first:09}")) == 0);
+    net.until("the blocks are gone", 60_000, |net| copies(net, first) == 0);
     assert_eq!(held(&net, format!("piece-{first:09}-3")), 1);
     net.start(3);
     until_settled(&mut net, 3);
@@ -130,7 +139,7 @@ fn nothing_is_deleted_while_a_seat_is_absent_until_another_stands_in() {
 }
 
 #[test]
-fn a_liar_that_claims_every_piece_makes_nobody_delete_a_whole() {
+fn a_liar_that_claims_every_piece_makes_nobody_delete_a_block() {
     let mut net = frugal(4, 0);
     let first = net.final_height(0) / 4 + 1;
     net.tamper = Some(Box::new(|from, _, message| match message {
@@ -146,7 +155,7 @@ fn a_liar_that_claims_every_piece_makes_nobody_delete_a_whole() {
         other => Some(other),
     }));
     net.run_slots(150);
-    assert!((0..3).all(|at| count(&net, at, &format!("whole-{first:09}")) == 1));
+    assert_eq!(copies(&net, first), 3);
 }
 
 #[test]

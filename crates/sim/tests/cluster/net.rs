@@ -79,7 +79,7 @@ impl Net {
 
     pub(crate) fn files(&self, at: usize, prefix: &str) -> Vec<String> {
         let names = self.nodes[at].disk.list().unwrap();
-        names.into_iter().filter(|name| name.starts_with(prefix)).collect()
+        names.into_iter().filter(|it| it.starts_with(prefix) && !it.ends_with(".partial")).collect()
     }
 
     pub(crate) fn updates(&self, at: usize) -> &[Update] {

@@ -1,0 +1,96 @@
+//! A batch as a section.
+
+use std::io::{self, ErrorKind::InvalidData};
+
+use marrowgate_types::{
+    Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Nonce, ProducerId, Timestamp,
+    Transaction, Units,
+};
+
+use super::{Reader, Writer};
+
+/// The bits of a transaction's first byte.
+const TRANSFER: u8 = 1;
+const EXPIRES: u8 = 2;
+const OTHER_CHAIN: u8 = 4;
+const CALL: u8 = 8;
+
+/// What a transfer takes beside its addresses, with some to spare.
+const TRANSFER_BYTES: usize = 84;
+
+/// Adds the section of `batch` to `out`.
+pub(crate) fn pack_batch(ours: ChainId, batch: &Batch, out: &mut Vec<u8>) {
+    let count = batch.transactions().len();
+    let mut section = Writer::new(2 * count, TRANSFER_BYTES * count + 8);
+    section.number(batch.author().0);
+    section.plain(&batch.kind());
+    section.number(count as u64);
+    batch.transactions().iter().for_each(|it| write_transaction(&mut section, ours, it));
+    section.finish(out);
+}
+
+fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transaction) {
+    let Body { chain, sender, nonce, expires, action } = transaction.body();
+    let flag = |bit, is_set| if is_set { bit } else { 0 };
+    section.bytes.push(
+        flag(TRANSFER, matches!(action, Action::Transfer { .. }))
+            | flag(CALL, matches!(action, Action::Call(_)))
+            | flag(EXPIRES, expires.is_some())
+            | flag(OTHER_CHAIN, *chain != ours),
+    );
+    if *chain != ours {
+        section.plain(chain);
+    }
+    section.address(sender);
+    section.number(nonce.0);
+    expires.iter().for_each(|time| section.number(time.0));
+    match action {
+        Action::Transfer { to, amount } => {
+            section.address(to);
+            section.number(amount.0);
+        }
+        Action::Call(Call { contract, method, input, value, max_units, tip }) => {
+            section.address(contract);
+            section.blob(method.as_bytes());
+            section.blob(input);
+            [value.0, max_units.0.into(), tip.0].into_iter().for_each(|it| section.number(it));
+        }
+        _ => section.sparse(action),
+    }
+    section.bytes.extend_from_slice(&transaction.claim().signature.0);
+}
+
+/// Takes a batch's section off `bytes`.
+pub(crate) fn unpack_batch(
+    ours: ChainId,
+    bytes: &mut &[u8],
+) -> io::Result<(ProducerId, BatchKind, Vec<Transaction>)> {
+    let mut section = Reader::next(bytes)?;
+    let (author, kind) = (ProducerId(section.number()?), section.plain()?);
+    Ok((author, kind, section.list(|section| read_transaction(section, ours))?))
+}
+
+fn read_transaction(section: &mut Reader<'_>, ours: ChainId) -> io::Result<Transaction> {
+    let flags: u8 = section.plain()?;
+    let chain = if flags & OTHER_CHAIN == 0 { ours } else { section.plain()? };
+    let (sender, nonce) = (section.address()?, Nonce(section.number()?));
+    let expires = if flags & EXPIRES == 0 { None } else { Some(Timestamp(section.number()?)) };
+    let action = match flags & (TRANSFER | CALL) {
+        TRANSFER => Action::Transfer { to: section.address()?, amount: Amount(section.number()?) },
+        CALL => Action::Call(read_call(section.address()?, section)?),
+        _ => section.sparse()?,
+    };
+    let body = Body { chain, sender, nonce, expires, action };
+    Transaction::new(body, section.plain()?).map_err(|error| io::Error::new(InvalidData, error))
+}
+
+fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {
+    Ok(Call {
+        contract,
+        method: str::from_utf8(section.blob()?).map_err(|_| InvalidData)?.into(),
+        input: section.blob()?.into(),
+        value: Amount(section.number()?),
+        max_units: Units(section.number()?),
+        tip: Amount(section.number()?),
+    })
+}

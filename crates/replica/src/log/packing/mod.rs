@@ -1,0 +1,59 @@
+//! A block in few bytes, and back again exactly. The log writes these bytes, and the archive only
+//! copies them, so a transaction is packed once.
+//!
+//! ```text
+//! block   = header batch* outcome, each a section
+//! section = count:number length:number address[count] byte[length]
+//! ```
+//!
+//! Every producer must get the same bytes from the same block, so this encoding never changes. It
+//! leaves out certificates, which differ from node to node, and all that can be computed: the chain's
+//! id, the ids of transactions and the hashes of batches. A number takes as many bytes as it needs,
+//! an address that its section has just named is a number, and the usual receipt is one byte.
+
+mod batch;
+mod outcome;
+mod section;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use marrowgate_types::{Batch, Block, ChainId, Hash, Transaction};
+
+pub(crate) use self::batch::{pack_batch, unpack_batch};
+pub(crate) use self::outcome::{pack_outcome, unpack_outcome};
+use self::section::{Reader, Writer};
+use crate::{HeldBatch, LoggedBlock};
+
+/// Adds the first section of a block to `out`.
+pub(crate) fn pack_header(block: &Block, state_root: Hash, out: &mut Vec<u8>) {
+    let mut section = Writer::new(0, 0);
+    section.sparse(&Block { batches: Vec::new(), ..block.clone() });
+    section.plain(&state_root);
+    section.number(block.batches.len() as u64);
+    section.finish(out);
+}
+
+pub(crate) fn pack(chain: ChainId, logged: &LoggedBlock) -> Vec<u8> {
+    let mut out = Vec::new();
+    pack_header(&logged.block, logged.reference.state_root, &mut out);
+    logged.batches.iter().for_each(|batch| pack_batch(chain, batch, &mut out));
+    pack_outcome(&logged.outcome, &logged.transactions().collect::<Vec<_>>(), &mut out);
+    out
+}
+
+pub(crate) fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
+    let mut header = Reader::next(&mut bytes)?;
+    let (mut block, state_root): (Block, _) = (header.sparse()?, header.plain()?);
+    let batches = header.list(|_| {
+        let (author, kind, transactions) = unpack_batch(chain, &mut bytes)?;
+        Ok(HeldBatch::new(Batch::new(author, kind, transactions)))
+    })?;
+    block.batches = batches.iter().map(|batch| batch.hash()).collect();
+    let held: Vec<&Transaction> = batches.iter().flat_map(|batch| batch.transactions()).collect();
+    let outcome = Arc::new(unpack_outcome(bytes, &held)?);
+    let (reference, block) = (block.reference(state_root), Arc::new(block));
+    Ok(LoggedBlock { reference, block, batches, outcome, certificate: None })
+}

@@ -1,0 +1,144 @@
+//! Writing and reading one section: numbers, addresses and values that are mostly zeros.
+
+use std::io::{self, ErrorKind::InvalidData};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_disk::{push_number, take_number};
+use marrowgate_types::{Address, encode};
+
+/// Fewer zeros than this are cheaper to write out than to count.
+const LEAST_ZEROS: usize = 3;
+const MAX_SLOTS: usize = 1 << 13;
+
+pub(super) struct Writer {
+    pub(super) bytes: Vec<u8>,
+    addresses: Vec<[u8; 32]>,
+    /// By an address's first bytes, the number of the last that began so. A clash costs only room,
+    /// so no choice of addresses can make packing slow.
+    slots: Vec<u32>,
+}
+
+impl Writer {
+    /// A section that will name about so many addresses, in about so many other bytes. The first
+    /// figure is part of the encoding.
+    pub(super) fn new(addresses: usize, bytes: usize) -> Self {
+        let slots = vec![0; (2 * addresses).next_power_of_two().min(MAX_SLOTS)];
+        Self { bytes: Vec::with_capacity(bytes), addresses: Vec::with_capacity(addresses), slots }
+    }
+
+    pub(super) fn finish(self, out: &mut Vec<u8>) {
+        [self.addresses.len(), self.bytes.len()]
+            .into_iter()
+            .for_each(|it| push_number(out, it as u64));
+        out.extend_from_slice(self.addresses.as_flattened());
+        out.extend_from_slice(&self.bytes);
+    }
+
+    pub(super) fn plain(&mut self, value: &impl BorshSerialize) {
+        value.serialize(&mut self.bytes).expect("writing to memory cannot fail");
+    }
+
+    pub(super) fn number(&mut self, number: impl Into<u128>) {
+        push_number(&mut self.bytes, number);
+    }
+
+    /// 0 for the section's next address, or the number of one that it has named.
+    pub(super) fn address(&mut self, Address(address): &Address) {
+        let mask = self.slots.len() - 1;
+        let slot =
+            &mut self.slots[usize::from(u16::from_le_bytes([address[0], address[1]])) & mask];
+        if self.addresses.get((*slot as usize).wrapping_sub(1)) == Some(address) {
+            push_number(&mut self.bytes, *slot);
+        } else {
+            self.addresses.push(*address);
+            *slot = self.addresses.len() as u32;
+            self.bytes.push(0);
+        }
+    }
+
+    /// The length of the value's encoding, then by turns some of its bytes and a count of zeros.
+    pub(super) fn sparse(&mut self, value: &impl BorshSerialize) {
+        let encoded = encode(value);
+        self.number(encoded.len() as u64);
+        let mut rest = &encoded[..];
+        while !rest.is_empty() {
+            let run = rest.windows(LEAST_ZEROS).position(|bytes| bytes == [0; LEAST_ZEROS]);
+            let (literal, after) = rest.split_at(run.unwrap_or(rest.len()));
+            let zeros = after.iter().take_while(|&&byte| byte == 0).count();
+            self.blob(literal);
+            self.number(zeros as u64);
+            rest = &after[zeros..];
+        }
+    }
+
+    pub(super) fn blob(&mut self, bytes: &[u8]) {
+        self.number(bytes.len() as u64);
+        self.bytes.extend_from_slice(bytes);
+    }
+}
+
+/// Reads only bytes that have passed a check, so it need not bound what they ask for.
+pub(super) struct Reader<'a> {
+    bytes: &'a [u8],
+    addresses: &'a [[u8; 32]],
+    named: usize,
+}
+
+impl<'a> Reader<'a> {
+    /// Takes the first section off `bytes`.
+    pub(super) fn next(bytes: &mut &'a [u8]) -> io::Result<Self> {
+        let mut rest = Self { bytes, addresses: &[], named: 0 };
+        let (count, len) = (rest.number::<usize>()?, rest.number()?);
+        let addresses = rest.take(count.saturating_mul(size_of::<Address>()))?.as_chunks().0;
+        let section = Self { bytes: rest.take(len)?, addresses, named: 0 };
+        *bytes = rest.bytes;
+        Ok(section)
+    }
+
+    fn take(&mut self, len: usize) -> io::Result<&'a [u8]> {
+        Ok(self.bytes.split_off(..len).ok_or(InvalidData)?)
+    }
+
+    pub(super) fn plain<T: BorshDeserialize>(&mut self) -> io::Result<T> {
+        T::deserialize(&mut self.bytes)
+    }
+
+    pub(super) fn number<T: TryFrom<u128>>(&mut self) -> io::Result<T> {
+        Ok(take_number(&mut self.bytes).ok_or(InvalidData)?)
+    }
+
+    pub(super) fn list<T>(
+        &mut self,
+        mut item: impl FnMut(&mut Self) -> io::Result<T>,
+    ) -> io::Result<Vec<T>> {
+        let count = self.number::<usize>()?;
+        let mut items = Vec::with_capacity(count.min(self.bytes.len()));
+        for _ in 0..count {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    pub(super) fn address(&mut self) -> io::Result<Address> {
+        let mut number = self.number::<usize>()?;
+        if number == 0 {
+            self.named += 1;
+            number = self.named;
+        }
+        Ok(Address(*self.addresses.get(number - 1).ok_or(InvalidData)?))
+    }
+
+    pub(super) fn sparse<T: BorshDeserialize>(&mut self) -> io::Result<T> {
+        let (len, mut encoded) = (self.number()?, Vec::new());
+        while encoded.len() < len {
+            encoded.extend_from_slice(self.blob()?);
+            encoded.resize(encoded.len() + self.number::<usize>()?, 0);
+        }
+        borsh::from_slice(&encoded)
+    }
+
+    pub(super) fn blob(&mut self) -> io::Result<&'a [u8]> {
+        let len = self.number()?;
+        self.take(len)
+    }
+}

@@ -1,0 +1,199 @@
+//! Reading blocks from the log. A block and its batches are proved by their hashes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use marrowgate_disk::Position;
+use marrowgate_ledger::Outcome;
+use marrowgate_types::{Batch, Block, ChainId, Height, Transaction};
+
+use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, tag};
+use crate::HeldBatch;
+use crate::log::packing::{pack, pack_header, unpack, unpack_batch, unpack_outcome};
+use crate::segments::{Location, Segment};
+
+/// A block's body, with the file that has its batches.
+struct Opened {
+    chain: ChainId,
+    segment: Segment,
+    body: Body,
+}
+
+impl Opened {
+    fn batch(&self, index: usize) -> Result<HeldBatch, LogError> {
+        let damaged = || self.segment.damaged(Position::after(0, 0, 0));
+        let at = *self.body.batches.get(index).ok_or_else(damaged)?;
+        let batch = match self.segment.read_bytes(at)?.split_first() {
+            Some((&tag::PLAIN_BATCH, bytes)) => borsh::from_slice(bytes).ok(),
+            Some((_, mut bytes)) => unpack_batch(self.chain, &mut bytes)
+                .ok()
+                .map(|(author, kind, all)| HeldBatch::new(Batch::new(author, kind, all))),
+            None => None,
+        };
+        let batch = batch.filter(|it| self.body.block.batches.get(index) == Some(&it.hash()));
+        batch.ok_or_else(|| self.segment.damaged(at))
+    }
+
+    fn batches(&self) -> Result<Vec<HeldBatch>, LogError> {
+        (0..self.body.block.batches.len()).map(|index| self.batch(index)).collect()
+    }
+}
+
+/// An outcome's bytes, as they were read.
+struct Stored {
+    is_plain: bool,
+    is_corrected: bool,
+    bytes: Vec<u8>,
+}
+
+impl BlockLog {
+    /// The confirmed block at `height`, without its batches. They are read all the same, unless it
+    /// is the newest.
+    pub fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
+        self.with_entry(height, |entry| {
+            let opened = self.confirmed_body(entry)?;
+            self.summarise(entry, &opened, None)
+        })
+    }
+
+    /// The confirmed block at `height`.
+    pub fn block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
+        self.with_entry(height, |entry| {
+            let opened = self.confirmed_body(entry)?;
+            let batches = opened.batches()?;
+            let Summary { reference, block, outcome, certificate } =
+                self.summarise(entry, &opened, Some(&batches))?;
+            Ok(LoggedBlock { reference, block, batches, outcome, certificate })
+        })
+    }
+
+    /// Hands `take` the packed bytes of the confirmed block at `height`, a part at a time, and gives
+    /// the block. It decodes nothing unless disk format 1 wrote some of the block.
+    pub(crate) fn packed(
+        &self,
+        height: Height,
+        mut take: impl FnMut(&[u8]) -> Result<(), LogError>,
+    ) -> Result<Option<Arc<Block>>, LogError> {
+        self.with_entry(height, |entry| {
+            let Opened { chain, segment, body } = self.confirmed_body(entry)?;
+            let outcome = self.stored_outcome(entry, &self.read(entry.confirmation)?)?;
+            let mut batches = body.batches.iter().map(|&at| segment.read_bytes(at)).peekable();
+            let is_plain = |it: &Vec<u8>| it.first() == Some(&tag::PLAIN_BATCH);
+            if outcome.is_plain || batches.peek().is_some_and(|it| it.as_ref().is_ok_and(is_plain))
+            {
+                // The log's copy will be deleted on the strength of this one.
+                let packed = self.block(height)?.map(|block| (pack(chain, &block), block));
+                let sound = packed.filter(|(packed, block)| {
+                    unpack(chain, packed).is_ok_and(|it| {
+                        (it.reference, &it.outcome) == (block.reference, &block.outcome)
+                    })
+                });
+                take(&sound.ok_or_else(|| segment.damaged(entry.body.position))?.0)?;
+                return Ok(body.block);
+            }
+            let mut header = Vec::new();
+            pack_header(&body.block, entry.block.state_root, &mut header);
+            take(&header)?;
+            batches.try_for_each(|record| take(record?.get(1..).unwrap_or_default()))?;
+            take(&outcome.bytes)?;
+            Ok(body.block)
+        })
+    }
+
+    /// The block whose body is at `body`, with its batches.
+    pub(crate) fn load(&self, body: Location) -> Result<(Arc<Block>, Vec<HeldBatch>), LogError> {
+        let opened = self.open_body(body)?;
+        Ok((opened.body.block.clone(), opened.batches()?))
+    }
+
+    /// Those of a block's batches at `positions` in its list that can be read, one at a time.
+    pub(crate) fn batches(
+        &self,
+        body: Location,
+        positions: Vec<u16>,
+    ) -> Result<impl Iterator<Item = HeldBatch> + use<>, LogError> {
+        let opened = self.open_body(body)?;
+        Ok(positions.into_iter().filter_map(move |index| opened.batch(index.into()).ok()))
+    }
+
+    pub(super) fn confirmed_block(&self, entry: Entry) -> Result<Arc<Block>, LogError> {
+        Ok(self.confirmed_body(entry)?.body.block)
+    }
+
+    fn open_body(&self, at: Location) -> Result<Opened, LogError> {
+        let segment = self.0.segments.open(at.segment)?;
+        let (_, body) = segment.read::<(u8, Body)>(at.position)?;
+        Ok(Opened { chain: self.0.chain, segment, body })
+    }
+
+    fn confirmed_body(&self, entry: Entry) -> Result<Opened, LogError> {
+        let opened = self.open_body(entry.body)?;
+        if opened.body.block.hash() != entry.block.hash {
+            return Err(opened.segment.damaged(entry.body.position));
+        }
+        Ok(opened)
+    }
+
+    fn summarise(
+        &self,
+        entry: Entry,
+        opened: &Opened,
+        batches: Option<&[HeldBatch]>,
+    ) -> Result<Summary, LogError> {
+        let confirmation: Confirmation = self.read(entry.confirmation)?;
+        let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
+        let outcome = match (newest, batches) {
+            (Some((_, outcome)), _) => outcome,
+            (None, Some(batches)) => self.outcome(entry, &confirmation, batches)?,
+            (None, None) => self.outcome(entry, &confirmation, &opened.batches()?)?,
+        };
+        let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
+        Ok(Summary {
+            reference: entry.block,
+            block: opened.body.block.clone(),
+            outcome,
+            certificate,
+        })
+    }
+
+    fn stored_outcome(
+        &self,
+        entry: Entry,
+        confirmation: &Confirmation,
+    ) -> Result<Stored, LogError> {
+        let segment = self.0.segments.open(entry.confirmation.segment)?;
+        let (mut is_plain, mut bytes) = (false, Vec::new());
+        for &piece in &confirmation.outcome {
+            let (tag, mut piece) = segment.read::<(u8, Vec<u8>)>(piece)?;
+            is_plain = tag == tag::PLAIN_OUTCOME;
+            bytes.append(&mut piece);
+        }
+        Ok(Stored { is_plain, is_corrected: segment.has_corrected(), bytes })
+    }
+
+    fn outcome(
+        &self,
+        entry: Entry,
+        confirmation: &Confirmation,
+        batches: &[HeldBatch],
+    ) -> Result<Arc<Outcome>, LogError> {
+        let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
+        let held: Vec<_> = batches.iter().flat_map(|batch| batch.transactions()).collect();
+        let outcome = match is_plain {
+            // No hash covers it, so one that was corrected is held against its block.
+            true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, &held)),
+            false => unpack_outcome(&bytes, &held).ok(),
+        };
+        let Location { segment, position } = entry.confirmation;
+        outcome.map(Arc::new).ok_or_else(|| self.0.segments.damaged(segment, position.offset))
+    }
+}
+
+/// Whether all that `outcome` names is `held`, but for calls, which may be an earlier block's.
+fn is_of(outcome: &Outcome, held: &[&Transaction]) -> bool {
+    let held: BTreeSet<_> =
+        held.iter().map(|it| (it.id(), it.body().sender, it.body().nonce)).collect();
+    let receipts = outcome.receipts.iter().filter(|it| it.call().is_none());
+    let repeats = outcome.repeats.iter().map(|it| (it.id, it.sender, it.nonce));
+    receipts.map(|it| (it.id, it.sender, it.nonce)).chain(repeats).all(|it| held.contains(&it))
+}
