@@ -12,7 +12,7 @@ use marrowgate_replica::{Summary, Tip};
 use marrowgate_types::{BlockRef, ChainId, Height, Nonce, TxId};
 
 use super::gaps::Gaps;
-use super::index::{Index, Key};
+use super::index::{Index, Key, Keys};
 use super::recent::Recent;
 use super::snapshot::{Shared, Snapshot, summarize};
 use super::{Blocks, HistoryError};
@@ -179,7 +179,7 @@ impl Indexer {
             {
                 records += block.outcome.receipts.len() + GAP_RECORDS / BLOCKS_PER_CALL;
                 self.gaps.remove(height);
-                self.index.add_block(height, keys(&block.outcome));
+                self.index.add_block(height, block.outcome);
                 self.maintain()?;
             }
         }
@@ -215,7 +215,7 @@ impl Indexer {
         let summary = summarize(&block);
         self.top = summary.height;
         self.gaps.remove(self.top);
-        self.index.add_block(self.top, keys(&block.outcome));
+        self.index.add_block(self.top, block.outcome.clone());
         if self.open_calls_known {
             let mut open = self.shared.open_calls.write();
             for receipt in block.outcome.receipts.iter().filter(|r| r.call().is_some()) {
@@ -264,10 +264,16 @@ pub(super) fn nonces_used(receipt: &Receipt) -> impl Iterator<Item = Nonce> {
     [receipt.nonce].into_iter().chain(used_up)
 }
 
-fn keys(outcome: &Outcome) -> impl Iterator<Item = (Key, usize)> {
-    let receipts = outcome.receipts.iter().enumerate().flat_map(|(ordinal, receipt)| {
-        let nonces = nonces_used(receipt).map(|nonce| Key::Nonce(receipt.sender, nonce));
-        nonces.chain([Key::Receipt(receipt.id)]).map(move |key| (key, ordinal))
-    });
-    receipts.chain(outcome.repeats.iter().map(|repeat| Key::Repeat(repeat.id)).zip(0..))
+impl Keys for Arc<Outcome> {
+    fn estimate(&self) -> usize {
+        2 * self.receipts.len() + self.repeats.len()
+    }
+
+    fn keys(&self) -> impl Iterator<Item = (Key, usize)> {
+        let receipts = self.receipts.iter().enumerate().flat_map(|(ordinal, receipt)| {
+            let nonces = nonces_used(receipt).map(|nonce| Key::Nonce(receipt.sender, nonce));
+            nonces.chain([Key::Receipt(receipt.id)]).map(move |key| (key, ordinal))
+        });
+        receipts.chain(self.repeats.iter().map(|repeat| Key::Repeat(repeat.id)).zip(0..))
+    }
 }

@@ -61,7 +61,7 @@ impl Blocks for Library {
     }
 
     fn oldest(&self) -> Height {
-        if self.store.is_archive() { Height(1) } else { self.store.log().oldest() }
+        self.store.oldest()
     }
 
     fn holds(&self, height: Height) -> bool {

@@ -1,6 +1,6 @@
 //! Every block of the chain, wherever this node has it, and deleting what it need not keep.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::Disk;
 use marrowgate_types::Height;
@@ -41,6 +41,8 @@ pub struct BlockStore {
     window: Window,
     /// The first block and the first file of the log that were needed at the last checkpoint.
     base: Arc<Mutex<Option<(Height, u64)>>>,
+    /// The last block that was outside the window at the start.
+    outside: Arc<OnceLock<Height>>,
 }
 
 impl BlockStore {
@@ -57,6 +59,7 @@ impl BlockStore {
             shelf: Arc::new(Shelf::open(disk.clone(), config)?),
             window,
             base: Arc::default(),
+            outside: Arc::default(),
         })
     }
 
@@ -74,6 +77,13 @@ impl BlockStore {
     /// Whether this node is to keep every block.
     pub fn is_archive(&self) -> bool {
         self.shelf.is_archive
+    }
+
+    /// The first block that is worth indexing. Earlier ones may wait in the log for their seal, and
+    /// on a full disk their index would take the room that sealing needs.
+    pub fn oldest(&self) -> Height {
+        let outside = self.outside.get().copied().unwrap_or_default();
+        if self.is_archive() { Height(1) } else { self.log.oldest().max(outside.next()) }
     }
 
     /// Whether the block at `height` is on this node's own disk.
@@ -180,11 +190,13 @@ impl BlockStore {
     /// from needing room for itself and all its segments at once.
     pub(super) fn trim_log(&self) -> Result<(), LogError> {
         let Some((height, file)) = *self.base.lock() else { return Ok(()) };
-        self.log.trim(self.window, height, file, |heights| {
+        let outside = self.log.trim(self.window, height, file, |heights| {
             let [first, last] =
                 [*heights.start(), *heights.end()].map(|it| self.shelf.segment_of(it));
             (first..=last).all(|segment| self.is_behind_log(segment))
-        })
+        })?;
+        self.outside.get_or_init(|| outside);
+        Ok(())
     }
 
     /// Whether this node does its part for a segment without the log. Followers have none to do.

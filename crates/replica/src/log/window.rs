@@ -51,17 +51,17 @@ fn bodies(listing: &Listing) -> u64 {
 
 impl BlockLog {
     /// Deletes the files before `needed` whose blocks are outside the window, below `checkpoint`,
-    /// and `archived`.
+    /// and `archived`. Gives the last height that is outside the window, deleted or not.
     pub(crate) fn trim(
         &self,
         window: Window,
         checkpoint: Height,
         needed: u64,
         archived: impl Fn(RangeInclusive<Height>) -> bool,
-    ) -> Result<(), LogError> {
+    ) -> Result<Height, LogError> {
         let (head, files) = (*self.heights().end(), self.0.files.lock().clone());
         let mut later_bytes: u64 = files.values().map(|extent| extent.bytes).sum();
-        let mut after_unarchived = false;
+        let (mut after_unarchived, mut outside) = (false, Height::ZERO);
         for (&segment, Extent { bytes, heights }) in files.range(..needed) {
             later_bytes -= bytes;
             let top = heights.as_ref().map_or(Height::ZERO, |heights| *heights.end());
@@ -72,6 +72,7 @@ impl BlockLog {
             if in_window || top >= checkpoint {
                 break;
             }
+            outside = outside.max(top);
             // The certificate that makes a file's last blocks final may be in the next.
             let stays = heights.clone().map_or(after_unarchived, |heights| !archived(heights));
             if std::mem::replace(&mut after_unarchived, stays) || stays {
@@ -82,6 +83,6 @@ impl BlockLog {
             self.0.segments.files.remove(segment)?;
             self.0.listings.remove(segment)?;
         }
-        Ok(())
+        Ok(outside)
     }
 }

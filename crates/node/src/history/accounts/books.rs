@@ -84,7 +84,7 @@ impl Books {
         Ok(self.tip != from)
     }
 
-    pub(super) fn statements(&mut self) -> Statements {
+    pub(super) fn statements(&self) -> Statements {
         let (payments, hints) = (self.payments.clone(), self.index.snapshot());
         Statements { height: self.tip.height, ledger: self.ledger.clone(), payments, hints }
     }
@@ -104,7 +104,7 @@ impl Books {
         let mut keys: Vec<_> =
             changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
         keys.dedup();
-        self.index.add_block(height, keys.into_iter());
+        self.index.add_block(height, keys);
         (self.tip, self.state) = (logged.reference, state);
         Ok(self.index.maintain(height, &Gaps::default(), Height(1))?)
     }

@@ -3,7 +3,7 @@
 //! A transaction counts in the block in which it ends. So an account's entries add up to its balance
 //! and to what its open calls have set aside.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use marrowgate_api::{AccountEntry, Change, Reason};
 use marrowgate_ledger::{Kind, Landing, Ledger, Receipt, Status};
@@ -34,7 +34,7 @@ pub(super) fn changes(
         Action::Transfer { to, amount } => Some((it.id(), (to, amount))),
         _ => None,
     };
-    let transfers: BTreeMap<_, _> = block.transactions().filter_map(transfer).collect();
+    let transfers: HashMap<_, _> = block.transactions().filter_map(transfer).collect();
     let receipts = &block.outcome.receipts;
     let ended = || receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
     let fees = (Reason::Fees, Change::In(ended().map(|(_, receipt)| receipt.fee).sum()), None);

@@ -3,6 +3,7 @@
 //! A run is synced before the catalog names it, and removed only after the catalog has stopped
 //! naming it, so a crash leaves at worst a stray file.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -12,11 +13,12 @@ use marrowgate_disk::{Disk, DiskError, Format, load_record, save_record};
 use marrowgate_types::{ChainId, Height, encode};
 use parking_lot::Mutex;
 
+use super::part::{Part, Salt};
 use super::run::{Entry, Label, Run};
 use crate::history::gaps::Gaps;
 
 const NAME: &str = "catalog";
-const FORMAT: Format = Format { magic: *b"mgic", version: 3 };
+const FORMAT: Format = Format { magic: *b"mgic", version: 4 };
 /// How many runs of one level merge into one of the next.
 const FAN_IN: usize = 8;
 /// Runs of this level hold about a billion entries, and merging them would take too much room.
@@ -25,7 +27,7 @@ const TOP_LEVEL: u8 = 4;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Listing {
     chain: ChainId,
-    salt: [u8; 32],
+    salt: Salt,
     /// Every block up to this height is final, and its entries are in the runs.
     settled: Height,
     /// The exceptions.
@@ -35,7 +37,7 @@ struct Listing {
 
 pub(super) struct Catalog {
     disk: Arc<dyn Disk>,
-    pub(super) salt: [u8; 32],
+    pub(super) salt: Salt,
     /// Held while the file is replaced. Readers take `runs` instead, which nobody holds for long.
     listing: Mutex<Listing>,
     runs: Mutex<Arc<[Run]>>,
@@ -58,7 +60,7 @@ impl Catalog {
             .and_then(|bytes| borsh::from_slice::<Listing>(&bytes).ok())
             .filter(|listing| listing.chain == chain)
             .unwrap_or_else(|| {
-                let mut salt = [0; 32];
+                let mut salt: Salt = [0; _];
                 getrandom::fill(&mut salt).expect("the operating system has randomness");
                 Listing {
                     chain,
@@ -95,15 +97,16 @@ impl Catalog {
         self.runs.lock().clone()
     }
 
-    /// Adds sorted `entries` as the newest run, and drops the runs with no value from `floor` on.
+    /// Adds the entries of `parts` as the newest run, and drops the runs with no value from `floor` on.
     pub(super) fn add(
         &self,
-        entries: &[Entry],
+        parts: &[Part],
         covered: (Height, Gaps),
         floor: u64,
     ) -> Result<(), DiskError> {
-        let write = || self.write(0, entries.iter().copied().map(Ok));
-        let run = (!entries.is_empty()).then(write).transpose()?;
+        let lowest = parts.iter().map(|part| part.height.0).min();
+        let write = |lowest| self.write(0, lowest, parts.iter().map(Part::entries).kmerge());
+        let run = lowest.map(write).transpose()?;
         self.change(Some(covered), |runs| {
             runs.retain(|run| run.label.highest_value >= floor);
             runs.extend(run);
@@ -113,14 +116,15 @@ impl Catalog {
     /// Merges runs until no level has enough of them.
     pub(super) fn merge(&self) -> Result<(), DiskError> {
         while let Some(group) = self.due_for_merge() {
-            let entries = group
-                .iter()
-                .map(Run::entries)
-                .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
-                .dedup_by(|left, right| matches!((left, right), (Ok(l), Ok(r)) if l == r))
-                .enumerate()
-                .take_while(|(index, _)| *index == 0 || !self.closing.load(Ordering::Relaxed));
-            let merged = self.write(group[0].label.level + 1, entries.map(|(_, entry)| entry))?;
+            let failure = Cell::new(None);
+            let entries = group.iter().map(|run| {
+                let goes_on = |&(index, _): &(usize, _)| index == 0 || !self.closing.load(Ordering::Relaxed);
+                let pages = run.pages().enumerate().take_while(goes_on);
+                pages.map_while(|(_, page)| page.map_err(|it| failure.set(Some(it))).ok()).flatten()
+            });
+            let lowest = group.iter().map(|run| run.label.lowest_height).min().unwrap_or(0);
+            let merged = self.write(group[0].label.level + 1, lowest, entries.kmerge().dedup())?;
+            failure.take().map_or(Ok(()), Err)?;
             if self.closing.load(Ordering::Relaxed) {
                 break;
             }
@@ -150,9 +154,11 @@ impl Catalog {
     fn write(
         &self,
         level: u8,
-        entries: impl Iterator<Item = Result<Entry, DiskError>>,
+        lowest_height: u64,
+        entries: impl Iterator<Item = Entry>,
     ) -> Result<Run, DiskError> {
-        Run::write(&*self.disk, self.next_number.fetch_add(1, Ordering::Relaxed), level, entries)
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        Run::write(&*self.disk, Label::new(number, level, lowest_height), entries)
     }
 
     fn change(

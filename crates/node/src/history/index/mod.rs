@@ -1,11 +1,12 @@
 //! Hints of where in the block log a key's records are.
 //!
-//! An entry is 8 bytes of a salted hash of the key, and a [`Place`]. Whoever reads a hint checks it
+//! An entry is 5 bytes of a salted hash of the key, and a [`Place`]. Whoever reads a hint checks it
 //! against the block, so a hash collision or a hint left by an abandoned block is harmless, and
 //! nothing is ever updated or undone. The newest entries are in memory, and a crash costs only
 //! reading their blocks again. Writing and merging runs happens on other threads.
 
 mod catalog;
+mod part;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -19,15 +20,19 @@ use marrowgate_disk::{Disk, DiskError};
 use marrowgate_types::{Address, ChainId, Height, Nonce, TxId};
 
 use self::catalog::Catalog;
-use self::run::{Entry, Run};
+pub(super) use self::part::Keys;
+use self::part::{Part, Salt};
+use self::run::Run;
 use super::gaps::Gaps;
 
-/// The entries in memory become a run at this many (4 MiB), or after this many blocks, which
+/// The entries in memory become a run at this many (2 MiB), or after this many blocks, which
 /// bounds what a restart reads again.
 const FLUSH_ENTRIES: usize = 1 << 18;
 const FLUSH_BLOCKS: u64 = 1_024;
 /// The largest block that a genesis allows holds far fewer records than this many bits count.
 const ORDINAL_BITS: u32 = 24;
+/// After a year at 2,000 transactions a second, one lookup in ten reads a block for nothing.
+const KEY_BITS: u32 = u64::BITS - ORDINAL_BITS;
 
 /// What to look for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,23 +45,6 @@ pub(super) enum Key {
     Repeat(TxId),
     /// The receipts that changed an account's balance.
     Account(Address),
-}
-
-impl Key {
-    /// The salt keeps a sender from crowding one page by grinding ids.
-    fn hash(self, salt: &[u8; 32]) -> u64 {
-        let (kind, name, number) = match self {
-            Self::Receipt(id) => (0, id.0, 0),
-            Self::Nonce(sender, nonce) => (1, sender.0, nonce.0),
-            Self::Repeat(id) => (2, id.0, 0),
-            Self::Account(address) => (3, address.0, 0),
-        };
-        let mut bytes = [kind; 41];
-        bytes[..32].copy_from_slice(&name);
-        bytes[32..40].copy_from_slice(&number.to_le_bytes());
-        let hash = blake3::keyed_hash(salt, &bytes);
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
 }
 
 /// A position in one block's list of receipts, or of repeats.
@@ -83,12 +71,11 @@ type Job = JoinHandle<Result<(), DiskError>>;
 /// The writing side. Dropping it waits for its threads.
 pub(super) struct Index {
     catalog: Arc<Catalog>,
-    /// Sorted. Snapshots share it, so it is replaced and never changed.
-    memory: Arc<Vec<Entry>>,
-    /// Added since the last snapshot.
-    fresh: Vec<Entry>,
+    /// Oldest first.
+    memory: Vec<Part>,
+    entries_in_memory: usize,
     blocks_in_memory: u64,
-    flushing: Option<(Arc<Vec<Entry>>, Job)>,
+    flushing: Option<(Vec<Part>, Job)>,
     merging: Option<Job>,
 }
 
@@ -100,9 +87,9 @@ impl Index {
         chain: ChainId,
     ) -> Result<(Self, Height, Gaps), DiskError> {
         let (catalog, settled, gaps) = Catalog::open(disk, chain)?;
-        let (catalog, memory, fresh) = (Arc::new(catalog), Arc::default(), Vec::new());
-        let (flushing, merging) = (None, None);
-        Ok((Self { catalog, memory, fresh, blocks_in_memory: 0, flushing, merging }, settled, gaps))
+        let (catalog, (memory, entries_in_memory, blocks_in_memory, flushing, merging)) = (Arc::new(catalog), Default::default());
+        let index = Self { catalog, memory, entries_in_memory, blocks_in_memory, flushing, merging };
+        Ok((index, settled, gaps))
     }
 
     /// Forgets the index on `disk`, which must not be open.
@@ -111,11 +98,11 @@ impl Index {
     }
 
     /// Adds the keys of one block, each with its ordinal.
-    pub(super) fn add_block(&mut self, height: Height, keys: impl Iterator<Item = (Key, usize)>) {
-        let salt = &self.catalog.salt;
-        let entry =
-            |(key, ordinal)| run::entry(Key::hash(key, salt), Place { height, ordinal }.pack());
-        self.fresh.extend(keys.map(entry));
+    pub(super) fn add_block(&mut self, height: Height, keys: impl Keys) {
+        if keys.estimate() > 0 {
+            self.entries_in_memory += keys.estimate();
+            self.memory.push(Part::new(height, self.catalog.salt, keys));
+        }
         self.blocks_in_memory += 1;
     }
 
@@ -128,7 +115,7 @@ impl Index {
         gaps: &Gaps,
         oldest: Height,
     ) -> Result<(), DiskError> {
-        let full = self.memory.len() + self.fresh.len() >= FLUSH_ENTRIES
+        let full = self.entries_in_memory >= FLUSH_ENTRIES
             || self.blocks_in_memory >= FLUSH_BLOCKS;
         if let Some((_, job)) = self.flushing.take_if(|(_, job)| full || job.is_finished()) {
             finish(job)?;
@@ -137,18 +124,17 @@ impl Index {
             finish(job)?;
         }
         if full {
-            self.absorb_fresh();
-            self.blocks_in_memory = 0;
+            (self.entries_in_memory, self.blocks_in_memory) = (0, 0);
             let entries = std::mem::take(&mut self.memory);
             let (catalog, written) = (self.catalog.clone(), entries.clone());
             let floor = Place { height: oldest, ordinal: 0 }.pack();
             let covered = (settled, gaps.clone());
             self.flushing =
-                Some((entries, thread::spawn(move || catalog.add(&written, covered, floor))));
+                Some((entries, spawn(move || catalog.add(&written, covered, floor))));
         }
         if self.merging.is_none() && self.catalog.due_for_merge().is_some() {
             let catalog = self.catalog.clone();
-            self.merging = Some(thread::spawn(move || catalog.merge()));
+            self.merging = Some(spawn(move || catalog.merge()));
         }
         Ok(())
     }
@@ -161,20 +147,15 @@ impl Index {
     }
 
     /// Everything added so far. It never changes, and needs no lock to read.
-    pub(super) fn snapshot(&mut self) -> Hints {
-        self.absorb_fresh();
-        let flushing = self.flushing.iter().map(|(entries, _)| entries);
-        let memory = [&self.memory].into_iter().chain(flushing).cloned().collect();
+    pub(super) fn snapshot(&self) -> Hints {
+        let flushing = self.flushing.iter().flat_map(|(parts, _)| parts);
+        let memory = flushing.chain(&self.memory).cloned().collect();
         Hints { salt: self.catalog.salt, memory, runs: self.catalog.runs() }
     }
+}
 
-    fn absorb_fresh(&mut self) {
-        if !self.fresh.is_empty() {
-            let mut fresh = std::mem::take(&mut self.fresh);
-            fresh.sort_unstable();
-            self.memory = Arc::new(itertools::merge(self.memory.iter().copied(), fresh).collect());
-        }
-    }
+fn spawn(work: impl FnOnce() -> Result<(), DiskError> + Send + 'static) -> Job {
+    thread::Builder::new().name("index".into()).spawn(work).expect("the system has a thread")
 }
 
 fn finish(job: Job) -> Result<(), DiskError> {
@@ -193,10 +174,9 @@ impl Drop for Index {
 
 /// The reading side: the index at one moment.
 pub(super) struct Hints {
-    salt: [u8; 32],
-    /// Newest first.
-    memory: Vec<Arc<Vec<Entry>>>,
-    /// Oldest first.
+    salt: Salt,
+    /// These two are oldest first.
+    memory: Vec<Part>,
     runs: Arc<[Run]>,
 }
 
@@ -208,8 +188,9 @@ impl Hints {
         start: Place,
         count: usize,
     ) -> Result<BTreeSet<Place>, DiskError> {
-        let first = run::entry(key.hash(&self.salt), start.pack());
-        let in_memory = self.memory.iter().flat_map(|part| run::values(part, first).take(count));
+        let (key, least) = (key.hash(&self.salt), start.pack());
+        let (first, parts) = (run::entry(key, least), self.memory.iter());
+        let in_memory = parts.flat_map(|part| part.values(key).filter(move |&it| it >= least).take(count));
         let mut values: BTreeSet<_> = in_memory.collect();
         for run in self.runs.iter().filter(|run| run.label.highest_value >= start.pack()) {
             values.extend(run.find_from(first, count)?);
@@ -222,7 +203,7 @@ impl Hints {
     pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Place, DiskError>> {
         let key = key.hash(&self.salt);
         let in_memory =
-            self.memory.iter().map(move |part| Ok(run::values(part, run::entry(key, 0)).collect()));
+            self.memory.iter().rev().map(move |part| Ok(part.values(key).collect()));
         in_memory
             .chain(self.runs.iter().rev().map(move |run| run.find(key)))
             .map_ok(|values| values.into_iter().rev().map(Place::unpack))

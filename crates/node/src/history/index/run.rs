@@ -2,15 +2,26 @@
 //!
 //! Keys are salted hashes and so evenly spread, which lets a search guess a key's page from its
 //! value. It finds any key in two or three reads, with nothing about the run kept in memory.
+//!
+//! ```text
+//! page  = count:u16 entry[count] zeros
+//! entry = key:number height:number ordinal:number
+//! ```
+//!
+//! A key is counted from the one before it in its page. A height is counted from the one before it
+//! under the same key, or else from the run's lowest. So an entry takes 4 to 7 bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{
-    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
+    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter, push_number,
+    take_number,
 };
 
-const FORMAT: Format = Format { magic: *b"mgir", version: 1 };
-const PAGE_ENTRIES: usize = 128;
-const ENTRY_BYTES: usize = size_of::<Entry>();
+use super::{KEY_BITS, ORDINAL_BITS};
+
+const FORMAT: Format = Format { magic: *b"mgir", version: 2 };
+const PAGE_BYTES: usize = 1_024;
+const MAX_ENTRY_BYTES: usize = 16;
 /// Guesses go wrong only among many entries with one key. Halving then bounds the search.
 const GUESSES: usize = 6;
 
@@ -26,7 +37,7 @@ fn key_of(entry: Entry) -> u64 {
 }
 
 /// The values under one key in sorted `entries`, from `first` on.
-pub(super) fn values(entries: &[Entry], first: Entry) -> impl Iterator<Item = u64> {
+fn values(entries: &[Entry], first: Entry) -> impl Iterator<Item = u64> {
     let rest = &entries[entries.partition_point(|&entry| entry < first)..];
     rest.iter().take_while(move |&&entry| key_of(entry) == key_of(first)).map(|&entry| entry as u64)
 }
@@ -37,18 +48,20 @@ pub(super) struct Label {
     pub(super) number: u64,
     /// How many merges its entries have been through.
     pub(super) level: u8,
+    /// No entry is of a lower block.
+    pub(super) lowest_height: u64,
     pub(super) highest_value: u64,
-    entries: u64,
+    pages: u64,
 }
 
 impl Label {
-    pub(super) fn name(&self) -> String {
-        name(self.number)
+    pub(super) fn new(number: u64, level: u8, lowest_height: u64) -> Self {
+        Self { number, level, lowest_height, highest_value: 0, pages: 0 }
     }
-}
 
-fn name(number: u64) -> String {
-    format!("run-{number:010}")
+    pub(super) fn name(&self) -> String {
+        format!("run-{:010}", self.number)
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -60,57 +73,67 @@ pub(super) struct Run {
 impl Run {
     pub(super) fn open(disk: &dyn Disk, label: Label) -> Result<Self, DiskError> {
         let run = Self { label, file: RecordReader::open(disk, &label.name(), FORMAT)? };
-        run.page(run.pages() - 1)?;
+        run.page(label.pages - 1)?;
         Ok(run)
     }
 
-    /// Durably writes sorted `entries`, of which there must be at least one.
+    /// Durably writes sorted `entries`, of which there must be at least one, under a new label.
     pub(super) fn write(
         disk: &dyn Disk,
-        number: u64,
-        level: u8,
-        entries: impl Iterator<Item = Result<Entry, DiskError>>,
+        mut label: Label,
+        mut entries: impl Iterator<Item = Entry>,
     ) -> Result<Self, DiskError> {
-        let mut writer = RecordWriter::open(disk, &name(number), FORMAT, |_| {})?;
-        let (mut count, mut highest_value, mut synced) = (0, 0, 0);
-        let mut entries = entries.peekable();
-        let mut page = Vec::with_capacity(PAGE_ENTRIES * ENTRY_BYTES);
-        while entries.peek().is_some() {
-            page.clear();
-            for entry in entries.by_ref().take(PAGE_ENTRIES) {
-                let entry = entry?;
-                page.extend_from_slice(&entry.to_le_bytes());
-                highest_value = highest_value.max(entry as u64);
-                count += 1;
-            }
-            writer.append(&page);
-            if writer.size() - synced >= PACED_SYNC_BYTES {
+        let mut writer = RecordWriter::open(disk, &label.name(), FORMAT, |_| {})?;
+        let mut next = entries.next();
+        while next.is_some() {
+            writer.append_with(|buffer| {
+                let start = buffer.len();
+                let (mut count, mut last_key, mut last_height) = (0_u16, 0, label.lowest_height);
+                buffer.extend([0; 2]);
+                while let Some(entry) = next.filter(|_| buffer.len() + MAX_ENTRY_BYTES <= start + PAGE_BYTES) {
+                    let (key, value) = (key_of(entry), entry as u64);
+                    let base = if key == last_key { last_height } else { label.lowest_height };
+                    push_number(buffer, key - last_key);
+                    push_number(buffer, (value >> ORDINAL_BITS) - base);
+                    push_number(buffer, value % (1 << ORDINAL_BITS));
+                    (count, last_key, last_height) = (count + 1, key, value >> ORDINAL_BITS);
+                    label.highest_value = label.highest_value.max(value);
+                    next = entries.next();
+                }
+                buffer.resize(start + PAGE_BYTES, 0);
+                buffer[start..][..2].copy_from_slice(&count.to_le_bytes());
+            });
+            label.pages += 1;
+            if writer.buffered_bytes() as u64 >= PACED_SYNC_BYTES {
                 writer.sync()?;
-                synced = writer.size();
             }
         }
         writer.sync()?;
-        let label = Label { number, level, highest_value, entries: count };
         Ok(Self { label, file: writer.reader() })
     }
 
-    fn pages(&self) -> u64 {
-        self.label.entries.div_ceil(PAGE_ENTRIES as u64)
+    /// Every page, in order.
+    pub(super) fn pages(&self) -> impl Iterator<Item = Result<Vec<Entry>, DiskError>> {
+        (0..self.label.pages).map(|index| self.page(index))
     }
 
     fn page(&self, index: u64) -> Result<Vec<Entry>, DiskError> {
-        let count = (self.label.entries - index * PAGE_ENTRIES as u64).min(PAGE_ENTRIES as u64);
-        let at = Position::after(index, PAGE_ENTRIES * ENTRY_BYTES, count as usize * ENTRY_BYTES);
-        let bytes = self.file.read(at)?;
-        Ok(bytes.as_chunks().0.iter().map(|&bytes| Entry::from_le_bytes(bytes)).collect())
+        let at = Position::after(index, PAGE_BYTES, PAGE_BYTES);
+        let page = self.decode(&self.file.read(at)?).filter(|page| !page.is_empty());
+        page.ok_or_else(|| DiskError::Damaged { name: self.label.name(), offset: at.offset })
     }
 
-    /// Every entry, in order.
-    pub(super) fn entries(&self) -> impl Iterator<Item = Result<Entry, DiskError>> {
-        (0..self.pages()).flat_map(|index| {
-            let (page, error) = self.page(index).map_or_else(|e| (vec![], Some(e)), |p| (p, None));
-            page.into_iter().map(Ok).chain(error.map(Err))
-        })
+    fn decode(&self, page: &[u8]) -> Option<Vec<Entry>> {
+        let (&count, mut bytes) = page.split_first_chunk()?;
+        let (count, lowest) = (u16::from_le_bytes(count), self.label.lowest_height);
+        let (mut entries, mut key, mut height) = (Vec::with_capacity(count.into()), 0, lowest);
+        for _ in 0..count {
+            let step: u64 = take_number(&mut bytes)?;
+            height = if step == 0 { height } else { lowest } + take_number::<u64>(&mut bytes)?;
+            key += step;
+            entries.push(entry(key, height << ORDINAL_BITS | take_number::<u64>(&mut bytes)?));
+        }
+        Some(entries)
     }
 
     /// The values under `key`, in ascending order.
@@ -126,7 +149,7 @@ impl Run {
         let mut found: Vec<_> = values(&page, first).collect();
         while page.last().is_some_and(|&last| key_of(last) == key_of(first))
             && found.len() < count
-            && index + 1 < self.pages()
+            && index + 1 < self.label.pages
         {
             index += 1;
             page = self.page(index)?;
@@ -139,8 +162,8 @@ impl Run {
     fn first_page_reaching(&self, target: Entry) -> Result<Option<(u64, Vec<Entry>)>, DiskError> {
         let key = key_of(target);
         // Pages below `low` end below `target`, and pages from `high` on do not.
-        let (mut low, mut high) = (0, self.pages());
-        let (mut low_key, mut high_key) = (0, u64::MAX);
+        let (mut low, mut high) = (0, self.label.pages);
+        let (mut low_key, mut high_key) = (0, (1 << KEY_BITS) - 1);
         let (mut reaching, mut guesses) = (None, 0);
         while low < high {
             let span = u128::from(high - low);

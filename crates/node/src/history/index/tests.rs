@@ -8,6 +8,7 @@ use proptest::prelude::*;
 use super::*;
 
 const CHAIN: ChainId = ChainId([1; 16]);
+const TOP_KEY: u64 = (1 << KEY_BITS) - 1;
 const KEYS_PER_BLOCK: usize = 2;
 
 fn key(height: u64, ordinal: usize) -> Key {
@@ -17,7 +18,7 @@ fn key(height: u64, ordinal: usize) -> Key {
 /// Adds blocks as the node would, all final at once.
 fn extend(index: &mut Index, after: u64, last: u64, keep: u64) -> Result<(), DiskError> {
     for height in after + 1..=last {
-        index.add_block(Height(height), (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)));
+        index.add_block(Height(height), (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)).collect_vec());
         index.maintain(Height(height), &Gaps::default(), Height(height.saturating_sub(keep)))?;
     }
     Ok(())
@@ -41,18 +42,18 @@ proptest! {
     #[test]
     fn a_run_finds_what_a_map_finds_however_its_keys_cluster(
         keys in prop::collection::vec(
-            prop_oneof![0..4u64, 1_000..1_200u64, any::<u64>(), u64::MAX - 2..=u64::MAX],
+            prop_oneof![0..4u64, 1_000..1_200u64, 0..=TOP_KEY, TOP_KEY - 2..=TOP_KEY],
             1..3_000,
         ),
     ) {
         let mut oracle = BTreeMap::<u64, Vec<u64>>::new();
-        (0..).zip(&keys).for_each(|(value, &key)| oracle.entry(key).or_default().push(value));
-        let entries = (0..).zip(&keys).map(|(value, &key)| run::entry(key, value)).sorted();
-        let run = Run::write(&MemDisk::new(), 0, 0, entries.map(Ok)).unwrap();
-        for key in oracle.keys().flat_map(|&key| [key.wrapping_sub(1), key, key.wrapping_add(1)]) {
+        (0..).step_by(99_991).zip(&keys).for_each(|(value, &key)| oracle.entry(key).or_default().push(value));
+        let entries = (0..).step_by(99_991).zip(&keys).map(|(value, &key)| run::entry(key, value)).sorted();
+        let run = Run::write(&MemDisk::new(), run::Label::new(0, 0, 0), entries).unwrap();
+        for key in oracle.keys().flat_map(|&key| [key.saturating_sub(1), key, TOP_KEY.min(key + 1)]) {
             prop_assert_eq!(run.find(key).unwrap(), oracle.get(&key).cloned().unwrap_or_default());
-            let later = oracle.get(&key).into_iter().flatten().filter(|&&value| value >= 700);
-            let found = run.find_from(run::entry(key, 700), 150).unwrap();
+            let later = oracle.get(&key).into_iter().flatten().filter(|&&value| value >= 70_000_000);
+            let found = run.find_from(run::entry(key, 70_000_000), 150).unwrap();
             prop_assert!(found.iter().take(150).eq(later.take(150)));
         }
     }
@@ -64,7 +65,7 @@ fn merging_keeps_every_hint_in_few_runs_with_the_latest_first() {
     let (busy, last) = (Key::Receipt(TxId::ZERO), 75 * FLUSH_BLOCKS);
     let marks = (0..last).step_by(5_000).collect_vec();
     for &mark in &marks {
-        index.add_block(Height(mark), [(busy, 7)].into_iter());
+        index.add_block(Height(mark), vec![(busy, 7)]);
         extend(&mut index, mark, last.min(mark + 5_000), u64::MAX).unwrap();
     }
     finish_writing(&mut index);
@@ -101,7 +102,7 @@ fn disk_use_follows_the_blocks_that_are_kept() {
     extend(&mut index, last, last + FLUSH_BLOCKS, keep).unwrap();
     finish_writing(&mut index);
     assert_finds(&index.snapshot(), last + FLUSH_BLOCKS - keep..=last);
-    let kept_bytes = keep * (KEYS_PER_BLOCK * size_of::<Entry>()) as u64;
+    let kept_bytes = keep * (KEYS_PER_BLOCK * size_of::<u64>()) as u64;
     assert!(disk.used_bytes() < 3 * kept_bytes, "{} bytes are in use", disk.used_bytes());
 }
 
