@@ -20,7 +20,7 @@ struct Output {
 
 impl Output {
     fn begin(shelf: &Shelf, segment: u64, parts: Vec<Part>) -> Result<Self, LogError> {
-        let begin = |part| Ok((part, Partial::begin(&*shelf.disk, segment, part)?));
+        let begin = |part| Ok((part, Partial::begin(shelf, segment, part)?));
         Ok(Self { segment, files: parts.into_iter().map(begin).collect::<Result<_, LogError>>()? })
     }
 

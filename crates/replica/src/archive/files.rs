@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `whole-S` | segment `S`, a stripe to a record |
+//! | `whole-S` | segment `S`, a stripe to a record. With a [dictionary](super::dictionary), a list of the records follows, and then where that is |
 //! | `piece-S-I` | piece `I` of each of its stripes |
 //! | `table-S`, then `seal-S`, then `shared-S` | its [`Seal`]. The name says its [`Stage`] |
 //!
@@ -12,12 +12,15 @@
 use marrowgate_disk::{
     Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
 };
-use marrowgate_types::ProducerId;
+use marrowgate_types::{ProducerId, encode};
 
-use super::code::{Code, STRIPE_BYTES, Seal};
+use super::code::{STRIPE_BYTES, Seal};
+use super::dictionary::Numbering;
+use super::shelf::Shelf;
 use crate::LogError;
 
 const DATA: Format = Format { magic: *b"MGAD", version: 1 };
+const NUMBERED: Format = Format { version: 2, ..DATA };
 const SEAL: Format = Format { magic: *b"MGAS", version: 1 };
 pub(super) const PARTIAL: &str = ".partial";
 
@@ -95,49 +98,81 @@ pub(super) fn read_seal(disk: &dyn Disk, segment: u64, stage: Stage) -> Read<Sea
 
 pub(super) fn write_seal(disk: &dyn Disk, seal: &Seal, stage: Stage) -> Result<(), LogError> {
     let name = Part::Seal(stage).name(seal.table.segment);
-    Ok(marrowgate_disk::save_record(disk, &name, SEAL, &marrowgate_types::encode(seal))?)
+    Ok(marrowgate_disk::save_record(disk, &name, SEAL, &encode(seal))?)
 }
 
 /// The record of stripe number `index`, which is `len` bytes long, in a whole or a piece.
 pub(super) fn read_stripe(
-    disk: &dyn Disk,
-    code: Code,
+    shelf: &Shelf,
     (segment, part): (u64, Part),
     index: u32,
     len: u32,
 ) -> Read<Vec<u8>> {
     let name = part.name(segment);
-    let Some(file) = RecordReader::find(disk, &name, DATA)? else { return Err(damaged(name)) };
-    let size = |len| if part == Part::Whole { len } else { code.encoded_piece_bytes(len) };
-    let record =
-        file.read(Position::after(index.into(), size(STRIPE_BYTES), size(len as usize)))?;
+    let (file, is_numbered) = match RecordReader::find(&*shelf.disk, &name, DATA) {
+        Err(DiskError::Version { .. }) => {
+            (RecordReader::find(&*shelf.disk, &name, NUMBERED)?, true)
+        }
+        found => (found?, false),
+    };
+    let Some(file) = file else { return Err(damaged(name)) };
+    let size = |len| if part == Part::Whole { len } else { shelf.code.encoded_piece_bytes(len) };
+    let record = match is_numbered {
+        true => read_numbered(shelf, &file, index)?.ok_or_else(|| damaged(name))?,
+        false => {
+            file.read(Position::after(index.into(), size(STRIPE_BYTES), size(len as usize)))?
+        }
+    };
     Ok((record, file.has_corrected()))
+}
+
+fn read_numbered(
+    shelf: &Shelf,
+    file: &RecordReader,
+    index: u32,
+) -> Result<Option<Vec<u8>>, LogError> {
+    let last = Position::after(0, 0, encode(&Position::after(0, 0, 0)).len());
+    let last = Position { offset: file.size()?.saturating_sub(last.stored_bytes()), ..last };
+    let Ok(list) = borsh::from_slice(&file.read(last)?) else { return Ok(None) };
+    let list = borsh::from_slice::<(u64, Vec<Position>)>(&file.read(list)?).ok();
+    let found = list.and_then(|(dictionary, all)| Some((dictionary, *all.get(index as usize)?)));
+    let Some((dictionary, at)) = found else { return Ok(None) };
+    Ok(shelf.dictionaries.expand(&*shelf.disk, dictionary, &file.read(at)?))
 }
 
 /// A whole or a piece that is being written.
 pub(super) struct Partial {
     name: String,
     writer: RecordWriter,
-    synced_bytes: u64,
+    numbered: Option<(Numbering, Vec<Position>)>,
 }
 
 impl Partial {
-    pub(super) fn begin(disk: &dyn Disk, segment: u64, part: Part) -> Result<Self, LogError> {
-        let name = part.name(segment) + PARTIAL;
+    pub(super) fn begin(shelf: &Shelf, segment: u64, part: Part) -> Result<Self, LogError> {
+        let (disk, name) = (&*shelf.disk, part.name(segment) + PARTIAL);
         disk.remove(&name).map_err(LogError::io(&name))?;
-        Ok(Self { writer: RecordWriter::open(disk, &name, DATA, |_| {})?, name, synced_bytes: 0 })
+        let is_numbered = part == Part::Whole && shelf.is_archive && shelf.code.divides();
+        let numbered = is_numbered.then(|| (shelf.dictionaries.numbering(), Vec::new()));
+        let format = if is_numbered { NUMBERED } else { DATA };
+        Ok(Self { writer: RecordWriter::open(disk, &name, format, |_| {})?, name, numbered })
     }
 
     pub(super) fn append(&mut self, record: &[u8]) -> Result<(), LogError> {
-        self.writer.append(record);
-        if self.writer.size() - self.synced_bytes >= PACED_SYNC_BYTES {
+        match &mut self.numbered {
+            Some((numbering, list)) => list.push(self.writer.append(&numbering.shorten(record))),
+            None => _ = self.writer.append(record),
+        }
+        if self.writer.buffered_bytes() as u64 >= PACED_SYNC_BYTES {
             self.writer.sync()?;
-            self.synced_bytes = self.writer.size();
         }
         Ok(())
     }
 
     pub(super) fn finish(mut self, disk: &dyn Disk) -> Result<(), LogError> {
+        if let Some((numbering, list)) = &self.numbered {
+            let list = self.writer.append(&encode(&(numbering.save(disk)?, list)));
+            self.writer.append(&encode(&list));
+        }
         self.writer.sync()?;
         let name = self.name.trim_end_matches(PARTIAL);
         disk.rename(&self.name, name).map_err(LogError::io(name))

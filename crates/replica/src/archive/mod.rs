@@ -22,6 +22,7 @@
 mod build;
 mod cache;
 mod code;
+mod dictionary;
 mod files;
 mod gather;
 mod share;

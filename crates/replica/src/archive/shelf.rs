@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::cache::Cache;
 use super::code::{Code, Piece, Seal, Stripe};
+use super::dictionary::{self, Dictionaries};
 use super::files::{self, PARTIAL, Part, Read, Stage};
 use super::store::Lookup;
 use crate::{Config, LogError};
@@ -88,16 +89,19 @@ pub(super) struct Shelf {
     pub(super) is_archive: bool,
     pub(super) segment_blocks: u64,
     pub(super) cache: Cache,
+    pub(super) dictionaries: Dictionaries,
     catalog: Mutex<Catalog>,
 }
 
 impl Shelf {
     pub(super) fn open(disk: Arc<dyn Disk>, config: &Config) -> Result<Self, LogError> {
         let mut catalog = Catalog::default();
-        for name in disk.list().map_err(LogError::io("the archive"))? {
-            catalog.files.extend(Part::parse(&name));
-            if name.ends_with(PARTIAL) {
-                disk.remove(&name).map_err(LogError::io(&name))?;
+        let names = disk.list().map_err(LogError::io("the archive"))?;
+        let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
+        for name in &names {
+            catalog.files.extend(Part::parse(name));
+            if name.ends_with(PARTIAL) || name.starts_with(dictionary::PREFIX) && !has_wholes {
+                disk.remove(name).map_err(LogError::io(name))?;
             }
         }
         let committee = Seats::new(&config.genesis).latest().clone();
@@ -109,6 +113,7 @@ impl Shelf {
             is_archive: config.settings.archive == Some(true),
             segment_blocks: config.segment_blocks,
             cache: Cache::default(),
+            dictionaries: Dictionaries::after(&names),
             catalog: Mutex::new(catalog),
         })
     }
@@ -341,7 +346,7 @@ impl Shelf {
     ) -> Option<T> {
         let is_here = block.is_none() && self.parts(segment).contains(&part);
         let (index, stripe) = index.zip(stripe).filter(|_| is_here)?;
-        let read = files::read_stripe(&*self.disk, self.code, (segment, part), index, stripe.len);
+        let read = files::read_stripe(self, (segment, part), index, stripe.len);
         let wrong = || DiskError::Damaged { name: part.name(segment), offset: 0 };
         let read = read.and_then(|(bytes, corrected)| {
             Ok((check(stripe, bytes).ok_or_else(wrong)?, corrected))

@@ -312,3 +312,22 @@ fn a_long_log_that_was_never_sealed_is_packed_in_little_more_room_than_it_takes(
     assert!(net.nodes[0].halt.is_none() && net.replica(0).block_log().oldest() > Height(150));
     recall_all(&mut net, 0, 200);
 }
+
+#[test]
+fn an_archive_that_loses_its_dictionary_makes_its_wholes_again() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        (setup.settings.keep_blocks, setup.settings.archive) = (Some(1), Some(true));
+    });
+    net.pay(0, ALICE, 50);
+    net.run_slots(24);
+    net.kill(3);
+    let lost = net.files(3, "addresses-").remove(0);
+    net.nodes[3].disk.spoil(&lost, 40);
+    net.start(3);
+    net.run_slots(100);
+    assert!(net.files(3, "addresses-").iter().any(|it| it.starts_with("addresses-000001")));
+    (0..4).for_each(|at| net.kill(at));
+    net.start(3);
+    assert!((1..=24).all(|height| net.recall(3, Height(height)).unwrap()));
+}

@@ -118,7 +118,8 @@ impl Catalog {
         while let Some(group) = self.due_for_merge() {
             let failure = Cell::new(None);
             let entries = group.iter().map(|run| {
-                let goes_on = |&(index, _): &(usize, _)| index == 0 || !self.closing.load(Ordering::Relaxed);
+                let goes_on =
+                    |&(index, _): &(usize, _)| index == 0 || !self.closing.load(Ordering::Relaxed);
                 let pages = run.pages().enumerate().take_while(goes_on);
                 pages.map_while(|(_, page)| page.map_err(|it| failure.set(Some(it))).ok()).flatten()
             });

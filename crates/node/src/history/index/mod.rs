@@ -87,8 +87,10 @@ impl Index {
         chain: ChainId,
     ) -> Result<(Self, Height, Gaps), DiskError> {
         let (catalog, settled, gaps) = Catalog::open(disk, chain)?;
-        let (catalog, (memory, entries_in_memory, blocks_in_memory, flushing, merging)) = (Arc::new(catalog), Default::default());
-        let index = Self { catalog, memory, entries_in_memory, blocks_in_memory, flushing, merging };
+        let (catalog, (memory, entries_in_memory, blocks_in_memory, flushing, merging)) =
+            (Arc::new(catalog), Default::default());
+        let index =
+            Self { catalog, memory, entries_in_memory, blocks_in_memory, flushing, merging };
         Ok((index, settled, gaps))
     }
 
@@ -115,8 +117,7 @@ impl Index {
         gaps: &Gaps,
         oldest: Height,
     ) -> Result<(), DiskError> {
-        let full = self.entries_in_memory >= FLUSH_ENTRIES
-            || self.blocks_in_memory >= FLUSH_BLOCKS;
+        let full = self.entries_in_memory >= FLUSH_ENTRIES || self.blocks_in_memory >= FLUSH_BLOCKS;
         if let Some((_, job)) = self.flushing.take_if(|(_, job)| full || job.is_finished()) {
             finish(job)?;
         }
@@ -129,8 +130,7 @@ impl Index {
             let (catalog, written) = (self.catalog.clone(), entries.clone());
             let floor = Place { height: oldest, ordinal: 0 }.pack();
             let covered = (settled, gaps.clone());
-            self.flushing =
-                Some((entries, spawn(move || catalog.add(&written, covered, floor))));
+            self.flushing = Some((entries, spawn(move || catalog.add(&written, covered, floor))));
         }
         if self.merging.is_none() && self.catalog.due_for_merge().is_some() {
             let catalog = self.catalog.clone();
@@ -190,7 +190,8 @@ impl Hints {
     ) -> Result<BTreeSet<Place>, DiskError> {
         let (key, least) = (key.hash(&self.salt), start.pack());
         let (first, parts) = (run::entry(key, least), self.memory.iter());
-        let in_memory = parts.flat_map(|part| part.values(key).filter(move |&it| it >= least).take(count));
+        let in_memory =
+            parts.flat_map(|part| part.values(key).filter(move |&it| it >= least).take(count));
         let mut values: BTreeSet<_> = in_memory.collect();
         for run in self.runs.iter().filter(|run| run.label.highest_value >= start.pack()) {
             values.extend(run.find_from(first, count)?);
@@ -202,8 +203,7 @@ impl Hints {
     /// far as the caller goes on.
     pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Place, DiskError>> {
         let key = key.hash(&self.salt);
-        let in_memory =
-            self.memory.iter().rev().map(move |part| Ok(part.values(key).collect()));
+        let in_memory = self.memory.iter().rev().map(move |part| Ok(part.values(key).collect()));
         in_memory
             .chain(self.runs.iter().rev().map(move |run| run.find(key)))
             .map_ok(|values| values.into_iter().rev().map(Place::unpack))

@@ -79,7 +79,9 @@ impl Part {
         } else {
             let sorted = sorted.clone();
             // If no thread is to be had, whoever needs the entries first sorts them.
-            let _ = thread::Builder::new().name("index".into()).spawn(move || _ = LazyLock::force(&sorted));
+            let _ = thread::Builder::new()
+                .name("index".into())
+                .spawn(move || _ = LazyLock::force(&sorted));
         }
         Self { height, sorted }
     }

@@ -90,7 +90,9 @@ impl Run {
                 let start = buffer.len();
                 let (mut count, mut last_key, mut last_height) = (0_u16, 0, label.lowest_height);
                 buffer.extend([0; 2]);
-                while let Some(entry) = next.filter(|_| buffer.len() + MAX_ENTRY_BYTES <= start + PAGE_BYTES) {
+                while let Some(entry) =
+                    next.filter(|_| buffer.len() + MAX_ENTRY_BYTES <= start + PAGE_BYTES)
+                {
                     let (key, value) = (key_of(entry), entry as u64);
                     let base = if key == last_key { last_height } else { label.lowest_height };
                     push_number(buffer, key - last_key);

@@ -18,7 +18,10 @@ fn key(height: u64, ordinal: usize) -> Key {
 /// Adds blocks as the node would, all final at once.
 fn extend(index: &mut Index, after: u64, last: u64, keep: u64) -> Result<(), DiskError> {
     for height in after + 1..=last {
-        index.add_block(Height(height), (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)).collect_vec());
+        index.add_block(
+            Height(height),
+            (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)).collect_vec(),
+        );
         index.maintain(Height(height), &Gaps::default(), Height(height.saturating_sub(keep)))?;
     }
     Ok(())

@@ -24,6 +24,7 @@ use marrowgate_types::{Batch, Block, ChainId, Hash, Transaction};
 
 pub(crate) use self::batch::{pack_batch, unpack_batch};
 pub(crate) use self::outcome::{pack_outcome, unpack_outcome};
+pub(crate) use self::section::Scanner;
 use self::section::{Reader, Writer};
 use crate::{HeldBatch, LoggedBlock};
 

@@ -1,6 +1,7 @@
-//! Writing and reading one section: numbers, addresses and values that are mostly zeros.
+//! Writing and reading sections: numbers, addresses and values that are mostly zeros.
 
 use std::io::{self, ErrorKind::InvalidData};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{push_number, take_number};
@@ -140,5 +141,43 @@ impl<'a> Reader<'a> {
     pub(super) fn blob(&mut self) -> io::Result<&'a [u8]> {
         let len = self.number()?;
         self.take(len)
+    }
+}
+
+/// Finds the addresses in a stream of sections that comes in parts.
+#[derive(Default)]
+pub(crate) struct Scanner {
+    /// What has come of the next section's two numbers.
+    head: Vec<u8>,
+    /// What is left of the current section.
+    address_bytes: usize,
+    other_bytes: usize,
+}
+
+impl Scanner {
+    /// Where the next part has addresses, leaving out any that its ends cut.
+    pub(crate) fn addresses(&mut self, part: &[u8]) -> Vec<Range<usize>> {
+        const EACH: usize = size_of::<Address>();
+        let (mut at, mut found) = (0, Vec::new());
+        while at < part.len() {
+            let addresses = self.address_bytes.min(part.len() - at);
+            let (cut, others) =
+                (self.address_bytes % EACH, self.other_bytes.min(part.len() - at - addresses));
+            let whole = addresses.saturating_sub(cut) / EACH * EACH;
+            found.extend((whole > 0).then_some(at + cut..at + cut + whole));
+            self.address_bytes -= addresses;
+            self.other_bytes -= others;
+            at += addresses + others;
+            if let Some(&byte) = part.get(at) {
+                self.head.push(byte);
+                at += 1;
+                let head = &mut &self.head[..];
+                if let Some((count, len)) = take_number::<usize>(head).zip(take_number(head)) {
+                    (self.address_bytes, self.other_bytes) = (count.saturating_mul(EACH), len);
+                    self.head.clear();
+                }
+            }
+        }
+        found
     }
 }

@@ -1,0 +1,186 @@
+//! How an archive keeps a whole in a third less room: each address is its number in a *dictionary*.
+//!
+//! This is the node's own affair. Stripes come back as they were, and are checked by their hashes.
+//! A damaged dictionary spoils many wholes, so only a chain whose pieces can restore them has any.
+//!
+//! A dictionary only grows, by files `addresses-D-N` that hold its addresses from number `N` on. A
+//! new one begins at each start, and when the last is large.
+//!
+//! ```text
+//! stripe = (length:number byte[length] count:number address:number[count])*
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use hashbrown::DefaultHashBuilder;
+use indexmap::IndexSet;
+use marrowgate_disk::{Disk, Format, load_record, push_number, save_record, take_number};
+use parking_lot::{Mutex, RwLock};
+
+use crate::LogError;
+use crate::log::packing::Scanner;
+
+pub(super) const PREFIX: &str = "addresses-";
+const FORMAT: Format = Format { magic: *b"MGAA", version: 1 };
+/// A segment begins a new dictionary at this size. One that has begun may take it to the second,
+/// which is 100 MB of memory and the most that three bytes can number.
+const LARGE: usize = 1 << 20;
+const FULL: usize = 1 << 21;
+
+#[derive(Debug, Default)]
+struct Dictionary {
+    number: u64,
+    addresses: RwLock<IndexSet<[u8; 32], DefaultHashBuilder>>,
+    /// How many of them are on disk.
+    saved: Mutex<usize>,
+}
+
+fn name(dictionary: u64, first: usize) -> String {
+    format!("{PREFIX}{dictionary:06}-{first}")
+}
+
+/// The dictionaries that are in memory.
+#[derive(Debug)]
+pub(super) struct Dictionaries(Mutex<Open>);
+
+#[derive(Debug)]
+struct Open {
+    /// Each is here once, so that a reader sees what a writer has added.
+    all: BTreeMap<u64, Weak<Dictionary>>,
+    newest: Arc<Dictionary>,
+    _last_loaded: Option<Arc<Dictionary>>,
+}
+
+impl Open {
+    fn begin(&mut self, number: u64) {
+        self.newest = Arc::new(Dictionary { number, ..Dictionary::default() });
+        self.all.retain(|_, it| it.strong_count() > 0);
+        self.all.insert(number, Arc::downgrade(&self.newest));
+    }
+}
+
+impl Dictionaries {
+    /// Begins one that none of the files `names` belongs to.
+    pub(super) fn after(names: &[String]) -> Self {
+        let number = |it: &String| it.strip_prefix(PREFIX)?.split_once('-')?.0.parse::<u64>().ok();
+        let mut open = Open { all: BTreeMap::new(), newest: Arc::default(), _last_loaded: None };
+        open.begin(names.iter().filter_map(number).max().map_or(0, |last| last + 1));
+        Self(Mutex::new(open))
+    }
+
+    /// What numbers the addresses of one whole.
+    pub(super) fn numbering(&self) -> Numbering {
+        let mut open = self.0.lock();
+        if open.newest.addresses.read().len() >= LARGE {
+            let next = open.newest.number + 1;
+            open.begin(next);
+        }
+        Numbering { dictionary: open.newest.clone(), scanner: Scanner::default() }
+    }
+
+    /// The stripe that was shortened to `bytes`, unless its dictionary lacks an address.
+    pub(super) fn expand(&self, disk: &dyn Disk, number: u64, mut bytes: &[u8]) -> Option<Vec<u8>> {
+        let dictionary = self.get(disk, number);
+        let (addresses, mut stripe) = (dictionary.addresses.read(), Vec::new());
+        while !bytes.is_empty() {
+            let len = take_number(&mut bytes)?;
+            stripe.extend_from_slice(bytes.split_off(..len)?);
+            for _ in 0..take_number::<usize>(&mut bytes)? {
+                stripe.extend_from_slice(addresses.get_index(take_number(&mut bytes)?)?);
+            }
+        }
+        Some(stripe)
+    }
+
+    fn get(&self, disk: &dyn Disk, number: u64) -> Arc<Dictionary> {
+        let mut open = self.0.lock();
+        if let Some(known) = open.all.get(&number).and_then(Weak::upgrade) {
+            return known;
+        }
+        let mut loaded = Dictionary { number, ..Dictionary::default() };
+        let addresses = loaded.addresses.get_mut();
+        // What follows a damaged file is of no use, and the wholes that need it are made again.
+        while let Ok(Some(file)) = load_record(disk, &name(number, addresses.len()), FORMAT) {
+            let before = addresses.len();
+            addresses.extend(file.as_chunks().0);
+            if addresses.len() == before {
+                break;
+            }
+        }
+        let loaded = Arc::new(loaded);
+        open.all.insert(number, Arc::downgrade(&loaded));
+        open._last_loaded.insert(loaded).clone()
+    }
+}
+
+/// Shortens the stripes of one whole, in order.
+pub(super) struct Numbering {
+    dictionary: Arc<Dictionary>,
+    scanner: Scanner,
+}
+
+impl Numbering {
+    pub(super) fn shorten(&mut self, stripe: &[u8]) -> Vec<u8> {
+        let mut addresses = self.dictionary.addresses.write();
+        let mut spans = self.scanner.addresses(stripe);
+        if addresses.len() + stripe.len() / 32 > FULL {
+            spans.clear();
+        }
+        let (mut bytes, mut done) = (Vec::with_capacity(stripe.len()), 0);
+        for span in spans.into_iter().chain(std::iter::once(stripe.len()..stripe.len())) {
+            push_number(&mut bytes, (span.start - done) as u64);
+            bytes.extend_from_slice(&stripe[done..span.start]);
+            done = span.end;
+            let named = stripe[span].as_chunks().0;
+            push_number(&mut bytes, named.len() as u64);
+            named
+                .iter()
+                .for_each(|&it| push_number(&mut bytes, addresses.insert_full(it).0 as u64));
+        }
+        bytes
+    }
+
+    /// Makes the dictionary durable, and gives its number.
+    pub(super) fn save(&self, disk: &dyn Disk) -> Result<u64, LogError> {
+        let Dictionary { number, addresses, saved } = &*self.dictionary;
+        let mut saved = saved.lock();
+        let new: Vec<_> = addresses.read().as_slice()[*saved..].iter().copied().collect();
+        if !new.is_empty() {
+            save_record(disk, &name(*number, *saved), FORMAT, new.as_flattened())?;
+            *saved += new.len();
+        }
+        Ok(*number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_disk::MemDisk;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::log::packing::pack;
+    use crate::log::packing::tests::{CHAIN, varied};
+
+    proptest! {
+        #[test]
+        fn stripes_come_back_after_a_restart_wherever_they_are_cut(
+            picks in prop::collection::vec(any::<(u8, u64, u128)>(), 1..300),
+            stripe_bytes in 1..900_usize,
+        ) {
+            let (disk, whole) = (MemDisk::new(), pack(CHAIN, &varied(&picks)).repeat(2));
+            let dictionaries = Dictionaries::after(&[]);
+            let mut numbering = dictionaries.numbering();
+            let mut short = Vec::new();
+            for stripe in whole.chunks(stripe_bytes) {
+                short.push((numbering.shorten(stripe), numbering.save(&disk).unwrap()));
+            }
+            let restarted = Dictionaries::after(&disk.list().unwrap());
+            let again = short.iter().map(|(bytes, it)| restarted.expand(&disk, *it, bytes).unwrap());
+            prop_assert_eq!(again.collect::<Vec<_>>().concat(), whole);
+            // The blocks name 4 addresses, so anything more was taken for one wrongly.
+            prop_assert!(numbering.dictionary.addresses.read().len() <= 4);
+        }
+    }
+}
