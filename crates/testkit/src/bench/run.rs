@@ -113,16 +113,18 @@ impl Run {
     }
 
     /// Asks one node after another, from `node` on, until one answers. Returns that node too.
+    /// Each time-out doubles the next, or an answer that a busy machine makes slow would never come.
     pub(super) async fn ask<T, F: Future<Output = Result<T, Error>>>(
         &self,
         mut node: usize,
         request: impl Fn(Client) -> F,
     ) -> (usize, T) {
+        let mut patience = REQUEST_TIMEOUT;
         loop {
-            if let Ok(Ok(answer)) =
-                timeout(REQUEST_TIMEOUT, request(self.nodes[node].clone())).await
-            {
-                return (node, answer);
+            match timeout(patience, request(self.nodes[node].clone())).await {
+                Ok(Ok(answer)) => return (node, answer),
+                Ok(Err(_)) => {}
+                Err(_) => patience *= 2,
             }
             self.avoid(node);
             node = self.next_node();
