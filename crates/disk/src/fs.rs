@@ -88,6 +88,10 @@ impl Disk for FsDisk {
         names.sort();
         Ok(names)
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::statvfs(&self.folder).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
+    }
 }
 
 #[derive(Debug)]

@@ -70,6 +70,11 @@ pub trait Disk: Debug + Send + Sync {
 
     /// The names of all files, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
+
+    /// The room that is left, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file. Any number of threads may read it while one writes.

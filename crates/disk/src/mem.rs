@@ -205,6 +205,11 @@ impl Disk for MemDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().files.keys().cloned().collect())
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let folder = self.0.lock();
+        folder.capacity_bytes.map(|all| all.saturating_sub(folder.used_bytes()))
+    }
 }
 
 struct MemFile {

@@ -6,13 +6,19 @@ use marrowgate_disk::Disk;
 use marrowgate_types::Height;
 use parking_lot::Mutex;
 
-use super::code::STRIPE_BYTES;
+use super::code::{STRIPE_BYTES, Seal};
 use super::files::{Part, Stage};
 use super::shelf::{Need, Shelf};
 use crate::checkpoints::Manifest;
 use crate::log::packing::unpack;
 use crate::log::{Window, intact};
 use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
+
+/// A segment that outlasts the window while some piece is not held stays in the log, which takes no
+/// more room than its whole. Up to this size it is mostly certificates there, so the whole is made.
+const LIGHT_BYTES: u64 = 4 << 20;
+/// With less room than this, segments are sealed one at a time, and no such whole is made.
+const TIGHT_BYTES: u64 = 256 << 20;
 
 /// The result of looking for a block.
 #[derive(Debug)]
@@ -164,6 +170,19 @@ impl BlockStore {
         })
     }
 
+    /// Whether sealing `segment` must wait. On a full disk, the room for it comes from deleting the
+    /// blocks of earlier ones, so they are to be shared first.
+    pub(super) fn is_too_tight_for(&self, segment: u64) -> bool {
+        let waits = |&earlier: &u64| {
+            earlier < segment && self.is_logged(earlier) && !self.is_behind_log(earlier)
+        };
+        self.is_tight() && self.shelf.unshared().iter().any(waits)
+    }
+
+    fn is_tight(&self) -> bool {
+        self.shelf.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
+    }
+
     /// Whether the log has all of a segment's blocks.
     pub(super) fn is_logged(&self, segment: u64) -> bool {
         self.shelf.heights_of(segment).all(|height| self.log.holds(Height(height)))
@@ -202,8 +221,17 @@ impl BlockStore {
     /// Whether this node does its part for a segment without the log. Followers have none to do.
     fn is_behind_log(&self, segment: u64) -> bool {
         let (shelf, stage) = (&self.shelf, self.shelf.sound_stage(segment));
-        let is_last_copy = || stage < Some(Stage::Shared) && self.is_logged(segment);
-        let whole = shelf.me.is_some() && (shelf.is_wanted(segment, Part::Whole) || is_last_copy());
+        let is_last_copy =
+            shelf.me.is_some() && stage < Some(Stage::Shared) && self.is_logged(segment);
+        let is_light = |(seal, _): (Seal, _)| seal.table.ends.last() <= Some(&LIGHT_BYTES);
+        if is_last_copy
+            && !shelf.holds(segment, Part::Whole)
+            && shelf.own_seal(segment).is_some_and(is_light)
+            && !self.is_tight()
+        {
+            shelf.want(segment, Part::Whole);
+        }
+        let whole = is_last_copy || shelf.me.is_some() && shelf.is_wanted(segment, Part::Whole);
         let mut parts = shelf.share().chain(whole.then_some(Part::Whole));
         parts.all(|part| stage.is_some() && shelf.holds(segment, part))
     }

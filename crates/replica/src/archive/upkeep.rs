@@ -84,6 +84,8 @@ pub(super) struct Upkeep {
     frontier: u64,
     untried: BTreeSet<u64>,
     sealing: Option<u64>,
+    /// Sealing waits until then for room.
+    paused_until_ms: u64,
     growing: Option<Growing>,
     /// The first segment that has not begun to grow.
     ungrown: u64,
@@ -121,6 +123,7 @@ impl Upkeep {
             self.growing.as_ref().map(|it| it.segment),
         ];
         while self.sealing.is_none()
+            && io.reached(self.paused_until_ms)
             && let Some(&segment) = self.untried.iter().find(|&&it| !busy.contains(&Some(it)))
         {
             self.untried.remove(&segment);
@@ -132,12 +135,21 @@ impl Upkeep {
             }
             self.unfilled.remove(&segment);
             self.sealing = Some(segment);
-            let store = store.clone();
-            let work =
-                move || Ok(Draft::begin(&store.shelf, segment, false)?.grow(&store, finalized)?);
-            run(io, JobKind::Archive, work, move |archive, _| {
+            let (store, later_ms) = (store.clone(), io.uptime_ms + io.params.block_time_ms);
+            let work = move || {
+                let has_room = !store.is_too_tight_for(segment);
+                if has_room {
+                    Draft::begin(&store.shelf, segment, false)?.grow(&store, finalized)?;
+                }
+                Ok(has_room)
+            };
+            run(io, JobKind::Archive, work, move |archive, had_room| {
                 archive.upkeep.sealing = None;
-                archive.wrote(segment);
+                if had_room {
+                    return archive.wrote(segment);
+                }
+                archive.upkeep.untried.insert(segment);
+                archive.upkeep.paused_until_ms = later_ms;
             });
         }
     }
@@ -151,6 +163,8 @@ impl Upkeep {
                 (*segment, draft.take())
             }
             None if self.ungrown <= segment
+                && self.sealing.is_none()
+                && self.untried.is_empty()
                 && first <= finalized.0
                 && store.shelf.lacks_any(segment) =>
             {

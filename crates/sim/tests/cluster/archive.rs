@@ -294,23 +294,40 @@ fn a_restored_chain_that_goes_on_differently_keeps_no_segment_of_the_lost_one() 
     recall_all(&mut net, 0, restored + 12);
 }
 
-#[test]
-fn a_long_log_that_was_never_sealed_is_packed_in_little_more_room_than_it_takes() {
-    let mut net = Net::set_up(1, 0, |setup| setup.segment_blocks = 1_000);
+/// Nodes that have never sealed a segment start again, the last with `room` for the size of its data.
+fn seal_a_long_log(producers: usize, room: fn(u64) -> u64) {
+    let mut net = Net::set_up(producers, 0, |setup| setup.segment_blocks = 1_000);
     for _ in 0..200 {
         net.pay(0, ALICE, 100);
         net.run_slots(1);
     }
     net.until_paid(ALICE, 20_000);
-    net.kill(0);
-    let (disk, config) = (net.nodes[0].disk.clone(), &mut net.nodes[0].config);
-    (config.segment_blocks, config.settings.keep_blocks) = (8, Some(1));
-    let before = disk.used_bytes();
-    disk.set_capacity(Some(before + before / 20));
-    net.start(0);
-    until_settled(&mut net, 0);
-    assert!(net.nodes[0].halt.is_none() && net.replica(0).block_log().oldest() > Height(150));
-    recall_all(&mut net, 0, 200);
+    for at in 0..producers {
+        net.kill(at);
+        let node = &mut net.nodes[at];
+        (node.config.segment_blocks, node.config.settings.keep_blocks) = (8, Some(1));
+        // The others are slower to seal.
+        node.job_ms = if at + 1 < producers { 40 } else { node.job_ms };
+    }
+    let (last, disk) = (producers - 1, net.nodes[producers - 1].disk.clone());
+    disk.set_capacity(Some(disk.used_bytes() + room(disk.used_bytes())));
+    (0..producers).for_each(|at| net.start(at));
+    until_settled(&mut net, last);
+    assert!(net.nodes[last].halt.is_none());
+    net.until("its log is short", 10_000, |net| {
+        net.replica(last).block_log().oldest() > Height(150)
+    });
+    recall_all(&mut net, last, 200);
+}
+
+#[test]
+fn a_long_log_that_was_never_sealed_is_packed_in_little_more_room_than_it_takes() {
+    seal_a_long_log(1, |used| used / 20);
+}
+
+#[test]
+fn a_producer_with_a_full_disk_does_not_seal_ahead_of_the_others() {
+    seal_a_long_log(4, |used| used / 8);
 }
 
 #[test]

@@ -162,7 +162,7 @@ fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
     }));
     net.run_slots(250);
     assert!((1..3).all(|at| net.files(at, "piece-000000000").is_empty()));
-    assert!((1..=128).all(|it| net.replica(0).block_log().holds(Height(it))));
+    assert_eq!(net.files(0, "whole-000000000").len(), 1);
     net.tamper = None;
     until_first_segment_is_shared(&mut net);
 }
