@@ -4,10 +4,16 @@
 //! request and then closed, unless a resident has left meanwhile. So a crowd takes no connection from
 //! anyone who uses theirs, and a scrape of the metrics still gets through. Past the bound on visitors,
 //! a newcomer is told to try again. All these bounds fit in the files that the process may open.
+//!
+//! A task waits its turn behind every other that is ready, which among thousands of busy connections
+//! takes a good part of a second. A stream needs many turns for each block, so it leaves their threads.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::http::header::CONNECTION;
@@ -21,6 +27,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
@@ -78,6 +85,9 @@ struct House {
     /// Tells one visitor that has sent nothing to leave.
     jostled: Notify,
     stop: CancellationToken,
+    /// The threads for streams.
+    streams: Handle,
+    tasks: TaskTracker,
 }
 
 /// One connection's standing in the house.
@@ -86,6 +96,7 @@ struct Seat {
     residence: OnceLock<OwnedSemaphorePermit>,
     visit: Mutex<Option<OwnedSemaphorePermit>>,
     last_request: Mutex<Option<Instant>>,
+    is_stream: AtomicBool,
 }
 
 impl Seat {
@@ -122,9 +133,10 @@ impl Seat {
     }
 }
 
-/// Serves `front` until `stop`, and then until the requests under way are answered.
+/// Serves `front` until `stop`, and then until the requests under way are answered. Those run on
+/// `requests`, and streams on the caller's threads.
 pub(super) async fn serve(
-    listener: TcpListener,
+    (listener, requests): (TcpListener, Handle),
     front: Front,
     max_connections: usize,
     stop: CancellationToken,
@@ -144,14 +156,17 @@ pub(super) async fn serve(
         crowded: Notify::new(),
         jostled: Notify::new(),
         stop: stop.clone(),
+        streams: Handle::current(),
+        tasks: TaskTracker::new(),
     });
-    let tasks = TaskTracker::new();
-    stop.run_until_cancelled(accept(listener, house, bounds.newcomers, &tasks)).await;
-    tasks.close();
-    tasks.wait().await;
+    let accepting =
+        stop.run_until_cancelled_owned(accept(listener, house.clone(), bounds.newcomers));
+    house.tasks.spawn_on(accepting, &requests);
+    house.tasks.close();
+    house.tasks.wait().await;
 }
 
-async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize, tasks: &TaskTracker) {
+async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize) {
     let (newcomers, mut swept) = (Arc::new(Semaphore::new(newcomers)), Instant::now());
     // While the newcomers are too many, the rest wait in the system's queue.
     while let Ok(waiting) = newcomers.clone().acquire_owned().await {
@@ -164,7 +179,7 @@ async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize, task
             swept = Instant::now();
             house.crowded.notify_waiters();
         }
-        tasks.spawn(async move {
+        house.tasks.clone().spawn(async move {
             if seat.residence.get().is_none() {
                 if house.visitors.available_permits() == 0 {
                     house.jostled.notify_one();
@@ -176,8 +191,22 @@ async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize, task
                 *seat.visit.lock() = visit.ok();
             }
             drop(waiting);
-            converse(stream, &house, &seat).await
+            attend(stream, house, Arc::new(seat)).await;
+            Some(())
         });
+    }
+}
+
+/// Serves a connection here until it ends, or until it has asked for a stream.
+async fn attend(stream: TcpStream, house: Arc<House>, seat: Arc<Seat>) {
+    let (its_house, its_seat) = (house.clone(), seat.clone());
+    let mut talk = Box::pin(async move { converse(stream, &its_house, &its_seat).await });
+    let has_ended = poll_fn(|context| match talk.as_mut().poll(context) {
+        Poll::Pending if seat.is_stream.load(Ordering::Relaxed) => Poll::Ready(false),
+        polled => polled.map(|_| true),
+    });
+    if !has_ended.await {
+        house.tasks.spawn_on(talk, &house.streams);
     }
 }
 
@@ -187,6 +216,7 @@ async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
     stream.set_timeout(Some(SILENCE));
     let answer = |mut request: Request<Incoming>| {
         *seat.last_request.lock() = Some(Instant::now());
+        seat.is_stream.store(request.uri().path() == "/v1/events", Ordering::Relaxed);
         let stays = seat.settle(house);
         if !stays {
             request.extensions_mut().insert(Visitor);

@@ -40,6 +40,7 @@ use marrowgate_api::{ErrorCode, Event, GenesisInfo, Level, Problem};
 use marrowgate_disk::{DiskError, FsDisk};
 use marrowgate_types::{Hash, Height};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle as Threads;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use utoipa::OpenApi;
@@ -77,6 +78,8 @@ struct Api {
     standing: watch::Sender<Standing>,
     feed: feed::Feed,
     lanes: Lanes,
+    /// The threads on which no crowd of requests queues.
+    upkeep: Threads,
     pins: Pins,
     activity: activity::Recorder,
     gate: submit::Gate,
@@ -137,11 +140,12 @@ impl Api {
     }
 }
 
-/// Serves the API until `stop`, or until the history's storage fails.
+/// Serves the API until `stop`, or until the history's storage fails. Requests run on the threads that
+/// come with the `listener`. What they all wait for runs on the caller's, and so do streams.
 pub(crate) async fn serve(
     node: Handle,
     checker: Checker,
-    listener: TcpListener,
+    listener: (TcpListener, Threads),
     (history_dir, accounts): (PathBuf, Accounts),
     settings: ApiSettings,
     stop: CancellationToken,
@@ -160,7 +164,8 @@ pub(crate) async fn serve(
         genesis_root: OnceLock::new(),
         history: History::default(),
         accounts,
-        lanes: Lanes::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        lanes: Lanes::new(listener.1.metrics().num_workers()),
+        upkeep: Threads::current(),
         pins: Pins::default(),
         activity: activity::Recorder::default(),
         gate: submit::Gate::default(),

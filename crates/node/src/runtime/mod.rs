@@ -12,7 +12,8 @@
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
-//! | `api` | clients | low |
+//! | `api` | clients' requests | low |
+//! | `api-upkeep` | the index, streams of events, and gathering submissions | low |
 //! | `client-checks` | the signatures of clients' transactions | low |
 //!
 //! A node keeps nothing in memory that it has promised to anyone, so stopping is just ending the
@@ -220,10 +221,10 @@ async fn serve(
     let history = (home.history_data(), accounts);
     let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
-    let api = clients.spawn(http::serve(
+    let api = pool("api-upkeep", threads, Priority::Background)?.spawn(http::serve(
         handle.clone(),
         checker,
-        api_listener,
+        (api_listener, clients),
         history,
         settings.api.clone(),
         stop.clone(),

@@ -51,7 +51,7 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
     let has_call = transactions.iter().any(|it| matches!(it.body().action, Action::Call(_)));
     let (queue, (answer, answered)) = (usize::from(has_call), oneshot::channel());
     let start = || {
-        tokio::spawn(make_groups(api.clone(), queue));
+        api.upkeep.spawn(make_groups(api.clone(), queue));
         Vec::new()
     };
     let request = Request { transactions, answer };
