@@ -38,6 +38,9 @@ pub(crate) struct Args {
     /// Send one share of the load, from one of several machines. Part 1 also does the long work
     #[arg(long, value_name = "I/N", value_parser = parse_part)]
     part: Option<(u32, u32)>,
+    /// Prepare, and then wait until this many seconds since 1970, so that all parts begin together
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u64>,
     /// Keep the devnet in this new folder, instead of deleting it afterwards
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -63,6 +66,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.load.rate = args.rate.unwrap_or(scenario.load.rate);
     scenario.load.through = args.through.unwrap_or(scenario.load.through);
+    scenario.start_at_s = args.start_at;
     scenario.duration = args.duration.or(scenario.duration);
     scenario.network.producers = args.producers.unwrap_or(scenario.network.producers);
     scenario.network.set.extend(args.set);

@@ -49,6 +49,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let scenario = Scenario {
         seed: 1,
         duration: None,
+        start_at_s: None,
         network,
         load,
         payout: Some(Payout {

@@ -32,10 +32,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use marrowgate_client::{Client, Signer};
-use marrowgate_node::raise_open_file_limit;
-use marrowgate_types::Height;
+use marrowgate_node::{now, raise_open_file_limit};
+use marrowgate_types::{Height, Timestamp};
 use tokio::task::block_in_place;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 pub use self::background::WaitingFigures;
 pub use self::faults::FaultFigures;
@@ -97,6 +97,8 @@ pub async fn run(
         block_in_place(|| faults::save_disks(devnet, &scenario.faults))?;
     }
 
+    let start_at = Timestamp(scenario.start_at_s.unwrap_or(0).saturating_mul(1_000));
+    sleep(Duration::from_millis(start_at.ms_since(now()))).await;
     let prepared = client.status().await?.final_height;
     let roster = Roster::call(&clients, prepared, &scenario, &*news).await?;
     let nodes: Vec<_> = clients.iter().map(|it| it.clone().with_patience(Duration::ZERO)).collect();

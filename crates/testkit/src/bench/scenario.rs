@@ -17,6 +17,9 @@ pub struct Scenario {
     /// How long the load lasts. Without it, the load lasts until the long work and faults are over.
     #[serde(default, with = "humantime_serde")]
     pub duration: Option<Duration>,
+    /// When the load begins, in seconds since 1970, unless preparing takes longer.
+    #[serde(skip)]
+    pub start_at_s: Option<u64>,
     /// The devnet to start, unless the run is given nodes.
     pub network: Network,
     /// The ordinary traffic.
