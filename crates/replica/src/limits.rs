@@ -31,8 +31,8 @@ pub(crate) fn batch_weight(params: &Params) -> Units {
 
 /// The pool takes ordinary transactions up to two blocks' weight: the block that is being
 /// confirmed, and the next. More would fill no block better, and each adds a slot to every wait.
-pub(crate) fn pool_weight(params: &Params) -> Units {
-    Units(2 * params.ordinary_units.0)
+pub(crate) fn pool_weight(capacity: Units) -> Units {
+    Units(2 * capacity.0)
 }
 
 /// Urgent transactions beyond this share of a block are treated as any others.
@@ -52,8 +52,8 @@ pub(crate) fn resend_weight(params: &Params) -> Units {
 }
 
 /// Authors stop sending at this much of one kind, unless they are below their share.
-pub(crate) fn send_weight(params: &Params) -> Units {
-    Units(2 * params.ordinary_units.0)
+pub(crate) fn send_weight(capacity: Units) -> Units {
+    Units(2 * capacity.0)
 }
 
 /// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.

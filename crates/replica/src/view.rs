@@ -212,6 +212,8 @@ pub struct Counters {
     pub pool_bytes: u64,
     /// The encoded size of the batches that await a block.
     pub held_batch_bytes: u64,
+    /// The heaviest block that the producers can run in time, as far as a producer knows.
+    pub capacity_units: u64,
     /// The segments of history of which this node lacks its share.
     pub lacking_segments: u64,
     /// Those that it keeps whole only because some piece of them is not yet held.

@@ -1,5 +1,5 @@
 //! What a producer measures of its own machine and tells the others, so that any of them can name
-//! the cause when it is slow. It is unproven, and nothing is decided by it.
+//! the cause when it is slow. It is unproven, and only a quorum's capacity decides anything.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,6 +20,8 @@ pub struct Vitals {
     pub processor_wait_ms: u32,
     /// The median of its round trips to the other producers. One slow peer does not move it.
     pub link_delay_ms: u32,
+    /// The heaviest block that it can log and execute in time.
+    pub capacity_units: u64,
     /// The median of what waits to be sent to each of them.
     pub backlog_bytes: u32,
 }
@@ -63,8 +65,13 @@ mod tests {
 
     #[test]
     fn the_first_cause_is_named_and_not_its_effects() {
-        let sound =
-            Vitals { sync_ms: 4, processor_wait_ms: 30, link_delay_ms: 95, backlog_bytes: 9_000 };
+        let sound = Vitals {
+            sync_ms: 4,
+            processor_wait_ms: 30,
+            link_delay_ms: 95,
+            backlog_bytes: 9_000,
+            capacity_units: 0,
+        };
         let queued = Vitals { link_delay_ms: 900, ..sound };
         let slow_disk = Vitals { sync_ms: 1_000, ..sound };
         let starved = Vitals { processor_wait_ms: 900, sync_ms: 400, ..queued };

@@ -69,6 +69,11 @@ impl Gauges {
                 "Segments kept whole until every piece is held",
                 counters.unshared_segments,
             ),
+            (
+                "capacity_units",
+                "The heaviest block that the producers can run in time",
+                counters.capacity_units,
+            ),
             ("pool_transactions", "Transactions that await a block", counters.pool_transactions),
             ("pool_bytes", "The size of the transactions that await a block", counters.pool_bytes),
             ("outbox_bytes", "The size of what has yet to be sent on", counters.outbox_bytes),

@@ -49,6 +49,8 @@ struct Backlog {
 #[derive(Debug)]
 pub(crate) struct Batches {
     params: Params,
+    /// The heaviest block that the producers can run in time.
+    capacity: Units,
     producers: u64,
     me: Option<ProducerId>,
     entries: BTreeMap<BatchHash, Entry>,
@@ -72,6 +74,7 @@ impl Batches {
         height: Height,
     ) -> Self {
         Self {
+            capacity: params.ordinary_units,
             params,
             producers: producers as u64,
             me,
@@ -96,6 +99,14 @@ impl Batches {
         self.entries.contains_key(&hash) || self.confirmed.iter().any(|it| it.contains(&hash))
     }
 
+    pub(crate) fn capacity(&self) -> Units {
+        self.capacity
+    }
+
+    pub(crate) fn set_capacity(&mut self, capacity: Units) {
+        self.capacity = capacity;
+    }
+
     pub(crate) fn hold_back(&mut self, hashes: BTreeSet<BatchHash>) {
         self.held_back = hashes;
     }
@@ -116,7 +127,7 @@ impl Batches {
 
     /// How full a backlog is, as a weight. A tiny batch counts as its share of a block's list.
     fn fill(&self, backlog: &Backlog) -> u64 {
-        let least = self.params.ordinary_units.0 / MAX_BLOCK_BATCHES as u64;
+        let least = self.capacity.0 / MAX_BLOCK_BATCHES as u64;
         backlog.bulk.0.max(backlog.hashes.len() as u64 * least)
     }
 
@@ -126,7 +137,7 @@ impl Batches {
 
     /// Whether this producer may send another batch of `kind`.
     pub(crate) fn may_send(&self, kind: BatchKind) -> bool {
-        let limit = send_weight(&self.params).0;
+        let limit = send_weight(self.capacity).0;
         let own = self.me.and_then(|me| self.backlogs.get(&(kind, me)));
         own.is_none_or(|own| self.fill(own) < limit / self.producers)
             || self.total_fill(kind) < limit

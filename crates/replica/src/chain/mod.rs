@@ -4,12 +4,14 @@
 //! | --- | --- |
 //! | `execute` | gathers a candidate's batches, and logs and executes it |
 //! | `ahead` | runs what the parent alone decides, before the slot |
+//! | `capacity` | how heavy a block the producers can run in time |
 //! | `commit` | moves held candidates onto the trunk, and makes blocks final |
 //! | `checkpoint` | writes state to disk, and frees old state |
 //!
 //! Others add blocks, batches and certificates to the [`Tree`], and the chain does what they make due.
 
 mod ahead;
+mod capacity;
 mod checkpoint;
 mod commit;
 mod execute;
@@ -17,6 +19,8 @@ mod execute;
 use marrowgate_ledger::Ledger;
 use marrowgate_types::Height;
 
+pub(crate) use self::capacity::shared_capacity;
+use self::capacity::{Capacity, Timed};
 use self::checkpoint::Checkpoints;
 pub(crate) use self::commit::Committed;
 use self::execute::Execution;
@@ -31,6 +35,8 @@ pub(crate) struct Chain {
     pub(crate) ledger: Ledger,
     pub(crate) log: BlockLog,
     execution: Execution,
+    capacity: Capacity,
+    timed: Option<Timed>,
     committing: bool,
     checkpoints: Checkpoints,
 }
@@ -77,7 +83,17 @@ impl Chain {
     ) -> Self {
         let log_start = *log.heights().start();
         let checkpoints = Checkpoints::new(manifest, log_final, log_start, replayed_bytes);
-        Self { tree, ledger, log, execution: Execution::default(), committing: false, checkpoints }
+        let capacity = Capacity::new(&ledger.genesis().params);
+        Self {
+            capacity,
+            timed: None,
+            tree,
+            ledger,
+            log,
+            execution: Execution::default(),
+            committing: false,
+            checkpoints,
+        }
     }
 
     pub(crate) fn confirmed(&self) -> &Tip {

@@ -27,6 +27,8 @@ pub(crate) struct Room {
     pub(crate) bulky_bytes: usize,
     /// Whether blocks are not taking what it has sent.
     pub(crate) congested: bool,
+    /// The heaviest block that the producers can run in time.
+    pub(crate) capacity: Units,
 }
 
 impl Room {
@@ -165,8 +167,7 @@ impl Inbox {
                 }
                 Source::Keep { .. } => {}
                 // It is safe here either way, and goes out when it is overdue.
-                _ if known.is_some()
-                    && self.is_full(before.class.kind(), sitting.room.congested) => {}
+                _ if known.is_some() && self.is_full(before.class.kind(), sitting.room) => {}
                 _ => {
                     after.standing = Standing::Active;
                     self.send(after.clone(), height, &mut sitting.report);
@@ -181,11 +182,11 @@ impl Inbox {
     }
 
     /// The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
-    fn is_full(&self, kind: BatchKind, congested: bool) -> bool {
+    fn is_full(&self, kind: BatchKind, room: Room) -> bool {
         let load = self.pool.lock().load;
-        let most = pool_weight(&self.params).0.min(self.pool_bytes / BYTES_PER_UNIT as u64);
+        let most = pool_weight(room.capacity).0.min(self.pool_bytes / BYTES_PER_UNIT as u64);
         match kind {
-            BatchKind::Ordinary => congested || load.weight(kind).0 >= most,
+            BatchKind::Ordinary => room.congested || load.weight(kind).0 >= most,
             BatchKind::Waiting => load.bytes >= self.pool_bytes,
             BatchKind::Urgent => false,
         }
@@ -200,10 +201,9 @@ impl Inbox {
         let mut pending = self.describe(transaction, &mut sitting.admission)?;
         // What is only kept takes memory, and no room in a block.
         let is_kept = matches!(source, Source::Keep { .. });
-        if self.is_full(
-            if is_kept { BatchKind::Waiting } else { pending.class.kind() },
-            sitting.room.congested,
-        ) {
+        if self
+            .is_full(if is_kept { BatchKind::Waiting } else { pending.class.kind() }, sitting.room)
+        {
             return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
         }
         let is_client = matches!(source, Source::Client(_));

@@ -136,7 +136,12 @@ impl Outbox {
         let bulky_bytes = room_bytes(Class::Bulky, BULKY_QUEUE_MS);
         let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
         let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
-        Room { ordinary_bytes, bulky_bytes, congested: is_producer && waited_ms > patience_ms }
+        Room {
+            capacity: around.batches.capacity(),
+            ordinary_bytes,
+            bulky_bytes,
+            congested: is_producer && waited_ms > patience_ms,
+        }
     }
 
     pub(super) fn receipt(&mut self, from: Peer, name: Name) {

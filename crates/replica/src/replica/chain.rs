@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::Certificate;
+use marrowgate_types::{Certificate, Units};
 
 use super::Replica;
-use crate::chain::{Around, Chain, Committed};
+use crate::chain::{Around, Chain, Committed, shared_capacity};
 use crate::{Halt, Update};
 
 impl Replica {
@@ -30,6 +30,8 @@ impl Replica {
         self.fetcher.gathering.clear();
         if !self.sync.is_under_way() {
             self.fetcher.gathering = self.with_chain(Chain::advance)?;
+            self.with_chain(Chain::time_blocks);
+            self.health.capacity = self.chain.capacity();
             if let Some(commit) = self.with_chain(Chain::commit_due)
                 && self.may_undo(commit.abandoned.clone())
             {
@@ -54,7 +56,27 @@ impl Replica {
         }
         finalized.into_iter().for_each(|block| self.publish(Update::Final(block)));
         if !confirmed.is_empty() {
+            self.review_capacity();
             self.settle(fork, confirmed);
+        }
+    }
+
+    /// Works out, from their last word, how heavy a block the producers can run in time.
+    pub(super) fn review_capacity(&mut self) {
+        if self.role.is_producer() {
+            let others = self.peers.links.iter().filter(|(peer, link)| {
+                peer.producer().is_some() && link.has_spoken && !self.is_quiet(link)
+            });
+            let claims = others
+                .map(|(_, link)| Units(link.status.vitals.capacity_units))
+                .chain([self.chain.capacity()]);
+            let capacity = shared_capacity(
+                &self.params,
+                claims.collect(),
+                self.verifier.committee.final_quorum(),
+            );
+            self.batches.set_capacity(capacity);
+            self.counters.capacity_units = capacity.0;
         }
     }
 

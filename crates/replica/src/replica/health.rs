@@ -6,7 +6,7 @@
 //! what each has [measured of itself](crate::Vitals).
 
 use marrowgate_consensus::{Fitness, leader};
-use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Vote};
+use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Units, Vote};
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
@@ -39,12 +39,14 @@ pub(super) struct Health {
     seen: Vec<Seen>,
     /// What the driver has measured of this node's machine.
     pub(super) measured: Vitals,
+    /// The heaviest block that it can run in time.
+    pub(super) capacity: Units,
 }
 
 impl Health {
     pub(super) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
         let seen = vec![Seen::default(); committee.size()];
-        Self { since, last, seen, measured: Vitals::default() }
+        Self { since, last, seen, measured: Vitals::default(), capacity: Units::ZERO }
     }
 
     /// Takes the next confirmed block.
@@ -84,7 +86,7 @@ impl Health {
     /// This node's own.
     pub(super) fn vitals(&self) -> Vitals {
         let link_delay_ms = self.median(|it| it.round_trip_ms).try_into().unwrap_or(u32::MAX);
-        Vitals { link_delay_ms, ..self.measured }
+        Vitals { link_delay_ms, capacity_units: self.capacity.0, ..self.measured }
     }
 
     fn slow_ms(&self) -> u64 {

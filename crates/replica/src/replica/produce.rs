@@ -275,10 +275,11 @@ impl Replica {
             self.chain.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();
         let (continuations, extensions) =
             self.with_chain(|chain, around| chain.begun_after(around, parent, failed == 0))?;
+        self.review_capacity();
         self.seal_for_block();
         let unconfirmed =
             self.chain.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
-        let budget = Units(self.params.ordinary_units.0 >> failed.min(MAX_HALVINGS));
+        let budget = Units(self.batches.capacity().0 >> failed.min(MAX_HALVINGS));
         let batches = self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
         let (height, parent) = (parent.height.next(), parent.hash);
         let block = Block {

@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "76e62d54a7d545c5b31c5f60ab64254a3bf703a387ca6b50a12678a64217a1d2"
+        "5681526c7cc1967ad962169a13d3d1f1747a8b288fa4dce430661e086237ddcd"
     );
 }

@@ -1,0 +1,132 @@
+//! How heavy a block the producers can run in time.
+//!
+//! `ordinary_units` bounds what is valid, and knows nothing of the machines. So each producer times the
+//! blocks that it runs, and tells the others its *capacity*: the weight that it could log and execute
+//! in part of a slot. A leader proposes, and nodes take from clients, what a final quorum has the
+//! capacity for. This is policy: a heavier block is still valid.
+
+use marrowgate_types::{BlockHash, Params, Units};
+
+use super::{Around, Chain};
+use crate::tree::Stage;
+
+/// The part of a slot that a block may take, in percent. Votes, the index and the next block's
+/// signatures need the rest.
+const SHARE_PERCENT: u64 = 45;
+/// However short the slot, a block may take this long, since a sync alone can take a good part of it.
+const LEAST_ALLOWED_MS: u64 = 100;
+/// What a producer claims until it has timed a heavy block, and the least that is believed of one, in
+/// units for each millisecond of a slot. They are 116,000 and 11,600 transfers a second.
+const FIRST_UNITS_PER_MS: u64 = 5_000;
+const LEAST_UNITS_PER_MS: u64 = 500;
+/// A block shows room for at most this many times its own weight.
+const MAX_GROWTH: u64 = 4;
+
+fn least(params: &Params) -> Units {
+    Units(LEAST_UNITS_PER_MS * params.block_time_ms)
+}
+
+/// One node's own capacity.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Capacity(Units);
+
+/// The block that is being timed.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Timed {
+    block: BlockHash,
+    began_ms: u64,
+}
+
+impl Capacity {
+    pub(super) fn new(params: &Params) -> Self {
+        Self(Units(FIRST_UNITS_PER_MS * params.block_time_ms))
+    }
+
+    /// Takes the time of a block. A light block's time is mostly that of its calls and its sync, which
+    /// a lower bound would not shorten. One slow block may be a pause, so it counts half.
+    fn observe(&mut self, params: &Params, weight: Units, took_ms: u64) {
+        let allowed_ms = (params.block_time_ms * SHARE_PERCENT / 100).max(LEAST_ALLOWED_MS);
+        let fitting = weight.0 * allowed_ms / took_ms.max(1);
+        if took_ms <= allowed_ms {
+            self.0 = self.0.max(Units(fitting.min(MAX_GROWTH * weight.0)));
+        } else if weight > least(params) {
+            self.0 = self.0.min(Units(fitting.midpoint(weight.0)));
+        }
+    }
+}
+
+impl Chain {
+    /// The heaviest block that this node can run in time.
+    pub(crate) fn capacity(&self) -> Units {
+        self.capacity.0
+    }
+
+    /// Times one block at a time, from when its execution begins until it has also been logged.
+    pub(crate) fn time_blocks(&mut self, around: &mut Around<'_>) {
+        let (params, now_ms) = (around.io.params, around.io.uptime_ms);
+        if let Some(Timed { block, began_ms }) = self.timed {
+            let candidate = self.tree.get(block);
+            match candidate.map(|it| (&it.stage, it.held())) {
+                Some((_, Some((executed, _)))) => {
+                    let weight = executed.batches.iter().map(|it| it.weight(params)).sum();
+                    self.capacity.observe(params, weight, now_ms - began_ms);
+                }
+                Some((Stage::Executing(_) | Stage::Executed(_), None)) => return,
+                _ => {}
+            }
+        }
+        let running =
+            self.tree.candidates().find(|(_, it)| matches!(it.stage, Stage::Executing(_)));
+        self.timed = running.map(|(block, _)| Timed { block, began_ms: now_ms });
+    }
+}
+
+/// The weight that `quorum` of the producers who have made `claims` can run, or all of them if they
+/// are fewer. Those outside a quorum can neither lower it, nor raise it above every honest claim.
+pub(crate) fn shared_capacity(params: &Params, mut claims: Vec<Units>, quorum: usize) -> Units {
+    claims.sort_unstable();
+    let claim = claims.get(claims.len().saturating_sub(quorum)).copied().unwrap_or_default();
+    claim.max(least(params)).min(params.ordinary_units)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLION: u64 = 1_000_000;
+
+    fn params() -> Params {
+        Params { ordinary_units: Units(100 * MILLION), ..Params::default() }
+    }
+
+    #[test]
+    fn full_blocks_settle_at_what_fits_on_a_slow_machine_and_on_a_fast_one() {
+        for units_per_ms in [2_000, 10_000, 80_000] {
+            let mut capacity = Capacity::new(&params());
+            for _ in 0..8 {
+                capacity.observe(&params(), capacity.0, 50 + capacity.0.0 / units_per_ms);
+            }
+            let took_ms = 50 + capacity.0.0 / units_per_ms;
+            assert!((850..=950).contains(&took_ms), "{took_ms} ms at {units_per_ms}");
+        }
+    }
+
+    #[test]
+    fn a_light_block_changes_nothing_however_long_it_takes() {
+        for took_ms in [0, 10, 60_000] {
+            let mut capacity = Capacity::new(&params());
+            capacity.observe(&params(), Units(200_000), took_ms);
+            assert_eq!(capacity.0, Capacity::new(&params()).0);
+        }
+    }
+
+    #[test]
+    fn nineteen_of_sixty_cannot_move_it_beyond_the_honest_claims() {
+        for (lie, expected) in [(0, 10), (u64::MAX, 29)] {
+            let honest = (10..51).map(|millions| Units(millions * MILLION));
+            let claims = honest.chain([Units(lie); 19]).collect();
+            assert_eq!(shared_capacity(&params(), claims, 41), Units(expected * MILLION));
+        }
+        assert_eq!(shared_capacity(&params(), vec![Units::ZERO; 60], 41), Units(MILLION));
+    }
+}
