@@ -29,6 +29,8 @@ pub enum Error {
          see `marrowgate status {call}`, and wait for it or cancel it"
     )]
     UnderWay { id: String, call: TxId },
+    #[error("only {0} may reserve")]
+    NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]
     Failed { id: TxId, reason: String },
 }

@@ -27,6 +27,17 @@ pub struct Sender<'a> {
 }
 
 impl Sender<'_> {
+    /// Gets a treasury a reserved place, without which strangers can hold up its payouts. Only the
+    /// chain's steward may, and only while the chain has room for one.
+    pub async fn reserve(self, treasury: Treasury) -> Result<(), Error> {
+        let steward = self.client.genesis().await?.steward();
+        if self.signer.address() != steward {
+            return Err(Error::NotSteward(steward));
+        }
+        let contracts = vec![treasury.fund, treasury.register, treasury.ballots];
+        self.in_passing().send_all(&[self.signer.sign(Action::Reserve { contracts })?], drop).await
+    }
+
     /// This sender for a stage that only has to come before the next. Whatever makes a later
     /// block final makes this one final too.
     fn in_passing(self) -> Self {
@@ -116,6 +127,8 @@ async fn first_run(client: &Client) -> Result<Units, Error> {
 }
 
 /// Deploys a treasury and loads `members`. `progress` hears how many chunks of how many are in.
+///
+/// It is [reserved](Sender::reserve) if the sender may do that. [`Client::contract`] says whether it is.
 pub async fn create(
     sender: Sender<'_>,
     members: &[Member],
@@ -125,8 +138,10 @@ pub async fn create(
     // With no chunk to follow, the founding itself must be waited for.
     let founder = if members.is_empty() { sender } else { sender.in_passing() };
     let treasury = found(founder, Some(&plan)).await?;
-    load_import(sender, treasury, &plan, progress).await?;
-    Ok(treasury)
+    // The treasury exists whatever comes of the reservation, so its caller must hear of it.
+    let (loaded, _) =
+        tokio::join!(load_import(sender, treasury, &plan, progress), sender.reserve(treasury));
+    loaded.map(|_| treasury)
 }
 
 /// What it takes to make the register equal to `sheet`, or nothing if it is. If an import of the

@@ -21,6 +21,8 @@ use super::{News, background};
 const PER_MEMBER: u128 = 25_000_003;
 const DEPOSIT: Amount = Amount(7_000_000);
 const WITHDRAWAL: Amount = Amount(5_000_000);
+/// What the command line offers for an unreserved treasury on an idle chain.
+pub(super) const LEAST_TIP: Amount = Amount(1);
 const RUSH_LENGTH: Duration = Duration::from_secs(10);
 
 /// What the payout took.
@@ -84,7 +86,7 @@ pub(super) async fn pay(
     let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
     let call = treasury.dividend("bench", dividend(&run.population), members.into());
     let (sent, max_units) = (run.now(), call.max_units);
-    let call = Action::Call(Call { tip: queue.leading_tip, ..call });
+    let call = Action::Call(Call { tip: queue.leading_tip.max(LEAST_TIP), ..call });
     let mut payout = Operation::paying(run, call, Some(pays.clone()));
     let (started, _) = payout.until(|progress| progress.first).await?;
     run.say(format!("Block {started}: one transaction begins to pay {members} members."));

@@ -79,8 +79,12 @@ impl Setup<'_> {
             progress,
         )
         .await?;
+        // The payout wins by its tip, and a chain that is used again keeps all its places.
+        let is_reserved = self.client.contract(treasury.fund).await?.reserved;
         let deposit = Action::Transfer { to: treasury.fund, amount: payout::funds(population) };
-        self.send("funding the treasury", 1, |_| Ok(self.operator.sign(deposit.clone())?)).await?;
+        let actions = [deposit, Action::Unreserve { contract: treasury.fund }];
+        let sign = |at| Ok(self.operator.sign(actions[at as usize].clone())?);
+        self.send("funding the treasury", 1 + u32::from(is_reserved), sign).await?;
         Ok(treasury)
     }
 

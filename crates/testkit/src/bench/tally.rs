@@ -3,10 +3,11 @@
 use anyhow::Context;
 use marrowgate_client::Wait;
 use marrowgate_treasury::{Question, Tally, Treasury};
-use marrowgate_types::{Action, Units};
+use marrowgate_types::{Action, Call, Units};
 use serde::Serialize;
 
 use super::News;
+use super::payout::LEAST_TIP;
 use super::population::Account;
 use super::run::Run;
 use super::setup::Setup;
@@ -47,7 +48,7 @@ pub(super) async fn vote_and_tally(
     setup.send("voting", votes, |account| Ok(run.population.sign(account, vote(account)))).await?;
     setup.send("closing the ballot", 1, |_| signed(treasury.close_ballot(BALLOT))).await?;
 
-    let call = treasury.tally(BALLOT, votes.into());
+    let call = Call { tip: LEAST_TIP, ..treasury.tally(BALLOT, votes.into()) };
     let total = call.max_units.0;
     let report = |info: &marrowgate_client::api::TransactionInfo| {
         (run.news)(News::Progress { what: "tallying", done: info.units.0, total });

@@ -1,10 +1,10 @@
 //! Getting a new treasury a reserved place, without which strangers can hold up its payouts.
 
-use marrowgate_treasury::Treasury;
-use marrowgate_types::Action;
+use marrowgate_treasury::{Sender, Treasury};
+use tokio::sync::Notify;
 
 use super::notes::Notes;
-use crate::send::{Session, Until};
+use crate::send::Session;
 
 /// What became of the attempt.
 pub(super) enum Reservation {
@@ -16,9 +16,10 @@ pub(super) enum Reservation {
 impl Reservation {
     /// The treasury exists whatever comes of this, so no failure here is the command's.
     pub(super) async fn attempt(session: &Session<'_>, treasury: Treasury) -> Self {
-        match reserve(session, treasury).await {
-            Ok(None) => Self::Made,
-            Ok(Some(why)) => Self::Wanting(why),
+        let sender =
+            Sender { client: &session.client, signer: &session.signer, wait: session.wait() };
+        match session.unless_stalled(&Notify::new(), sender.reserve(treasury)).await {
+            Ok(()) => Self::Made,
             Err(error) => Self::Wanting(format!("{error:#}")),
         }
     }
@@ -37,15 +38,4 @@ impl Reservation {
         notes.text.add("reserved", warning);
         notes.json.insert("reserve_command".into(), command.into());
     }
-}
-
-/// Returns why it is not reserved.
-async fn reserve(session: &Session<'_>, treasury: Treasury) -> anyhow::Result<Option<String>> {
-    let steward = session.client.genesis().await?.steward();
-    if session.signer.address() != steward {
-        return Ok(Some(format!("only {steward} may reserve")));
-    }
-    let contracts = vec![treasury.fund, treasury.register, treasury.ballots];
-    let transaction = session.signer.sign(Action::Reserve { contracts })?;
-    Ok(session.send_until(transaction, Until::Confirmed).await?.failure.map(|it| it.message))
 }
