@@ -50,3 +50,8 @@ was 4.1 to 9.6 s. Each of its 240 events a block waited behind all the requests,
 its turn. So 32 events are now made on one trip, up to 32 streams take no turns, and 8 go at a time.
 In two pairs, side by side on a machine under a load of 60 to 80, the bystander's p99 fell from 14.9 to 8.8 s and from
 13.5 to 6.0 s. It has not been timed again on a quiet one.
+
+## Other origins
+
+A page on another site could not call a node at all: its preflight got 404. Allowing every origin by default was the other option. A node has no
+passwords and listens on loopback to stay private, and that would let any page in its operator's browser read it. So the operator names the origins.

@@ -38,6 +38,10 @@ pub struct ApiSettings {
     /// How many clients may keep a connection.
     pub max_connections: usize,
     /// The origins whose pages may use the API, besides the node's own.
+    ///
+    /// It lets a wallet on another site call the node. It is empty because any page that a member
+    /// opens could otherwise read a private node and send to it. Name the sites that you run.
+    /// See `journal/connections.md`.
     pub allow_origins: Vec<Origin>,
     /// The units for which a view may run.
     pub max_view_units: Units,

@@ -78,6 +78,10 @@ pub struct Settings {
     /// The size of the log's window of recent blocks.
     pub window_bytes: u64,
     /// That window in blocks, in place of its size.
+    ///
+    /// It lets a node find transactions by id for a known time. It is unset because the disk that
+    /// it takes then grows with the load. Set it where that time matters and the load is known.
+    /// See `journal/history.md`.
     pub keep_blocks: Option<u64>,
     /// State is written to disk once in this many blocks.
     pub checkpoint_blocks: u64,

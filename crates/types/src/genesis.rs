@@ -42,6 +42,10 @@ pub struct Params {
     /// A coin is ten to this power base units.
     pub decimals: u8,
     /// The votes that make a block final, if not the default for the number of producers.
+    ///
+    /// A smaller quorum keeps finality going with more producers down. It is unset because each
+    /// vote less lowers by two the number of liars that finality survives. Set it only where the
+    /// producers trust each other, and outages are the greater risk. See `journal/consensus.md`.
     pub final_quorum: Option<u16>,
 }
 
