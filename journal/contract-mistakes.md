@@ -21,7 +21,8 @@ helper function leave identical records, so a site that is not in a constant's o
 ## A value read as a shorter type
 
 Reading only a value's first fields was a documented feature, which the payout loop uses. It also made
-a `u128` read as `u32` succeed. A read must now use up the bytes, and `heads` asks for the old way.
+a `u128` read as `u32` succeed. A read must now use up the bytes, and `heads` asks for the old way. The compiler checks
+that a head is whole fields, or it would have brought the same fault back.
 
 ## A value read as another type of its length
 

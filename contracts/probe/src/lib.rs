@@ -13,6 +13,7 @@ const OWNER: Value<Address> = Value::new(b'o');
 const SUMS: Map<u64, u128> = Map::new(b's');
 /// Another probe's `SUMS` and `OWNER`: as they are, and declared wrongly.
 const THEIR_SUMS: ForeignMap<u64, u128> = ForeignMap::new(b's');
+const SPLIT_SUMS: ForeignMap<u64, (u32, [u8; 12])> = ForeignMap::new(b's');
 const SHORT_SUMS: ForeignMap<u64, u32> = ForeignMap::new(b's');
 const SHORT_KEYS: ForeignMap<u32, u128> = ForeignMap::new(b's');
 const SHORT_OWNER: ForeignValue<u32> = ForeignValue::new(b'o');
@@ -85,7 +86,7 @@ mod methods {
         let theirs = Snapshot::named(0);
         match &*read_as {
             "declared" => THEIR_SUMS.at(theirs).get(&1),
-            "head" => THEIR_SUMS.at(theirs).heads::<u32>().get(&1).map(u128::from),
+            "head" => SPLIT_SUMS.at(theirs).heads::<u32>().get(&1).map(u128::from),
             "own" => THEIR_SUMS.at(Snapshot::OWN).get(&1),
             "short" => SHORT_SUMS.at(theirs).get(&1).map(u128::from),
             "short entry" => SHORT_SUMS.at(theirs).iter().next().map(|(_, sum)| sum.into()),

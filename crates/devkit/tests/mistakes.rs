@@ -131,3 +131,13 @@ fn compiled_reads_of_another_contracts_collection_as_other_types_fail_the_call()
         }
     }
 }
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_heads_that_are_not_a_values_first_fields_fail_the_build() {
+    let items = "const TOTAL: Value<(u128, u8)> = Value::new(b't');";
+    let read_as =
+        |head| built("heads", items, &format!("TOTAL.head::<{head}>().unwrap() as u8 + n"));
+    read_as("u128").unwrap();
+    assert!(matches!(read_as("u32"), Err(BuildError::Compiler)));
+}

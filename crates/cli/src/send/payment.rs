@@ -100,7 +100,7 @@ impl Session<'_> {
                 continue;
             };
             eprintln!(
-                "nothing was sent: this payment was made before, as transaction {id}, by a command \
+                "nothing was sent: this payment was sent before, as transaction {id}, by a command \
                  that did not see it end. To pay a second time, run this one again"
             );
             self.resolved.lock().expect("no thread panics with it").push(record);

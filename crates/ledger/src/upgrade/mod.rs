@@ -101,7 +101,7 @@ mod tests {
         let hash = Hash::of(&SUCCESSORS.map(|(_, code)| code).concat());
         assert_eq!(
             hash.to_string(),
-            "0b048556038a75d3ba4c3e10a4a967145c3cf8d2867b81ecd85a795a29bb37ed",
+            "aa6482f520a1931d70e8479073591e3478191133f39cae37256fbb475c53456f",
             "These modules are part of rules 2. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -8,7 +8,7 @@ use core::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::site::Site;
-use super::types::Fingerprint;
+use super::types::{Fingerprint, assert_head};
 use super::{Key, KeyBytes, OWN_STORE, Snapshot, decode, read, write};
 use crate::entry::SHORT_BYTES;
 use crate::interface::Describe;
@@ -90,7 +90,11 @@ impl<K: Describe, V: Describe> ForeignMap<K, V> {
 impl<K: Key, V: BorshDeserialize, const WHOLE: bool> MapReader<K, V, WHOLE> {
     /// The same map, with each value read as an `H` that has only its first fields. That saves
     /// decoding the rest.
-    pub fn heads<H>(&self) -> MapReader<K, H, false> {
+    pub fn heads<H: Describe>(&self) -> MapReader<K, H, false>
+    where
+        V: Describe,
+    {
+        const { assert_head::<V, H>() };
         MapReader { store: self.store, prefix: self.prefix, types: PhantomData }
     }
 

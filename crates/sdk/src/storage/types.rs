@@ -100,9 +100,55 @@ impl Fingerprint {
     }
 }
 
+/// Fails the build unless `H` has only the first fields of `V`.
+pub(super) const fn assert_head<V: Describe, H: Describe>() {
+    assert!(begins_with(&V::SHAPE, &H::SHAPE), "the stored type does not begin with these fields");
+}
+
+const fn begins_with(whole: &Shape, head: &Shape) -> bool {
+    if is_same(whole, head) || is_same(head, &<()>::SHAPE) {
+        return true;
+    }
+    let Some(first) = field(whole, 0) else { return false };
+    let mut index = 0;
+    while let (Some(own), Some(stored)) = (field(head, index), field(whole, index)) {
+        if field(head, index + 1).is_none() && begins_with(stored, own) {
+            return true;
+        } else if !is_same(stored, own) {
+            break;
+        }
+        index += 1;
+    }
+    begins_with(first, head)
+}
+
+const fn is_same(one: &Shape, other: &Shape) -> bool {
+    Fingerprint::EMPTY.shape(one).0 == Fingerprint::EMPTY.shape(other).0
+}
+
+const fn field(shape: &Shape, index: usize) -> Option<&'static Shape> {
+    match *shape {
+        Shape::Tuple(parts) if index < parts.len() => Some(&parts[index]),
+        Shape::Struct(fields) if index < fields.len() => Some(&fields[index].1),
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_head_is_whole_fields_from_the_first_on() {
+        fn is_head<H: Describe>() -> bool {
+            begins_with(&<((u128, u8), (u16, u32), String)>::SHAPE, &H::SHAPE)
+        }
+        assert!(is_head::<()>() && is_head::<u128>() && is_head::<(u128, u8)>());
+        assert!(is_head::<((u128, u8), u16)>() && is_head::<((u128, u8), (u16, u32), String)>());
+        assert!(!is_head::<u32>() && !is_head::<i128>() && !is_head::<(u128, u16)>());
+        assert!(!is_head::<((u128, u8), u16, String)>());
+        assert!(!is_head::<((u128, u8), (u16, u32), String, u8)>());
+    }
 
     /// Deployed contracts hold their fingerprints for good.
     #[test]

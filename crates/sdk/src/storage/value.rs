@@ -6,7 +6,7 @@ use core::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::site::Site;
-use super::types::Fingerprint;
+use super::types::{Fingerprint, assert_head};
 use super::{OWN_STORE, Snapshot, read, write};
 use crate::host;
 use crate::interface::Describe;
@@ -89,7 +89,11 @@ impl<V: BorshDeserialize> ValueReader<V> {
     }
 
     /// The value, read as an `H` that has only its first fields.
-    pub fn head<H: BorshDeserialize>(&self) -> Option<H> {
+    pub fn head<H: BorshDeserialize + Describe>(&self) -> Option<H>
+    where
+        V: Describe,
+    {
+        const { assert_head::<V, H>() };
         read::<H, false>(self.store, &self.key)
     }
 }
