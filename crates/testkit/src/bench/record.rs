@@ -93,7 +93,7 @@ pub(super) struct Sample {
 
 /// When a final height was seen.
 pub(super) struct Seen {
-    block: BlockSummary,
+    pub(super) block: BlockSummary,
     /// When each node announced it.
     pub(super) announced: Vec<Option<Ms>>,
     pub(super) first_announced: Ms,

@@ -32,7 +32,7 @@ pub struct StageFigures {
 /// What is needed to say when each stage of a sample ended.
 pub(super) struct Timelines<'a> {
     record: &'a Record,
-    /// For each block, the last acknowledgement of what it holds.
+    /// For each block, the first acknowledgement of what it holds. The block before was full by then.
     cuts: BTreeMap<Height, Ms>,
     /// A sender who has yet to hear waits at least until this.
     end: Ms,
@@ -42,8 +42,8 @@ impl<'a> Timelines<'a> {
     pub(super) fn new(record: &'a Record, end: Ms) -> Self {
         let mut cuts = BTreeMap::new();
         for sample in &record.samples {
-            let cut = cuts.entry(sample.height).or_default();
-            *cut = sample.acknowledged.max(*cut);
+            let cut = cuts.entry(sample.height).or_insert(Ms::MAX);
+            *cut = sample.acknowledged.min(*cut);
         }
         Self { record, cuts, end }
     }
@@ -63,13 +63,14 @@ impl<'a> Timelines<'a> {
         let (heard, told) = (first(&record.heard[senders]), first(&record.told[senders]));
         let mut ends = [
             sample.acknowledged,
-            cuts[&sample.height],
+            cuts.range(sample.height.next()..).next().map_or(Ms::MAX, |(_, &cut)| cut),
             block.slot_start,
             block.first_announced,
             heard,
             told.max(heard),
             block.fetched.max(told).max(heard),
         ];
+        ends[1] = ends[1].max(ends[0]);
         for stage in (1..ends.len()).rev() {
             ends[stage - 1] = ends[stage - 1].min(ends[stage]);
         }

@@ -1,15 +1,16 @@
 //! Listens to every node, and enters each final block in the record.
 //!
-//! A block's outcomes are fetched once, from the first node to announce it. A sender counts as
-//! having seen its transaction final when that is done and its own client has heard of the block too.
+//! A block's outcomes are fetched once, from the first node to confirm it, and count once that very
+//! block is final. A sender's wait does not end before then.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use marrowgate_client::api::Event;
+use marrowgate_client::api::{BlockOutcomes, Event, Level};
 use marrowgate_client::{Client, Events};
 use marrowgate_types::Height;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -39,9 +40,10 @@ pub(super) async fn connect(nodes: &[Client], height: Height) -> Vec<Events> {
 /// Listens until the result is dropped.
 pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     let (mut tasks, height) = (JoinSet::new(), *run.entered.borrow());
-    tasks.spawn(follow(run.clone()));
+    let confirmed = watch::Sender::new((height, 0));
+    tasks.spawn(follow(run.clone(), confirmed.subscribe()));
     for (node, events) in streams.into_iter().enumerate() {
-        tasks.spawn(listen(run.clone(), node, events, height));
+        tasks.spawn(listen(run.clone(), node, events, height, confirmed.clone()));
     }
     for senders in 0..run.senders.len() {
         tasks.spawn(senders::listen(run.clone(), senders, height));
@@ -57,8 +59,26 @@ pub(super) async fn stalled(run: &Run) {
     while timeout(STALL + longest_fault, entered.changed()).await.is_ok() {}
 }
 
+/// The highest block of some level, and the first node to announce it.
+type Highest = (Height, usize);
+
+fn raise(highest: &watch::Sender<Highest>, new: Highest) {
+    highest.send_if_modified(|highest| new.0 > highest.0 && std::mem::replace(highest, new) != new);
+}
+
+/// Waits until a node has announced `height` or more, and returns that node.
+async fn first_at(mut highest: watch::Receiver<Highest>, height: Height) -> usize {
+    highest.wait_for(|highest| highest.0 >= height).await.expect("its sender outlives this").1
+}
+
 /// Notes when `node` announces each block after `after`, and when it is down. It never returns.
-async fn listen(run: Arc<Run>, node: usize, mut events: Events, mut after: Height) {
+async fn listen(
+    run: Arc<Run>,
+    node: usize,
+    mut events: Events,
+    mut after: Height,
+    confirmed: watch::Sender<Highest>,
+) {
     loop {
         while let Ok(event) = events.next().await {
             let (Event::Confirmed(block) | Event::Final(block)) = event else { continue };
@@ -67,16 +87,11 @@ async fn listen(run: Arc<Run>, node: usize, mut events: Events, mut after: Heigh
             }
             let (mut record, now) = (run.record.lock(), run.now());
             record.confirmed.entry(block.height).or_insert((now, node));
+            raise(&confirmed, (block.height, node));
             if matches!(event, Event::Final(_)) {
                 after = block.height;
                 record.announce(node, block, now);
-                run.announced.send_if_modified(|highest| {
-                    let higher = after > highest.0;
-                    if higher {
-                        *highest = (after, node);
-                    }
-                    higher
-                });
+                raise(&run.announced, (after, node));
             }
         }
         run.record.lock().set_down(node, true, run.now());
@@ -100,16 +115,27 @@ async fn listen(run: Arc<Run>, node: usize, mut events: Events, mut after: Heigh
     }
 }
 
+/// Fetches a block's outcomes while it is being made final. Gives them if it was.
+async fn fetch_early(run: &Run, node: usize, height: Height) -> Option<(usize, BlockOutcomes)> {
+    let block = run.nodes[node].at(Level::Confirmed).block_outcomes(height).await.ok()?;
+    first_at(run.announced.subscribe(), height).await;
+    (run.record.lock().finals.get(&height)?.block == block.block).then_some((node, block))
+}
+
 /// Enters the final blocks in order. It never returns.
-async fn follow(run: Arc<Run>) {
-    let mut announced = run.announced.subscribe();
+async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
     loop {
         let height = run.entered.borrow().next();
-        let first =
-            announced.wait_for(|highest| highest.0 >= height).await.map(|highest| highest.1);
-        let first = first.expect("the run holds the sender");
-        let (node, block) =
-            run.ask(first, async |client| client.block_outcomes(height).await).await;
+        let confirmer = first_at(confirmed.clone(), height).await;
+        let late = async {
+            let first = first_at(run.announced.subscribe(), height).await;
+            run.ask(first, async |client| client.block_outcomes(height).await).await
+        };
+        let (node, block) = tokio::select! {
+            biased;
+            Some(early) = fetch_early(&run, confirmer, height) => early,
+            late = late => late,
+        };
         let mut record = run.record.lock();
         record.enter(node, &block, run.now());
         // Under the lock, so that whoever has seen the block in the record sees its height too.
