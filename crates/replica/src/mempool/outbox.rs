@@ -25,6 +25,8 @@ const LEAD_MS: u64 = 70;
 const BUSY_BYTES: usize = 11_000;
 /// The same if it goes as pieces, which are a message between every pair of producers.
 const BUSY_PIECES_BYTES: usize = 48_000;
+/// Their grid is no finer than this, however short the slot.
+const PIECES_GAP_MS: u64 = 100;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
@@ -87,9 +89,9 @@ impl Queue {
     }
 }
 
-/// The first time after `now` at which a batch is sealed.
-fn next_seal(params: &Params, now: Timestamp, busy: bool) -> Timestamp {
-    let (lead, interval) = (LEAD_MS.min(params.block_time_ms / 4), batch_interval_ms(params));
+/// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`.
+fn next_seal(params: &Params, now: Timestamp, interval: u64, busy: bool) -> Timestamp {
+    let lead = LEAD_MS.min(params.block_time_ms / 3);
     let last = params.next_slot_start(now.after_ms(lead)).0 - lead;
     let steps = (last - now.0 - 1) / interval;
     let steps = if busy { steps } else { (1 << (steps + 1).ilog2()) - 1 };
@@ -165,7 +167,8 @@ impl Outbox {
         let bytes = self.bytes();
         let in_pieces = self.spreader.pieces_needed(around, bytes).is_some();
         let busy = bytes >= if in_pieces { BUSY_PIECES_BYTES } else { BUSY_BYTES };
-        let next = next_seal(around.io.params, around.io.now, busy);
+        let interval = if in_pieces { PIECES_GAP_MS } else { batch_interval_ms(around.io.params) };
+        let next = next_seal(around.io.params, around.io.now, interval, busy);
         self.seal_at = Some(next).filter(|_| self.bytes() > 0);
         around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
     }
@@ -247,7 +250,7 @@ mod tests {
     use super::*;
 
     fn seals_in_a_slot(params: &Params, busy: bool) -> Vec<u64> {
-        let next = |&now: &Timestamp| Some(next_seal(params, now, busy));
+        let next = |&now: &Timestamp| Some(next_seal(params, now, batch_interval_ms(params), busy));
         let times = std::iter::successors(next(&Timestamp(0)), next).map(|time| time.0);
         times.take_while(|&time| time < params.block_time_ms).collect()
     }
@@ -264,8 +267,8 @@ mod tests {
     fn every_slot_has_a_seal_shortly_before_it() {
         for block_time_ms in [20, 21, 99, 250, 333, 60_000] {
             let params = Params { block_time_ms, ..Params::default() };
-            let last = *seals_in_a_slot(&params, false).last().unwrap();
-            assert_eq!(block_time_ms - last, LEAD_MS.min(block_time_ms / 4));
+            let last = block_time_ms - LEAD_MS.min(block_time_ms / 3);
+            assert!(seals_in_a_slot(&params, false).contains(&last));
         }
     }
 }
