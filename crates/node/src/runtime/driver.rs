@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_replica::{
-    Action, BadMessage, Event, Halt, JobKind, Message, Peer, Refusal, Replica, Update, Verifier,
-    View,
+    Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
+    Verifier, View,
 };
 use marrowgate_types::{Address, Claim, Committee, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
@@ -193,13 +193,14 @@ impl Driver {
     }
 
     fn carry_out_actions(&mut self) -> Result<Vec<Update>, Halt> {
-        let mut updates = Vec::new();
+        let (mut updates, mut sends) = (Vec::new(), Vec::new());
         while let Some(action) = self.replica.poll() {
+            if matches!(action, Action::Disconnect { .. } | Action::Halt(_)) {
+                self.send(&mut sends);
+            }
             match action {
                 Action::Send { to, packet } => {
-                    for peer in to {
-                        self.transport.send(self.key_of(peer), packet.lane as usize, &packet.bytes);
-                    }
+                    sends.extend(to.into_iter().map(|peer| (peer, packet.clone())));
                 }
                 Action::Dial(endpoint) => self.transport.dial(endpoint),
                 Action::Disconnect { peer, reason } => {
@@ -223,7 +224,17 @@ impl Driver {
                 Action::Halt(halt) => return Err(halt),
             }
         }
+        self.send(&mut sends);
         Ok(updates)
+    }
+
+    /// Sends the lanes in order of priority, and all that is for one peer together, so that it can
+    /// share a packet.
+    fn send(&self, sends: &mut Vec<(Peer, Packet)>) {
+        sends.sort_by_key(|(peer, packet)| (packet.lane as usize, *peer));
+        for (peer, Packet { lane, bytes }) in sends.drain(..) {
+            self.transport.send(self.key_of(peer), lane as usize, &bytes);
+        }
     }
 
     fn publish(&mut self, updates: &[Update]) {

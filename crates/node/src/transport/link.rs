@@ -202,10 +202,13 @@ async fn write_frames(
             lane.frame(WIDENED, &[]).await?;
             lane.widen(more);
         }
+        let header = next.frame.len() as u32 | next.content as u32;
+        // On a lane that sheds frames, the next one might never leave.
+        let has_company = next.stale.is_none() && !queued.is_empty();
         if next.stale.is_some_and(|stale| stale <= Instant::now()) {
             shed.inc();
-        } else {
-            lane.frame(next.frame.len() as u32 | next.content as u32, &next.frame).await?;
+        } else if !(has_company && lane.hold(header, &next.frame)) {
+            lane.frame(header, &next.frame).await?;
         }
     }
     lane.shutdown().await

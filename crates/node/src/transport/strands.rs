@@ -31,6 +31,8 @@ use super::{LANES, Transport};
 pub(super) const WIDE_LANE: usize = Lane::Batches as usize;
 /// The most that goes on one strand before the next has its turn. With its header it fills four packets.
 const SEGMENT_BYTES: usize = 5_600;
+/// The most that waits to share a packet.
+const HELD_BYTES: usize = 1_200;
 /// A lane that carries this much is widened. One connection between distant sites may carry little more.
 const BUSY_BYTES_PER_MS: usize = 80;
 /// The time over which that is judged. A follower that has just moved needs its feed at once. Between
@@ -47,6 +49,8 @@ pub(super) struct Braid<T> {
     pub(super) more: Option<oneshot::Receiver<Vec<T>>>,
     /// What the lane has carried, both ways, since the last look.
     carried_bytes: Arc<AtomicUsize>,
+    /// Small frames that will leave with the next.
+    held: Vec<u8>,
 }
 
 /// The way to give a lane its further strands.
@@ -74,7 +78,7 @@ pub(super) fn braid(connection: Connection) -> (Reading, Writing, Widening) {
 impl<T> Braid<T> {
     fn new(first: T, more: oneshot::Receiver<Vec<T>>, carried_bytes: &Arc<AtomicUsize>) -> Self {
         let carried_bytes = carried_bytes.clone();
-        Self { strands: vec![first], turn: 0, more: Some(more), carried_bytes }
+        Self { strands: vec![first], turn: 0, more: Some(more), carried_bytes, held: Vec::new() }
     }
 
     pub(super) fn widen(&mut self, more: Vec<T>) {
@@ -108,8 +112,20 @@ impl Reading {
 }
 
 impl Writing {
+    /// Keeps a frame to share a packet with the next, if there is room. A packet costs both ends far
+    /// more than its bytes do.
+    pub(super) fn hold(&mut self, header: u32, body: &[u8]) -> bool {
+        let fits = self.strands.len() == 1 && self.held.len() + body.len() <= HELD_BYTES;
+        if fits {
+            self.deal(body.len());
+            self.held.extend(header.to_be_bytes().iter().chain(body));
+        }
+        fits
+    }
+
     pub(super) async fn frame(&mut self, header: u32, mut body: &[u8]) -> io::Result<()> {
-        let header = header.to_be_bytes();
+        self.held.extend(header.to_be_bytes());
+        let header = std::mem::take(&mut self.held);
         let mut header = &header[..];
         while !header.is_empty() || !body.is_empty() {
             let (strand, length) = match body.len() {

@@ -87,6 +87,11 @@ impl Pulses {
         (self.next_ms, self.has_news) = (0, true);
     }
 
+    /// The same for all but the followers that this node feeds.
+    pub(crate) fn hurry_peers(&mut self) {
+        self.next_ms = 0;
+    }
+
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
         self.follow_clock(around.io.now);
         let (counts, io) = (around.is_witness(from), &around.io);

@@ -100,6 +100,15 @@ impl Replica {
         changes.into_iter().for_each(|change| self.act(change));
     }
 
+    /// Brings the heartbeat and the pulse forward if they are half due, so that they share the packets
+    /// of a message that is going to every producer now.
+    pub(super) fn beat_along(&mut self) {
+        if self.heartbeat.next_ms <= self.uptime_ms + heartbeat_ms(&self.params) / 2 {
+            self.heartbeat.next_ms = self.uptime_ms;
+            self.pulses.hurry_peers();
+        }
+    }
+
     pub(super) fn beat(&mut self) {
         // Followers hear of a new path at once, so that a cut-off branch never takes on others.
         let path = self.position().path();

@@ -160,6 +160,7 @@ impl Replica {
     /// A copy on another connection seldom meets the same loss.
     fn send_vote(&mut self, vote: Vote) {
         self.time_vote(&vote);
+        self.beat_along();
         let producer = self.role.producer_mut().expect("only a producer votes");
         let stage = match vote.phase {
             Phase::Prepare => WaitStage::VoteSync,
