@@ -2,8 +2,8 @@
 
 use std::{ops::Deref, sync::Arc};
 
-/// Enough for a branch whose keys share 16 bytes.
-const INLINE_BYTES: usize = 38;
+/// Enough for a branch whose keys share 8 bytes. With more, a cell would take a third cache line.
+const INLINE_BYTES: usize = 30;
 
 /// Cheap to clone. A branch's is short, and lies beside its links so that it costs no allocation
 /// and no further miss of the processor's cache.

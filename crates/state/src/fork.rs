@@ -16,6 +16,11 @@ thread_local! {
     };
 }
 
+/// Whether this is the other thread of some work.
+pub(crate) fn is_second() -> bool {
+    rayon::current_thread_index().is_some()
+}
+
 /// Runs `here` on this thread and `there` on another.
 pub(crate) fn both<A, B: Send>(
     here: impl FnOnce() -> A,

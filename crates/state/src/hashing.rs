@@ -20,7 +20,7 @@ pub(crate) fn hash_all(link: &Link) {
     let walk = |chunks_left, backwards| {
         let mut hasher = Hasher { chunks_left, backwards, ..Hasher::default() };
         let walked = link.walk_dirty(&mut hasher);
-        hasher.hash_batch();
+        hasher.batch.hash();
         walked
     };
     if walk(fork::LARGE, false).is_err() {
@@ -29,21 +29,28 @@ pub(crate) fn hash_all(link: &Link) {
     }
 }
 
+/// Chunks that wait to be hashed side by side.
 #[derive(Default)]
-struct Hasher {
-    chunks_left: usize,
-    backwards: bool,
-    /// Chunks with their depths. Each one's children are hashed, or are here one deeper.
-    batch: Vec<(usize, Arc<Cell>, Node)>,
-    in_batch: HashSet<*const Cell>,
-    batch_bytes: u64,
+pub(crate) struct Batch {
+    chunks: Vec<(usize, Arc<Cell>, Node)>,
+    bytes: u64,
     encodings: Vec<u8>,
 }
 
-impl Hasher {
-    fn hash_batch(&mut self) {
-        self.batch.sort_by_key(|&(depth, ..)| Reverse(depth));
-        for level in self.batch.chunk_by(|a, b| a.0 == b.0) {
+impl Batch {
+    /// Adds a chunk, and hashes them all if they are enough. It is quickest if the chunk's children
+    /// are hashed, or are here with a greater `depth`.
+    pub(crate) fn add(&mut self, depth: usize, cell: Arc<Cell>, node: Node) {
+        self.bytes += node.memory_bytes();
+        self.chunks.push((depth, cell, node));
+        if self.bytes >= BATCH_BYTES {
+            self.hash();
+        }
+    }
+
+    pub(crate) fn hash(&mut self) {
+        self.chunks.sort_by_key(|&(depth, ..)| Reverse(depth));
+        for level in self.chunks.chunk_by(|a, b| a.0 == b.0) {
             if let [(_, cell, node)] = level {
                 node.encode(&mut self.encodings);
                 cell.set_hash(Hash::of(&self.encodings));
@@ -59,10 +66,17 @@ impl Hasher {
             let hashes = lanes::hash_each(&chunks);
             level.iter().zip(hashes).for_each(|((_, cell, _), hash)| cell.set_hash(hash));
         }
-        self.batch.clear();
-        self.in_batch.clear();
-        self.batch_bytes = 0;
+        self.chunks.clear();
+        self.bytes = 0;
     }
+}
+
+#[derive(Default)]
+struct Hasher {
+    chunks_left: usize,
+    backwards: bool,
+    batch: Batch,
+    in_batch: HashSet<*const Cell>,
 }
 
 /// There are more chunks than the hasher was to hash.
@@ -78,19 +92,18 @@ impl Visitor for Hasher {
     /// A shared chunk that is met again ends the batch, since its new parent may lie deeper.
     fn wants(&mut self, cell: &Arc<Cell>) -> bool {
         if !cell.is_hashed() && self.in_batch.contains(&Arc::as_ptr(cell)) {
-            self.hash_batch();
+            self.batch.hash();
         }
         !cell.is_hashed()
     }
 
     fn visit(&mut self, depth: usize, cell: Arc<Cell>, node: Node) -> Result<(), MoreToDo> {
         self.chunks_left = self.chunks_left.checked_sub(1).ok_or(MoreToDo)?;
-        self.batch_bytes += node.memory_bytes();
-        self.in_batch.insert(Arc::as_ptr(&cell));
-        self.batch.push((depth, cell, node));
-        if self.batch_bytes >= BATCH_BYTES {
-            self.hash_batch();
+        if self.batch.chunks.is_empty() {
+            self.in_batch.clear();
         }
+        self.in_batch.insert(Arc::as_ptr(&cell));
+        self.batch.add(depth, cell, node);
         Ok(())
     }
 }

@@ -50,6 +50,7 @@ pub use prune::Pruned;
 pub use store::{Options, Stats, Store};
 pub use sync::{Accepted, MAX_IN_FLIGHT, StateSync};
 pub use tree::{Iter, Tree};
+pub use trie::change::Rewriter;
 pub use value::{Blob, Value};
 
 /// The longest key. It bounds a tree's depth, and with it the stack that an update uses.
@@ -96,6 +97,11 @@ pub enum StateError {
     /// The caller followed a link that a value does not have, or took a blob for a tree or the reverse.
     #[error("a value in the state has no link of the expected kind")]
     WrongLink,
+    /// The caller could not read a value that it was to rewrite.
+    #[error(
+        "a value in the state is in an unknown encoding; run the same release as the producers"
+    )]
+    Unreadable,
     /// The caller finished a sync that was not done.
     #[error("the sync of state {0} still lacks chunks")]
     Unfinished(Hash),

@@ -5,7 +5,7 @@
 //! chunk by its hash from then on.
 //!
 //! Invariants:
-//! - What a link stands for never changes.
+//! - What a link stands for never changes while anything else can reach it.
 //! - An empty cell has its hash, and all that it reaches can be read from the packs.
 //! - Nothing here recurses, because trees nest to any depth.
 
@@ -24,7 +24,7 @@ use parking_lot::RwLock;
 use crate::{
     body::Body,
     chunk::{self, Chunk, Kind},
-    hashing,
+    fork, hashing,
     trie::{branch::Branch, bucket},
 };
 
@@ -80,17 +80,23 @@ impl Node {
         Self { kind: self.kind, body: self.body.clone(), links: self.links.as_ref().map(detach) }
     }
 
-    /// Has the processor fetch the body and the children's cells. These loads do not depend on each
-    /// other, so their cache misses overlap, unlike those of the work that follows.
+    /// Has the processor fetch the body and the links. These loads do not depend on each other, so
+    /// their cache misses overlap, unlike those of the work that follows.
+    #[inline]
+    pub(crate) fn warm_content(&self) {
+        let lines = self.body.iter().step_by(64).take(64).fold(0, |all, line| all | line);
+        black_box((lines, self.links().iter().take(64).filter(|link| link.is_made()).count()));
+    }
+
+    /// The same, and the children's cells too.
     pub(crate) fn warm(&self) {
-        for line in self.body.iter().step_by(64).take(64) {
-            black_box(*line);
-        }
-        for link in self.links() {
-            if let Link::Made(cell) = link {
-                black_box((Arc::strong_count(cell), cell.is_hashed()));
-            }
-        }
+        self.warm_content();
+        self.links().iter().for_each(Link::warm);
+    }
+
+    /// The links of a node that [`Link::unshared`] gave.
+    pub(crate) fn links_mut(&mut self) -> &mut [Link] {
+        self.links.as_mut().and_then(Arc::get_mut).expect("nothing else reaches them")
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -112,6 +118,37 @@ impl Link {
 
     pub(crate) fn is_empty(&self) -> bool {
         matches!(self, Self::Stored(Hash::ZERO))
+    }
+
+    fn is_made(&self) -> bool {
+        matches!(self, Self::Made(_))
+    }
+
+    /// Has the processor fetch the cell.
+    #[inline]
+    pub(crate) fn warm(&self) {
+        if let Self::Made(cell) = self {
+            black_box((Arc::strong_count(cell), cell.node.is_locked()));
+        }
+    }
+
+    /// Has it fetch the start of a dirty chunk's content, once the cell is at hand.
+    #[inline]
+    pub(crate) fn warm_content(&self) {
+        if let Self::Made(cell) = self
+            && let Some(node) = &*cell.node.read()
+        {
+            black_box((node.body.first().copied(), node.links().first().map(Self::is_made)));
+        }
+    }
+
+    /// A dirty chunk with links that only this link reaches, and the hash that a change must clear.
+    pub(crate) fn unshared(&mut self) -> Option<(&mut Node, &mut OnceLock<Hash>)> {
+        let Self::Made(cell) = self else { return None };
+        let Cell { hash, node, .. } = Arc::get_mut(cell)?;
+        let node = node.get_mut().as_mut()?;
+        Arc::get_mut(node.links.as_mut()?)?;
+        Some((node, hash))
     }
 
     /// The chunk if it is dirty, and otherwise the hash to find it by.
@@ -176,31 +213,43 @@ pub(crate) trait Visitor {
     fn visit(&mut self, depth: usize, cell: Arc<Cell>, node: Node) -> Result<(), Self::Error>;
 }
 
-/// Makes a store's dirty chunks, and counts the memory that they hold.
-#[derive(Clone, Default)]
-pub(crate) struct Dirty(Arc<AtomicU64>);
+/// Makes a store's dirty chunks, and counts the memory that they hold. The two threads of a large
+/// update count apart, or they would pass one cache line to and fro for every chunk.
+#[derive(Default)]
+pub(crate) struct Dirty([Counter; 2]);
 
 impl Dirty {
     pub(crate) fn bytes(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.0.iter().map(|counter| counter.0.0.load(Relaxed)).sum()
     }
 
     pub(crate) fn make(&self, node: Node) -> Link {
-        self.0.fetch_add(node.memory_bytes(), Relaxed);
-        let node = RwLock::new(Some(node));
-        Link::Made(Arc::new(Cell { hash: OnceLock::new(), node, dirty: self.clone() }))
-    }
-
-    fn take(&self, slot: &mut Option<Node>) -> Option<Node> {
-        slot.take().inspect(|node| _ = self.0.fetch_sub(node.memory_bytes(), Relaxed))
+        let dirty = self.0[usize::from(fork::is_second())].clone();
+        dirty.0.0.fetch_add(node.memory_bytes(), Relaxed);
+        Link::Made(Arc::new(Cell { hash: OnceLock::new(), dirty, node: RwLock::new(Some(node)) }))
     }
 }
 
-/// Holds a chunk until a checkpoint writes it.
+#[derive(Clone, Default)]
+struct Counter(Arc<OwnLine>);
+
+#[derive(Default)]
+#[repr(align(64))]
+struct OwnLine(AtomicU64);
+
+impl Counter {
+    fn take(&self, slot: &mut Option<Node>) -> Option<Node> {
+        slot.take().inspect(|node| _ = self.0.0.fetch_sub(node.memory_bytes(), Relaxed))
+    }
+}
+
+/// Holds a chunk until a checkpoint writes it. With its reference counts it fills two cache lines,
+/// and the lock starts the second.
+#[repr(C)]
 pub(crate) struct Cell {
     hash: OnceLock<Hash>,
+    dirty: Counter,
     node: RwLock<Option<Node>>,
-    dirty: Dirty,
 }
 
 impl Cell {

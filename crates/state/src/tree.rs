@@ -10,9 +10,10 @@ use crate::{
     pin::Pin,
     trie::{
         bucket::Entry,
-        range,
+        change::{Change, Rewriter},
+        compare, many, range,
         read::{self, Finder, Scan},
-        update::{self, Change},
+        update,
     },
 };
 
@@ -81,24 +82,36 @@ impl Tree {
     /// The value at each of `keys`. Sorted keys are much faster, since neighbours share their path.
     pub fn get_many<K: AsRef<[u8]>>(&self, keys: &[K]) -> Result<Vec<Option<Value>>> {
         let keys: Vec<_> = keys.iter().map(K::as_ref).collect();
-        if keys.len() < fork::LARGE {
-            return self.get_each(&keys);
-        }
-        let (low, high) = keys.split_at(keys.len() / 2);
-        let (low, high) = fork::both(|| self.get_each(low), || self.get_each(high));
-        let mut values = low?;
-        values.append(&mut high?);
-        Ok(values)
+        self.find_many(&keys, |entry| Value::of(self.store(), entry))
     }
 
-    fn get_each(&self, keys: &[&[u8]]) -> Result<Vec<Option<Value>>> {
-        let load = |link: &Link| self.store().load_tree(link);
-        let mut finder = Finder::new(load(self.link())?);
-        let mut values = Vec::with_capacity(keys.len());
-        for key in keys {
-            values.push(finder.find(key, load)?.map(|entry| Value::of(self.store(), entry)));
+    /// The same, but it gives only what `read` makes of each value's bytes, and copies none.
+    pub fn read_many<K: AsRef<[u8]> + Sync, T: Send>(
+        &self,
+        keys: &[K],
+        read: impl Fn(&[u8]) -> T + Sync,
+    ) -> Result<Vec<Option<T>>> {
+        self.find_many(keys, |entry| read(entry.bytes))
+    }
+
+    fn find_many<K: AsRef<[u8]> + Sync, T: Send>(
+        &self,
+        keys: &[K],
+        take: impl Fn(Entry<'_>) -> T + Sync,
+    ) -> Result<Vec<Option<T>>> {
+        let mut found = Vec::from_iter(keys.iter().map(|_| None));
+        let find = |keys: &[K], found: &mut [Option<T>]| {
+            many::find(self.store(), self.link(), keys, |at, entry| found[at] = Some(take(entry)))
+        };
+        if keys.len() < fork::LARGE {
+            find(keys, &mut found)?;
+        } else {
+            let (low, high) = keys.split_at(keys.len() / 2);
+            let (found_low, found_high) = found.split_at_mut(low.len());
+            let (low, high) = fork::both(|| find(low, found_low), || find(high, found_high));
+            low.and(high)?;
         }
-        Ok(values)
+        Ok(found)
     }
 
     /// Sets `key` to `value`. This copies the key's whole path: prefer [`Self::update`] for many.
@@ -119,19 +132,61 @@ impl Tree {
     ) -> Result<()> {
         // The values pin their links, so they must outlive the making of the new root's pin.
         let owned = Vec::from_iter(changes);
-        let mut changes = Vec::with_capacity(owned.len());
-        for (key, value) in &owned {
-            changes.push(self.change(key.as_ref(), value.as_ref())?);
-        }
-        if !changes.is_sorted_by(|a, b| a.key() < b.key()) {
-            changes.reverse();
-            changes.sort_by_key(Change::key);
-            changes.dedup_by_key(|change| change.key());
-        }
-        if let Some(root) = update::update(self.store(), self.link(), &changes)? {
+        if let Some(root) = update::update(self.store(), self.link(), &self.sorted(&owned)?)? {
             *self = Self::new(self.store(), root);
         }
         Ok(())
+    }
+
+    /// [`Self::update`] for a tree that is not needed as it was. It does not copy the branches that
+    /// no clone, value or iterator shares, so a run of small updates costs far less.
+    pub fn updated<K: AsRef<[u8]>>(
+        self,
+        changes: impl IntoIterator<Item = (K, Option<Value>)>,
+    ) -> Result<Self> {
+        let owned = Vec::from_iter(changes);
+        let changes = self.sorted(&owned)?;
+        if changes.is_empty() {
+            return Ok(self);
+        }
+        self.0.changed(|store, root| update::update_own(store, root, &changes)).map(Self)
+    }
+
+    /// Sets each of `keys` to the bytes that `with` makes of its old ones, with no links. It reads,
+    /// copies and hashes in one pass.
+    ///
+    /// # Panics
+    /// Unless the keys strictly ascend.
+    pub fn rewrite<'k>(
+        &mut self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+        with: &Rewriter<'_>,
+    ) -> Result<()> {
+        let change = |(number, key)| Change::Rewrite { key, number, with };
+        let changes = Vec::from_iter(keys.into_iter().enumerate().map(change));
+        assert!(ascend(&changes), "the keys to rewrite are not sorted");
+        let longest = changes.iter().map(|change| change.key().len()).max();
+        check_size("a key", longest.unwrap_or(0), MAX_KEY_BYTES)?;
+        if let Some(root) = update::update_and_hash(self.store(), self.link(), &changes)? {
+            *self = Self::new(self.store(), root);
+        }
+        Ok(())
+    }
+
+    fn sorted<'a, K: AsRef<[u8]>>(
+        &self,
+        owned: &'a [(K, Option<Value>)],
+    ) -> Result<Vec<Change<'a>>> {
+        let mut changes = Vec::with_capacity(owned.len());
+        for (key, value) in owned {
+            changes.push(self.change(key.as_ref(), value.as_ref())?);
+        }
+        if !ascend(&changes) {
+            changes.reverse();
+            changes.sort_by(|a, b| compare(a.key(), b.key()));
+            changes.dedup_by_key(|change| change.key());
+        }
+        Ok(changes)
     }
 
     /// Removes the keys that are not less than `from`, and are less than `to` if there is one. It
@@ -160,6 +215,10 @@ impl Tree {
     pub fn range(&self, prefix: &[u8], from: &[u8]) -> Iter {
         Iter { tree: self.clone(), scan: Scan::new(self.link().clone(), prefix, from) }
     }
+}
+
+fn ascend(changes: &[Change<'_>]) -> bool {
+    changes.is_sorted_by(|a, b| compare(a.key(), b.key()).is_lt())
 }
 
 impl fmt::Debug for Tree {

@@ -49,8 +49,7 @@ impl<'a> Branch<'a> {
     }
 
     pub(super) fn child(&self, slot: usize) -> Option<&'a Link> {
-        let before = (self.slots & ((1 << slot) - 1)).count_ones();
-        (self.slots >> slot & 1 == 1).then(|| &self.links[before as usize])
+        (self.slots >> slot & 1 == 1).then(|| &self.links[position(self.slots, slot)])
     }
 
     /// How many nibbles of the prefix `key` starts with.
@@ -67,6 +66,18 @@ impl<'a> Branch<'a> {
     }
 }
 
+/// Which of its links a branch with `slots` has for `slot`.
+pub(super) fn position(slots: u32, slot: usize) -> usize {
+    (slots & ((1 << slot) - 1)).count_ones() as usize
+}
+
+/// Changes a branch's totals, using `body` as scratch space.
+pub(super) fn set_totals(node: &mut Node, totals: Totals, body: &mut Vec<u8>) {
+    let Branch { prefix, depth, slots, .. } = Branch::of(node).expect("it is a branch");
+    write_body(prefix, depth, totals, slots, body);
+    node.body = body[..].into();
+}
+
 /// Packs a branch over the first `depth` nibbles of `key`, using `body` as scratch space.
 /// `children` are those of `slots`, in order.
 pub(super) fn pack(
@@ -77,6 +88,11 @@ pub(super) fn pack(
     children: impl ExactSizeIterator<Item = Link>,
     body: &mut Vec<u8>,
 ) -> Node {
+    write_body(key, depth, totals, slots, body);
+    Node::new(Kind::Branch, body, children)
+}
+
+fn write_body(key: &[u8], depth: usize, totals: Totals, slots: u32, body: &mut Vec<u8>) {
     body.clear();
     body.extend_from_slice(&(depth as u16).to_le_bytes());
     body.extend_from_slice(&slots.to_le_bytes());
@@ -86,5 +102,4 @@ pub(super) fn pack(
     if depth % 2 == 1 {
         body.push(key[depth / 2] & 0xf0);
     }
-    Node::new(Kind::Branch, body, children)
 }

@@ -24,7 +24,8 @@ pub(crate) struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    fn totals(&self) -> Totals {
+    #[inline]
+    pub(super) fn totals(&self) -> Totals {
         let size = ENTRY_HEADER_BYTES + self.key.len() + self.bytes.len() + 32 * self.links.len();
         Totals { count: 1, weight: LEAST_WEIGHT.max(size as u64) }
     }
@@ -54,6 +55,21 @@ impl Place {
         self.link += links.len();
         Some(Entry { key, bytes, links })
     }
+
+    /// Adds the entries from here up to `end` to the body and the links of a new bucket.
+    #[inline]
+    pub(super) fn copy_until(
+        self,
+        end: Self,
+        from: &Node,
+        body: &mut Vec<u8>,
+        links: &mut Vec<Link>,
+    ) {
+        body.extend_from_slice(&from.body[self.byte..end.byte]);
+        if self.link < end.link {
+            links.extend_from_slice(&from.links()[self.link..end.link]);
+        }
+    }
 }
 
 pub(super) fn entries(bucket: &Node) -> impl Iterator<Item = Entry<'_>> {
@@ -68,17 +84,42 @@ pub(crate) fn is_well_formed(bucket: &Node) -> bool {
     place.byte > 0 && (place.byte, place.link) == (bucket.body.len(), bucket.links().len())
 }
 
+#[inline]
+fn header(key: &[u8], value_bytes: usize, links: usize) -> [u8; ENTRY_HEADER_BYTES] {
+    let ([k0, k1], [v0, v1, v2, v3]) =
+        ((key.len() as u16).to_le_bytes(), (value_bytes as u32).to_le_bytes());
+    [k0, k1, v0, v1, v2, v3, links as u8]
+}
+
+/// Adds an entry to the body and the links of a new bucket.
+#[inline]
+pub(super) fn append(entry: Entry<'_>, body: &mut Vec<u8>, links: &mut Vec<Link>) {
+    body.extend_from_slice(&header(entry.key, entry.bytes.len(), entry.links.len()));
+    body.extend_from_slice(entry.key);
+    body.extend_from_slice(entry.bytes);
+    links.extend_from_slice(entry.links);
+}
+
+/// Adds an entry with no links, whose bytes `write` adds, and gives those.
+#[inline]
+pub(super) fn append_with<'b>(
+    key: &[u8],
+    body: &'b mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>) -> Option<()>,
+) -> Option<&'b [u8]> {
+    let start = body.len();
+    body.extend_from_slice(&[0; ENTRY_HEADER_BYTES]);
+    body.extend_from_slice(key);
+    write(body)?;
+    let (head, rest) = body[start..].split_first_chunk_mut()?;
+    *head = header(key, rest.len() - key.len(), 0);
+    Some(&rest[key.len()..])
+}
+
 /// Packs sorted `entries`, using `body` as scratch space.
 pub(super) fn pack(entries: &[Entry<'_>], body: &mut Vec<u8>) -> Node {
     body.clear();
     let mut links = Vec::new();
-    for entry in entries {
-        body.extend_from_slice(&(entry.key.len() as u16).to_le_bytes());
-        body.extend_from_slice(&(entry.bytes.len() as u32).to_le_bytes());
-        body.push(entry.links.len() as u8);
-        body.extend_from_slice(entry.key);
-        body.extend_from_slice(entry.bytes);
-        links.extend_from_slice(entry.links);
-    }
+    entries.iter().for_each(|&entry| append(entry, body, &mut links));
     Node::new(Kind::Bucket, body, links.into_iter())
 }

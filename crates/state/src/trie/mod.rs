@@ -9,11 +9,17 @@
 
 pub(crate) mod branch;
 pub(crate) mod bucket;
+pub(crate) mod change;
+mod in_place;
+pub(crate) mod many;
 pub(crate) mod range;
 pub(crate) mod read;
 pub(crate) mod update;
 
-use std::ops::{Add, Sub};
+use std::{
+    cmp::Ordering,
+    ops::{Add, Sub},
+};
 
 /// One slot for the key that ends at the branch, then one for each nibble, which is also key order.
 const SLOTS: usize = 17;
@@ -57,6 +63,23 @@ impl Sub for Totals {
 fn slot(key: &[u8], depth: usize) -> usize {
     let shift = if depth.is_multiple_of(2) { 4 } else { 0 };
     key.get(depth / 2).map_or(0, |byte| 1 + usize::from(byte >> shift & 0xf))
+}
+
+/// The runs of `items` that have one slot, each with that slot.
+fn by_slot<T>(
+    items: &[T],
+    slot: impl Fn(&T) -> usize + Copy,
+) -> impl Iterator<Item = (usize, &[T])> {
+    items.chunk_by(move |a, b| slot(a) == slot(b)).map(move |group| (slot(&group[0]), group))
+}
+
+/// The order of two keys. The first word mostly decides it, without a call.
+#[inline]
+pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    match (a.first_chunk(), b.first_chunk()) {
+        (Some(&x), Some(&y)) if x != y => u64::from_be_bytes(x).cmp(&u64::from_be_bytes(y)),
+        _ => a.cmp(b),
+    }
 }
 
 /// How many leading nibbles `a` and `b` share.

@@ -4,11 +4,7 @@
 
 use std::cmp::Ordering::{Greater, Less};
 
-use super::{
-    branch::Branch,
-    bucket,
-    update::{Change, update},
-};
+use super::{branch::Branch, bucket, change::Change, update::update};
 use crate::{Result, Store, node::Link};
 
 /// The root without the keys from `from` up to `to`, or `None` if there are none.

@@ -10,54 +10,58 @@ use super::{
     SLOTS, Totals,
     branch::{self, Branch},
     bucket::{self, Entry},
+    change::{Change, Spliced, by_slot, splice},
+    in_place::MOST_LEVELS,
     shared_nibbles, slot,
 };
 use crate::{
     Result, Store, fork,
+    hashing::Batch,
     node::{Link, Node},
 };
 
-/// What to do at one key.
-#[derive(Clone, Copy)]
-pub(crate) enum Change<'a> {
-    Set(Entry<'a>),
-    Remove(&'a [u8]),
-    /// Removes a branch that the tree has, and that no other change lies in.
-    RemoveBranch {
-        prefix: &'a [u8],
-        depth: usize,
-    },
-}
-
-impl<'a> Change<'a> {
-    pub(crate) fn key(&self) -> &'a [u8] {
-        match self {
-            Self::Set(entry) => entry.key,
-            Self::Remove(key) | Self::RemoveBranch { prefix: key, .. } => key,
-        }
-    }
-}
-
 /// A subtree that changed.
-struct Changed {
-    link: Link,
-    before: Totals,
-    after: Totals,
+pub(super) struct Changed {
+    pub(super) link: Link,
+    pub(super) before: Totals,
+    pub(super) after: Totals,
 }
 
 /// The root after `changes`, whose keys must strictly ascend, or `None` if they change nothing.
 pub(crate) fn update(store: &Store, root: &Link, changes: &[Change<'_>]) -> Result<Option<Link>> {
-    let changed = Updater::new(store, true).apply(root, changes)?;
+    let changed = Updater::new(store, true, false).apply(root, changes)?;
     Ok(changed.map(|changed| changed.link))
 }
 
-struct Updater<'s> {
+/// The same, and it hashes the new chunks while they are in the processor's cache.
+pub(crate) fn update_and_hash(
+    store: &Store,
+    root: &Link,
+    changes: &[Change<'_>],
+) -> Result<Option<Link>> {
+    let mut updater = Updater::new(store, true, true);
+    let changed = updater.apply(root, changes)?;
+    updater.finish();
+    Ok(changed.map(|changed| changed.link))
+}
+
+/// The same as [`update`], for a root that the caller gives up.
+pub(crate) fn update_own(store: &Store, mut root: Link, changes: &[Change<'_>]) -> Result<Link> {
+    Updater::new(store, true, false).apply_in_place(&mut root, changes, MOST_LEVELS)?;
+    Ok(root)
+}
+
+pub(super) struct Updater<'s> {
     store: &'s Store,
-    scratch: Vec<u8>,
+    pub(super) scratch: Vec<u8>,
+    /// The children that the branches on the path have yet to change, the next one last.
+    loaded: Vec<Node>,
     /// The new children of each branch on the path, with their slots, in order.
     replaced: Vec<(usize, Link)>,
     /// The children of the branch that is being made.
-    children: Vec<Link>,
+    pub(super) children: Vec<Link>,
+    /// The new chunks, if they are to be hashed at once.
+    unhashed: Option<Batch>,
     may_fork: bool,
 }
 
@@ -99,9 +103,24 @@ impl Rewrite<'_> {
 static EMPTY: Link = Link::EMPTY;
 
 impl<'s> Updater<'s> {
-    fn new(store: &'s Store, may_fork: bool) -> Self {
-        let (scratch, replaced, children) = Default::default();
-        Self { store, scratch, replaced, children, may_fork }
+    fn new(store: &'s Store, may_fork: bool, hashes: bool) -> Self {
+        let (scratch, loaded, replaced, children) = Default::default();
+        let unhashed = hashes.then(Batch::default);
+        Self { store, scratch, loaded, replaced, children, unhashed, may_fork }
+    }
+
+    fn finish(self) {
+        self.unhashed.into_iter().for_each(|mut batch| batch.hash());
+    }
+
+    fn make(&mut self, node: Node) -> Link {
+        let Some(batch) = &mut self.unhashed else { return self.store.make(node) };
+        let link = self.store.make(node.clone());
+        if let Link::Made(cell) = &link {
+            let depth = Branch::of(&node).map_or(usize::MAX, |branch| branch.depth);
+            batch.add(depth, cell.clone(), node);
+        }
+        link
     }
 
     fn record(&mut self, rewrite: &mut Rewrite<'_>, slot: usize, changed: Option<Changed>) {
@@ -111,15 +130,17 @@ impl<'s> Updater<'s> {
         }
     }
 
-    fn apply(&mut self, link: &Link, changes: &[Change<'_>]) -> Result<Option<Changed>> {
-        let mut path = Vec::with_capacity(8);
-        let mut changed = self.enter(link.clone(), changes, &mut path)?;
+    pub(super) fn apply(&mut self, link: &Link, changes: &[Change<'_>]) -> Result<Option<Changed>> {
+        let mut path = Vec::new();
+        let old = (link.clone(), self.store.load_tree(link)?);
+        let mut changed = self.enter(old, changes, &mut path)?;
         while let Some(rewrite) = path.last_mut() {
             self.record(rewrite, rewrite.slot, changed);
             changed = if let Some((slot, group)) = by_slot(rewrite.rest, rewrite.depth).next() {
                 (rewrite.slot, rewrite.rest) = (slot, &rewrite.rest[group.len()..]);
                 let child = rewrite.old_child(&rewrite.old_branch(), slot).clone();
-                self.enter(child, group, &mut path)?
+                let node = self.loaded.pop().expect("entering the branch loaded it");
+                self.enter((child, node), group, &mut path)?
             } else {
                 self.leave(path.pop().expect("it is the last"))?
             };
@@ -127,19 +148,32 @@ impl<'s> Updater<'s> {
         Ok(changed)
     }
 
+    /// Loads the children that will change, all together, so that their cache misses overlap.
+    fn load_children(&mut self, rewrite: &Rewrite<'_>) -> Result<()> {
+        let (old, first) = (rewrite.old_branch(), self.loaded.len());
+        let (mut children, mut count) = ([&EMPTY; SLOTS], 0);
+        for (slot, _) in by_slot(rewrite.rest, rewrite.depth) {
+            (children[count], count) = (rewrite.old_child(&old, slot), count + 1);
+        }
+        children[..count].iter().for_each(|child| child.warm_content());
+        for child in children[..count].iter().rev() {
+            self.loaded.push(self.store.load_tree(child)?);
+        }
+        self.loaded[first..].iter().for_each(Node::warm_content);
+        Ok(())
+    }
+
     /// Changes a bucket at once, or adds a branch to `path`.
     fn enter<'c>(
         &mut self,
-        link: Link,
+        (link, node): (Link, Node),
         changes: &'c [Change<'c>],
         path: &mut Vec<Rewrite<'c>>,
     ) -> Result<Option<Changed>> {
-        let node = self.store.load_tree(&link)?;
-        node.warm();
+        node.links().iter().for_each(Link::warm);
         let Some(branch) = Branch::of(&node) else {
-            return Ok(self
-                .apply_to_bucket(&node, changes)
-                .inspect(|_| self.store.superseded(&link)));
+            let changed = self.apply_to_bucket(&node, changes)?;
+            return Ok(changed.inspect(|_| self.store.superseded(&link)));
         };
         if matches!(changes, [Change::RemoveBranch { depth, .. }] if *depth == branch.depth) {
             self.store.superseded_whole(&link);
@@ -162,6 +196,7 @@ impl<'s> Updater<'s> {
         {
             self.apply_in_halves(&mut rewrite, middle)?;
         }
+        self.load_children(&rewrite)?;
         path.push(rewrite);
         Ok(None)
     }
@@ -194,14 +229,16 @@ impl<'s> Updater<'s> {
     fn apply_in_halves(&mut self, rewrite: &mut Rewrite<'_>, middle: usize) -> Result<()> {
         let (low, high) = std::mem::take(&mut rewrite.rest).split_at(middle);
         let old = rewrite.old_branch();
+        let (store, hashes) = (self.store, self.unhashed.is_some());
         let apply = |half| -> Result<Vec<_>> {
-            let mut updater = Updater::new(self.store, false);
-            let groups = by_slot(half, rewrite.depth);
-            groups
+            let mut updater = Updater::new(store, false, hashes);
+            let changed = by_slot(half, rewrite.depth)
                 .map(|(slot, group)| {
                     Ok((slot, updater.apply(rewrite.old_child(&old, slot), group)?))
                 })
-                .collect()
+                .collect();
+            updater.finish();
+            changed
         };
         let (low, high) = fork::both(|| apply(low), || apply(high));
         low?.into_iter()
@@ -210,40 +247,32 @@ impl<'s> Updater<'s> {
         Ok(())
     }
 
-    fn apply_to_bucket(&mut self, node: &Node, changes: &[Change<'_>]) -> Option<Changed> {
-        let mut merged = Vec::with_capacity(changes.len() + 32);
-        let mut old = bucket::entries(node).peekable();
-        let mut differs = false;
-        for change in changes {
-            merged.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < change.key())));
-            let replaced = old.next_if(|entry| entry.key == change.key());
-            differs |= match change {
-                Change::Remove(_) | Change::RemoveBranch { .. } => replaced.is_some(),
-                Change::Set(new) => {
-                    merged.push(*new);
-                    // Links are not compared, since that would hash them early.
-                    !replaced.is_some_and(|old| {
-                        old.bytes == new.bytes && old.links.is_empty() && new.links.is_empty()
-                    })
-                }
+    fn apply_to_bucket(&mut self, old: &Node, changes: &[Change<'_>]) -> Result<Option<Changed>> {
+        Ok(splice(old, changes, &mut self.scratch)?.map(|Spliced { node, before, after }| {
+            let link = if after.count > 0 && after.fits_bucket() {
+                self.make(node)
+            } else {
+                self.build(&Vec::from_iter(bucket::entries(&node))).0
             };
-        }
-        merged.extend(old);
-        differs.then(|| {
-            let (link, after) = self.build(&merged);
-            Changed { link, before: bucket::totals(bucket::entries(node)), after }
-        })
+            Changed { link, before, after }
+        }))
     }
 
     /// The subtree that holds just what [`Self::children`] hold, which it takes.
-    fn join(&mut self, key: &[u8], depth: usize, totals: Totals, slots: u32) -> Result<Link> {
+    pub(super) fn join(
+        &mut self,
+        key: &[u8],
+        depth: usize,
+        totals: Totals,
+        slots: u32,
+    ) -> Result<Link> {
         let mut children = self.children.drain(..);
         if children.len() <= 1 {
             return Ok(children.next().unwrap_or(Link::EMPTY));
         }
         if !totals.fits_bucket() {
             let node = branch::pack(key, depth, totals, slots, children, &mut self.scratch);
-            return Ok(self.store.make(node));
+            return Ok(self.make(node));
         }
         // Every part of a set that fits a bucket fits one too, so none of these is a branch.
         let buckets =
@@ -274,17 +303,8 @@ impl<'s> Updater<'s> {
             }
             _ => bucket::pack(entries, &mut self.scratch),
         };
-        (self.store.make(node), totals)
+        (self.make(node), totals)
     }
-}
-
-/// Sorted `changes`, grouped by their slot in a branch at `depth`.
-fn by_slot<'c>(
-    changes: &'c [Change<'c>],
-    depth: usize,
-) -> impl Iterator<Item = (usize, &'c [Change<'c>])> {
-    let slot = move |change: &Change<'_>| slot(change.key(), depth);
-    changes.chunk_by(move |a, b| slot(a) == slot(b)).map(move |group| (slot(&group[0]), group))
 }
 
 /// The depth at which `branch` and the keys being set part ways, and the changes that lie below it.
@@ -294,7 +314,7 @@ fn narrow<'c, 'a>(branch: &Branch<'_>, changes: &'c [Change<'a>]) -> (usize, &'c
     if [changes.first(), changes.last()].iter().flatten().all(|end| shared(end) == branch.depth) {
         return (branch.depth, changes);
     }
-    let mut sets = changes.iter().filter(|change| matches!(change, Change::Set(_)));
+    let mut sets = changes.iter().filter(|change| change.sets());
     let ends = sets.next().into_iter().chain(sets.next_back());
     let depth = ends.map(shared).min().unwrap_or(branch.depth);
     let below = |change: &Change<'_>| shared(change) >= depth;

@@ -5,11 +5,17 @@ use std::collections::BTreeMap;
 use marrowgate_disk::MemDisk;
 use marrowgate_state::*;
 use marrowgate_types::Hash;
-use proptest::{collection::vec, option, prelude::*, sample::select};
+use proptest::{
+    collection::{btree_map, vec},
+    option,
+    prelude::*,
+    sample::select,
+};
 
 use crate::world::open;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 /// Few letters that differ in either nibble, so that keys collide and are prefixes of each other.
 pub(crate) fn key() -> impl Strategy<Value = Vec<u8>> {
@@ -26,7 +32,11 @@ pub(crate) fn value() -> impl Strategy<Value = Vec<u8>> {
 
 #[derive(Debug, Clone)]
 enum Step {
-    Update(Vec<(Vec<u8>, Option<Vec<u8>>)>),
+    Update(Changes),
+    /// Updates one after another, of which no version but the last is held.
+    Run(Vec<Changes>),
+    /// Adds these bytes to the end of each key's own, less its first two.
+    Rewrite(Model),
     RemovePrefix(Vec<u8>),
     RemoveRange(Vec<u8>, Option<Vec<u8>>),
     Restart,
@@ -38,6 +48,8 @@ fn step() -> impl Strategy<Value = Step> {
         3 => update(0.9, 120).prop_map(Step::Update),
         2 => update(0.05, 300).prop_map(Step::Update),
         3 => update(0.5, 3).prop_map(Step::Update),
+        4 => vec(update(0.95, 4), 0..60).prop_map(Step::Run),
+        2 => btree_map(key(), value(), 0..80).prop_map(Step::Rewrite),
         1 => key().prop_map(Step::RemovePrefix),
         2 => (key(), option::weighted(0.8, key())).prop_map(|(from, to)| Step::RemoveRange(from, to)),
         1 => Just(Step::Restart),
@@ -48,6 +60,15 @@ pub(crate) fn build(store: &Store, model: &Model) -> Tree {
     let mut tree = store.tree();
     tree.update(model.iter().map(|(key, bytes)| (key, Some(Value::new(&bytes[..]))))).unwrap();
     tree
+}
+
+fn change(model: &mut Model, changes: Changes) {
+    for (key, bytes) in changes {
+        match bytes {
+            Some(bytes) => model.insert(key, bytes),
+            None => model.remove(&key),
+        };
+    }
 }
 
 fn listed(entries: Iter) -> Vec<(Vec<u8>, Vec<u8>)> {
@@ -87,11 +108,28 @@ proptest! {
                 Step::Update(changes) => {
                     let values = changes.iter().map(|(key, bytes)| (key, bytes.clone().map(Value::new)));
                     tree.update(values).unwrap();
-                    for (key, bytes) in changes {
-                        match bytes {
-                            Some(bytes) => model.insert(key, bytes),
-                            None => model.remove(&key),
-                        };
+                    change(&mut model, changes);
+                }
+                Step::Run(updates) => {
+                    for (number, changes) in updates.into_iter().enumerate() {
+                        let values = changes.iter().map(|(key, bytes)| (key, bytes.clone().map(Value::new)));
+                        tree = tree.updated(values).unwrap();
+                        change(&mut model, changes);
+                        if number % 8 == 3 {
+                            prop_assert_eq!(tree.root(), build(tree.store(), &model).root());
+                        }
+                    }
+                }
+                Step::Rewrite(ends) => {
+                    let ends = Vec::from_iter(ends);
+                    let joined = |old: &[u8], end: &[u8]| [old.get(2..).unwrap_or_default(), end].concat();
+                    tree.rewrite(ends.iter().map(|(key, _)| &key[..]), &|number, old, out| {
+                        out.extend(joined(old.unwrap_or(b"absent"), &ends[number].1));
+                        Some(())
+                    }).unwrap();
+                    for (key, end) in ends {
+                        let new = joined(model.get(&key).map_or(b"absent", Vec::as_slice), &end);
+                        model.insert(key, new);
                     }
                 }
                 Step::RemovePrefix(prefix) => {
