@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, COUNTED_NONCES, NONCES_PER_WORD, Nonce};
 
 use crate::layers::{Layers, SLICE_CREDITS};
+use crate::rows::Rows;
 use crate::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};
 
@@ -53,7 +54,12 @@ pub(crate) struct AccountRow {
     /// The highest word in use, and its number.
     highest: Option<(u64, Word)>,
 }
-plain_row!(AccountRow);
+
+impl AccountRow {
+    pub(crate) fn credited(self, amount: Amount) -> Self {
+        Self { base: self.base + amount, ..self }
+    }
+}
 
 /// What using a nonce would mean.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,19 +72,15 @@ pub(crate) enum NonceUse {
 
 #[derive(Clone)]
 pub(crate) struct Accounts {
-    pub(crate) rows: Table<32, AccountRow>,
+    pub(crate) rows: Rows,
     /// The words below each account's highest.
     pub(crate) words: Table<40, Word>,
     pub(crate) layers: Layers,
 }
 
 impl Accounts {
-    pub(crate) fn row(&mut self, address: Address) -> Result<AccountRow> {
-        Ok(self.rows.get(address.0)?.copied().unwrap_or_default())
-    }
-
-    fn row_mut(&mut self, address: Address) -> Result<&mut AccountRow> {
-        Ok(self.rows.slot(address.0)?.get_or_insert_default())
+    pub(crate) fn row(&mut self, address: Address) -> Result<&AccountRow> {
+        self.rows.get(address)
     }
 
     pub(crate) fn balance(&mut self, address: Address) -> Result<Amount> {
@@ -89,13 +91,12 @@ impl Accounts {
 
     pub(crate) fn credit(&mut self, address: Address, amount: Amount) -> Result<()> {
         if amount > Amount::ZERO {
-            self.row_mut(address)?.base += amount;
+            self.rows.credit(address, amount);
         }
         Ok(())
     }
 
     pub(crate) fn credit_all(&mut self, credits: &[(Address, Amount)]) -> Result<()> {
-        self.rows.prefetch(credits.iter().map(|(address, _)| address.0).collect())?;
         credits.iter().try_for_each(|&(address, amount)| self.credit(address, amount))
     }
 
@@ -104,14 +105,14 @@ impl Accounts {
         if amount == Amount::ZERO {
             return Ok(None);
         }
-        let row = self.row_mut(address)?;
+        let row = self.rows.get_mut(address)?;
         if let Some(rest) = row.base.checked_sub(amount) {
             row.base = rest;
             return Ok(None);
         }
         let balance = self.balance(address)?;
         let Some(rest) = balance.checked_sub(amount) else { return Ok(Some(balance)) };
-        self.row_mut(address)?.base = rest;
+        self.rows.get_mut(address)?.base = rest;
         Ok(None)
     }
 
@@ -158,7 +159,7 @@ impl Accounts {
 
     pub(crate) fn use_nonce(&mut self, sender: Address, nonce: Nonce) -> Result<()> {
         let number = nonce.0 / NONCES_PER_WORD;
-        let row = self.row_mut(sender)?;
+        let row = self.rows.get_mut(sender)?;
         match row.highest {
             Some((highest, word)) if number == highest => {
                 row.highest = Some((number, word.with(nonce)));

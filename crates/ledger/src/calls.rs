@@ -28,11 +28,7 @@ impl Block {
 
     /// The first call of a lane, which is known to have one.
     pub(crate) fn head(&mut self, contract: Address, lane: Lane) -> Result<(u64, Parked)> {
-        let calls = self.world.lines.calls(contract, lane)?;
-        let head = calls.head()?.cloned().ok_or(NO_LINE)?;
-        // Each of them gets a refund.
-        self.world.accounts.rows.prefetch(calls.take_senders().iter().map(|it| it.0).collect())?;
-        Ok(head)
+        self.world.lines.calls(contract, lane)?.head()?.cloned().ok_or(NO_LINE)
     }
 
     /// Prepares and runs a call whose contract is unlocked, and commits it if it ends. Otherwise it
@@ -167,7 +163,7 @@ impl Block {
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
-        self.world.contract_mut(call.contract)?.storage = stores.into_own()?;
+        stores.land(&mut self.world.contract_mut(call.contract)?.storage)?;
         if outlook.is_none() {
             upgrade::mend_storage(&mut self.world, call.contract)?;
         }

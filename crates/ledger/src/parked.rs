@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::Address;
 
 use crate::prepaid::Prepaid;
 use crate::table::{decode, decode_grown, encode_grown};
@@ -44,8 +43,6 @@ pub(crate) struct Calls {
     /// The calls of the tree that come next.
     front: VecDeque<(u64, Parked)>,
     back: VecDeque<(u64, Parked)>,
-    /// The senders of the calls that were last read ahead, until someone asks.
-    senders: Vec<Address>,
 }
 
 fn read(tree: &Tree, from: u64) -> impl Iterator<Item = Result<(u64, Parked)>> + use<> {
@@ -57,8 +54,8 @@ fn read(tree: &Tree, from: u64) -> impl Iterator<Item = Result<(u64, Parked)>> +
 
 impl Calls {
     pub(crate) fn new(tree: Tree) -> Self {
-        let (taken, front, back, senders) = Default::default();
-        Self { tree, taken, front, back, senders }
+        let (taken, front, back) = Default::default();
+        Self { tree, taken, front, back }
     }
 
     /// The tree, which must hold every change.
@@ -98,14 +95,8 @@ impl Calls {
             let from = self.taken.last().map_or(0, |last| last + 1);
             let count = self.taken.len().clamp(1, READ_AHEAD);
             self.front = read(&self.tree, from).take(count).collect::<Result<_>>()?;
-            self.senders = self.front.iter().map(|(_, parked)| parked.call.sender).collect();
         }
         Ok(self.front.front().or(self.back.front()))
-    }
-
-    /// Some senders whose calls run soon. Each is named once.
-    pub(crate) fn take_senders(&mut self) -> Vec<Address> {
-        std::mem::take(&mut self.senders)
     }
 
     /// `ticket` must be higher than any before it.

@@ -77,9 +77,19 @@ impl Stores {
         Ok(Self { trees, origin, writes: BTreeMap::new(), opened_snapshots, cursors })
     }
 
-    pub(crate) fn into_own(mut self) -> Result<Tree> {
-        self.flush()?;
-        Ok(self.trees.swap_remove(OWN_STORE as usize))
+    /// Makes `storage` what store 0 has become. Every other hold on it is let go first, so that a
+    /// run of calls does not copy the same branches again and again.
+    pub(crate) fn land(self, storage: &mut Tree) -> Result<()> {
+        let Self { mut trees, origin, writes, cursors, .. } = self;
+        let own = trees.swap_remove(OWN_STORE as usize);
+        if writes.is_empty() {
+            *storage = own;
+            return Ok(());
+        }
+        drop((trees, origin, cursors));
+        *storage = own.store().tree();
+        *storage = own.updated(writes)?;
+        Ok(())
     }
 
     fn flush(&mut self) -> marrowgate_state::Result<()> {

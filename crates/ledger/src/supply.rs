@@ -13,8 +13,8 @@ impl State {
         let mut sum = Some(Amount::ZERO);
         let mut add = |amount| sum = sum.and_then(|sum| sum.checked_add(amount));
         let reserve = |call: &Prepaid| call.cost(genesis, call.max_units) + call.value;
-        for row in world.accounts.rows.rows(&[]) {
-            add(row?.1.base);
+        for row in world.accounts.rows.iter() {
+            add(row?.base);
         }
         world.accounts.layers.each_published(&mut add)?;
         for row in world.schedule.rows.rows(&[]) {

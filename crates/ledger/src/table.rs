@@ -76,7 +76,7 @@ struct Cached<R> {
 #[derive(Clone)]
 pub(crate) struct Table<const N: usize, R> {
     tree: Tree,
-    /// In the order of loading, so no hash order shows. After a prefetch that is nearly sorted.
+    /// In the order of loading, so no hash order shows.
     cache: IndexMap<[u8; N], Cached<R>, DefaultHashBuilder>,
 }
 
@@ -94,32 +94,6 @@ impl<const N: usize, R: Row> Table<N, R> {
 
     fn unchanged(value: Option<Value>) -> Result<Cached<R>> {
         Ok(Cached { row: value.as_ref().map(R::from_value).transpose()?, changed: false })
-    }
-
-    /// Loads many rows in one sorted pass.
-    pub(crate) fn prefetch(&mut self, mut keys: Vec<[u8; N]>) -> Result<()> {
-        // Comparing the first word alone decides nearly every pair, and much faster.
-        let first_word = |key: &[u8; N]| key.first_chunk().copied().map(u64::from_be_bytes);
-        keys.sort_unstable_by(|a, b| first_word(a).cmp(&first_word(b)).then_with(|| a.cmp(b)));
-        keys.dedup();
-        keys.retain(|key| !self.cache.contains_key(key));
-        if keys.is_empty() {
-            return Ok(());
-        }
-        let values = self.tree.get_many(&keys)?;
-        self.cache.reserve(keys.len());
-        for (key, value) in keys.into_iter().zip(values) {
-            self.cache.insert(key, Self::unchanged(value)?);
-        }
-        Ok(())
-    }
-
-    /// Brings loaded rows into the processor's cache. Their misses overlap here, as they do not
-    /// when the rows are used one after another.
-    pub(crate) fn warm(&self, keys: impl Iterator<Item = [u8; N]>) {
-        for key in keys {
-            std::hint::black_box(self.cache.get(&key).map(|cached| cached.changed));
-        }
     }
 
     pub(crate) fn get(&mut self, key: [u8; N]) -> Result<Option<&R>> {

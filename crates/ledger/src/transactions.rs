@@ -78,18 +78,18 @@ impl Bill {
 }
 
 /// The senders, and the recipients of transfers.
-fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = [u8; 32]> {
+fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = Address> {
     transactions.iter().flat_map(|transaction| {
         let body = transaction.body();
-        let to = if let Action::Transfer { to, .. } = body.action { Some(to.0) } else { None };
-        [body.sender.0].into_iter().chain(to)
+        let to = if let Action::Transfer { to, .. } = body.action { Some(to) } else { None };
+        [body.sender].into_iter().chain(to)
     })
 }
 
 impl Block {
     /// Applies a block's transactions. Their calls run as far as effort is on offer.
     pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
-        self.world.accounts.rows.prefetch(accounts_of(transactions).collect())?;
+        self.world.accounts.rows.prefetch(transactions.iter().map(|it| it.body().sender))?;
         self.outcome.receipts.reserve(transactions.len());
         for group in transactions.chunks(WARMED_TRANSACTIONS) {
             self.world.accounts.rows.warm(accounts_of(group));

@@ -15,6 +15,7 @@ use crate::facts::Facts;
 use crate::layers::{Layers, LayersHeader};
 use crate::lines::{Lines, LinesHeader, Turn};
 use crate::prepaid::Prepaid;
+use crate::rows::Rows;
 use crate::schedule::Schedule;
 use crate::stores::Space;
 use crate::table::{Table, decode_grown, encode_grown, numbered, plain_row};
@@ -113,7 +114,7 @@ impl World {
             height,
             time,
             accounts: Accounts {
-                rows: Table::new(tree(Link::Accounts)?),
+                rows: Rows::new(tree(Link::Accounts)?),
                 words: Table::new(tree(Link::NonceWords)?),
                 layers: Layers::new(layers, tree(Link::Layers)?, tree(Link::Credits)?),
             },

@@ -1,0 +1,250 @@
+//! The accounts' rows, in a flat table in front of their tree.
+//!
+//! A block's changes gather here until `commit`, which writes them in one sorted pass. A credit
+//! does not read its row: that pass adds it to whatever it finds. So a block of transfers looks up
+//! only its senders, and a recipient's bucket is fetched once. The block's weight bounds the table.
+
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
+use borsh::BorshSerialize;
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
+use marrowgate_state::Tree;
+use marrowgate_types::{Address, Amount};
+
+use crate::Result;
+use crate::accounts::AccountRow;
+use crate::table::decode;
+
+#[derive(Clone)]
+#[repr(C)]
+struct Slot {
+    address: Address,
+    /// Until it is read, `row` holds only the credits that it has had.
+    is_read: bool,
+    is_changed: bool,
+    row: AccountRow,
+}
+
+impl Slot {
+    fn read(&mut self, stored: Option<AccountRow>) {
+        (self.row, self.is_read) = (stored.unwrap_or_default().credited(self.row.base), true);
+    }
+}
+
+/// Where a slot is, and the part of its address's hash that places it in the index.
+#[derive(Clone, Copy)]
+struct Place {
+    tag: u32,
+    slot: u32,
+}
+
+/// The table takes its highest bits and its lowest.
+fn spread(tag: u32) -> u64 {
+    u64::from(tag).wrapping_mul(0x9e37_79b9_0000_0001)
+}
+
+#[derive(Clone)]
+pub(crate) struct Rows {
+    tree: Tree,
+    /// In the order in which they were first named, so no hash order shows.
+    slots: Vec<Slot>,
+    index: HashTable<Place>,
+    hasher: DefaultHashBuilder,
+    /// The slot that was last asked for, since a transaction asks for its sender's several times.
+    last: usize,
+}
+
+impl Rows {
+    pub(crate) fn new(tree: Tree) -> Self {
+        let (slots, index, hasher) = Default::default();
+        Self { tree, slots, index, hasher, last: 0 }
+    }
+
+    #[inline]
+    fn tag(&self, address: &Address) -> u32 {
+        let halves = address.0.as_chunks().0;
+        self.hasher.hash_one((u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])))
+            as u32
+    }
+
+    /// The position of an account's slot, which is made if it has none.
+    #[inline]
+    fn find(&mut self, address: Address) -> usize {
+        if self.slots.get(self.last).is_none_or(|slot| slot.address != address) {
+            self.last = self.look_up(address);
+        }
+        self.last
+    }
+
+    fn look_up(&mut self, address: Address) -> usize {
+        let (tag, slots) = (self.tag(&address), &mut self.slots);
+        let is_it = |it: &Place| it.tag == tag && slots[it.slot as usize].address == address;
+        match self.index.entry(spread(tag), is_it, |it| spread(it.tag)) {
+            Entry::Occupied(entry) => entry.get().slot as usize,
+            Entry::Vacant(entry) => {
+                let (slot, row) = (slots.len(), AccountRow::default());
+                entry.insert(Place { tag, slot: slot.try_into().expect("a block is far smaller") });
+                slots.push(Slot { address, is_read: false, is_changed: false, row });
+                slot
+            }
+        }
+    }
+
+    #[inline]
+    fn read(&mut self, address: Address) -> Result<&mut Slot> {
+        let at = self.find(address);
+        if !self.slots[at].is_read {
+            self.read_alone(at)?;
+        }
+        Ok(&mut self.slots[at])
+    }
+
+    #[cold]
+    fn read_alone(&mut self, at: usize) -> Result<()> {
+        let stored = self.tree.get(&self.slots[at].address.0)?;
+        self.slots[at].read(stored.map(|value| decode(&value.bytes)).transpose()?);
+        Ok(())
+    }
+
+    /// An account's row, which is empty if it was never used.
+    #[inline]
+    pub(crate) fn get(&mut self, address: Address) -> Result<&AccountRow> {
+        Ok(&self.read(address)?.row)
+    }
+
+    /// The same, to change it.
+    #[inline]
+    pub(crate) fn get_mut(&mut self, address: Address) -> Result<&mut AccountRow> {
+        let slot = self.read(address)?;
+        slot.is_changed = true;
+        Ok(&mut slot.row)
+    }
+
+    #[inline]
+    pub(crate) fn credit(&mut self, address: Address, amount: Amount) {
+        let at = self.find(address);
+        let slot = &mut self.slots[at];
+        slot.row.base += amount;
+        slot.is_changed = true;
+    }
+
+    /// Reads many rows in one sorted pass.
+    pub(crate) fn prefetch(&mut self, addresses: impl IntoIterator<Item = Address>) -> Result<()> {
+        let mut unread = Vec::new();
+        for address in addresses {
+            let (known, at) = (self.slots.len(), self.look_up(address));
+            if at == known || !self.slots[at].is_read && self.slots[at].is_changed {
+                unread.push(at);
+            }
+        }
+        let unread = self.sorted(unread.into_iter());
+        let keys = Vec::from_iter(unread.iter().map(|&at| self.slots[at].address.0));
+        for (at, stored) in unread.into_iter().zip(self.tree.read_many(&keys, decode)?) {
+            self.slots[at].read(stored.transpose()?);
+        }
+        Ok(())
+    }
+
+    /// Brings slots into the processor's cache. Their misses overlap here, as they do not when the
+    /// rows are used one after another.
+    pub(crate) fn warm(&self, addresses: impl Iterator<Item = Address>) {
+        for tag in addresses.map(|address| self.tag(&address)) {
+            if let Some(place) = self.index.find(spread(tag), |it| it.tag == tag) {
+                let slot = &self.slots[place.slot as usize];
+                black_box((slot.address.0[0], slot.row));
+            }
+        }
+    }
+
+    /// Each of these positions once, in the order of their addresses.
+    fn sorted(&self, positions: impl Iterator<Item = usize>) -> Vec<usize> {
+        // An address's first bytes decide nearly every pair, and whole words sort fastest.
+        let address = |word: u64| &self.slots[word as u32 as usize].address.0;
+        let start = |at: usize| u32::from_be_bytes(self.slots[at].address.0.as_chunks().0[0]);
+        let mut words = Vec::from_iter(positions.map(|at| u64::from(start(at)) << 32 | at as u64));
+        words.sort_unstable();
+        words.dedup();
+        for alike in words.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
+            alike.sort_unstable_by_key(|&word| address(word));
+        }
+        words.into_iter().map(|word| word as u32 as usize).collect()
+    }
+
+    /// Writes the changes, empties the table and gives the tree.
+    pub(crate) fn commit(&mut self) -> Result<&Tree> {
+        let changed = self.sorted((0..self.slots.len()).filter(|&at| self.slots[at].is_changed));
+        let changed = Vec::from_iter(changed.into_iter().map(|at| self.slots[at].clone()));
+        (self.slots, self.index) = Default::default();
+        if !changed.is_empty() {
+            let keys = changed.iter().map(|slot| &slot.address.0[..]);
+            self.tree.rewrite(keys, &|number, stored, out| {
+                let Slot { is_read, row, .. } = changed[number];
+                let row = match stored {
+                    Some(bytes) if !is_read => decode::<AccountRow>(bytes).ok()?.credited(row.base),
+                    _ => row,
+                };
+                row.serialize(out).ok()
+            })?;
+        }
+        Ok(&self.tree)
+    }
+
+    pub(crate) fn cached_rows(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Every row, as of the last commit.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Result<AccountRow>> + use<> {
+        self.tree.iter().map(|entry| decode(&entry?.1.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use marrowgate_state::{Store, Value};
+    use marrowgate_types::encode;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Many share their first bytes.
+    fn address(number: u16) -> Address {
+        let mut bytes = [number as u8 % 7; 32];
+        bytes[30..].copy_from_slice(&(number % 3_000).to_le_bytes());
+        Address(bytes)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn any_use_gives_the_root_of_plain_writes(moves: Vec<(u8, u16, u16)>) {
+            let store = Store::in_memory();
+            let (mut rows, mut model) = (Rows::new(store.tree()), BTreeMap::<_, u128>::new());
+            for (kind, first, count) in moves {
+                let named = (0..count % 2_500).map(|step| address(first.wrapping_add(step)));
+                match kind % 5 {
+                    0 => for to in named {
+                        rows.credit(to, Amount(count.into()));
+                        *model.entry(to).or_default() += u128::from(count);
+                    },
+                    1 => for from in named.take(40) {
+                        rows.get_mut(from)?.base.0 /= 2;
+                        *model.entry(from).or_default() /= 2;
+                    },
+                    2 => for one in named {
+                        prop_assert_eq!(rows.get(one)?.base.0, model.get(&one).copied().unwrap_or(0));
+                    },
+                    3 => rows.prefetch(named.clone().chain(named))?,
+                    _ => _ = rows.commit()?,
+                }
+            }
+            let row = |base| Value::new(encode(&AccountRow::default().credited(Amount(base))));
+            let mut plain = store.tree();
+            plain.update(model.into_iter().map(|(address, base)| (address.0, Some(row(base)))))?;
+            prop_assert_eq!(rows.commit()?.root(), plain.root());
+        }
+    }
+}
