@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Continuation, Rules, Timestamp, Transaction};
+use marrowgate_types::{Address, Continuation, Rules, Timestamp, Transaction};
 
 use crate::block::Block;
-use crate::{Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
+use crate::{BadModule, Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
 /// and any transactions.
@@ -64,6 +64,11 @@ impl std::fmt::Debug for Begun {
 }
 
 impl Ledger {
+    /// Says why a deployment of this module would fail.
+    pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
+        rules2::accept(self.modules(), code, Address([0; 32]), Address([0; 32])).map(drop)
+    }
+
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
     /// Its time is not known yet, so those calls see the earliest that it may have.
     pub fn begin_block(&self, parent: &State) -> Result<Begun> {

@@ -3,11 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{Address, Amount, ChainId, Genesis, Hash, TxId};
+use marrowgate_types::{Address, Amount, ChainId, Genesis, TxId};
 
 use crate::contracts::Modules;
-use crate::world::World;
-use crate::{BadModule, Fault, Result, State, rules2};
 
 /// Makes states from blocks. It holds no state of its own, so it serves every fork.
 #[derive(Clone)]
@@ -82,21 +80,6 @@ impl Ledger {
     /// The store that holds its states.
     pub fn store(&self) -> &Store {
         &self.0.store
-    }
-
-    /// The state of block 0.
-    pub fn genesis_state(&self) -> Result<State> {
-        State::seal(self, World::genesis(self.genesis(), self.store())?)
-    }
-
-    /// A state that was checkpointed or synced.
-    pub fn open_state(&self, root: Hash) -> Result<State> {
-        State::open(self, self.store().open(root).ok_or(Fault::UnknownRoot(root))?)
-    }
-
-    /// Says why a deployment of this module would fail.
-    pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
-        rules2::accept(self.modules(), code, Address([0; 32]), Address([0; 32])).map(drop)
     }
 
     pub(crate) fn chain(&self) -> ChainId {

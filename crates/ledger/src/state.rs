@@ -9,7 +9,7 @@ use marrowgate_vm::Module;
 use crate::accounts::NonceUse;
 use crate::stores::Space;
 use crate::world::World;
-use crate::{Board, Halt, Ledger, Limit, Result, upgrade};
+use crate::{Board, Fault, Halt, Ledger, Limit, Result, upgrade};
 
 /// The state after one block. It never changes, and a clone shares it.
 #[derive(Clone)]
@@ -58,6 +58,18 @@ pub struct Contract {
     pub cancels: u64,
     /// Whether a reservation holds it.
     pub reserved: bool,
+}
+
+impl Ledger {
+    /// The state of block 0.
+    pub fn genesis_state(&self) -> Result<State> {
+        State::seal(self, World::genesis(self.genesis(), self.store())?)
+    }
+
+    /// A state that was checkpointed or synced.
+    pub fn open_state(&self, root: Hash) -> Result<State> {
+        State::open(self, self.store().open(root).ok_or(Fault::UnknownRoot(root))?)
+    }
 }
 
 impl State {
