@@ -6,8 +6,7 @@
 //! result, because a call begins when it runs. No first run is cut short, so a part of a block can
 //! go past its offer by one.
 
-use std::collections::BTreeSet;
-
+use hashbrown::HashSet;
 use marrowgate_types::{Fuel, Transaction, Units};
 use marrowgate_vm::Spent;
 
@@ -47,13 +46,13 @@ pub(crate) struct Effort {
     /// What loading modules has taken so far.
     loading: u64,
     /// The keys that have been counted. The effort bounds their number.
-    seen: BTreeSet<Mark>,
+    seen: HashSet<Mark>,
 }
 
 impl Effort {
     /// A count that begins at `spent`, with nothing on offer.
     pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
-        Self { rates, spent, until: 0, offered: 0, loading: 0, seen: BTreeSet::new() }
+        Self { rates, spent, until: 0, offered: 0, loading: 0, seen: HashSet::new() }
     }
 
     pub(crate) fn spent(&self) -> u64 {
