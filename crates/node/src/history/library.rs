@@ -6,8 +6,9 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, mpsc};
 
+use marrowgate_ledger::Receipt;
 use marrowgate_replica::{BlockStore, Event, LogError, LoggedBlock, Lookup, Summary, View};
-use marrowgate_types::{BlockRef, Height, Timestamp};
+use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
 use super::{Blocks, HistoryError};
@@ -76,6 +77,14 @@ impl Blocks for Library {
             Lookup::Found(summary) => Some(summary),
             Lookup::Elsewhere(_) => None,
         })
+    }
+
+    fn receipt(
+        &self,
+        height: Height,
+        ordinal: usize,
+    ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
+        self.store.log().receipt(height, ordinal)
     }
 
     fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {

@@ -21,10 +21,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
-use marrowgate_ledger::Fault;
+use marrowgate_ledger::{Fault, Receipt};
 use marrowgate_replica::{LogError, Summary, View};
 use marrowgate_state::StateError;
-use marrowgate_types::{ChainId, Height};
+use marrowgate_types::{BlockHash, ChainId, Height};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
@@ -76,7 +76,13 @@ pub(crate) trait Blocks: Send + Sync {
     fn holds(&self, height: Height) -> bool;
     /// A block in that stretch, or a final one from before it, if it is here and sound.
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError>;
-    /// The same, or else any final block once other nodes have sent it.
+    /// One receipt of a large block, with the block's hash, if that is quicker than reading it all.
+    fn receipt(
+        &self,
+        height: Height,
+        ordinal: usize,
+    ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError>;
+    /// A summary, or else any final block once other nodes have sent it.
     fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError>;
 }
 

@@ -93,7 +93,7 @@ impl Snapshot {
 
     /// This chain's block at `height`, if the log holds it.
     pub(crate) fn block(&self, height: Height) -> Result<Option<Arc<Summary>>> {
-        if !(self.shared.blocks.oldest()..=self.height(Level::Confirmed)).contains(&height) {
+        if !self.is_in_range(height) {
             return Ok(None);
         }
         let hash = self.recent(height).map(|block| block.hash);
@@ -177,17 +177,30 @@ impl Snapshot {
         let mut open = None;
         for place in self.hints.find(key) {
             let Place { height, ordinal } = place?;
-            if let Some(block) = self.block(height)?
-                && let Some(receipt) = block.outcome.receipts.get(ordinal)
-                && is_it(receipt)
-            {
-                if receipt.ended() {
-                    return Ok(Some((receipt.clone(), height)));
-                }
-                open.get_or_insert_with(|| (receipt.clone(), height));
+            match self.receipt(height, ordinal)?.filter(&is_it) {
+                Some(receipt) if receipt.ended() => return Ok(Some((receipt, height))),
+                Some(receipt) => _ = open.get_or_insert((receipt, height)),
+                None => {}
             }
         }
         Ok(open)
+    }
+
+    /// A receipt of this chain's block at `height`. A large block is not decoded for the sake of one.
+    fn receipt(&self, height: Height, ordinal: usize) -> Result<Option<Receipt>> {
+        let ours = self.recent(height).map(|block| block.hash);
+        if self.is_in_range(height)
+            && self.shared.cache.get((height, ours)).is_none()
+            && let Some((hash, receipt)) = self.shared.blocks.receipt(height, ordinal)?
+            && ours.is_none_or(|ours| ours == hash)
+        {
+            return Ok(receipt);
+        }
+        Ok(self.block(height)?.and_then(|block| block.outcome.receipts.get(ordinal).cloned()))
+    }
+
+    fn is_in_range(&self, height: Height) -> bool {
+        (self.shared.blocks.oldest()..=self.height(Level::Confirmed)).contains(&height)
     }
 
     /// The first, so that later copies move neither its height nor its finality.

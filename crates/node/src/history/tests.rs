@@ -40,6 +40,16 @@ impl Blocks for Log {
         self.0.lock().0.contains_key(&height)
     }
 
+    /// Every other block counts as large.
+    fn receipt(
+        &self,
+        height: Height,
+        ordinal: usize,
+    ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
+        let block = self.summary(height)?.filter(|_| height.0.is_multiple_of(2));
+        Ok(block.map(|it| (it.reference.hash, it.outcome.receipts.get(ordinal).cloned())))
+    }
+
     fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {
         Err(HistoryError::Fetching(height))
     }

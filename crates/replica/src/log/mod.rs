@@ -119,8 +119,9 @@ struct Confirmation {
     body: Location,
     /// The pieces of the encoded outcome, in the same segment.
     outcome: Vec<Position>,
-    /// Disk format 1 named the last final certificate here.
-    unused: Option<Location>,
+    /// How many transactions each batch has, if the block is large. Disk format 1 named the last
+    /// final certificate here.
+    counts: Option<Location>,
 }
 
 /// A record is one of these bytes, then its content.
@@ -134,6 +135,7 @@ mod tag {
     /// These are [packed](crate::log::packing).
     pub(super) const BATCH: u8 = 5;
     pub(super) const OUTCOME: u8 = 6;
+    pub(super) const COUNTS: u8 = 7;
 }
 
 /// The block log. Reading blocks, so do it off the replica's thread.

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use marrowgate_disk::Position;
-use marrowgate_ledger::Outcome;
-use marrowgate_types::{Batch, Block, ChainId, Height, Transaction};
+use marrowgate_ledger::{Outcome, Receipt};
+use marrowgate_types::{Batch, Block, BlockHash, ChainId, Height};
 
-use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, tag};
+use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, intact, tag};
 use crate::HeldBatch;
-use crate::log::packing::{pack, pack_header, unpack, unpack_batch, unpack_outcome};
+use crate::log::packing::{
+    Named, pack, pack_header, unpack, unpack_batch, unpack_outcome, unpack_receipt,
+};
 use crate::segments::{Location, Segment};
 
 /// A block's body, with the file that has its batches.
@@ -32,6 +34,18 @@ impl Opened {
         };
         let batch = batch.filter(|it| self.body.block.batches.get(index) == Some(&it.hash()));
         batch.ok_or_else(|| self.segment.damaged(at))
+    }
+
+    /// What receipts need of a batch. A packed one has a witness, so it is not hashed again.
+    fn named(&self, index: usize) -> Result<Vec<Named>, LogError> {
+        let record =
+            self.body.batches.get(index).map(|&at| self.segment.read_bytes(at)).transpose()?;
+        if let Some((&tag::BATCH, mut bytes)) = record.as_ref().and_then(|it| it.split_first())
+            && let Ok((_, _, transactions)) = unpack_batch(self.chain, &mut bytes)
+        {
+            return Ok(transactions.iter().map(Named::of).collect());
+        }
+        Ok(self.batch(index)?.transactions().iter().map(Named::of).collect())
     }
 
     fn batches(&self) -> Result<Vec<HeldBatch>, LogError> {
@@ -65,6 +79,39 @@ impl BlockLog {
                 self.summarise(entry, &opened, Some(&batches))?;
             Ok(LoggedBlock { reference, block, batches, outcome, certificate })
         })
+    }
+
+    /// The hash of the confirmed block at `height`, and its receipt number `ordinal` if it has one.
+    /// This reads one batch. It gives `None` unless the block is here, sound and large.
+    pub fn receipt(
+        &self,
+        height: Height,
+        ordinal: usize,
+    ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
+        let read = |entry: Entry| {
+            let confirmation: Confirmation = self.read(entry.confirmation)?;
+            // What disk format 1 has in that place may be in a file that is long gone.
+            let Some(at) =
+                confirmation.counts.filter(|it| it.segment == entry.confirmation.segment)
+            else {
+                return Ok(None);
+            };
+            let record = self.0.segments.open(at.segment)?.read_bytes(at.position)?;
+            let Ok((tag::COUNTS, counts)) = borsh::from_slice::<(u8, Vec<u32>)>(&record) else {
+                return Ok(None);
+            };
+            let (opened, outcome) =
+                (self.confirmed_body(entry)?, self.stored_outcome(entry, &confirmation)?);
+            let find = |mut place: usize| {
+                let is_in = |&count: &u32| {
+                    place.checked_sub(count as usize).map(|rest| place = rest).is_none()
+                };
+                let index = counts.iter().position(is_in)?;
+                opened.named(index).ok()?.into_iter().nth(place)
+            };
+            Ok(unpack_receipt(&outcome.bytes, ordinal, find).ok().map(|it| (entry.block.hash, it)))
+        };
+        Ok(intact(self.with_entry(height, read))?.flatten().flatten())
     }
 
     /// Hands `take` the packed bytes of the confirmed block at `height`, a part at a time, and gives
@@ -144,8 +191,17 @@ impl BlockLog {
         let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
         let outcome = match (newest, batches) {
             (Some((_, outcome)), _) => outcome,
-            (None, Some(batches)) => self.outcome(entry, &confirmation, batches)?,
-            (None, None) => self.outcome(entry, &confirmation, &opened.batches()?)?,
+            (None, Some(batches)) => {
+                let held = batches.iter().flat_map(|batch| batch.transactions()).map(Named::of);
+                self.outcome(entry, &confirmation, &held.collect::<Vec<_>>())?
+            }
+            (None, None) => {
+                let mut held = Vec::new();
+                for index in 0..opened.body.batches.len() {
+                    held.append(&mut opened.named(index)?);
+                }
+                self.outcome(entry, &confirmation, &held)?
+            }
         };
         let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
         Ok(Summary {
@@ -175,14 +231,13 @@ impl BlockLog {
         &self,
         entry: Entry,
         confirmation: &Confirmation,
-        batches: &[HeldBatch],
+        held: &[Named],
     ) -> Result<Arc<Outcome>, LogError> {
         let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
-        let held: Vec<_> = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let outcome = match is_plain {
             // No hash covers it, so one that was corrected is held against its block.
-            true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, &held)),
-            false => unpack_outcome(&bytes, &held).ok(),
+            true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, held)),
+            false => unpack_outcome(&bytes, held).ok(),
         };
         let Location { segment, position } = entry.confirmation;
         outcome.map(Arc::new).ok_or_else(|| self.0.segments.damaged(segment, position.offset))
@@ -190,9 +245,8 @@ impl BlockLog {
 }
 
 /// Whether all that `outcome` names is `held`, but for calls, which may be an earlier block's.
-fn is_of(outcome: &Outcome, held: &[&Transaction]) -> bool {
-    let held: BTreeSet<_> =
-        held.iter().map(|it| (it.id(), it.body().sender, it.body().nonce)).collect();
+fn is_of(outcome: &Outcome, held: &[Named]) -> bool {
+    let held: BTreeSet<_> = held.iter().map(|it| (it.id, it.sender, it.nonce)).collect();
     let receipts = outcome.receipts.iter().filter(|it| it.call().is_none());
     let repeats = outcome.repeats.iter().map(|it| (it.id, it.sender, it.nonce));
     receipts.map(|it| (it.id, it.sender, it.nonce)).chain(repeats).all(|it| held.contains(&it))

@@ -15,6 +15,8 @@ use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
 const OUTCOME_PIECE_BYTES: usize = 16 << 20;
+/// A block with this many transactions takes milliseconds to decode, so its receipts can be read singly.
+const LARGE_BLOCK: u32 = 8_192;
 
 #[derive(Debug)]
 pub(super) struct Writer {
@@ -61,8 +63,12 @@ impl BlockLog {
         let pieces = encoded.chunks(OUTCOME_PIECE_BYTES);
         let outcome = pieces.map(|piece| Ok(appender.append(&(tag::OUTCOME, piece))?.position));
         let outcome = outcome.collect::<Result<_, LogError>>()?;
+        let counts: Vec<_> =
+            block.batches.iter().map(|it| it.transactions().len() as u32).collect();
+        let is_large = counts.iter().sum::<u32>() >= LARGE_BLOCK;
+        let counts = is_large.then(|| appender.append(&(tag::COUNTS, counts))).transpose()?;
         let (reference, certificate) = (block.reference, block.certificate.clone());
-        let record = Confirmation { block: reference, certificate, body, outcome, unused: None };
+        let record = Confirmation { block: reference, certificate, body, outcome, counts };
         let confirmation = appender.append(&(tag::CONFIRMATION, record))?;
         appender.flush()?;
         let _freed_outside_the_lock =

@@ -348,3 +348,19 @@ fn an_archive_that_loses_its_dictionary_makes_its_wholes_again() {
     net.start(3);
     assert!((1..=24).all(|height| net.recall(3, Height(height)).unwrap()));
 }
+
+#[test]
+fn a_large_block_gives_its_receipts_one_at_a_time() {
+    let mut net = Net::with(1, 0, |params, _| params.block_time_ms = 2_000);
+    net.pay(0, ALICE, 9_000);
+    net.until_paid(ALICE, 9_000);
+    net.run_slots(2);
+    let log = net.replica(0).block_log();
+    let blocks = (1..=net.final_height(0)).map(|it| log.block(Height(it)).unwrap().unwrap());
+    let block = blocks.max_by_key(|block| block.outcome.receipts.len()).unwrap();
+    assert!(block.batches.len() > 2);
+    for ordinal in (0..=9_000).step_by(125) {
+        let expected = (block.reference.hash, block.outcome.receipts.get(ordinal).cloned());
+        assert_eq!(log.receipt(block.reference.height, ordinal).unwrap(), Some(expected));
+    }
+}

@@ -12,8 +12,8 @@ use twox_hash::XxHash3_64;
 use super::run::{self, Entry};
 use super::{Key, ORDINAL_BITS, Place};
 
-/// Fewer entries than this are sorted in less time than a thread takes to start.
-const FEW_ENTRIES: usize = 2_048;
+/// Fewer entries than this are sorted in half a millisecond, which a new thread may cost too.
+const FEW_ENTRIES: usize = 16_384;
 
 /// It keeps a sender from crowding one page by grinding ids.
 pub(super) type Salt = [u8; 192];

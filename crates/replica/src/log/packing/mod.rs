@@ -20,10 +20,10 @@ pub(crate) mod tests;
 use std::io;
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, Block, ChainId, Hash, Transaction};
+use marrowgate_types::{Batch, Block, ChainId, Hash};
 
 pub(crate) use self::batch::{pack_batch, unpack_batch};
-pub(crate) use self::outcome::{pack_outcome, unpack_outcome};
+pub(crate) use self::outcome::{Named, pack_outcome, unpack_outcome, unpack_receipt};
 pub(crate) use self::section::Scanner;
 use self::section::{Reader, Writer};
 use crate::{HeldBatch, LoggedBlock};
@@ -53,7 +53,7 @@ pub(crate) fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock
         Ok(HeldBatch::new(Batch::new(author, kind, transactions)))
     })?;
     block.batches = batches.iter().map(|batch| batch.hash()).collect();
-    let held: Vec<&Transaction> = batches.iter().flat_map(|batch| batch.transactions()).collect();
+    let held: Vec<_> = batches.iter().flat_map(|it| it.transactions()).map(Named::of).collect();
     let outcome = Arc::new(unpack_outcome(bytes, &held)?);
     let (reference, block) = (block.reference(state_root), Arc::new(block));
     Ok(LoggedBlock { reference, block, batches, outcome, certificate: None })

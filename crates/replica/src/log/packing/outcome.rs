@@ -20,6 +20,9 @@ const OF_ANOTHER: u8 = 4;
 /// The last two prices of transfers, the latest first.
 type Prices = [(Units, Amount); 2];
 
+/// The rest of a receipt.
+type Effect = (Entry, Status, Units, Amount, Kind);
+
 /// Finds transactions in a block, quickly if they are asked for in its order.
 struct Places<'a> {
     held: &'a [&'a Transaction],
@@ -46,16 +49,40 @@ impl Places<'_> {
     }
 }
 
-/// Turns what a call's receipt repeats of the call into zeros, or back.
-fn toggle_echo(kind: &mut Kind, transaction: &Transaction) {
-    if let (Kind::Call(receipt), Action::Call(call)) = (kind, &transaction.body().action) {
-        receipt.contract =
-            Address(std::array::from_fn(|at| receipt.contract.0[at] ^ call.contract.0[at]));
-        if receipt.method == call.method {
-            receipt.method.clear();
-        } else if receipt.method.is_empty() {
-            receipt.method.clone_from(&call.method);
+/// What a receipt takes from its transaction.
+pub(crate) struct Named {
+    pub(crate) id: TxId,
+    pub(crate) sender: Address,
+    pub(crate) nonce: Nonce,
+    call: Option<Box<(Address, String)>>,
+}
+
+impl Named {
+    pub(crate) fn of(transaction: &Transaction) -> Self {
+        let &Body { sender, nonce, ref action, .. } = transaction.body();
+        let call = match action {
+            Action::Call(call) => Some(Box::new((call.contract, call.method.clone()))),
+            _ => None,
+        };
+        Self { id: transaction.id(), sender, nonce, call }
+    }
+
+    /// Turns what a call's receipt repeats of the call into zeros, or back.
+    fn toggle_echo(&self, kind: &mut Kind) {
+        if let (Kind::Call(receipt), Some((contract, method))) = (kind, self.call.as_deref()) {
+            receipt.contract.0.iter_mut().zip(contract.0).for_each(|(byte, echo)| *byte ^= echo);
+            if receipt.method == *method {
+                receipt.method.clear();
+            } else if receipt.method.is_empty() {
+                receipt.method.clone_from(method);
+            }
         }
+    }
+
+    fn receipt(&self, (entry, status, units, fee, mut kind): Effect) -> Receipt {
+        self.toggle_echo(&mut kind);
+        let Self { id, sender, nonce, .. } = *self;
+        Receipt { id, sender, nonce, entry, status, units, fee, kind }
     }
 }
 
@@ -76,7 +103,7 @@ pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut V
             }
             Some(place) => {
                 let mut kind = kind.clone();
-                toggle_echo(&mut kind, held[place]);
+                Named::of(held[place]).toggle_echo(&mut kind);
                 section.bytes.push(OF_THIS_BLOCK);
                 section.number(place as u64);
                 section.sparse(&(entry, status, units, fee, kind));
@@ -108,33 +135,69 @@ fn write_price(section: &mut Writer, prices: &mut Prices, price: (Units, Amount)
     *prices = [price, prices[0]];
 }
 
-/// The outcome whose section is `bytes`.
-pub(crate) fn unpack_outcome(mut bytes: &[u8], held: &[&Transaction]) -> io::Result<Outcome> {
-    let mut section = Reader::next(&mut bytes)?;
-    let (mut next, mut prices) = (0, Prices::default());
-    let receipts = section.list(|section| {
-        let form = section.plain()?;
+/// Whose a receipt is.
+enum Owner {
+    /// The block's transaction at this place.
+    Here(usize),
+    Earlier(Box<Named>),
+}
+
+/// Reads receipts in order.
+#[derive(Default)]
+struct Cursor {
+    next: usize,
+    prices: Prices,
+}
+
+impl Cursor {
+    fn read(&mut self, section: &mut Reader<'_>) -> io::Result<(Owner, Effect)> {
+        let (form, Self { next, prices }) = (section.plain()?, self);
         match form {
             EARLIER_PRICE => prices.reverse(),
-            REPRICED => prices = [(Units(section.number()?), Amount(section.number()?)), prices[0]],
-            OF_THIS_BLOCK => next = section.number()?,
+            REPRICED => {
+                *prices = [(Units(section.number()?), Amount(section.number()?)), prices[0]]
+            }
+            OF_THIS_BLOCK => *next = section.number()?,
             OF_ANOTHER => {
                 let (id, sender, nonce) =
                     (section.plain()?, section.address()?, Nonce(section.number()?));
-                let (entry, status, units, fee, kind) = section.sparse()?;
-                return Ok(Receipt { id, sender, nonce, entry, status, units, fee, kind });
+                let named = Box::new(Named { id, sender, nonce, call: None });
+                return Ok((Owner::Earlier(named), section.sparse()?));
             }
             _ => {}
         }
-        let transaction = held.get(next).ok_or(InvalidData)?;
-        next += 1;
-        let (id, &Body { sender, nonce, .. }) = (transaction.id(), transaction.body());
-        let (entry, status, units, fee, mut kind) = match form {
+        *next += 1;
+        let effect = match form {
             OF_THIS_BLOCK => section.sparse()?,
             _ => (Entry::Included, Status::Succeeded, prices[0].0, prices[0].1, Kind::Transfer),
         };
-        toggle_echo(&mut kind, transaction);
-        Ok(Receipt { id, sender, nonce, entry, status, units, fee, kind })
+        Ok((Owner::Here(*next - 1), effect))
+    }
+}
+
+/// The outcome whose section is `bytes`.
+pub(crate) fn unpack_outcome(mut bytes: &[u8], held: &[Named]) -> io::Result<Outcome> {
+    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
+    let receipts = section.list(|section| match cursor.read(section)? {
+        (Owner::Here(place), effect) => Ok(held.get(place).ok_or(InvalidData)?.receipt(effect)),
+        (Owner::Earlier(named), effect) => Ok(named.receipt(effect)),
     })?;
     Ok(Outcome { receipts, repeats: section.sparse()? })
+}
+
+/// One receipt of that outcome, if it has so many. `find` gives the transaction at a place.
+pub(crate) fn unpack_receipt(
+    mut bytes: &[u8],
+    ordinal: usize,
+    find: impl FnOnce(usize) -> Option<Named>,
+) -> io::Result<Option<Receipt>> {
+    let (mut section, mut cursor) = (Reader::next(&mut bytes)?, Cursor::default());
+    if ordinal >= section.number()? {
+        return Ok(None);
+    }
+    (0..ordinal).try_for_each(|_| cursor.read(&mut section).map(drop))?;
+    Ok(Some(match cursor.read(&mut section)? {
+        (Owner::Here(place), effect) => find(place).ok_or(InvalidData)?.receipt(effect),
+        (Owner::Earlier(named), effect) => named.receipt(effect),
+    }))
 }

@@ -6,7 +6,7 @@ use marrowgate_ledger::{CallReceipt, Entry, Kind, Outcome, Receipt, Repeat, Stat
 use marrowgate_types::*;
 use proptest::prelude::*;
 
-use super::{pack, unpack};
+use super::{Named, pack, pack_outcome, unpack, unpack_receipt};
 use crate::{HeldBatch, LoggedBlock};
 
 pub(crate) const CHAIN: ChainId = ChainId([9; 16]);
@@ -101,6 +101,12 @@ proptest! {
         let block = varied(&picks);
         let again = unpack(CHAIN, &pack(CHAIN, &block)).unwrap();
         prop_assert!(again.transactions().eq(block.transactions()));
+        let (held, mut section) = (block.transactions().collect::<Vec<_>>(), Vec::new());
+        pack_outcome(&block.outcome, &held, &mut section);
+        for ordinal in 0..=block.outcome.receipts.len() {
+            let single = unpack_receipt(&section, ordinal, |place| Some(Named::of(held[place])));
+            prop_assert_eq!(single.unwrap(), block.outcome.receipts.get(ordinal).cloned());
+        }
         prop_assert_eq!((again.reference, again.outcome), (block.reference, block.outcome));
     }
 }
