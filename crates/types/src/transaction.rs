@@ -37,6 +37,8 @@ const TOP_UP_UNITS: Units = Units(2_000);
 const CODE_FACTOR: u64 = 4;
 
 const ID_PREFIX: &[u8; 4] = b"txid";
+/// An id is worked out with no allocation if what it hashes is no longer than this.
+const SHORT_BYTES: usize = 256;
 
 /// A call of a contract's method.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -188,9 +190,14 @@ impl Transaction {
     /// Joins a body to a signature, without checking the signature.
     pub fn new(body: Body, signature: Signature) -> Result<Self, Oversized> {
         body.action.check_size()?;
-        let bytes = encode(&(ID_PREFIX, &body));
+        let (mut short, named) = ([0; SHORT_BYTES], (ID_PREFIX, &body));
+        let mut rest = &mut short[..];
+        let bytes = match named.serialize(&mut rest).map(|()| SHORT_BYTES - rest.len()) {
+            Ok(length) => &short[..length],
+            Err(_) => &encode(&named)[..],
+        };
         let size_bytes = bytes.len() - ID_PREFIX.len() + signature.0.len();
-        Ok(Self { body, signature, id: TxId(Hash::of(&bytes).0), size_bytes })
+        Ok(Self { body, signature, id: TxId(Hash::of(bytes).0), size_bytes })
     }
 
     /// The hash of the body.
