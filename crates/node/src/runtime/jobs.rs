@@ -12,6 +12,7 @@ use prometheus_client::registry::Registry;
 
 use super::Input;
 use super::vitals::SyncTime;
+use crate::checker::Checker;
 use crate::crash::Trap;
 use crate::process::Priority;
 
@@ -20,8 +21,10 @@ type JobTimes = Family<[(&'static str, &'static str); 1], Histogram>;
 pub(super) struct Workers(Vec<mpsc::Sender<Job>>);
 
 impl Workers {
+    /// The `checker` has the signatures of later blocks, which wait for the one that is being run.
     pub(super) fn start(
         results: &mpsc::Sender<Input>,
+        checker: &Checker,
         trap: Option<Arc<Trap>>,
         sync_time: &SyncTime,
         registry: &mut Registry,
@@ -34,11 +37,13 @@ impl Workers {
             let (sender, jobs) = mpsc::channel::<Job>();
             let (results, trap, times) = (results.clone(), trap.clone(), times.clone());
             let sync_time = sync_time.clone();
+            let checker = checker.clone();
             std::thread::Builder::new().name(format!("{queue:?}").to_lowercase()).spawn(
                 move || {
                     priority_of(queue).assume();
                     for job in jobs {
                         let (kind, start) = (job.kind(), Instant::now());
+                        let _aside = (kind == JobKind::Execute).then(|| checker.step_aside());
                         let done = match &trap {
                             Some(trap) => trap.run(job),
                             None => job.run(),

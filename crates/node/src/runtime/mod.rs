@@ -7,7 +7,7 @@
 //! | one for each job queue | disk writes, running blocks | normal if a block waits for them |
 //! | `vote-lane` | the votes lane of every link but a guest's, with its signature checks | normal |
 //! | `bulk-lanes` | the other lanes of those links | normal |
-//! | `batch-checks` | the signatures in batches | normal |
+//! | `batch-checks` | the signatures in batches | normal, but they leave a core to a block that is being run |
 //! | `vitals` | on a producer, measuring its machine | normal |
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
@@ -46,7 +46,7 @@ use self::driver::{Driver, Links, Tickets};
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
-use crate::checker::Checker;
+use crate::checker::{Checker, Gather};
 use crate::crash::Trap;
 use crate::handle::Handle;
 use crate::history::Accounts;
@@ -61,7 +61,7 @@ const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES);
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// How long a client's transactions may wait to share a signature check, and then a sync, with others.
-const CLIENT_GATHER: Duration = Duration::from_millis(20);
+const CLIENT_GATHER: Gather = Gather::InCompany(Duration::from_millis(20));
 /// How long requests that are under way get to finish after a signal.
 const API_GRACE: Duration = Duration::from_secs(3);
 /// How long other nodes then get to take the transactions that this one holds.
@@ -273,20 +273,17 @@ impl Parts<'_> {
         let advertise = self.settings.peers.advertise.clone();
         let book = AddressBook::new(key, committee.clone(), advertise, now());
         let threads = self.settings.process.threads();
+        let gather = Gather::BetweenSlots { slot_ms: genesis.params.block_time_ms };
+        let batch_checker = Checker::start("batch-checks", threads, Priority::Chain, gather)?;
         let links = Links {
             committee: committee.clone(),
             verifier: replica.verifier(),
-            batch_checker: Checker::start(
-                "batch-checks",
-                threads,
-                Priority::Chain,
-                Duration::ZERO,
-            )?,
+            batch_checker: batch_checker.clone(),
             follower_checker: Checker::start(
                 "follower-checks",
                 1,
                 Priority::Background,
-                Duration::ZERO,
+                Gather::Never,
             )?,
             inputs: input_sender.clone(),
         };
@@ -303,7 +300,7 @@ impl Parts<'_> {
         }));
         let trap = self.options.crash_at.map(|point| Trap::set(point, views.clone()));
         let sync_time = vitals::SyncTime::default();
-        let workers = Workers::start(&input_sender, trap, &sync_time, ours)?;
+        let workers = Workers::start(&input_sender, &batch_checker, trap, &sync_time, ours)?;
         if is_producer {
             vitals::start(sync_time, transport.clone(), input_sender.clone())?;
         }
