@@ -28,6 +28,8 @@ struct Allowance {
 const NAMED: Allowance = Allowance { most: 55, margin: 15 };
 /// Every node starts a further extension within this.
 const RUN: Allowance = Allowance { most: 70, margin: 5 };
+/// A leader who is this late names none, since the voters were probably still at work on the parent.
+const LATE: u64 = 20;
 /// A proposal's missing extensions get a quarter of a slot, and at least this.
 const LEAST_PATIENCE_MS: u64 = 250;
 /// The weight of transactions that takes as long as an extension may, for each millisecond of a slot.
@@ -130,7 +132,9 @@ impl Chain {
         extended: bool,
     ) -> Option<(Vec<Continuation>, u8)> {
         if let Some(ahead) = self.execution.ahead.as_ref().filter(|it| it.parent == parent.hash) {
-            let extensions = if extended { ahead.named } else { 0 };
+            let late_ms = around.io.now.ms_since(ahead.slot_start);
+            let is_late = 100 * late_ms > LATE * ahead.state.params().block_time_ms;
+            let extensions = if extended && !is_late { ahead.named } else { 0 };
             let begun = ahead.ended.and_then(|_| ahead.beginnings.get(extensions))?;
             return Some((begun.continuations().to_vec(), extensions));
         }
