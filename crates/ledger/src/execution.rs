@@ -3,10 +3,14 @@
 //! An execution reads nothing but what it holds, all of it pinned at the start. That is why its
 //! result, writes and fuel are the same wherever it is cut.
 
+mod pages;
+mod patch;
+
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Fuel, Hash, Units, encode};
-use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES, Page, Pages};
+use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES};
 
+use self::pages::SavedPages;
 use crate::contracts::Code;
 use crate::costs::RECORD;
 use crate::effort::Effort;
@@ -44,17 +48,6 @@ pub(crate) struct Execution {
     pub(crate) host: Host,
 }
 
-/// The memory pages that earlier steps wrote, by number.
-struct SavedPages(Tree);
-
-impl Pages for SavedPages {
-    fn load(&self, index: u32, out: &mut Page) -> std::result::Result<bool, marrowgate_vm::Fault> {
-        let Some(link) = self.0.get(&index.to_be_bytes())? else { return Ok(false) };
-        *out = link.blob(0)?.read()?[..].try_into()?;
-        Ok(true)
-    }
-}
-
 fn entry(frozen: &Tree, key: &[u8]) -> Result<Value> {
     frozen.get(key)?.ok_or(Fault::Corrupt("frozen state"))
 }
@@ -66,7 +59,7 @@ pub(crate) fn frozen_effects(frozen: &Tree) -> Result<Effects> {
 
 /// The size of the memory pages that a frozen call has written.
 pub(crate) fn frozen_memory_bytes(frozen: &Tree) -> Result<u64> {
-    Ok(entry(frozen, MACHINE)?.tree(1)?.len()? * PAGE_BYTES as u64)
+    Ok(SavedPages::count(&entry(frozen, MACHINE)?)? * PAGE_BYTES as u64)
 }
 
 impl Execution {
@@ -89,7 +82,7 @@ impl Execution {
         let Some(balance) = world.accounts.balance(contract)?.checked_add(value) else {
             return Ok(Err(Cause::AmountOverflow));
         };
-        let pages = SavedPages(row.storage.store().tree());
+        let pages = SavedPages::new(row.storage.store(), row.standing.is_some());
         let mut trees = vec![row.storage];
         for &named in &row.reads {
             trees.push(world.contract(named)?.storage.clone());
@@ -140,18 +133,15 @@ impl Execution {
             is_view: false,
             lookups: Lookups::default(),
         };
-        Ok(Self { machine, pages: SavedPages(saved.tree(1)?), code_hash, host })
+        Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
     }
 
     /// The frozen state. Only the pages that this step wrote are hashed.
     pub(crate) fn freeze(self) -> Result<Tree> {
-        let Self { machine, pages: SavedPages(mut pages), code_hash, host } = self;
+        let Self { machine, pages, code_hash, host } = self;
         let store = pages.store().clone();
-        let dirty = machine.dirty_pages().map(|(index, page)| {
-            Ok((index.to_be_bytes(), Some(Value::default().with_blob(&store.blob(page)?))))
-        });
-        pages.update(dirty.collect::<Result<Vec<_>>>()?)?;
-        let machine = Value::default().with_blob(&store.blob(&machine.freeze())?).with_tree(&pages);
+        let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
+        let machine = pages.freeze(machine.dirty_pages(), frozen)?;
         let mut frozen = store.tree();
         let outlook =
             host.outlook.map(|it| Value::new(encode(&(it.origin, it.cap))).with_tree(&it.facts.0));

@@ -5,11 +5,10 @@ use std::{fmt, sync::Arc};
 use marrowgate_types::Hash;
 
 use crate::{
-    MAX_BLOB_BYTES, Result, StateError, Store, Tree, check_size,
-    chunk::Kind,
+    MAX_BLOB_BYTES, MAX_LINKS, Result, StateError, Store, Tree, check_size,
+    chunk::{Chunk, Kind},
     node::{Link, Node},
     pin::Pin,
-    store::Want,
     trie::bucket::Entry,
 };
 
@@ -52,6 +51,34 @@ impl Value {
             links => Pin::new(&target.store, [links, &target.links].concat()),
         });
         self
+    }
+
+    /// A copy whose links at these indexes point at new blobs. Any gap before one is filled with
+    /// links to the empty tree.
+    pub fn with_blobs_at<'a>(
+        &self,
+        store: &Store,
+        blobs: impl IntoIterator<Item = (usize, &'a [u8])>,
+    ) -> Result<Self> {
+        let mut links = self.links_in(store).to_vec();
+        for (index, bytes) in blobs {
+            check_size("a list of links", index + 1, MAX_LINKS)?;
+            links.resize(links.len().max(index + 1), Link::EMPTY);
+            links[index] = store.make_blob(bytes)?;
+        }
+        Ok(Self { bytes: self.bytes.clone(), pin: Some(Pin::new(store, links)) })
+    }
+
+    /// The bytes of the blob that link `index` points at, unless that is a gap or past the last.
+    pub fn read_blob(&self, index: usize) -> Result<Option<Arc<[u8]>>> {
+        let Some(pin) = &self.pin else { return Ok(None) };
+        let link = pin.links.get(index).filter(|link| !link.is_empty());
+        link.map(|link| pin.store.read_blob(link)).transpose()
+    }
+
+    /// How many of its links point at anything but the empty tree.
+    pub fn filled_links(&self) -> usize {
+        self.pin.iter().flat_map(|pin| &pin.links).filter(|link| !link.is_empty()).count()
     }
 
     /// How many links it has.
@@ -113,9 +140,25 @@ pub struct Blob(Arc<Pin>);
 impl Store {
     /// A blob of at most [`MAX_BLOB_BYTES`].
     pub fn blob(&self, bytes: &[u8]) -> Result<Blob> {
+        Ok(Blob(Pin::new(self, vec![self.make_blob(bytes)?])))
+    }
+
+    fn make_blob(&self, bytes: &[u8]) -> Result<Link> {
         check_size("a blob", bytes.len(), MAX_BLOB_BYTES)?;
-        let link = self.make(Node::new(Kind::Blob, bytes, std::iter::empty()));
-        Ok(Blob(Pin::new(self, vec![link])))
+        Ok(self.make(Node::new(Kind::Blob, bytes, std::iter::empty())))
+    }
+
+    /// It passes the cache by, which holds no blobs.
+    fn read_blob(&self, link: &Link) -> Result<Arc<[u8]>> {
+        match link.dirty() {
+            Ok(node) if node.kind == Kind::Blob => Ok(node.body.into_shared()),
+            Ok(_) | Err(Hash::ZERO) => Err(StateError::WrongLink),
+            Err(hash) => {
+                let found = self.0.packs.get(hash)?.ok_or_else(|| self.0.packs.damaged(hash))?;
+                let chunk = Chunk::split(&found.bytes).ok_or(StateError::Malformed(hash))?;
+                (chunk.kind == Kind::Blob).then(|| chunk.body.into()).ok_or(StateError::WrongLink)
+            }
+        }
     }
 }
 
@@ -127,12 +170,7 @@ impl Blob {
 
     /// Its bytes.
     pub fn read(&self) -> Result<Arc<[u8]>> {
-        let node = self.0.store.load(&self.0.links[0], Want::ByKey)?;
-        if node.kind == Kind::Blob {
-            Ok(node.body.into_shared())
-        } else {
-            Err(StateError::WrongLink)
-        }
+        self.0.store.read_blob(&self.0.links[0])
     }
 }
 

@@ -1,0 +1,55 @@
+//! A patch: the few words in which a page differs from its saved version.
+//!
+//! Most writes change a word or two of a page. A patch spares hashing and storing the rest, but is
+//! itself stored anew by every step. So it is kept only until that has cost as much as the page.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_vm::{PAGE_BYTES, Page};
+
+const WORD_BYTES: usize = 8;
+/// A word's number in its page, and the word.
+const CHANGE_BYTES: usize = 2 + WORD_BYTES;
+/// A patch of this many words is worth keeping for a dozen steps.
+const MAX_WORDS: usize = 32;
+/// What a patch takes beside its changes.
+const OVERHEAD_BYTES: usize = 10;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Patch {
+    /// The bytes that have been stored for it, since its page was last saved whole.
+    carried: u16,
+    changes: Vec<u8>,
+}
+
+impl Patch {
+    /// Makes it the difference from `saved` to `page`, unless that is too large.
+    pub(super) fn renewed(self, saved: &Page, page: &Page) -> Option<Self> {
+        let Self { carried, mut changes } = self;
+        changes.clear();
+        let words = saved.as_chunks::<WORD_BYTES>().0.iter().zip(page.as_chunks().0);
+        for (number, (_, word)) in (0u16..).zip(words).filter(|(_, (old, new))| old != new) {
+            if changes.len() == MAX_WORDS * CHANGE_BYTES {
+                return None;
+            }
+            changes.extend_from_slice(&number.to_le_bytes());
+            changes.extend_from_slice(word);
+        }
+        Some(Self { carried, changes })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub(super) fn apply(&self, page: &mut Page) {
+        for &[low, high, word @ ..] in self.changes.as_chunks::<CHANGE_BYTES>().0 {
+            page.as_chunks_mut().0[usize::from(u16::from_le_bytes([low, high]))] = word;
+        }
+    }
+
+    /// Counts storing it once more, and says whether that is still worth it.
+    pub(super) fn carry(&mut self) -> bool {
+        self.carried += (OVERHEAD_BYTES + self.changes.len()) as u16;
+        usize::from(self.carried) <= PAGE_BYTES
+    }
+}
