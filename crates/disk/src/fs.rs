@@ -14,6 +14,10 @@ use crate::path::{UNFINISHED, create_folder, identity, replace_file_with, sync_n
 use crate::{Disk, File, Identity};
 
 const PAGE_BYTES: u64 = 4_096;
+/// A disk of 3,000 operations and 125 MiB a second takes only half as long again over this as over
+/// one page.
+#[cfg(target_os = "linux")]
+const NEARBY_BYTES: u64 = 64 << 10;
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -148,6 +152,25 @@ impl File for FsFile {
             Err(error) if is_unreadable(&error) => self.read_around_holes(offset, buffer),
             read => read,
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        use rustix::fs::{Advice, fadvise};
+        use rustix::io::{ReadWriteFlags, preadv2};
+        let (len, slices) = (buffer.len(), &mut [io::IoSliceMut::new(buffer)]);
+        match preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) {
+            Ok(cached) if cached == len => return Ok(()),
+            Ok(_) | Err(Errno::AGAIN) => {
+                let start = offset / NEARBY_BYTES * NEARBY_BYTES;
+                let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
+                // The system's own guess can be megabytes. Advice that is refused costs only time.
+                let _ = fadvise(&self.0, 0, None, Advice::Random);
+                let _ = fadvise(&self.0, start, (end - start).try_into().ok(), Advice::WillNeed);
+            }
+            Err(_) => {}
+        }
+        self.read_at(offset, buffer)
     }
 
     fn sync(&self) -> io::Result<()> {

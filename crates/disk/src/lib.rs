@@ -92,6 +92,12 @@ pub trait File: Debug + Send + Sync {
     /// medium cannot give reads as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// The same in a file whose reads are scattered, but are likely to return near by. What must
+    /// come from the medium brings its surroundings into the system's cache.
+    fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
+
     /// Makes everything appended so far durable.
     fn sync(&self) -> io::Result<()>;
 

@@ -159,11 +159,24 @@ impl RecordReader {
 
     /// The payload at `at`, once it has passed its check.
     pub fn read(&self, at: Position) -> Result<Vec<u8>, DiskError> {
+        self.read_with(at, |record| self.file.read_at(at.offset, record))
+    }
+
+    /// The same through [`File::read_nearby`].
+    pub fn read_nearby(&self, at: Position) -> Result<Vec<u8>, DiskError> {
+        self.read_with(at, |record| self.file.read_nearby(at.offset, record))
+    }
+
+    fn read_with(
+        &self,
+        at: Position,
+        fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> Result<Vec<u8>, DiskError> {
         if at.len as usize > MAX_STORED_BYTES {
             return Err(self.damaged(at.offset));
         }
         let mut record = vec![0; at.stored_bytes() as usize];
-        self.read_at(at.offset, &mut record)?;
+        fill(&mut record).map_err(|error| self.unread(at.offset, error))?;
         let payload = self.payload(at.offset, &mut record);
         let len = payload.ok_or_else(|| self.damaged(at.offset))?.len();
         record.drain(..FRAME_BYTES);
@@ -250,10 +263,14 @@ impl RecordReader {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
-        self.file.read_at(offset, buffer).map_err(|error| match error.kind() {
+        self.file.read_at(offset, buffer).map_err(|error| self.unread(offset, error))
+    }
+
+    fn unread(&self, offset: u64, error: io::Error) -> DiskError {
+        match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damaged(offset),
             _ => DiskError::io(&self.name)(error),
-        })
+        }
     }
 
     fn damaged(&self, offset: u64) -> DiskError {

@@ -95,7 +95,7 @@ impl Packs {
 
     /// A damaged chunk leaves the index, so that whoever has its content next writes it again.
     fn read_from(&self, reader: &RecordReader, entry: Entry) -> Result<Option<Found>> {
-        let found = match reader.read(entry.position()) {
+        let found = match reader.read_nearby(entry.position()) {
             Ok(bytes) => Some(Found { entry, hash: Hash::of(&bytes), bytes }),
             Err(DiskError::Damaged { .. }) => None,
             Err(error) => return Err(error.into()),
