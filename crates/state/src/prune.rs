@@ -4,13 +4,15 @@
 //!    and flag what they write or reuse as fresh. A fresh chunk's children are fresh too, or were
 //!    reachable at that instant.
 //! 2. *Sweep* from the index whatever is neither marked nor fresh.
-//! 3. *Compact* each pack that is more than half dead: copy the rest, then remove the pack. The
-//!    writer is held for one pack at a time, so checkpoints pass in between.
+//! 3. *Compact* the emptiest packs, until the packs are within twice the live chunks: copy what
+//!    lives, then remove the pack. Most chunks die soon, so a pack that can wait is seldom copied.
+//!    The writer is held for one pack at a time, so checkpoints pass in between.
 //!
 //! Only the last step touches the disk. A crash brings swept chunks back, perhaps without their
 //! children, which is why a chunk's presence is never taken to mean that its subtree is whole.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
@@ -23,11 +25,17 @@ use crate::{
     chunk::Chunk,
     node::Link,
     packs::{
-        index::{Entry, FRESH, MARKED, Tag},
+        index::{Entry, FRESH, MARKED},
         writer::Writer,
     },
     pin::Pin,
 };
+
+/// Enough to meet each line of the index's memory about once, in a state of a gigabyte.
+const MARKED_AT_ONCE: usize = 1 << 17;
+
+/// A pack is compacted whenever one part in this many of it is live at most.
+const NEARLY_EMPTY: u64 = 16;
 
 /// What one pruning did.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -73,12 +81,17 @@ impl Store {
         let Some((live_bytes, sparse)) = swept else { return Ok(Pruned::default()) };
 
         let mut pruned = Pruned::default();
+        let spare_packs = (live_bytes / 2 / u64::from(self.0.options.pack_bytes)) as usize;
         for Sparse { pack, size, live_bytes, mut live } in sparse {
             live.sort_unstable_by_key(|entry| entry.offset);
-            self.write(|writer| writer.compact(pack, &live, self.roots()))?;
+            self.write(|writer| {
+                writer.compact(pack, &live, self.roots())?;
+                writer.remove_spares(spare_packs)
+            })?;
             pruned.freed_bytes += size - live_bytes;
             pruned.copied_bytes += live_bytes;
         }
+        self.write(|writer| writer.remove_spares(spare_packs))?;
         let growth_bytes = self.least_growth_bytes().max(live_bytes / 2);
         self.0.packs.prune_at_bytes.store(self.0.packs.bytes.load(SeqCst) + growth_bytes, SeqCst);
         Ok(pruned)
@@ -97,8 +110,15 @@ impl Store {
     /// Chunks that share a tag are all marked and all followed, so a shared tag only keeps too much.
     fn mark(&self, mut ahead: Vec<Hash>) -> Result<()> {
         let packs = &self.0.packs;
-        while let Some(hash) = ahead.pop() {
-            for parent in packs.index.mark(Tag::of(hash)) {
+        let mut parents = Vec::new();
+        while !ahead.is_empty() {
+            let unread = parents.len();
+            packs.index.mark(&mut ahead, &mut parents);
+            parents[unread..].sort_unstable_by_key(|(_, it)| Reverse((it.pack, it.offset)));
+            ahead.clear();
+            while ahead.len() < MARKED_AT_ONCE
+                && let Some((hash, parent)) = parents.pop()
+            {
                 match packs.read(parent)? {
                     Some(found) => {
                         let chunk = Chunk::split(&found.bytes);
@@ -125,20 +145,24 @@ impl Store {
             }
             is_live
         });
-        let mut sparse = BTreeMap::new();
-        for (&pack, &size) in &writer.sealed {
+        let mut sparse = Vec::from_iter(writer.sealed.iter().map(|(&pack, &size)| {
             let live_bytes = live_bytes.get(&pack).copied().unwrap_or(0);
-            if 2 * live_bytes <= size {
-                sparse.insert(pack, Sparse { pack, size, live_bytes, live: Vec::new() });
-            }
-        }
+            Sparse { pack, size, live_bytes, live: Vec::new() }
+        }));
+        sparse.sort_by_key(|sparse| sparse.live_bytes);
+        let all_live: u64 = live_bytes.values().sum();
+        let mut excess = writer.sealed.values().sum::<u64>().saturating_sub(2 * all_live);
+        sparse.retain(|&Sparse { size, live_bytes, .. }| {
+            let is_taken = live_bytes * if excess > 0 { 2 } else { NEARLY_EMPTY } <= size;
+            excess = excess.saturating_sub(if is_taken { size - live_bytes } else { 0 });
+            is_taken
+        });
+        let mut lists = BTreeMap::from_iter(sparse.iter_mut().map(|it| (it.pack, &mut it.live)));
         index.retain(|entry| {
-            sparse.entry(entry.pack).and_modify(|sparse| sparse.live.push(entry));
+            lists.entry(entry.pack).and_modify(|live| live.push(entry));
             true
         });
-        let mut sparse: Vec<_> = sparse.into_values().collect();
-        sparse.sort_by_key(|sparse| sparse.live_bytes);
-        (live_bytes.values().sum(), sparse)
+        (all_live, sparse)
     }
 }
 

@@ -121,18 +121,23 @@ impl Index {
         entries
     }
 
-    /// Marks the entries with `tag`, and returns the parents among them that were not yet marked.
-    pub(crate) fn mark(&self, tag: Tag) -> Vec<Entry> {
-        self.with_shard(tag, |table, hash| {
-            let mut parents = Vec::new();
-            for slot in table.iter_hash_mut(hash).filter(|slot| slot.tag == tag.rest) {
-                if slot.flags & (PARENT | MARKED) == PARENT {
-                    parents.push(slot.entry(tag.shard));
+    /// Marks the entries with the tags of `hashes`, and adds the parents among them that were not yet
+    /// marked to `parents`. It goes shard by shard, so each is fetched from memory once.
+    pub(crate) fn mark(&self, hashes: &mut [Hash], parents: &mut Vec<(Hash, Entry)>) {
+        hashes.sort_unstable_by_key(|&hash| Tag::of(hash).shard);
+        for alike in hashes.chunk_by(|&a, &b| Tag::of(a).shard == Tag::of(b).shard) {
+            let mut table = self.shards[usize::from(Tag::of(alike[0]).shard)].lock();
+            for &hash in alike {
+                let Tag { shard, rest } = Tag::of(hash);
+                let slots = table.iter_hash_mut(self.hasher.hash_one(rest));
+                for slot in slots.filter(|slot| slot.tag == rest) {
+                    if slot.flags & (PARENT | MARKED) == PARENT {
+                        parents.push((hash, slot.entry(shard)));
+                    }
+                    slot.flags |= MARKED;
                 }
-                slot.flags |= MARKED;
             }
-            parents
-        })
+        }
     }
 
     pub(crate) fn set(&self, entry: Entry, flag: u8) {

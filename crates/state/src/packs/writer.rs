@@ -56,14 +56,18 @@ pub(crate) struct Writer {
     /// The size of each full pack.
     pub(crate) sealed: BTreeMap<u32, u64>,
     next_pack: u32,
+    /// Packs that nothing needs. One is removed for each that is begun, so the system's cache can
+    /// reuse its memory. A virtual machine that returns free memory to its host writes in less than
+    /// half the time that way.
+    spares: Vec<u32>,
     /// Chunks at the end of the open pack's listing that are not yet readable, nor in the index.
     buffered: HashMap<Hash, Entry>,
 }
 
 impl Writer {
     pub(super) fn new(packs: Arc<Packs>, pack_bytes: u32, next_pack: u32) -> Self {
-        let (sealed, buffered) = Default::default();
-        Self { packs, pack_bytes, open: None, sealed, next_pack, buffered }
+        let (sealed, spares, buffered) = Default::default();
+        Self { packs, pack_bytes, open: None, sealed, next_pack, spares, buffered }
     }
 
     /// Adds a chunk unless a good copy is here already. It is readable after [`Self::flush`].
@@ -102,6 +106,7 @@ impl Writer {
         let open = match self.open.take() {
             Some(open) => open,
             None => {
+                self.remove_spares(self.spares.len().saturating_sub(1))?;
                 let pack = self.next_pack;
                 self.next_pack += 1;
                 let file = RecordWriter::open(&*self.packs.disk, &pack_name(pack), PACK, |_| {})?;
@@ -151,7 +156,7 @@ impl Writer {
         Ok(save_record(&*self.packs.disk, MANIFEST_NAME, MANIFEST, &encode(&manifest))?)
     }
 
-    /// Copies `live`, which is all that the index has of the full `pack`, and removes the pack.
+    /// Copies `live`, which is all that the index has of the full `pack`, and makes the pack a spare.
     pub(crate) fn compact(&mut self, pack: u32, live: &[Entry], roots: Vec<Hash>) -> Result<()> {
         for &entry in live {
             match self.packs.read(entry)? {
@@ -163,7 +168,16 @@ impl Writer {
         self.commit(roots)?;
         live.iter().for_each(|&entry| self.packs.index.remove(entry));
         self.packs.readers.write().remove(&pack);
-        self.packs.remove_file(&listing_name(pack))?;
-        self.packs.remove_file(&pack_name(pack))
+        self.spares.push(pack);
+        Ok(())
+    }
+
+    /// Removes all but `kept` of the spare packs.
+    pub(crate) fn remove_spares(&mut self, kept: usize) -> Result<()> {
+        for pack in self.spares.drain(kept.min(self.spares.len())..) {
+            self.packs.remove_file(&listing_name(pack))?;
+            self.packs.remove_file(&pack_name(pack))?;
+        }
+        Ok(())
     }
 }
