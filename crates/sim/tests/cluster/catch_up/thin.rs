@@ -14,11 +14,14 @@ use crate::net::Net;
 const HEAPS: u64 = 12;
 const HEAP_BYTES: u64 = 256 << 10;
 
-/// Starts a computation that rewrites every page of its heap in every step, for ever.
+/// Starts a computation that rewrites every page of its heap in every step, for ever. It changes
+/// too much of each for a patch.
 fn start_churn(net: &mut Net, seed: u64) {
     let code = format!(
         r#"(module (memory (export "memory") 4) (func (export "churn") (local $n i32)
             (loop
+                (memory.fill (i32.and (i32.mul (local.get $n) (i32.const 4096)) (i32.const {mask}))
+                    (i32.div_u (local.get $n) (i32.const 64)) (i32.const 512))
                 (i64.store (i32.and (i32.mul (local.get $n) (i32.const 4096)) (i32.const {mask}))
                     (i64.add (i64.extend_i32_u (local.get $n)) (i64.const {salt})))
                 (local.set $n (i32.add (local.get $n) (i32.const 1)))
