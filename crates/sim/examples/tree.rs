@@ -8,6 +8,7 @@
 
 use marrowgate_replica::Settings;
 use marrowgate_sim::{Checked, Survey};
+use tracing_subscriber::EnvFilter;
 
 const DIAL_MS: u64 = 400;
 const SETTLING_MS: u64 = 60_000;
@@ -16,6 +17,8 @@ const LOAD_MS: u64 = 6_000;
 const LOSS_MS: u64 = 2_050;
 
 fn main() -> Checked {
+    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
+    logger.with_writer(std::io::stderr).without_time().init();
     let argument = |at, default: u64| {
         std::env::args().nth(at).map_or(default, |text| text.parse().expect("give numbers"))
     };

@@ -11,10 +11,12 @@ fn settled(producers: usize, followers: usize) -> Survey {
 }
 
 #[test]
-fn followers_lag_little_and_send_about_three_copies() {
+fn followers_lag_little_send_three_copies_and_get_over_the_loss_of_a_fifth_within_a_second() {
     let mut survey = settled(7, 150);
     let steady = survey.load(2_000, 6_000, None).unwrap();
     assert!(steady.lag_ms[1] <= 400 && steady.busiest_percent < 400, "{steady:?}");
+    let loss = survey.load(2_000, 4_000, Some(2_050)).unwrap();
+    assert!(loss.lag_ms[2] <= 1_000 && loss.wait_ms[2] <= 4_500, "{loss:?}");
 }
 
 #[test]

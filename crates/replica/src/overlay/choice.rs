@@ -31,14 +31,20 @@ fn fit_spares<'a>(around: &'a Around<'_>) -> impl Iterator<Item = (Peer, &'a Lin
     links.filter(|(_, link)| link.gets == Place::Spare && around.position().can_feed(link))
 }
 
-/// The spare to ask when there is no upstream.
-pub(super) fn rescuer(around: &Around<'_>) -> Option<Peer> {
+/// The spare to ask next, if there is no upstream.
+pub(super) fn rescuer(around: &Around<'_>, is_unasked: impl Fn(Peer) -> bool) -> Option<Peer> {
+    if around.peers.upstream().is_some() {
+        return None;
+    }
     let (now_ms, beat_ms) = (around.io.uptime_ms, heartbeat_ms(around.io.params));
     // What took the upstream may have taken spares too. And a spare whose claim made this node
     // leave its upstream must now make the claim good.
     let rank =
         |link: &Link| (link.heard_ms + beat_ms < now_ms, !around.is_ahead(link), cost_ms(link));
-    fit_spares(around).min_by_key(|(_, link)| rank(link)).map(|(peer, _)| peer)
+    fit_spares(around)
+        .filter(|&(peer, _)| is_unasked(peer))
+        .min_by_key(|(_, link)| rank(link))
+        .map(|(peer, _)| peer)
 }
 
 /// The spare with a vacancy that is worth leaving a sound upstream for.

@@ -25,8 +25,8 @@ const ENOUGH_SPARES: usize = 2;
 const CALM_BEATS: u64 = 12;
 /// A follower moves after between one and this many heartbeats, so that others' moves show first.
 const MOVE_BEATS: u64 = 4;
-/// A spare that has not answered in two of its round trips and this long is given up.
-const ANSWER_MS: u64 = 400;
+/// A spare that has not answered in two of its round trips and this long is given up, if there is another.
+const ANSWER_MS: u64 = 200;
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -75,11 +75,15 @@ impl Follower {
             self.leave(around, spare);
         }
         self.take_stock(around);
-        let rescue = if self.need == Need::Upstream { choice::rescuer(around) } else { None };
+        let rescue = choice::rescuer(around, |peer| !self.is_asking(peer));
         let is_over = match self.state {
             State::Resting => false,
             State::Asking(peer, _) if !around.peers.links.contains_key(&peer) => true,
-            State::Asking(_, Place::Fed) => around.io.reached(self.until_ms),
+            State::Asking(peer, Place::Fed) => {
+                let known_ms = around.peers.links[&peer].round_trip_ms.filter(|_| rescue.is_some());
+                let overdue_ms = known_ms.map_or(u64::MAX, |ms| self.asked_ms + 2 * ms + ANSWER_MS);
+                around.io.reached(self.until_ms.min(overdue_ms))
+            }
             _ => rescue.is_some() || around.io.reached(self.until_ms),
         };
         if is_over {
@@ -91,7 +95,6 @@ impl Follower {
         if self.state != State::Resting {
             return;
         }
-        let rescue = rescue.and_then(|_| choice::rescuer(around));
         if let Some(spare) = rescue.or_else(|| self.move_due(around)) {
             self.ask(around, feed, spare, Place::Fed);
         } else if self.need != Need::Nothing && around.io.reached(self.until_ms) {
@@ -151,11 +154,8 @@ impl Follower {
         }
         let request = if moves { Message::Tending(Tending::Move) } else { Message::Join(place) };
         around.io.send(vec![peer], &request);
-        // A spare is known to answer quickly, so long as nothing has failed.
-        let known_ms = around.peers.links[&peer].round_trip_ms.filter(|_| self.backoff.is_fresh());
-        let patience_ms = known_ms.map_or(self.backoff.patience_ms(), |ms| 2 * ms + ANSWER_MS);
         self.asked_ms = around.io.uptime_ms;
-        self.enter(around, State::Asking(peer, place), patience_ms);
+        self.enter(around, State::Asking(peer, place), self.backoff.patience_ms());
     }
 
     /// Takes the place that was asked for. An upstream that it replaces becomes a spare.

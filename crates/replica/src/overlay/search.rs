@@ -50,10 +50,6 @@ pub(super) struct Backoff {
 }
 
 impl Backoff {
-    pub(super) fn is_fresh(&self) -> bool {
-        self.failures == 0
-    }
-
     /// How long an attempt may take. On a slow network a fixed limit would fail every one.
     pub(super) fn patience_ms(&self) -> u64 {
         PATIENCE_MS * u64::from(1 + self.failures.min(16) / 4)
