@@ -68,19 +68,19 @@ impl Client {
     /// The same, but HTTPS trusts only the certificates in `roots_pem`, if that is given.
     pub fn trusting(urls: &str, roots_pem: Option<&[u8]>) -> Result<Self> {
         let endpoints = Endpoint::list(urls)?;
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls::config(
-                roots_pem,
-                endpoints.iter().any(Endpoint::is_secure),
-            )?)
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()
-            .map_err(|error| Error::BadRoots(error.to_string()))?;
+        let tls = tls::config(roots_pem, endpoints.iter().any(Endpoint::is_secure))?;
+        let http = || {
+            reqwest::Client::builder()
+                .tls_backend_preconfigured(tls.clone())
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .pool_idle_timeout(IDLE_TIMEOUT)
+                .build()
+                .map_err(|error| Error::BadRoots(error.to_string()))
+        };
         Ok(Self {
-            nodes: Arc::new(Nodes::new(http, endpoints)),
+            nodes: Arc::new(Nodes::new([http()?, http()?], endpoints)),
             patience: PATIENCE,
             halt_patience: PATIENCE,
             level: Level::Final,

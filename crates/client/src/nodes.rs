@@ -2,7 +2,10 @@
 //!
 //! While any request or stream is open, one task asks the node in use for its health. When that or
 //! a request goes badly, the others are asked all at once, and the client moves to the first that
-//! is better. A move only costs repeating what was under way, so a false alarm is harmless.
+//! is better. A move costs repeating what was under way, on new connections.
+//!
+//! A crowd of submissions has places and connections of its own. Otherwise a question would wait behind
+//! it, or meet a lost packet on a new connection, which takes a second, and a busy client would move.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use marrowgate_api::{ErrorCode, Problem, header};
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,6 +30,8 @@ const SUSPECT_AGE_MS: u64 = 1_250;
 /// More requests wait in the client. Otherwise each would open a connection to a node that is
 /// already late. This many carry 18,000 a second over a round trip of 110 ms.
 const MAX_REQUESTS: usize = 2_048;
+/// More submissions than this at once are a crowd.
+const FEW_SUBMISSIONS: usize = 4;
 /// A node that is too busy for a submission is spared others for this long. Refusing each of thousands
 /// would cost it nearly as much as taking them, and they would queue here meanwhile.
 const SPARING: Duration = Duration::from_millis(50);
@@ -62,8 +67,10 @@ pub(crate) struct Nodes {
     pub(crate) http: reqwest::Client,
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) seen: Seen,
-    /// Places for requests under way. Streams and questions of health need none.
-    pub(crate) places: Semaphore,
+    crowd_http: reqwest::Client,
+    /// Places for submissions and for other requests. Streams and questions of health need none.
+    submissions: Semaphore,
+    reads: Semaphore,
     /// The node that last refused a submission as busy, when it did, and its words.
     busy: Mutex<Option<(usize, Instant, Problem)>>,
     chosen: watch::Sender<usize>,
@@ -73,13 +80,15 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    pub(crate) fn new(http: reqwest::Client, endpoints: Vec<Endpoint>) -> Self {
+    pub(crate) fn new([http, crowd_http]: [reqwest::Client; 2], endpoints: Vec<Endpoint>) -> Self {
         let (busy, chosen, vigil, searched) = Default::default();
         Self {
             http,
             endpoints,
             seen: Seen::new(),
-            places: Semaphore::new(MAX_REQUESTS),
+            crowd_http,
+            submissions: Semaphore::new(MAX_REQUESTS),
+            reads: Semaphore::new(MAX_REQUESTS),
             busy,
             chosen,
             vigil,
@@ -90,6 +99,14 @@ impl Nodes {
     /// The position of the node in use.
     pub(crate) fn chosen(&self) -> usize {
         *self.chosen.borrow()
+    }
+
+    /// Waits for a place for a request, and gives it with the connections to use.
+    pub(crate) async fn place(&self, submits: bool) -> (SemaphorePermit<'_>, &reqwest::Client) {
+        let places = if submits { &self.submissions } else { &self.reads };
+        let place = places.acquire().await.expect("it is never closed");
+        let is_crowd = submits && places.available_permits() + FEW_SUBMISSIONS < MAX_REQUESTS;
+        (place, if is_crowd { &self.crowd_http } else { &self.http })
     }
 
     pub(crate) fn note_refusal(&self, node: usize, problem: &Problem) {

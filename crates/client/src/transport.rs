@@ -109,14 +109,14 @@ impl Client {
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
         let Request { route, media_type, ref body, timeout } = *request;
-        let _place = self.nodes.places.acquire().await;
+        let (_place, http) = self.nodes.place(route == SUBMIT).await;
         if let Some(problem) = self.nodes.standing_refusal(node).filter(|_| route == SUBMIT) {
             return Err(problem.into());
         }
         let separator = if route.contains('?') { '&' } else { '?' };
         let demand = self.nodes.seen.demand(self.allow_stale);
         let url = format!("{route}{separator}at={}&{demand}", self.level);
-        let (http, url) = (&self.nodes.http, self.nodes.endpoints[node].join(&url));
+        let url = self.nodes.endpoints[node].join(&url);
         let request = match body {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),

@@ -1,0 +1,48 @@
+//! Telling senders what has arrived, which is what their windows follow.
+//!
+//! A receipt from everyone for every batch would double the messages between producers. So each batch
+//! has a *sample* of them, drawn by its hash, who answer at once and stand for the rest. The others
+//! answer with their next receipt, or late, so a sample that is dead or lies only delays a flight.
+
+use std::collections::BTreeMap;
+
+use super::Exchange;
+use super::window::Name;
+use crate::io::Io;
+use crate::limits::MAX_RECEIPTS;
+use crate::{Message, Peer};
+
+/// A sample has at least this many producers.
+const LEAST_SAMPLE: usize = 15;
+/// The longest that a receipt is kept back.
+const LATE_MS: u64 = 600;
+
+/// How many producers `peer` answers for about `name`: none if it is not in the sample.
+pub(super) fn stands_for(peer: Peer, name: Name, producers: usize) -> usize {
+    let stride = peer.producer().map_or(1, |_| (producers / LEAST_SAMPLE).max(1));
+    let turn = peer.producer().map_or(0, |id| id.index()) + usize::from(name[0]);
+    if turn.is_multiple_of(stride) { stride } else { 0 }
+}
+
+/// What is owed to each peer, and when it is due.
+#[derive(Default)]
+pub(super) struct Receipts(BTreeMap<Peer, (u64, Vec<Name>)>);
+
+impl Receipts {
+    pub(super) fn owe(&mut self, io: &Io<'_>, peer: Peer, name: Name) {
+        let may_wait = peer.producer().is_some() && stands_for(io.me, name, io.producers) == 0;
+        let by_ms = io.uptime_ms + if may_wait { LATE_MS } else { 0 };
+        let (due_ms, names) = self.0.entry(peer).or_insert((by_ms, Vec::new()));
+        *due_ms = by_ms.min(*due_ms);
+        names.push(name);
+    }
+
+    pub(super) fn send(&mut self, io: &mut Io<'_>) {
+        let due: Vec<_> = self.0.extract_if(.., |_, (due_ms, _)| io.reached(*due_ms)).collect();
+        for (peer, (_, names)) in due {
+            for names in names.chunks(MAX_RECEIPTS) {
+                io.send(vec![peer], &Message::Mempool(Exchange::Receipts(names.to_vec())));
+            }
+        }
+    }
+}
