@@ -31,6 +31,11 @@ fn main() -> Checked {
         let (depths, far) = survey.shape();
         println!("  followers by depth {depths:?}; {far} are fed from another site");
     };
+    if followers == 0 {
+        survey.rest(SETTLING_MS / 10)?;
+        println!("through all producers: {:?}", survey.load(rate, LOAD_MS, None)?);
+        return Ok(());
+    }
     survey.rest(SETTLING_MS)?;
     show_shape(&survey);
     println!("steady: {:?}", survey.load(rate, LOAD_MS, None)?);

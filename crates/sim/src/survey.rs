@@ -36,6 +36,8 @@ pub struct Findings {
     pub wait_ms: [u64; 3],
     /// What the busiest follower sent, in percent of the load's size.
     pub busiest_percent: u64,
+    /// How many in a thousand were refused. They are not sent again.
+    pub refused_per_1k: usize,
 }
 
 fn spread(mut values: Vec<u64>) -> [u64; 3] {
@@ -97,11 +99,12 @@ impl Survey {
         Ok(())
     }
 
-    /// Offers the bytes of `per_s` transfers a second for `ms`, through the followers in turn. At
+    /// Offers the bytes of `per_s` transfers a second for `ms`, through the followers in turn, or the producers if there are none. At
     /// `loss_ms` into that, every fifth follower falls silent, and those take no load at all.
     pub fn load(&mut self, per_s: u64, ms: u64, loss_ms: Option<u64>) -> Checked<Findings> {
         let (lost, left): (Vec<_>, Vec<_>) =
             self.followers().into_iter().partition(|at| loss_ms.is_some() && at % 5 == 0);
+        let left = if left.is_empty() { (0..self.cluster.setup.producers).collect() } else { left };
         let before: Vec<_> = self.cluster.nodes.iter().map(|node| node.sent_bytes).collect();
         let (first, mut sent) = (self.cluster.audit.finalized().height.0 + 1, Vec::new());
         for passed_ms in (0..ms).step_by(STEP_MS as usize) {
@@ -111,13 +114,15 @@ impl Survey {
             while (sent.len() as u64) < per_s * (passed_ms + STEP_MS) / (1_000 * TRANSFERS_EACH) {
                 let (door, transaction) =
                     (left[sent.len() * 7_919 % left.len()], self.transaction());
-                sent.push((door, self.cluster.now_ms(), transaction.id()));
-                self.cluster.submit(door, vec![transaction]);
+                let (id, ticket) = (transaction.id(), self.cluster.submit(door, vec![transaction]));
+                sent.push((door, self.cluster.now_ms(), id, ticket));
             }
             self.rest(STEP_MS)?;
         }
         let last = self.cluster.audit.finalized().height.0 + 1;
         self.rest(4 * self.cluster.slot_ms())?;
+        let offered = sent.len();
+        sent.retain(|&(.., ticket)| !matches!(self.cluster.answer(ticket), Some([Err(_)])));
         // What never came counts as having waited until now.
         let seen_ms = |at: usize, height: u64| {
             self.finals_ms[at].range(height..).next().map_or(self.cluster.now_ms(), |(_, &ms)| ms)
@@ -128,13 +133,14 @@ impl Survey {
             left.iter().map(move |&at| seen_ms(at, height).saturating_sub(median_ms))
         });
         let height_of = |id| self.heights.get(id).copied().unwrap_or(u64::MAX);
-        let waits = sent.iter().map(|(door, ms, id)| seen_ms(*door, height_of(id)) - ms);
+        let waits = sent.iter().map(|(door, ms, id, _)| seen_ms(*door, height_of(id)) - ms);
         let busiest = left.iter().map(|&at| self.cluster.nodes[at].sent_bytes - before[at]).max();
         let busiest_percent = 100 * busiest.unwrap_or(0) / (per_s * ms * TRANSFER_BYTES / 1_000);
         Ok(Findings {
             lag_ms: spread(lags.collect()),
             wait_ms: spread(waits.collect()),
             busiest_percent,
+            refused_per_1k: (1_000 * (offered - sent.len())).div_ceil(offered),
         })
     }
 

@@ -123,7 +123,7 @@ impl Custody {
     pub(super) fn answered(&mut self, window: &mut Window, from: Peer, id: u64, kept: bool) {
         for Consignment { requests, .. } in &mut self.consignments {
             match requests.iter().position(|it| it.id == id && it.asked.contains(&from)) {
-                Some(at) if kept => window.receipt(from, requests.remove(at).name()),
+                Some(at) if kept => window.receipt(from, requests.remove(at).name(), 0),
                 Some(at) => {
                     let request = &mut requests[at];
                     (request.refusals, request.next_ms) = (request.refusals + 1, 0);

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
-//! | `window` | how much may be on its way |
+//! | `window`, `receipts` | how much may be on its way, and word of what has arrived |
 //! | `spreader`, `piece`, `relay` | take a batch to the other producers, whole or in pieces |
 //! | `custody` | finds a second node to hold what must not depend on this one |
 //! | `wire` | the messages between mempools |
@@ -13,6 +13,7 @@ mod custody;
 mod intake;
 mod outbox;
 mod piece;
+mod receipts;
 mod relay;
 mod spreader;
 mod window;
@@ -23,7 +24,7 @@ use marrowgate_types::{BatchHash, Transaction};
 use self::custody::Custody;
 use self::intake::Intake;
 use self::outbox::Outbox;
-
+use self::receipts::{Receipts, stands_for};
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;
 use self::window::Name;
@@ -31,11 +32,11 @@ pub use self::wire::Exchange;
 use crate::batches::Batches;
 use crate::inbox::{BULKY_BYTES, Inbox, Load, Source};
 use crate::io::Io;
-use crate::limits::{MAX_RECEIPTS, blocks_in};
-use crate::peers::Peers;
+use crate::limits::blocks_in;
+use crate::peers::{Link, Peers};
 use crate::segments::Location;
 use crate::tree::Trunk;
-use crate::{Action, Halt, HeldBatch, Job, JobKind, Message, Peer, Place, Pool, Verifier};
+use crate::{Action, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool, Verifier};
 
 /// The most receipts that are kept from followers. An honest one has far fewer flights.
 const MAX_WITHHELD: usize = 8_192;
@@ -45,9 +46,8 @@ pub(crate) struct Mempool {
     outbox: Outbox,
     relay: Relay,
     custody: Custody,
-    /// The receipts to send, and to whom.
-    receipts: Vec<(Peer, Name)>,
-    /// Those for followers, which get them only while the outbox has room for the like. That is what
+    receipts: Receipts,
+    /// The receipts for followers, which get them only while the outbox has room for the like. That is what
     /// slows a follower to the pace of the links above it. Each says whether it is for bulky ones.
     withheld: Vec<(Peer, Name, bool)>,
     /// A follower's last upstream, and when that link was made.
@@ -90,10 +90,10 @@ impl Around<'_> {
 
     /// The producers that batches are sent to. One that is silent or far behind would only queue
     /// them, and fetches what it needs with the blocks.
-    fn recipients(&self) -> Vec<Peer> {
+    fn recipient_links(&self) -> impl Iterator<Item = (Peer, &Link)> + Clone {
         let height = self.chain.confirmed().block.height.0;
         let least = height.saturating_sub(blocks_in(self.io.params, 4_000, 3));
-        self.peers.matching(|peer, link| {
+        self.peers.links.iter().map(|(&peer, link)| (peer, link)).filter(move |&(peer, link)| {
             let keeps_up = link.status.confirmed.0 >= least;
             self.is_mesh(peer) && keeps_up && !link.is_quiet(self.io.params, self.io.uptime_ms)
         })
@@ -180,7 +180,13 @@ impl Mempool {
             }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {
-                names.into_iter().for_each(|name| self.outbox.receipt(from, name));
+                names.into_iter().for_each(|name| {
+                    self.outbox.window.receipt(
+                        from,
+                        name,
+                        stands_for(from, name, around.io.producers),
+                    )
+                });
             }
         }
     }
@@ -193,14 +199,15 @@ impl Mempool {
         batches: Vec<HeldBatch>,
     ) {
         for batch in batches {
-            let has_receipt = around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES;
-            self.receipts.extend(has_receipt.then_some((from, batch.hash().0)));
+            if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
+                self.receipts.owe(&around.io, from, batch.hash().0);
+            }
             self.take_batch(around, batch);
         }
     }
 
     fn take_batch(&mut self, around: &mut Around<'_>, batch: HeldBatch) {
-        self.outbox.spreader.count(batch.size_bytes(), false, around.io.uptime_ms);
+        self.outbox.spreader.count(&around.io, batch.size_bytes(), false);
         around.hold(batch);
     }
 
@@ -222,15 +229,9 @@ impl Mempool {
             let room = self.outbox.room(around);
             let has_room = |bulky| if bulky { room.bulky_bytes } else { room.ordinary_bytes } > 0;
             let due = self.withheld.extract_if(.., |&mut (.., bulky)| has_room(bulky));
-            self.receipts.extend(due.map(|(peer, name, _)| (peer, name)));
+            due.for_each(|(peer, name, _)| self.receipts.owe(&around.io, peer, name));
         }
-        self.receipts.sort_unstable();
-        let by_peer = self.receipts.chunk_by(|one, other| one.0 == other.0);
-        for receipts in by_peer.flat_map(|receipts| receipts.chunks(MAX_RECEIPTS)) {
-            let names = receipts.iter().map(|&(_, name)| name).collect();
-            around.io.send(vec![receipts[0].0], &Message::Mempool(Exchange::Receipts(names)));
-        }
-        self.receipts.clear();
+        self.receipts.send(&mut around.io);
     }
 
     /// Seals what this producer holds, as it builds a block.

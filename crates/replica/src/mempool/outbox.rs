@@ -3,7 +3,7 @@
 //!
 //! Sealing early makes no transaction faster, since a block waits for its slot. It only spreads the
 //! others' signature checks over the slot. So a light producer seals at gaps that halve as the slot
-//! nears, and a busy one at every step of the grid. The last seal leaves just enough time for the
+//! nears, and a busy one at every step of the grid, or every third if each batch is many messages. The last seal leaves just enough time for the
 //! batch to reach the leader.
 
 use std::collections::VecDeque;
@@ -12,12 +12,12 @@ use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transacti
 
 use super::Around;
 use super::spreader::Spreader;
-use super::window::{Name, Window};
+use super::window::Window;
 use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight};
 use crate::pace::forwarded_bytes_per_s;
-use crate::{Allowance, HeldBatch, Message, Peer};
+use crate::{Allowance, HeldBatch, Message};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
@@ -27,6 +27,10 @@ const BUSY_BYTES: usize = 11_000;
 const BUSY_PIECES_BYTES: usize = 48_000;
 /// Their grid is no finer than this, however short the slot.
 const PIECES_GAP_MS: u64 = 100;
+/// Among more producers than this, a busy author of whole batches lets so many steps pass between seals.
+/// Each of them gets a message from every author.
+const MANY_PRODUCERS: usize = 16;
+const STEPS_AMONG_MANY: u64 = 3;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;
 /// A producer whose oldest transaction has waited this many slots for a batch takes no more.
@@ -36,6 +40,8 @@ const CONGESTED_SLOTS: u64 = 2;
 const BURST_MS: u64 = 150;
 const ORDINARY_QUEUE_MS: u64 = 400;
 const BULKY_QUEUE_MS: u64 = 2_000;
+/// It takes this much whatever the window, which is small until it has been used.
+const LEAST_QUEUE_BYTES: usize = 192 << 10;
 /// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
@@ -89,12 +95,14 @@ impl Queue {
     }
 }
 
-/// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`.
-fn next_seal(params: &Params, now: Timestamp, interval: u64, busy: bool) -> Timestamp {
+/// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`. The gaps
+/// double back from the slot, up to `most_steps`.
+fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) -> Timestamp {
     let lead = LEAD_MS.min(params.block_time_ms / 3);
     let last = params.next_slot_start(now.after_ms(lead)).0 - lead;
     let steps = (last - now.0 - 1) / interval;
-    let steps = if busy { steps } else { (1 << (steps + 1).ilog2()) - 1 };
+    let earlier = |&back: &u64| Some(back + (back + 1).min(most_steps)).filter(|&it| it <= steps);
+    let steps = std::iter::successors(Some(0), earlier).last().unwrap_or(0);
     Timestamp(last - steps * interval)
 }
 
@@ -132,7 +140,9 @@ impl Outbox {
                 return usize::MAX;
             }
             let copies = self.spreader.copies(around, queue.bytes).max(1);
-            (self.window.drained_in(queue_ms) / copies).saturating_sub(queue.bytes)
+            (self.window.drained_in(queue_ms) / copies)
+                .max(LEAST_QUEUE_BYTES)
+                .saturating_sub(queue.bytes)
         };
         let ordinary_bytes = room_bytes(Class::Ordinary, ORDINARY_QUEUE_MS);
         let bulky_bytes = room_bytes(Class::Bulky, BULKY_QUEUE_MS);
@@ -144,10 +154,6 @@ impl Outbox {
             bulky_bytes,
             congested: is_producer && waited_ms > patience_ms,
         }
-    }
-
-    pub(super) fn receipt(&mut self, from: Peer, name: Name) {
-        self.window.receipt(from, name);
     }
 
     /// Notes that blocks have been confirmed.
@@ -168,7 +174,12 @@ impl Outbox {
         let in_pieces = self.spreader.pieces_needed(around, bytes).is_some();
         let busy = bytes >= if in_pieces { BUSY_PIECES_BYTES } else { BUSY_BYTES };
         let interval = if in_pieces { PIECES_GAP_MS } else { batch_interval_ms(around.io.params) };
-        let next = next_seal(around.io.params, around.io.now, interval, busy);
+        let most_steps = match busy {
+            true if in_pieces || around.io.producers <= MANY_PRODUCERS => 1,
+            true => STEPS_AMONG_MANY,
+            false => u64::MAX,
+        };
+        let next = next_seal(around.io.params, around.io.now, interval, most_steps);
         self.seal_at = Some(next).filter(|_| self.bytes() > 0);
         around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
     }
@@ -205,7 +216,7 @@ impl Outbox {
                 let transactions = queue.take(limit, most_bytes);
                 let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
                 spreader.spread(around, window, &batch, class.in_background());
-                spreader.count(batch.size_bytes(), true, now_ms);
+                spreader.count(&around.io, batch.size_bytes(), true);
                 around.hold(batch);
             }
         }
@@ -249,8 +260,9 @@ impl Outbox {
 mod tests {
     use super::*;
 
-    fn seals_in_a_slot(params: &Params, busy: bool) -> Vec<u64> {
-        let next = |&now: &Timestamp| Some(next_seal(params, now, batch_interval_ms(params), busy));
+    fn seals_in_a_slot(params: &Params, most_steps: u64) -> Vec<u64> {
+        let next =
+            |&now: &Timestamp| Some(next_seal(params, now, batch_interval_ms(params), most_steps));
         let times = std::iter::successors(next(&Timestamp(0)), next).map(|time| time.0);
         times.take_while(|&time| time < params.block_time_ms).collect()
     }
@@ -258,9 +270,10 @@ mod tests {
     #[test]
     fn a_light_producer_seals_at_halving_gaps_and_a_busy_one_at_every_step() {
         let params = Params::default();
-        assert_eq!(seals_in_a_slot(&params, false), [430, 1_230, 1_630, 1_830, 1_930]);
+        assert_eq!(seals_in_a_slot(&params, u64::MAX), [430, 1_230, 1_630, 1_830, 1_930]);
         let every_step: Vec<_> = (30..2_000).step_by(100).collect();
-        assert_eq!(seals_in_a_slot(&params, true), every_step);
+        assert_eq!(seals_in_a_slot(&params, 1), every_step);
+        assert_eq!(seals_in_a_slot(&params, 3), [130, 430, 730, 1_030, 1_330, 1_630, 1_830, 1_930]);
     }
 
     #[test]
@@ -268,7 +281,7 @@ mod tests {
         for block_time_ms in [20, 21, 99, 250, 333, 60_000] {
             let params = Params { block_time_ms, ..Params::default() };
             let last = block_time_ms - LEAD_MS.min(block_time_ms / 3);
-            assert!(seals_in_a_slot(&params, false).contains(&last));
+            assert!(seals_in_a_slot(&params, u64::MAX).contains(&last));
         }
     }
 }

@@ -57,8 +57,8 @@ impl Relay {
             let per_s = RELAYED_BLOCKS * chain_bytes_per_s(around.io.params);
             let bytes = cost_bytes(piece) as u64 * u64::from(piece.label.needed);
             allowance.spend(now_ms, bytes, per_s.max(LEAST_RELAYED_BYTES_PER_S));
-            let mut others = around.recipients();
-            others.retain(|&peer| peer != Peer::Producer(author));
+            let others = around.recipient_links().map(|(peer, _)| peer);
+            let others = others.filter(|&peer| peer != Peer::Producer(author)).collect();
             around.io.send(others, &Message::Mempool(Exchange::Piece(piece.clone())));
         }
     }
@@ -116,7 +116,10 @@ impl Mempool {
             self.relay.pass_on(around, &piece);
         }
         if around.batches.knows(batch) {
-            return self.receipts.extend(from_author.then_some((from, batch.0)));
+            if from_author {
+                self.receipts.owe(&around.io, from, batch.0);
+            }
+            return;
         }
         let Some(pieces) = self.relay.add(around, piece) else { return };
         if self.relay.joining_bytes > MAX_BYTES {
@@ -140,7 +143,7 @@ impl Mempool {
                 mempool.relay.joining_bytes -= length as usize;
                 match joined {
                     Some(joined) => {
-                        mempool.receipts.push((Peer::Producer(author), batch.0));
+                        mempool.receipts.owe(&around.io, Peer::Producer(author), batch.0);
                         mempool.take_batch(around, joined);
                     }
                     None => {

@@ -12,6 +12,7 @@ use marrowgate_types::{BatchHash, BatchKind};
 use super::piece::{Piece, least_needed};
 use super::window::Window;
 use super::{Around, Exchange};
+use crate::io::Io;
 use crate::limits::{batch_interval_ms, blocks_in};
 use crate::{HeldBatch, Message, Peer};
 
@@ -22,7 +23,8 @@ pub(super) const SMALL_BYTES: usize = 4 << 10;
 const BUSY_COPIES: usize = 4;
 /// And only when it has lately sealed this much, which is about 60 transfers a second.
 const BUSY_BYTES: usize = 8 << 10;
-/// "Lately" forgets half in this time.
+/// "Lately" forgets half in a slot, or in this time if that is longer. Authors who all have an equal
+/// share of a slot's batches may each have most of a moment's.
 const HALF_LIFE_MS: u64 = 500;
 
 #[derive(Default)]
@@ -53,8 +55,8 @@ struct Lately {
 }
 
 impl Lately {
-    fn at(&mut self, now_ms: u64) -> &mut Self {
-        let halvings = now_ms / HALF_LIFE_MS;
+    fn at(&mut self, io: &Io<'_>) -> &mut Self {
+        let halvings = io.uptime_ms / io.params.block_time_ms.max(HALF_LIFE_MS);
         let shift = (halvings - std::mem::replace(&mut self.halvings, halvings)).min(63);
         (self.own, self.all) = (self.own >> shift, self.all >> shift);
         self
@@ -63,17 +65,20 @@ impl Lately {
 
 impl Spreader {
     /// Counts a new batch of any author.
-    pub(super) fn count(&mut self, bytes: usize, own: bool, now_ms: u64) {
-        let lately = self.lately.at(now_ms);
+    pub(super) fn count(&mut self, io: &Io<'_>, bytes: usize, own: bool) {
+        let lately = self.lately.at(io);
         lately.all += bytes;
         lately.own += if own { bytes } else { 0 };
     }
 
     /// Notes who is to be sent batches now.
     pub(super) fn look(&mut self, around: &Around<'_>) {
+        let now = around.recipient_links().map(|(peer, link)| (peer, link.since_ms));
+        if now.clone().eq(self.recipients.iter().map(|(&peer, known)| (peer, known.linked_ms))) {
+            return;
+        }
         let before = std::mem::take(&mut self.recipients);
-        for peer in around.recipients() {
-            let linked_ms = around.peers.links[&peer].since_ms;
+        for (peer, linked_ms) in now {
             let known = before.get(&peer).filter(|known| known.linked_ms == linked_ms).copied();
             let recipient = known.unwrap_or_else(|| {
                 self.joinings += 1;
@@ -95,7 +100,7 @@ impl Spreader {
 
     /// How many pieces would restore the next batch of `bytes`, if it is to go as pieces.
     pub(super) fn pieces_needed(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
-        let (relays, lately) = (self.recipients.len(), self.lately.at(around.io.uptime_ms));
+        let (relays, lately) = (self.recipients.len(), self.lately.at(&around.io));
         let (own, all) = (lately.own + bytes, lately.all + bytes);
         let needed = relays.div_ceil(2).max(least_needed(around.io.producers));
         let busy = own > BUSY_BYTES && own * relays > BUSY_COPIES * all;
@@ -141,7 +146,7 @@ impl Spreader {
         };
         if bytes > 0 && (needed.is_some() || !is_small) {
             window.send(batch.hash().0, bytes, in_background, around.io.uptime_ms);
-            holders.into_iter().for_each(|&peer| window.receipt(peer, batch.hash().0));
+            holders.into_iter().for_each(|&peer| window.receipt(peer, batch.hash().0, 0));
         }
         let Some(needed) = needed else {
             around.io.send(lacking, &Message::Batches(vec![batch.clone()]));
@@ -161,7 +166,7 @@ impl Spreader {
     pub(super) fn review(&mut self, around: &mut Around<'_>, window: &mut Window) {
         for (&hash, _) in self.sent.iter().filter(|(hash, _)| around.batches.get(**hash).is_none())
         {
-            self.recipients.keys().for_each(|&peer| window.receipt(peer, hash.0));
+            self.recipients.keys().for_each(|&peer| window.receipt(peer, hash.0, 0));
         }
         self.sent.retain(|&hash, _| around.batches.get(hash).is_some());
         let overdue = around.batches.own(blocks_in(around.io.params, 2_000, 8));

@@ -4,6 +4,9 @@
 //! the time of the quickest flight and a little more, so it grows while flights are quick, shrinks
 //! when they queue, and settles where the queues are that little long. Receipts come after the
 //! receivers' checks, so this covers every socket, relay and processor on the way.
+//!
+//! It changes only when a flight ends, and shrinks only by a part then. So it outlasts the gaps between
+//! a producer's batches, and the receivers' pause at each block.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -28,6 +31,8 @@ struct Flight {
     in_background: bool,
     sent_ms: u64,
     holders: BTreeSet<Peer>,
+    /// How many peers those of them who are its sample stand for.
+    represented: usize,
 }
 
 pub(super) struct Window {
@@ -35,6 +40,7 @@ pub(super) struct Window {
     /// The flights that have landed lately, each with the time at which it did, and their sum.
     landed: VecDeque<(u64, usize)>,
     landed_bytes: usize,
+    size_bytes: usize,
     quickest_ms: u64,
     latest_ms: u64,
     /// Whether all flights share one link, on which a lost packet holds them all up for a round trip.
@@ -44,7 +50,15 @@ pub(super) struct Window {
 impl Default for Window {
     fn default() -> Self {
         let (flights, landed, landed_bytes, latest_ms, stalls) = Default::default();
-        Self { flights, landed, landed_bytes, quickest_ms: FIRST_GUESS_MS, latest_ms, stalls }
+        Self {
+            flights,
+            landed,
+            landed_bytes,
+            size_bytes: LEAST_BYTES,
+            quickest_ms: FIRST_GUESS_MS,
+            latest_ms,
+            stalls,
+        }
     }
 }
 
@@ -58,13 +72,9 @@ impl Window {
         self.stalls = true;
     }
 
-    fn size_bytes(&self) -> usize {
-        self.landed_bytes.max(LEAST_BYTES)
-    }
-
     /// What the links take in `ms` while the window is full.
     pub(super) fn drained_in(&self, ms: u64) -> usize {
-        self.size_bytes() * ms as usize / self.horizon_ms() as usize
+        self.size_bytes * ms as usize / self.horizon_ms().max(self.latest_ms) as usize
     }
 
     /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
@@ -74,19 +84,20 @@ impl Window {
             return self.room_bytes() > 0;
         }
         let bytes: usize = self.flights.iter().map(|flight| flight.bytes).sum();
-        bytes + self.flight_bytes(true) < self.size_bytes()
+        bytes + self.flight_bytes(true) < self.size_bytes
             || !self.flights.iter().any(|it| it.in_background)
     }
 
     /// What may still be sent in the foreground.
     pub(super) fn room_bytes(&self) -> usize {
         let flights = self.flights.iter().filter(|flight| !flight.in_background);
-        self.size_bytes().saturating_sub(flights.map(|flight| flight.bytes).sum())
+        self.size_bytes.saturating_sub(flights.map(|flight| flight.bytes).sum())
     }
 
-    /// The most that one flight should take. With several, the line is not idle while one lands.
+    /// The most that one flight should take. With several, the line is not idle while one lands. But
+    /// a node that keeps up need not cut what it has in two.
     pub(super) fn flight_bytes(&self, in_background: bool) -> usize {
-        self.size_bytes() / if in_background { 4 } else { 2 }
+        self.size_bytes / if in_background { 4 } else { 1 + usize::from(!self.flights.is_empty()) }
     }
 
     /// Whether flights take longer than the links would need if they kept up.
@@ -101,34 +112,47 @@ impl Window {
 
     pub(super) fn send(&mut self, name: Name, bytes: usize, in_background: bool, sent_ms: u64) {
         let holders = BTreeSet::new();
-        self.flights.push_back(Flight { name, bytes, in_background, sent_ms, holders });
+        self.flights.push_back(Flight {
+            name,
+            bytes,
+            in_background,
+            sent_ms,
+            holders,
+            represented: 0,
+        });
     }
 
-    pub(super) fn receipt(&mut self, from: Peer, name: Name) {
+    /// Notes that a peer holds a flight, and `stands_for` so many.
+    pub(super) fn receipt(&mut self, from: Peer, name: Name, stands_for: usize) {
         for flight in self.flights.iter_mut().filter(|flight| flight.name == name) {
-            flight.holders.insert(from);
+            flight.represented += stands_for * usize::from(flight.holders.insert(from));
         }
     }
 
     /// Lands the flights that `enough` peers hold, and lets time pass.
     pub(super) fn update(&mut self, now_ms: u64, enough: usize) {
-        self.flights.retain(|flight| {
-            let (took_ms, landed) =
-                (now_ms - flight.sent_ms, flight.holders.len() >= enough.max(1));
-            if landed {
-                self.landed.push_back((now_ms, flight.bytes));
-                self.landed_bytes += flight.bytes;
-            }
-            if landed || took_ms >= LOST_MS {
-                (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
-            }
-            !landed && took_ms < LOST_MS
-        });
         let horizon_ms = self.horizon_ms();
         while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| *at + horizon_ms <= now_ms)
         {
             self.landed_bytes -= bytes;
         }
+        self.flights.retain(|flight| {
+            let has_landed = flight.holders.len().max(flight.represented) >= enough.max(1);
+            let took_ms = now_ms - flight.sent_ms;
+            if !has_landed && took_ms < LOST_MS {
+                return true;
+            }
+            if has_landed {
+                self.landed.push_back((now_ms, flight.bytes));
+                self.landed_bytes += flight.bytes;
+            }
+            // Slow flights that add up to a window take half of it.
+            let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };
+            let least_bytes = self.landed_bytes.max(LEAST_BYTES);
+            self.size_bytes = self.size_bytes.saturating_sub(cut_bytes).max(least_bytes);
+            (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
+            false
+        });
     }
 }
 
@@ -146,7 +170,7 @@ mod tests {
         let (mut free_us, mut sent, mut longest_ms) = (0, 0, 0);
         for now_ms in 0..10_000 {
             while let Some((_, name)) = receipts.pop_front_if(|(at, _)| *at <= now_ms) {
-                window.receipt(Peer::Producer(ProducerId(1)), name);
+                window.receipt(Peer::Producer(ProducerId(1)), name, 1);
             }
             window.update(now_ms, 1);
             while window.has_room(false) {
