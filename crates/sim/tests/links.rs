@@ -14,6 +14,16 @@ const STEP_MS: u64 = 10;
 /// With 10 producers this is what 100 Mbit/s is to 60: whole copies of 2,000 a second do not fit.
 const THIN: Line = Line { kbit_per_s: Some(15_000), ..Line::ORDINARY };
 
+/// What each transaction of the load takes on a link.
+const PAYMENT_BYTES: usize = 170;
+
+/// Stands for a transfer among strangers, with some to spare. One user's own would pack to half that.
+fn payment() -> Action {
+    let (contract, method, input) = (ALICE, String::new(), vec![7; PAYMENT_BYTES - 74]);
+    let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
+    Action::Call(Call { contract, method, input, value, max_units, tip })
+}
+
 /// A cluster with 2 s blocks that checks no signature, and the clients of one of its nodes.
 struct Load {
     cluster: Cluster,
@@ -51,8 +61,7 @@ impl Load {
     /// Offers so many transfers a second, and does not repeat those that are refused.
     fn offer(&mut self, per_s: u64, ms: u64) {
         for _ in 0..ms / STEP_MS {
-            let transfer = Action::Transfer { to: ALICE, amount: Amount(1) };
-            let sent = (0..per_s * STEP_MS / 1_000).map(|_| self.transaction(0, transfer.clone()));
+            let sent = (0..per_s * STEP_MS / 1_000).map(|_| self.transaction(0, payment()));
             let sent: Vec<_> = sent.collect();
             let ids = sent.iter().map(Transaction::id).collect();
             let ticket = self.cluster.submit(self.door, sent);
@@ -95,8 +104,7 @@ impl Load {
 
     /// How many times the size of what became final a node has sent since it had sent `before`.
     fn copies(&mut self, node: usize, before: u64) -> u64 {
-        let transfer = self.transaction(0, Action::Transfer { to: ALICE, amount: Amount(1) });
-        let bytes = (self.waits_ms.len() * transfer.size_bytes()) as u64;
+        let bytes = (self.waits_ms.len() * PAYMENT_BYTES) as u64;
         (self.cluster.nodes[node].sent_bytes - before).div_ceil(bytes)
     }
 

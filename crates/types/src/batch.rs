@@ -4,7 +4,11 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchHash, Params, ProducerId, Transaction, Units, encode};
+use crate::{BatchHash, Hash, Params, ProducerId, Transaction, Units};
+
+const PREFIX: &[u8; 4] = b"btch";
+/// What is hashed besides the transactions: the prefix, the author, the kind and a count.
+const HEAD_BYTES: usize = 11;
 
 /// Which share of a block a batch competes for. This is policy: execution ignores it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -24,37 +28,31 @@ impl BatchKind {
 
 /// Transactions that one producer gathered. It needs no signature, because a block names it by
 /// hash and producers otherwise take it only from its author.
-///
-/// It keeps its encoding, so hashing, sending and logging it never encode it again.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
     author: ProducerId,
     kind: BatchKind,
     transactions: Vec<Transaction>,
-    bytes: Vec<u8>,
+    size_bytes: usize,
     hash: BatchHash,
 }
 
 impl Batch {
     /// A batch of `transactions`, in the order in which they will run.
     pub fn new(author: ProducerId, kind: BatchKind, transactions: Vec<Transaction>) -> Self {
-        let bytes = encode(&(author, kind, &transactions));
-        Self { author, kind, transactions, hash: Self::hash_of(&bytes), bytes }
+        let mut bytes = Vec::with_capacity(
+            transactions.iter().map(Transaction::size_bytes).sum::<usize>() + HEAD_BYTES,
+        );
+        (PREFIX, author, kind, &transactions)
+            .serialize(&mut bytes)
+            .expect("writing to memory cannot fail");
+        let (size_bytes, hash) = (bytes.len() - PREFIX.len(), BatchHash(Hash::of(&bytes).0));
+        Self { author, kind, transactions, size_bytes, hash }
     }
 
-    /// The batch whose encoding is `bytes`.
-    pub fn from_bytes(bytes: Vec<u8>) -> io::Result<Self> {
-        let (author, kind, transactions) = borsh::from_slice(&bytes)?;
-        Ok(Self { author, kind, transactions, hash: Self::hash_of(&bytes), bytes })
-    }
-
-    fn hash_of(bytes: &[u8]) -> BatchHash {
-        BatchHash(blake3::Hasher::new().update(b"btch").update(bytes).finalize().into())
-    }
-
-    /// The encoding.
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+    /// The length of the encoding.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     /// The hash of the encoding.
@@ -85,7 +83,7 @@ impl Batch {
 
 impl BorshSerialize for Batch {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.bytes)
+        (self.author, self.kind, &self.transactions).serialize(writer)
     }
 }
 

@@ -10,7 +10,7 @@ use marrowgate_types::{Block, BlockRef, Certificate, Height};
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
 use crate::HeldBatch;
-use crate::log::packing::{pack_batch, pack_outcome};
+use crate::log::packing::pack_outcome;
 use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
@@ -44,7 +44,7 @@ impl BlockLog {
         let batches = batches.iter().map(|batch| {
             let write = |record: &mut Vec<u8>| {
                 record.push(tag::BATCH);
-                pack_batch(self.0.chain, batch, record);
+                batch.pack(self.0.chain, record);
             };
             Ok(appender.append_with(write)?.position)
         });

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Batch, BatchHash, Hash, MAX_TRANSACTION_BYTES, ProducerId};
 
+use crate::HeldBatch;
+
 /// No batch is longer: it is one transaction, or lighter than the largest.
 const MAX_BATCH_BYTES: usize = MAX_TRANSACTION_BYTES + 64;
 
@@ -60,10 +62,10 @@ impl Label {
 
 impl Piece {
     /// The pieces of `batch`, by producer. `needed` is less than `producers`.
-    pub(super) fn cut(batch: &Batch, needed: usize, producers: usize) -> Vec<Self> {
-        let (length, author) = (batch.bytes().len() as u32, batch.author());
+    pub(super) fn cut(batch: &HeldBatch, needed: usize, producers: usize) -> Vec<Self> {
+        let (length, author) = (batch.sent().len() as u32, batch.author());
         let label = Label { batch: batch.hash(), author, length, needed: needed as u16 };
-        let mut padded = batch.bytes().to_vec();
+        let mut padded = batch.sent().to_vec();
         padded.resize(needed * label.piece_bytes(), 0);
         let mut all: Vec<_> = padded.chunks(label.piece_bytes()).map(<[u8]>::to_vec).collect();
         let spare = reed_solomon_simd::encode(needed, producers - needed, &all);
@@ -117,7 +119,7 @@ impl Piece {
         parts.sort_unstable_by_key(|&(at, _)| at);
         let mut bytes = parts.into_iter().map(|(_, bytes)| bytes).collect::<Vec<_>>().concat();
         bytes.truncate(label.length as usize);
-        let batch = Batch::from_bytes(bytes).ok()?;
+        let batch = HeldBatch::receive(&bytes).ok()?;
         (batch.hash() == label.batch && batch.author() == label.author).then_some(batch)
     }
 }
@@ -134,13 +136,13 @@ mod tests {
 
     use super::*;
 
-    fn batch(code_bytes: usize) -> Batch {
+    fn batch(code_bytes: usize) -> HeldBatch {
         let code = (0..code_bytes).map(|at| (at * 31 / 7) as u8).collect();
         let (chain, sender, action) =
             (ChainId::ZERO, Address([0; 32]), Action::Deploy { code, reads: vec![] });
         let body = Body { chain, sender, nonce: Nonce(1), expires: None, action };
         let transaction = Transaction::new(body, Signature::ZERO).unwrap();
-        Batch::new(ProducerId(1), BatchKind::Ordinary, vec![transaction])
+        HeldBatch::new(Batch::new(ProducerId(1), BatchKind::Ordinary, vec![transaction]))
     }
 
     fn received(piece: &Piece) -> Arc<Piece> {
@@ -161,7 +163,7 @@ mod tests {
             prop_assert!(pieces.iter().all(|it| it.root == cut[0].root));
             prop_assert!(pieces.iter().all(|it| it.is_well_formed(it.relay, producers)));
             pieces.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
-            prop_assert_eq!(Piece::join(&pieces[..needed], producers), Some(batch));
+            prop_assert_eq!(Piece::join(&pieces[..needed], producers), Some(Batch::clone(&batch)));
             prop_assert_eq!(Piece::join(&pieces[..needed - 1], producers), None);
         }
     }

@@ -122,7 +122,7 @@ fn replies_to_a_greedy_follower_keep_to_their_rate_and_leave_a_joiner_its_turn()
     let request = Request::Batches { hash, height, positions: vec![0; 16], certified: true };
     let served = meter(&mut net, 0, |message| match message {
         Message::Reply { response: Response::Batches { batches, .. }, .. } => {
-            batches.iter().map(|batch| batch.size_bytes() as u64).sum()
+            marrowgate_types::encode(batches).len() as u64
         }
         _ => 0,
     });

@@ -3,8 +3,8 @@
 use std::io::{self, ErrorKind::InvalidData};
 
 use marrowgate_types::{
-    Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Nonce, ProducerId, Timestamp,
-    Transaction, Units,
+    Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Nonce, ProducerId, Signature,
+    Timestamp, Transaction, Units,
 };
 
 use super::{Reader, Writer};
@@ -70,8 +70,30 @@ pub(crate) fn unpack_batch(
     Ok((author, kind, section.list(|section| read_transaction(section, ours))?))
 }
 
+/// The batch whose section a peer has sent. It may hold only transfers and calls, which unpack to less
+/// than three times their size.
+pub(crate) fn unpack_sent_batch(chain: ChainId, mut bytes: &[u8]) -> io::Result<Batch> {
+    let most = bytes.len() / size_of::<Signature>();
+    let mut section = Reader::next(&mut bytes)?;
+    let (author, kind) = (ProducerId(section.number()?), section.plain()?);
+    let count: usize = section.number()?;
+    let mut transactions = Vec::with_capacity(count.min(most));
+    for _ in 0..count {
+        let flags: u8 = section.plain()?;
+        if ![TRANSFER, CALL].contains(&(flags & (TRANSFER | CALL))) {
+            return Err(InvalidData.into());
+        }
+        transactions.push(read_flagged(&mut section, chain, flags)?);
+    }
+    Ok(Batch::new(author, kind, transactions))
+}
+
 fn read_transaction(section: &mut Reader<'_>, ours: ChainId) -> io::Result<Transaction> {
-    let flags: u8 = section.plain()?;
+    let flags = section.plain()?;
+    read_flagged(section, ours, flags)
+}
+
+fn read_flagged(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<Transaction> {
     let chain = if flags & OTHER_CHAIN == 0 { ours } else { section.plain()? };
     let (sender, nonce) = (section.address()?, Nonce(section.number()?));
     let expires = if flags & EXPIRES == 0 { None } else { Some(Timestamp(section.number()?)) };
