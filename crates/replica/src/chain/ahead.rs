@@ -30,6 +30,9 @@ const NAMED: Allowance = Allowance { most: 55, margin: 15 };
 const RUN: Allowance = Allowance { most: 70, margin: 5 };
 /// A leader who is this late names none, since the voters were probably still at work on the parent.
 const LATE: u64 = 20;
+/// After a block heavier than this for each millisecond of a slot, which is 58,000 transfers a second,
+/// the machine is not idle: it has the next block's signatures to check.
+const BUSY_UNITS_PER_MS: u64 = 2_500;
 /// A proposal's missing extensions get a quarter of a slot, and at least this.
 const LEAST_PATIENCE_MS: u64 = 250;
 /// The weight of transactions that takes as long as an extension may, for each millisecond of a slot.
@@ -112,6 +115,7 @@ impl Chain {
             |(_, it): (_, &Candidate)| it.block.parent == parent.hash && !it.is_dormant();
         if !self.tree.candidates().any(awake_child)
             && self.begun_after(around, parent, false).is_some()
+            && self.execution.last_weight.0 <= BUSY_UNITS_PER_MS * around.io.params.block_time_ms
             && let Some(ahead) = self.execution.ahead.as_ref().filter(|it| !it.is_running)
             && let Some(ended) = ahead.ended.filter(|&ended| ended < MAX_EXTENSIONS)
             && ahead.beginnings.get(ended).is_some_and(Begun::can_extend)

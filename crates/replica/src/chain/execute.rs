@@ -26,7 +26,7 @@ pub(super) struct Execution {
     pub(super) lagging: BTreeMap<BlockHash, Lagging>,
     restoring: bool,
     /// The weight of the last block executed.
-    last_weight: Units,
+    pub(super) last_weight: Units,
     linked_height: Height,
 }
 
