@@ -141,7 +141,8 @@ fn missed_blocks_come_from_many_peers_and_only_once() {
     let before: Vec<_> = sent.collect();
     net.start(9);
     net.until("it is ready", 10_000, |net| net.view(9).ready);
-    let missed = 9_000 * 170;
+    // A signature, a new address and six bytes.
+    let missed = 9_000 * 102;
     assert!((missed * 9 / 10..missed * 11 / 10).contains(&fetched.get()), "{}", fetched.get());
     let sources = (0..9).filter(|&at| net.nodes[at].sent_bytes - before[at] > missed / 20);
     assert!(sources.count() >= 7);
