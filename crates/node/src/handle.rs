@@ -89,6 +89,11 @@ impl Handle {
         self.views.borrow().clone()
     }
 
+    /// Adds a time to the metrics of the wait.
+    pub(crate) fn timed(&self, lap: marrowgate_replica::Lap) {
+        let _ = self.inputs.send(Input::Event(marrowgate_replica::Event::Timed(lap)));
+    }
+
     /// Has other nodes keep the transactions that this one holds, and says whether they all do.
     pub(crate) async fn hand_over(&self) -> bool {
         let (reply, verdicts) = oneshot::channel();

@@ -91,6 +91,8 @@ pub enum Event {
     Recall(Vec<crate::Need>),
     /// The driver has measured this node's machine. The replica adds the link's delay.
     Measured(crate::Vitals),
+    /// The driver has timed a part of a wait.
+    Timed(crate::Lap),
     /// A job has run.
     Done(Done),
 }

@@ -69,7 +69,7 @@ pub use message::{
 pub use overlay::Tending;
 pub use pace::{Allowance, Pace, wide_connections};
 pub use replica::Replica;
-pub use stages::{StageTimes, WaitStage};
+pub use stages::{Lap, StageTimes, WaitStage};
 pub use verify::Verifier;
 pub use view::{
     Activity, Condition, Counters, PeerView, ProducerView, Relation, Tip, Update, View,

@@ -1,15 +1,23 @@
-//! Where the time goes between the start of a block's slot and its being final at this node.
+//! Where the time goes between a client's request to this node and its hearing that it is final.
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::Round;
+use marrowgate_types::{BlockRef, Height, Round};
 
 /// The rounds that are timed at once.
 const ROUNDS_TIMED: usize = 16;
 
-/// One part of a block's way. Each ends where the next begins.
+/// One part of a wait. From the proposal on they are counted for each block, and each ends where
+/// the next begins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WaitStage {
+    /// From a request until its transactions are on disk, for the first of each group of requests.
+    Admission,
+    /// From then until the slot of their block begins, for the first of each batch.
+    Slot,
+    /// From a batch's leaving until two thirds of the others have said that they hold it. This
+    /// goes on beside the other stages.
+    Spreading,
     /// From the start of the slot until the proposal is here, failed rounds included.
     Proposal,
     /// Until all its batches are here.
@@ -26,11 +34,25 @@ pub enum WaitStage {
     Finalize,
     /// Until that is synced, and clients may be told.
     Commit,
+    /// Until the first stream of events has the block.
+    Announcement,
+}
+
+/// A time that only the driver can take.
+#[derive(Debug, Clone, Copy)]
+pub enum Lap {
+    /// Requests have been answered, the first of them after so many milliseconds.
+    Admitted(u64),
+    /// A stream has been given the final block at this height.
+    Announced(Height),
 }
 
 impl WaitStage {
     /// Every stage, in order, with its name in metrics.
-    pub const ALL: [(Self, &'static str); 8] = [
+    pub const ALL: [(Self, &'static str); 12] = [
+        (Self::Admission, "admission"),
+        (Self::Slot, "slot"),
+        (Self::Spreading, "spreading"),
         (Self::Proposal, "proposal"),
         (Self::Batches, "batches"),
         (Self::Execution, "execution"),
@@ -39,26 +61,28 @@ impl WaitStage {
         (Self::Confirm, "confirm"),
         (Self::Finalize, "finalize"),
         (Self::Commit, "commit"),
+        (Self::Announcement, "announcement"),
     ];
 }
 
-/// How long one stage has taken, over all blocks since the start.
+/// How long one stage has taken, every time since the start.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StageTimes {
     /// The sum.
     pub total_ms: u64,
-    /// The blocks that took up to each of [`Self::BOUNDS_MS`] and more than the one before, and
-    /// last those that took longer.
-    pub blocks: [u64; Self::BOUNDS_MS.len() + 1],
+    /// The times that it took up to each of [`Self::BOUNDS_MS`] and more than the one before, and
+    /// last those that it took longer.
+    pub counts: [u64; Self::BOUNDS_MS.len() + 1],
 }
 
 impl StageTimes {
     /// The upper bounds of the buckets.
-    pub const BOUNDS_MS: [u64; 12] = [2, 5, 10, 20, 35, 50, 75, 100, 150, 250, 500, 1_000];
+    pub const BOUNDS_MS: [u64; 14] =
+        [2, 5, 10, 20, 35, 50, 75, 100, 150, 250, 500, 1_000, 2_200, 5_000];
 
     fn add(&mut self, ms: u64) {
         self.total_ms += ms;
-        self.blocks[Self::BOUNDS_MS.partition_point(|&bound| bound < ms)] += 1;
+        self.counts[Self::BOUNDS_MS.partition_point(|&bound| bound < ms)] += 1;
     }
 }
 
@@ -76,10 +100,33 @@ struct Timeline {
 #[derive(Debug, Default)]
 pub(crate) struct Stages {
     rounds: BTreeMap<Round, Timeline>,
+    /// The last final block and the uptime at which it was, until it has been announced.
+    unannounced: Option<(Height, u64)>,
     pub(crate) times: [StageTimes; STAGES],
 }
 
 impl Stages {
+    pub(crate) fn add(&mut self, stage: WaitStage, ms: u64) {
+        self.times[stage as usize].add(ms);
+    }
+
+    pub(crate) fn lap(&mut self, lap: Lap, uptime_ms: u64) {
+        match lap {
+            Lap::Admitted(ms) => self.add(WaitStage::Admission, ms),
+            Lap::Announced(height) => {
+                if let Some((_, since_ms)) = self.unannounced.take_if(|it| it.0 == height) {
+                    self.add(WaitStage::Announcement, uptime_ms - since_ms);
+                }
+            }
+        }
+    }
+
+    /// Notes that clients may now be told that `block` is final.
+    pub(crate) fn committed(&mut self, block: &BlockRef, uptime_ms: u64) {
+        self.end(block.round, WaitStage::Commit, uptime_ms);
+        self.unannounced = Some((block.height, uptime_ms));
+    }
+
     pub(crate) fn proposed(&mut self, round: Round, late_ms: u64, uptime_ms: u64) {
         self.rounds.entry(round).or_insert(Timeline { late_ms, ends_ms: [None; STAGES] });
         self.end(round, WaitStage::Proposal, uptime_ms);
@@ -100,9 +147,10 @@ impl Stages {
         let is_new = ends_ms[stage as usize].is_none();
         ends_ms[stage as usize].get_or_insert(uptime_ms);
         if is_new && stage == WaitStage::Commit {
-            self.times[0].add(*late_ms);
-            let mut last_ms = ends_ms[0].unwrap_or(uptime_ms);
-            for (times, end_ms) in self.times.iter_mut().zip(ends_ms).skip(1) {
+            let (first, last) = (WaitStage::Proposal as usize, stage as usize);
+            self.times[first].add(*late_ms);
+            let mut last_ms = ends_ms[first].unwrap_or(uptime_ms);
+            for (times, end_ms) in self.times[..=last].iter_mut().zip(ends_ms).skip(first + 1) {
                 let end_ms = end_ms.unwrap_or(last_ms).max(last_ms);
                 times.add(end_ms - std::mem::replace(&mut last_ms, end_ms));
             }
@@ -128,7 +176,7 @@ mod tests {
         ] {
             stages.end(round, stage, uptime_ms);
         }
-        assert_eq!(stages.times.map(|it| it.total_ms), [30, 4, 6, 0, 40, 0, 70, 3]);
-        assert_eq!(stages.times[0].blocks[..6], [0, 0, 0, 0, 1, 0]);
+        assert_eq!(stages.times.map(|it| it.total_ms), [0, 0, 0, 30, 4, 6, 0, 40, 0, 70, 3, 0]);
+        assert_eq!(stages.times[WaitStage::Proposal as usize].counts[..6], [0, 0, 0, 0, 1, 0]);
     }
 }

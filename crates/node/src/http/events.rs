@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Extension;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
 use marrowgate_api::{Beat, BlockSummary, Event, Level};
+use marrowgate_replica::Lap;
 use marrowgate_types::{Address, Height};
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -184,6 +186,9 @@ impl Position {
                 api.read_from(snapshot, read).await?
             }
         };
+        if api.feed.announced.fetch_max(height.0, Ordering::Relaxed) < height.0 {
+            api.node.timed(Lap::Announced(height));
+        }
         (self.sent_final, self.sent_records) = (height, Some(0));
         Ok(Some(message(&Event::Final(block), Some(height))))
     }

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::iter::successors;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use marrowgate_api::{BlockOutcomes, Event, Level};
@@ -69,6 +70,8 @@ pub(super) struct Feed {
     indexes: Cache<Height, Arc<Indexed>>,
     readers: Arc<()>,
     turns: Semaphore,
+    /// The highest final block that any stream has been given.
+    pub(super) announced: AtomicU64,
 }
 
 /// A server-sent event.
@@ -88,6 +91,7 @@ impl Feed {
             indexes: Cache::new(INDEXED_BLOCKS),
             readers: Arc::default(),
             turns: Semaphore::new(TURNS),
+            announced: AtomicU64::default(),
         }
     }
 

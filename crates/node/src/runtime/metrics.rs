@@ -97,14 +97,15 @@ impl Gauges {
 
 fn write_stages(encoder: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result {
     let Some(stages) = &view.stages else { return Ok(()) };
-    let help = "The parts of a block's way from the start of its slot until it is final here";
+    let help =
+        "The parts of a wait, from a request to this node until its block is announced as final";
     let mut family =
         encoder.encode_descriptor("wait_stage_seconds", help, None, MetricType::Histogram)?;
     let seconds = |ms: u64| ms as f64 / 1e3;
     for ((_, name), times) in WaitStage::ALL.into_iter().zip(stages) {
         let bounds = StageTimes::BOUNDS_MS.map(seconds).into_iter().chain([f64::MAX]);
-        let buckets: Vec<_> = bounds.zip(times.blocks).collect();
-        let (sum, count) = (seconds(times.total_ms), times.blocks.iter().sum());
+        let buckets: Vec<_> = bounds.zip(times.counts).collect();
+        let (sum, count) = (seconds(times.total_ms), times.counts.iter().sum());
         let labels = [("stage", name)];
         family
             .encode_family(&labels)?

@@ -162,7 +162,7 @@ impl Mempool {
         fork: Option<Height>,
         blocks: Vec<Arc<LoggedBlock>>,
     ) {
-        self.outbox.review(around);
+        self.outbox.review(around, &blocks);
         // A lock may bring the same blocks back, and they may be undone again.
         if matches!(self.intake.undoing, Undoing::Stored(..)) {
             self.intake.undoing = Undoing::No;

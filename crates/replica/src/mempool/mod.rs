@@ -75,6 +75,8 @@ pub(crate) struct Around<'a> {
     pub(crate) coming: Vec<BatchHash>,
     /// Set when blocks that could not be undone now can.
     pub(crate) may_undo: bool,
+    /// The stages of waits that have ended, with their milliseconds.
+    pub(crate) timed: Vec<(crate::WaitStage, u64)>,
 }
 
 impl Around<'_> {

@@ -6,7 +6,8 @@
 //! nears, and a busy one at every step of the grid, or every third if each batch is many messages. The last seal leaves just enough time for the
 //! batch to reach the leader.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
 
@@ -17,7 +18,7 @@ use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight};
 use crate::pace::forwarded_bytes_per_s;
-use crate::{Allowance, HeldBatch, Message};
+use crate::{Allowance, HeldBatch, LoggedBlock, Message, WaitStage};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
@@ -53,6 +54,8 @@ pub(super) struct Outbox {
     pub(super) spreader: Spreader,
     /// The step of the grid at which to seal next.
     seal_at: Option<Timestamp>,
+    /// For each own batch that awaits a block, when its first transaction was admitted.
+    admitted: BTreeMap<BatchHash, Timestamp>,
     forward_at_ms: u64,
     forwarded: Allowance,
 }
@@ -156,8 +159,15 @@ impl Outbox {
         }
     }
 
-    /// Notes that blocks have been confirmed.
-    pub(super) fn review(&mut self, around: &mut Around<'_>) {
+    /// Notes that `blocks` have been confirmed.
+    pub(super) fn review(&mut self, around: &mut Around<'_>, blocks: &[Arc<LoggedBlock>]) {
+        for LoggedBlock { block, .. } in blocks.iter().map(|it| &**it) {
+            let slot_start =
+                Timestamp(block.time.0 - block.time.0 % around.io.params.block_time_ms);
+            let own = block.batches.iter().filter_map(|hash| self.admitted.remove(hash));
+            around.timed.extend(own.map(|at| (WaitStage::Slot, slot_start.ms_since(at))));
+        }
+        self.admitted.retain(|&hash, _| around.batches.get(hash).is_some());
         self.spreader.review(around, &mut self.window);
     }
 
@@ -198,9 +208,10 @@ impl Outbox {
     pub(super) fn seal(&mut self, around: &mut Around<'_>, all: bool) {
         let Some(author) = around.io.me.producer().filter(|_| around.ready) else { return };
         let (limit, now_ms) = (batch_weight(around.io.params), around.io.uptime_ms);
-        let Self { queues, window, spreader, .. } = self;
+        let Self { queues, window, spreader, admitted, .. } = self;
         spreader.look(around);
-        window.update(now_ms, spreader.enough());
+        let landed = window.update(now_ms, spreader.enough());
+        around.timed.extend(landed.into_iter().map(|ms| (WaitStage::Spreading, ms)));
         spreader.repair(around, window);
         for (class, queue) in Class::ALL.into_iter().zip(queues) {
             while queue.may_go(
@@ -213,10 +224,12 @@ impl Outbox {
                     .flight_bytes(class.in_background())
                     .checked_div(spreader.copies(around, queue.bytes));
                 let most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
+                let first_came = Timestamp(around.io.now.0.saturating_sub(queue.waited_ms(now_ms)));
                 let transactions = queue.take(limit, most_bytes);
                 let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
                 spreader.spread(around, window, &batch, class.in_background());
                 spreader.count(&around.io, batch.size_bytes(), true);
+                admitted.insert(batch.hash(), first_came);
                 around.hold(batch);
             }
         }

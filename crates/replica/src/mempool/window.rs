@@ -129,8 +129,9 @@ impl Window {
         }
     }
 
-    /// Lands the flights that `enough` peers hold, and lets time pass.
-    pub(super) fn update(&mut self, now_ms: u64, enough: usize) {
+    /// Lands the flights that `enough` peers hold, and lets time pass. Gives the time that each took.
+    pub(super) fn update(&mut self, now_ms: u64, enough: usize) -> Vec<u64> {
+        let mut times_ms = Vec::new();
         let horizon_ms = self.horizon_ms();
         while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| *at + horizon_ms <= now_ms)
         {
@@ -145,6 +146,7 @@ impl Window {
             if has_landed {
                 self.landed.push_back((now_ms, flight.bytes));
                 self.landed_bytes += flight.bytes;
+                times_ms.push(took_ms);
             }
             // Slow flights that add up to a window take half of it.
             let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };
@@ -153,6 +155,7 @@ impl Window {
             (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
             false
         });
+        times_ms
     }
 }
 

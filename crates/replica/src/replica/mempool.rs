@@ -48,8 +48,15 @@ impl Replica {
             arrived: Vec::new(),
             coming: Vec::new(),
             may_undo: false,
+            timed: Vec::new(),
         };
         let result = work(&mut self.mempool, &mut around);
+        for (stage, ms) in around.timed.drain(..) {
+            self.role
+                .producer_mut()
+                .into_iter()
+                .for_each(|producer| producer.stages.add(stage, ms));
+        }
         let Around { arrived, coming, may_undo, .. } = around;
         self.chain.tree.changed |= may_undo;
         coming.into_iter().for_each(|batch| self.expect_batch(batch));

@@ -179,6 +179,11 @@ impl Replica {
             }
             Event::Recall(needs) => self.archive.recall(needs, self.uptime_ms),
             Event::Measured(vitals) => self.health.measured = vitals,
+            Event::Timed(lap) => self
+                .role
+                .producer_mut()
+                .into_iter()
+                .for_each(|it| it.stages.lap(lap, self.uptime_ms)),
             Event::Done(done) => {
                 let result = done.apply(self);
                 self.check(result);
@@ -362,7 +367,9 @@ impl Replica {
             (Update::Confirmed(logged), _) => {
                 self.health.confirmed(self.verifier.seats.of(&logged.reference), logged)
             }
-            (Update::Final(block), Some(producer)) => producer.committed(block, self.uptime_ms),
+            (Update::Final(block), Some(producer)) => {
+                producer.stages.committed(block, self.uptime_ms)
+            }
             _ => {}
         }
         self.act(Action::Publish(update));

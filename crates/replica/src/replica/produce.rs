@@ -99,11 +99,6 @@ impl Producer {
         })
     }
 
-    /// Notes that clients may now be told that `block` is final.
-    pub(super) fn committed(&mut self, block: &BlockRef, uptime_ms: u64) {
-        self.stages.end(block.round, WaitStage::Commit, uptime_ms);
-    }
-
     fn time_execution(&mut self, tree: &Tree, uptime_ms: u64) {
         let Some((round, hash)) = self.unexecuted else { return };
         let holding = tree.holding(hash);

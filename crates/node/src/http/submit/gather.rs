@@ -6,9 +6,9 @@
 //! the less each waits for company, and one that comes alone does not wait.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use marrowgate_replica::Refusal;
+use marrowgate_replica::{Lap, Refusal};
 use marrowgate_types::{Action, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -33,6 +33,7 @@ type Answers = Vec<Result<(), Refusal>>;
 struct Request {
     transactions: Vec<Transaction>,
     answer: oneshot::Sender<Answers>,
+    came: Instant,
 }
 
 /// The requests that await the next group, or `None` while no task is making groups.
@@ -46,7 +47,7 @@ pub(in crate::http) struct Queues([Queue; 2]);
 pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answers {
     if !(1..MANY).contains(&transactions.len()) {
         // Boxed, so that the many small requests do not each carry room for this.
-        return Box::pin(check_and_hand_over(api, transactions)).await;
+        return Box::pin(admit(api, transactions, Instant::now())).await;
     }
     let has_call = transactions.iter().any(|it| matches!(it.body().action, Action::Call(_)));
     let (queue, (answer, answered)) = (usize::from(has_call), oneshot::channel());
@@ -54,7 +55,7 @@ pub(super) async fn take(api: &Arc<Api>, transactions: Vec<Transaction>) -> Answ
         api.upkeep.spawn(make_groups(api.clone(), queue));
         Vec::new()
     };
-    let request = Request { transactions, answer };
+    let request = Request { transactions, answer, came: Instant::now() };
     api.groups.0[queue].lock().get_or_insert_with(start).push(request);
     match answered.await {
         Ok(answers) => answers,
@@ -72,13 +73,13 @@ async fn make_groups(api: Arc<Api>, queue: usize) {
             waiting
         };
         let (count, mut waiting) = (waiting.len(), waiting.into_iter().peekable());
-        while waiting.peek().is_some() {
+        while let Some(came) = waiting.peek().map(|first| first.came) {
             let (mut all, mut answers) = (Vec::new(), Vec::new());
             while let Some(request) = waiting.next_if(|_| all.len() < FULL_GROUP) {
                 answers.push((request.transactions.len(), request.answer));
                 all.extend(request.transactions);
             }
-            tokio::spawn(answer_group(api.clone(), all, answers));
+            tokio::spawn(answer_group(api.clone(), all, answers, came));
         }
         if count > 1 {
             sleep(LONGEST_GATHER.min(GATHER_PER_REQUEST * count as u32)).await;
@@ -90,12 +91,21 @@ async fn answer_group(
     api: Arc<Api>,
     transactions: Vec<Transaction>,
     requests: Vec<(usize, oneshot::Sender<Answers>)>,
+    came: Instant,
 ) {
-    let mut answers = check_and_hand_over(&api, transactions).await.into_iter();
+    let mut answers = admit(&api, transactions, came).await.into_iter();
     for (count, answer) in requests {
         // The client may have gone.
         let _ = answer.send(answers.by_ref().take(count).collect());
     }
+}
+
+async fn admit(api: &Api, transactions: Vec<Transaction>, came: Instant) -> Answers {
+    let answers = check_and_hand_over(api, transactions).await;
+    if answers.iter().any(Result::is_ok) {
+        api.node.timed(Lap::Admitted(came.elapsed().as_millis() as u64));
+    }
+    answers
 }
 
 async fn check_and_hand_over(api: &Api, transactions: Vec<Transaction>) -> Answers {
