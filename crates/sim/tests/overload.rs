@@ -7,9 +7,13 @@ use marrowgate_sim::{Cluster, Processor, Setup, key};
 use marrowgate_types::{Action, Amount, Body, Nonce, Params, Signature, Transaction, Units};
 
 const STEP_MS: u64 = 10;
+/// So many unanswered requests are 200 ms of one door's.
+const LATE_REQUESTS: usize = 5;
 const SLOT_MS: u64 = 500;
 /// It executes 33,000 transfers a second, if it does nothing else.
 const SLOW_TO_EXECUTE: Processor = Processor { cores: 2, signature_ns: 1_000, unit_ns: 700 };
+/// It checks 20,000 signatures a second.
+const SLOW_TO_CHECK: Processor = Processor { cores: 2, signature_ns: 100_000, unit_ns: 50 };
 
 /// Offers so many transfers a second, spread over all. Gives those that were confirmed in a second,
 /// and the longest time between two blocks, once the producers have had ten seconds to learn.
@@ -29,7 +33,7 @@ fn offer(processors: [Processor; 4], per_s: u64) -> (usize, u64) {
     let mut doors: [(VecDeque<u64>, u64); 4] = Default::default();
     for step in 0..20_000 / STEP_MS {
         cluster.nodes[0].updates = Some(Vec::new());
-        // As a node's API does, a door that is full stays shut for a while, and checks nothing.
+        // As a node's API does, a door that is full or late stays shut for a while, and checks nothing.
         let door = step as usize % 4;
         let (tickets, shut_until_ms) = &mut doors[door];
         while let Some(verdicts) = tickets.front().and_then(|&ticket| cluster.answer(ticket)) {
@@ -38,7 +42,7 @@ fn offer(processors: [Processor; 4], per_s: u64) -> (usize, u64) {
             }
             tickets.pop_front();
         }
-        if *shut_until_ms <= cluster.now_ms() {
+        if *shut_until_ms <= cluster.now_ms() && tickets.len() < LATE_REQUESTS {
             let some = transfers.by_ref().take((per_s * STEP_MS / 1_000) as usize);
             tickets.push_back(cluster.submit(door, some.collect()));
         }
@@ -52,7 +56,11 @@ fn offer(processors: [Processor; 4], per_s: u64) -> (usize, u64) {
             }
         }
     }
-    println!("{per_s} offered, {} confirmed, at most {longest_gap_ms} ms apart", confirmed / 10);
+    let fetched: u64 = cluster.views().map(|view| view.counters.fetched_batches).sum();
+    println!(
+        "{per_s} offered, {fetched} batches fetched, {} confirmed, at most {longest_gap_ms} ms apart",
+        confirmed / 10
+    );
     (confirmed / 10, longest_gap_ms)
 }
 
@@ -60,6 +68,12 @@ fn offer(processors: [Processor; 4], per_s: u64) -> (usize, u64) {
 fn blocks_stay_on_time_and_the_rate_near_its_peak_when_execution_is_the_limit() {
     let [(peak, _), (rate, gap_ms)] = [16_000, 50_000].map(|it| offer([SLOW_TO_EXECUTE; 4], it));
     assert!(peak >= 13_000 && rate >= peak * 9 / 10 && gap_ms < SLOT_MS * 3 / 2);
+}
+
+#[test]
+fn the_same_when_signatures_are_the_limit() {
+    let [(peak, _), (rate, gap_ms)] = [17_000, 50_000].map(|it| offer([SLOW_TO_CHECK; 4], it));
+    assert!(peak >= 15_000 && rate >= peak * 9 / 10 && gap_ms < SLOT_MS * 2);
 }
 
 #[test]

@@ -22,7 +22,7 @@ struct Latest {
 }
 
 impl Checked {
-    pub(super) fn add(&self, new: &[BatchHash]) {
+    pub(crate) fn add(&self, new: &[BatchHash]) {
         let Latest { hashes, order } = &mut *self.0.lock();
         order.extend(new.iter().filter(|&&hash| hashes.insert(hash)));
         for hash in order.drain(..order.len().saturating_sub(REMEMBERED)) {

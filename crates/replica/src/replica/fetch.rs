@@ -250,6 +250,8 @@ impl Replica {
             let Some(candidate) = candidate else { continue };
             for batch in batches {
                 if candidate.offer(batch, &self.params) {
+                    // Its author's own copy may still be on its way.
+                    self.verifier.checked.add(&[batch.hash()]);
                     self.counters.fetched_batches += 1;
                     let author = self.peers.links.get(&Peer::Producer(batch.author()));
                     if !candidate.certified && author.is_none_or(|it| it.since_ms <= linked_by_ms) {
