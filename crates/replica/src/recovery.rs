@@ -9,7 +9,7 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_state::{Options, Store};
-use marrowgate_types::{Block, BlockRef, Height, Seats};
+use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, Seats};
 
 use crate::checkpoints::{Checkpoint, Manifest};
 use crate::log::{Entry, intact};
@@ -25,7 +25,7 @@ pub(crate) struct Recovered {
     pub(crate) tree: Tree,
     /// The height up to which the log's blocks are known to be final, whatever state is held.
     pub(crate) log_final: Height,
-    /// The size of the batches that were replayed.
+    /// What was replayed, as [`replay_bytes`] counts it.
     pub(crate) replayed_bytes: u64,
 }
 
@@ -156,7 +156,7 @@ fn replay(
         };
         let found = entry.map(|entry| entry.block).zip(logged).or_else(archived);
         let Some((reference, (block, batches))) = found else { return Ok(bytes) };
-        bytes += HeldBatch::total_bytes(&batches);
+        bytes += replay_bytes(&batches, &ledger.genesis().params);
         let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().dirty_bytes() > 2 * settings.checkpoint_bytes {
@@ -167,6 +167,20 @@ fn replay(
         let certificate = intact(certificate.transpose())?.flatten().flatten();
         chain.extend([], Tip { block: reference, state, certificate });
     }
+}
+
+/// Transfers replay quickly, so this many of their logged bytes count as one changed byte. By
+/// default a restart then replays 4 million at most.
+const TRANSFER_BYTES_PER_BYTE: u64 = 8;
+/// Each unit of weight beyond a transaction's size counts as this many. That is 180,000 calls.
+const BYTES_PER_FURTHER_UNIT: u64 = 8;
+
+/// The work of replaying `batches`, as the changed bytes that call for a checkpoint just as much.
+pub(crate) fn replay_bytes(batches: &[HeldBatch], params: &Params) -> u64 {
+    let bytes = HeldBatch::total_bytes(batches);
+    let weight: u64 = batches.iter().map(|batch| batch.weight(params).0).sum();
+    let further_units = weight.saturating_sub(bytes / BYTES_PER_UNIT as u64);
+    bytes / TRANSFER_BYTES_PER_BYTE + BYTES_PER_FURTHER_UNIT * further_units
 }
 
 type Loaded = (Arc<Block>, Vec<HeldBatch>);

@@ -7,19 +7,23 @@
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_types::Height;
+use marrowgate_types::{Height, Params};
 
 use super::{Around, Chain};
 use crate::checkpoints::{Manifest, Plan};
+use crate::recovery::replay_bytes;
 use crate::tree::Candidate;
 use crate::{BlockStore, HeldBatch, JobKind, LoggedBlock, Settings};
 
 /// Finality lags once the confirmed block is more than this far ahead.
 const USUAL_LEAD_BLOCKS: u64 = 2;
 
-/// A logged byte counts as this many changed ones. By default a restart then replays 280,000
-/// transfers at most, which takes a few seconds.
-const REPLAY_FACTOR: u64 = 2;
+/// A large block rewrites much of the accounts' tree, and so does the next. The few versions that
+/// are alive die by themselves, and writing one would free nothing for long. So each byte of a block
+/// beyond `SMALL_BLOCK_BYTES` allows this many more in memory, up to `MOST_TIMES_AS_MUCH` in all.
+const DIRTY_PER_BLOCK_BYTE: u64 = 16;
+const SMALL_BLOCK_BYTES: u64 = 2 << 20;
+const MOST_TIMES_AS_MUCH: u64 = 4;
 
 pub(super) struct Checkpoints {
     manifest: Manifest,
@@ -27,8 +31,10 @@ pub(super) struct Checkpoints {
     log_start: Height,
     writing: bool,
     pruning: bool,
-    /// The size of the batches that a restart would replay.
+    /// What a restart would replay, counted as changed bytes.
     logged_bytes: u64,
+    /// The size of the last block's batches. One small block among large ones only halves it.
+    block_bytes: u64,
     /// Whether the state has changed since its size was last looked at.
     moved: bool,
 }
@@ -47,6 +53,7 @@ impl Checkpoints {
             writing: false,
             pruning: false,
             logged_bytes,
+            block_bytes: 0,
             moved: false,
         }
     }
@@ -59,8 +66,9 @@ impl Checkpoints {
         (self.manifest, self.log_start) = (manifest, log_start);
     }
 
-    pub(super) fn count(&mut self, block: &LoggedBlock) {
-        self.logged_bytes += HeldBatch::total_bytes(&block.batches);
+    pub(super) fn count(&mut self, block: &LoggedBlock, params: &Params) {
+        self.logged_bytes += replay_bytes(&block.batches, params);
+        self.block_bytes = HeldBatch::total_bytes(&block.batches).max(self.block_bytes / 2);
         self.moved = true;
     }
 }
@@ -115,13 +123,16 @@ impl Chain {
     }
 
     fn plan_checkpoint(&mut self, settings: &Settings, leased: Option<Height>) -> Option<Plan> {
-        let Checkpoints { manifest, logged_bytes, moved, .. } = &mut self.checkpoints;
+        let Checkpoints { manifest, logged_bytes, block_bytes, moved, .. } = &mut self.checkpoints;
         let period = settings.checkpoint_blocks.max(1);
         let (finalized, confirmed) = (self.tree.trunk.finalized(), self.tree.trunk.confirmed());
         let (final_height, height) = (finalized.block.height.0, confirmed.block.height.0);
+        let most_bytes = settings.checkpoint_bytes;
+        let passing = DIRTY_PER_BLOCK_BYTE * block_bytes.saturating_sub(SMALL_BLOCK_BYTES);
+        let most_dirty =
+            most_bytes + passing.min(most_bytes.saturating_mul(MOST_TIMES_AS_MUCH - 1));
         let heavy = std::mem::take(moved)
-            && self.ledger.store().dirty_bytes().max(REPLAY_FACTOR * *logged_bytes)
-                >= settings.checkpoint_bytes;
+            && (self.ledger.store().dirty_bytes() >= most_dirty || *logged_bytes >= most_bytes);
         let lagging = height > final_height + USUAL_LEAD_BLOCKS;
         let new_period = final_height / period > manifest.final_height().0 / period;
         let save_confirmed = lagging && (heavy || height >= manifest.height().0 + period);

@@ -139,7 +139,7 @@ impl Chain {
                 self.tree.certify(&certificate)?;
             }
             around.batches.confirm(block.height, &logged.block.batches);
-            self.checkpoints.count(&logged);
+            self.checkpoints.count(&logged, &self.ledger.genesis().params);
             confirmed.push(logged);
         }
         let finalized = commit.finalized.map(|(certificate, state)| {

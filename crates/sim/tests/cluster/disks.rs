@@ -129,7 +129,7 @@ fn a_restart_replays_only_the_blocks_since_the_last_checkpoint() {
 #[test]
 fn restarts_do_not_put_off_the_checkpoint_that_a_long_log_calls_for() {
     let mut net = Net::with(1, 0, |_, settings| {
-        (settings.checkpoint_blocks, settings.checkpoint_bytes) = (10_000, 400_000);
+        (settings.checkpoint_blocks, settings.checkpoint_bytes) = (10_000, 30_000);
     });
     let mut checkpoints = 0;
     for round in 1..=10 {
@@ -140,6 +140,7 @@ fn restarts_do_not_put_off_the_checkpoint_that_a_long_log_calls_for() {
         net.start(0);
         net.until("it is ready", 5_000, |net| net.view(0).ready);
     }
-    // Three rounds pass 200,000 bytes. The third is not final yet, so it counts towards the next.
+    // A round counts as 12,600 bytes, so three pass the limit. The third is not final yet, so it
+    // counts towards the next.
     assert_eq!(checkpoints, 4);
 }
