@@ -4,6 +4,7 @@
 
 mod commands;
 mod global;
+mod memory;
 mod overflow;
 mod progress;
 #[cfg(test)]
@@ -19,9 +20,6 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
 use crate::global::Global;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A blockchain whose contracts run computations far larger than a block.
 #[derive(Parser)]

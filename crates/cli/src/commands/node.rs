@@ -59,6 +59,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         );
         std::process::exit(PANICKED);
     }));
+    crate::memory::keep_while_busy()?;
     let Args { trust_disk, stop_with_stdin, crash_at, .. } = args;
     let options = Options { trust_disk, stop_with_stdin, crash_at };
     let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else { return Ok(()) };
