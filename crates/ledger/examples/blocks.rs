@@ -10,6 +10,7 @@
 #[path = "../tests/ledger/puppet.rs"]
 mod puppet;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
 use marrowgate_ledger::{Outcome, State, Status};
 use marrowgate_state::{Options, Store};
 use marrowgate_types::{
-    Action, Address, Amount, Body, ChainId, Hash, Nonce, Params, Signature, Transaction,
+    Action, Address, Amount, Body, ChainId, Nonce, Params, Signature, Transaction,
 };
 use puppet::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -44,10 +45,11 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
-fn checkpoint_if_due(state: &State) {
+/// After a large block a node allows four times the memory, of which older states take half.
+fn checkpoint_if_due(state: &State, transactions: usize) {
+    let most_bytes = CHECKPOINT_BYTES * if transactions >= 100_000 { 2 } else { 1 };
     let store = state.ledger().store();
-    if store.dirty_bytes() >= CHECKPOINT_BYTES || state.height().0.is_multiple_of(CHECKPOINT_BLOCKS)
-    {
+    if store.dirty_bytes() >= most_bytes || state.height().0.is_multiple_of(CHECKPOINT_BLOCKS) {
         store.checkpoint(&[state.tree()]).unwrap();
         store.retain(&[state.root()]);
         if store.prune_is_due() {
@@ -79,7 +81,7 @@ impl Chain {
             }
             sandbox.block();
             sandbox.forget_receipts();
-            checkpoint_if_due(sandbox.state());
+            checkpoint_if_due(sandbox.state(), 0);
         }
         sandbox.state().ledger().store().checkpoint(&[sandbox.state().tree()]).unwrap();
         let nonces = vec![0; accounts as usize];
@@ -88,8 +90,7 @@ impl Chain {
 
     fn anyone(&mut self) -> u32 {
         self.draws += 1;
-        let bytes = Hash::of(&self.draws.to_le_bytes()).0;
-        (u64::from_le_bytes(*bytes.first_chunk().unwrap()) % self.accounts) as u32
+        (BuildHasherDefault::<DefaultHasher>::default().hash_one(self.draws) % self.accounts) as u32
     }
 
     fn sent_by_anyone(&mut self, action: Action) -> Transaction {
@@ -149,7 +150,7 @@ impl Chain {
         let wall = began.elapsed();
         drop(begun);
         self.state = state;
-        checkpoint_if_due(&self.state);
+        checkpoint_if_due(&self.state, transactions.len());
         (Took { wall, in_slot: wall - ahead, cpu: cpu_time() - cpu }, outcome)
     }
 
@@ -302,7 +303,7 @@ fn main() {
         repeat("100,000 transfers", 9, chain.clone(), |chain| chain.transfers(100_000));
     }
     if wanted("skewed") {
-        for (count, blocks) in [(ORDINARY, 99), (100_000, 21), (500_000, 9)] {
+        for (count, blocks) in [(ORDINARY, 99), (100_000, 21), (240_000, 15), (500_000, 9)] {
             let name = format!("{count} skewed transfers");
             repeat(&name, blocks, chain.clone(), |chain| chain.skewed_transfers(count));
         }

@@ -49,6 +49,7 @@ impl Word {
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
 pub(crate) struct AccountRow {
     pub(crate) base: Amount,
     /// The highest word in use, and its number.
@@ -56,6 +57,11 @@ pub(crate) struct AccountRow {
 }
 
 impl AccountRow {
+    /// Reads the part that lies beyond the base, for the sake of the processor's cache.
+    pub(crate) fn has_nonces(&self) -> bool {
+        self.highest.is_some()
+    }
+
     pub(crate) fn credited(self, amount: Amount) -> Self {
         Self { base: self.base + amount, ..self }
     }

@@ -34,6 +34,7 @@ mod progress;
 mod proof;
 mod receipt;
 mod request;
+mod row_index;
 mod rows;
 mod rules1;
 mod rules2;

@@ -8,16 +8,18 @@ use std::hash::BuildHasher;
 use std::hint::black_box;
 
 use borsh::BorshSerialize;
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
+use hashbrown::DefaultHashBuilder;
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
 use crate::Result;
 use crate::accounts::AccountRow;
+use crate::row_index::RowIndex;
 use crate::table::decode;
 
+/// A credit touches only the first of its two cache lines.
 #[derive(Clone)]
-#[repr(C)]
+#[repr(C, align(64))]
 struct Slot {
     address: Address,
     /// Until it is read, `row` holds only the credits that it has had.
@@ -32,24 +34,15 @@ impl Slot {
     }
 }
 
-/// Where a slot is, and the part of its address's hash that places it in the index.
-#[derive(Clone, Copy)]
-struct Place {
-    tag: u32,
-    slot: u32,
-}
-
-/// The table takes its highest bits and its lowest.
-fn spread(tag: u32) -> u64 {
-    u64::from(tag).wrapping_mul(0x9e37_79b9_0000_0001)
-}
+/// How many accounts are brought into the processor's cache together.
+pub(crate) const WARMED_ROWS: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct Rows {
     tree: Tree,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
-    index: HashTable<Place>,
+    index: RowIndex,
     hasher: DefaultHashBuilder,
     /// The slot that was last asked for, since a transaction asks for its sender's several times.
     last: usize,
@@ -77,18 +70,15 @@ impl Rows {
         self.last
     }
 
+    #[inline]
     fn look_up(&mut self, address: Address) -> usize {
         let (tag, slots) = (self.tag(&address), &mut self.slots);
-        let is_it = |it: &Place| it.tag == tag && slots[it.slot as usize].address == address;
-        match self.index.entry(spread(tag), is_it, |it| spread(it.tag)) {
-            Entry::Occupied(entry) => entry.get().slot as usize,
-            Entry::Vacant(entry) => {
-                let (slot, row) = (slots.len(), AccountRow::default());
-                entry.insert(Place { tag, slot: slot.try_into().expect("a block is far smaller") });
-                slots.push(Slot { address, is_read: false, is_changed: false, row });
-                slot
-            }
+        let at = self.index.find_or_add(tag, |at| slots[at].address == address);
+        if at == slots.len() {
+            let row = AccountRow::default();
+            slots.push(Slot { address, is_read: false, is_changed: false, row });
         }
+        at
     }
 
     #[inline]
@@ -131,11 +121,19 @@ impl Rows {
 
     /// Reads many rows in one sorted pass.
     pub(crate) fn prefetch(&mut self, addresses: impl IntoIterator<Item = Address>) -> Result<()> {
-        let mut unread = Vec::new();
-        for address in addresses {
-            let (known, at) = (self.slots.len(), self.look_up(address));
-            if at == known || !self.slots[at].is_read && self.slots[at].is_changed {
-                unread.push(at);
+        let (mut addresses, mut group, mut unread) =
+            (addresses.into_iter(), Vec::new(), Vec::new());
+        loop {
+            group.extend(addresses.by_ref().take(WARMED_ROWS));
+            if group.is_empty() {
+                break;
+            }
+            self.warm(&group);
+            for address in group.drain(..) {
+                let (known, at) = (self.slots.len(), self.look_up(address));
+                if at == known || !self.slots[at].is_read && self.slots[at].is_changed {
+                    unread.push(at);
+                }
             }
         }
         let unread = self.sorted(unread.into_iter());
@@ -148,13 +146,19 @@ impl Rows {
 
     /// Brings slots into the processor's cache. Their misses overlap here, as they do not when the
     /// rows are used one after another.
-    pub(crate) fn warm(&self, addresses: impl Iterator<Item = Address>) {
-        for tag in addresses.map(|address| self.tag(&address)) {
-            if let Some(place) = self.index.find(spread(tag), |it| it.tag == tag) {
-                let slot = &self.slots[place.slot as usize];
-                black_box((slot.address.0[0], slot.row));
-            }
-        }
+    pub(crate) fn warm(&self, addresses: &[Address]) {
+        // Each loop is short and has no branch to mispredict, so many loads are under way at once.
+        let (mut all, count) = ([0; WARMED_ROWS], addresses.len().min(WARMED_ROWS));
+        let found = &mut all[..count];
+        found.iter_mut().zip(addresses).for_each(|(it, address)| *it = self.tag(address));
+        found.iter_mut().for_each(|it| *it = self.index.guess(*it) as u32);
+        let slots = found.iter().filter_map(|&at| self.slots.get(at as usize));
+        black_box(slots.fold(false, |any, slot| any | slot.is_read | slot.row.has_nonces()));
+    }
+
+    /// Makes room for this many more accounts. Memory that is never touched costs nothing.
+    pub(crate) fn reserve(&mut self, count: usize) {
+        self.slots.reserve(count);
     }
 
     /// Each of these positions once, in the order of their addresses.

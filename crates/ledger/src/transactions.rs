@@ -12,14 +12,12 @@ use crate::block::Block;
 use crate::contracts::{Code, ContractRow};
 use crate::lines::Lane;
 use crate::prepaid::{Prepaid, plain_fee, reserve};
+use crate::rows::WARMED_ROWS;
 use crate::stores::Space;
 use crate::table::numbered;
 use crate::terms::TYPES_KEY;
 use crate::world::{Location, World};
 use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
-
-/// How many transactions have their accounts brought into the processor's cache together.
-const WARMED_TRANSACTIONS: usize = 64;
 
 /// What a transaction costs before its action runs.
 pub(crate) struct Bill {
@@ -77,22 +75,26 @@ impl Bill {
     }
 }
 
-/// The senders, and the recipients of transfers.
-fn accounts_of(transactions: &[&Transaction]) -> impl Iterator<Item = Address> {
-    transactions.iter().flat_map(|transaction| {
-        let body = transaction.body();
-        let to = if let Action::Transfer { to, .. } = body.action { Some(to) } else { None };
-        [body.sender].into_iter().chain(to)
-    })
+/// The sender, and the recipient if it is a transfer.
+fn accounts_of(transaction: &Transaction) -> [Address; 2] {
+    let body = transaction.body();
+    [body.sender, if let Action::Transfer { to, .. } = body.action { to } else { body.sender }]
 }
 
 impl Block {
     /// Applies a block's transactions. Their calls run as far as effort is on offer.
     pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
+        self.world.accounts.rows.reserve(transactions.len());
         self.world.accounts.rows.prefetch(transactions.iter().map(|it| it.body().sender))?;
         self.outcome.receipts.reserve(transactions.len());
-        for group in transactions.chunks(WARMED_TRANSACTIONS) {
-            self.world.accounts.rows.warm(accounts_of(group));
+        let mut named = Vec::new();
+        for group in transactions.chunks(WARMED_ROWS / 2) {
+            named.clear();
+            named.extend(group.iter().map(|it| accounts_of(it)));
+            std::hint::black_box(
+                group.iter().fold(0, |all, it| all ^ it.id().0[0] ^ it.size_bytes() as u8),
+            );
+            self.world.accounts.rows.warm(named.as_flattened());
             group.iter().try_for_each(|transaction| self.apply(transaction))?;
         }
         Ok(())
