@@ -120,7 +120,7 @@ impl Block {
 
     /// Moves the credits to the call's layer once they are too many to keep at hand.
     pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
-        if effects.credits.len() > MAX_DIRECT_CREDITS {
+        if effects.credits.merged().len() > MAX_DIRECT_CREDITS {
             let credits = std::mem::take(&mut effects.credits);
             effects.layer = Some(self.world.accounts.layers.stage(effects.layer, credits)?);
         }
@@ -157,7 +157,7 @@ impl Block {
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        Host { effects, stores, outlook, .. }: Host,
+        Host { mut effects, stores, outlook, .. }: Host,
         ending: Ending,
     ) -> Result<()> {
         if let Err(failure) = ending {
@@ -171,12 +171,12 @@ impl Block {
         if let Some(watcher) = self.ledger.landing_watcher() {
             let mut credits = effects.credits.clone();
             effects.layer.into_iter().try_for_each(|it| accounts.layers.list(it, &mut credits))?;
-            let credits = Vec::from_iter(credits);
+            let credits = credits.merged().to_vec();
             watcher(Landing { call: call.id, contract: call.contract, value: call.value, credits });
         }
         accounts.credit(call.contract, call.value)?;
         accounts.debit(call.contract, effects.paid)?;
-        accounts.credit_all(&Vec::from_iter(effects.credits))?;
+        accounts.credit_all(effects.credits.merged())?;
         if let Some(layer) = effects.layer {
             accounts.layers.end(layer, Stage::Published)?;
         }

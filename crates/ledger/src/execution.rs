@@ -138,7 +138,8 @@ impl Execution {
 
     /// The frozen state. Only the pages that this step wrote are hashed.
     pub(crate) fn freeze(self) -> Result<Tree> {
-        let Self { machine, pages, code_hash, host } = self;
+        let Self { machine, pages, code_hash, mut host } = self;
+        host.effects.credits.merged();
         let store = pages.store().clone();
         let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
         let machine = pages.freeze(machine.dirty_pages(), frozen)?;

@@ -238,13 +238,16 @@ impl Host {
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
         let key = self.take_key(guest, key, key_len, costs::READ)?;
-        self.mark(store, Space::Data, &key);
+        // In a step, a key that lies beside the last one takes no more than its fuel counts for.
+        if !self.stores.is_thawed || self.stores.seek(store, &key)? {
+            self.mark(store, Space::Data, &key);
+        }
         let depth = self.stores.excess_depth(store, Space::Data, &key)?;
         guest.charge(READ_PER_BRANCH.times(depth))?;
         let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
         guest.charge(costs::READ.of_bytes(value.len()))?;
         if value.len() <= cap as usize {
-            guest.write(out, &value)?;
+            guest.write(out, value)?;
         }
         Ok(value.len() as u32)
     }
@@ -279,18 +282,18 @@ impl Host {
 
     fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
         self.lookups.count += 1;
-        let (cursor, tree, origin) = self.stores.cursor(handle)?;
-        let price = if cursor.store == OWN_STORE { costs::READ } else { costs::SCAN };
+        let price = if self.stores.is_on_own(handle)? { costs::READ } else { costs::SCAN };
         guest.charge(price.base)?;
-        guest.charge(READ_PER_BRANCH.times(cursor.excess_depth(tree, origin)?))?;
-        let Some((key, value)) = cursor.peek(tree)? else { return Ok(ABSENT) };
-        let entry = [&(key.len() as u16).to_le_bytes(), key, value].concat();
-        guest.charge(price.of_bytes(entry.len()))?;
-        if entry.len() <= cap as usize {
-            guest.write(out, &entry)?;
+        guest.charge(READ_PER_BRANCH.times(self.stores.excess_depth_of_next(handle)?))?;
+        let (cursor, tree) = self.stores.cursor(handle)?;
+        let Some(entry) = cursor.peek(tree)? else { return Ok(ABSENT) };
+        let len = entry.len();
+        guest.charge(price.of_bytes(len))?;
+        if len <= cap as usize {
+            guest.write(out, entry)?;
             cursor.advance();
         }
-        Ok(entry.len() as u32)
+        Ok(len as u32)
     }
 
     fn iter_close(&mut self, [handle]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
@@ -325,7 +328,7 @@ impl Host {
             return Err(Cause::Overdraft { amount, available }.into());
         }
         if amount > Amount::ZERO {
-            *self.effects.credits.entry(to).or_default() += amount;
+            self.effects.credits.add(to, amount);
             self.effects.paid += amount;
             self.effects.transfers += 1;
         }

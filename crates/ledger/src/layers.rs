@@ -6,12 +6,15 @@
 //! A sweep goes round that tree, folding what is published and deleting what was dropped.
 //! Each credit leaves the tree exactly once, by the sweep or by `take`.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod credits;
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Amount, encode};
+use marrowgate_state::Tree;
+use marrowgate_types::{Address, Amount};
 
+pub(crate) use self::credits::Credits;
 use crate::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};
 
@@ -21,8 +24,6 @@ pub(crate) const MAX_DIRECT_CREDITS: usize = 256;
 /// Credits are staged and folded this many at a time, so that the work stays in the processor's
 /// cache and its memory does not grow with `block_units`.
 pub(crate) const SLICE_CREDITS: usize = 4096;
-
-pub(crate) type Credits = BTreeMap<Address, Amount>;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stage {
@@ -77,7 +78,8 @@ pub(crate) struct Layers {
 
 /// The account and the layer that a credit's key names.
 pub(crate) fn parse_key(key: &[u8]) -> Result<(Address, [u8; 8])> {
-    decode(key)
+    let parts = key.split_first_chunk().and_then(|(to, layer)| Some((*to, layer.try_into().ok()?)));
+    parts.map(|(to, layer)| (Address(to), layer)).ok_or(Fault::Corrupt("credit"))
 }
 
 impl Layers {
@@ -86,21 +88,18 @@ impl Layers {
     }
 
     /// Adds credits to a layer, or to a new one, and gives its number.
-    pub(crate) fn stage(&mut self, layer: Option<u64>, credits: Credits) -> Result<u64> {
+    pub(crate) fn stage(&mut self, layer: Option<u64>, mut credits: Credits) -> Result<u64> {
         let number = layer.unwrap_or(self.header.next_number);
         self.header.next_number = self.header.next_number.max(number + 1);
-        let mut added = 0;
-        for slice in Vec::from_iter(credits).chunks(SLICE_CREDITS) {
-            let keys: Vec<_> = slice.iter().map(|&(to, _)| numbered(to, number)).collect();
-            let earlier = self.credits.get_many(&keys)?;
-            added += earlier.iter().filter(|value| value.is_none()).count() as u64;
-            let mut changes = Vec::with_capacity(keys.len());
-            for ((key, earlier), &(_, amount)) in keys.into_iter().zip(earlier).zip(slice) {
-                let earlier = earlier.map_or(Ok(Amount::ZERO), |value| decode(&value.bytes))?;
-                changes.push((key, Some(Value::new(encode(&(earlier + amount))))));
-            }
-            self.credits.update(changes)?;
+        let before = self.credits.len()?;
+        for slice in credits.merged().chunks(SLICE_CREDITS) {
+            let keys = Vec::from_iter(slice.iter().map(|&(to, _)| numbered(to, number)));
+            self.credits.rewrite(keys.iter().map(|key| &key[..]), &|at, earlier, out| {
+                let earlier = earlier.map_or(Ok(Amount::ZERO), decode).ok()?;
+                (earlier + slice[at].1).serialize(out).ok()
+            })?;
         }
+        let added = self.credits.len()? - before;
         let empty = Layer { stage: Stage::Staged, credits: 0 };
         self.rows.slot(number.to_be_bytes())?.get_or_insert(empty).credits += added;
         self.header.staged += added;
@@ -114,7 +113,7 @@ impl Layers {
             let (key, value) = entry?;
             let (to, layer) = parse_key(&key)?;
             if layer == number.to_be_bytes() {
-                *credits.entry(to).or_default() += decode::<Amount>(&value.bytes)?;
+                credits.add(to, decode(&value.bytes)?);
             }
         }
         Ok(())
@@ -175,15 +174,16 @@ impl Layers {
         let mut entries = self.credits.range(&[], &from);
         // Then a whole stretch of the tree goes, which need not be read a second time.
         let takes_all = self.header.staged == 0;
-        for entry in entries.by_ref().take(usize::try_from(count).unwrap_or(usize::MAX)) {
-            let (key, value) = entry?;
-            let stage = self.settle(&key)?;
+        for _ in 0..count {
+            let Some((key, amount)) = entries.peek()? else { break };
+            let stage = self.settle(key)?;
             if stage != Stage::Staged && !takes_all {
-                self.spent.push(decode(&key)?);
+                self.spent.push(decode(key)?);
             }
             if stage == Stage::Published {
-                published.push((parse_key(&key)?.0, decode(&value.bytes)?));
+                published.push((parse_key(key)?.0, decode(amount)?));
             }
+            entries.pass();
         }
         let next = entries.next().transpose()?.map(|(key, _)| key);
         if takes_all {

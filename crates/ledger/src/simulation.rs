@@ -151,7 +151,7 @@ impl State {
                 return Ok(DryRun { ending, effects: execution.host.effects, units, blocks });
             }
             // They are counted already, and millions of them would fill the memory.
-            execution.host.effects.credits.clear();
+            execution.host.effects.credits = Default::default();
             (offer, blocks) = (params.block_units, blocks + 1);
         }
     }

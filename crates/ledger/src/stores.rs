@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_state::{Iter, Tree, Value};
+use marrowgate_state::{Iter, Reader, Tree, Value};
 use marrowgate_types::encode;
 
 use crate::answer::Answer;
@@ -42,8 +42,9 @@ pub(crate) struct Cursor {
 /// Spares a cursor the lookup of `from`.
 struct Position {
     rest: Iter,
-    /// The entry at `from`, once it has been looked at.
-    next: Option<(Vec<u8>, Value)>,
+    /// The entry at `from` as a contract gets it, once it has been looked at: the length of its key,
+    /// the key and the value.
+    next: Vec<u8>,
 }
 
 pub(crate) struct Stores {
@@ -55,13 +56,33 @@ pub(crate) struct Stores {
     writes: BTreeMap<Vec<u8>, Option<Value>>,
     opened_snapshots: u32,
     cursors: Vec<Option<Cursor>>,
+    /// For `origin`, and then for each of `trees`, once it has been read.
+    readers: Vec<Option<Reader>>,
+    /// Whether the tree of store 0 may differ from `origin`.
+    has_flushed: bool,
+    /// Whether the call is past its first run.
+    pub(crate) is_thawed: bool,
+    /// Scratch space for a key with its space.
+    key: Vec<u8>,
 }
 
 impl Stores {
     /// The contract's own storage, then that of each contract that it named.
     pub(crate) fn new(trees: Vec<Tree>) -> Self {
         let origin = trees[OWN_STORE as usize].clone();
-        Self { trees, origin, writes: BTreeMap::new(), opened_snapshots: 0, cursors: Vec::new() }
+        let (writes, cursors, readers, key) = Default::default();
+        let (opened_snapshots, has_flushed, is_thawed) = (0, false, false);
+        Self {
+            trees,
+            origin,
+            writes,
+            opened_snapshots,
+            cursors,
+            readers,
+            has_flushed,
+            is_thawed,
+            key,
+        }
     }
 
     pub(crate) fn freeze(mut self) -> Result<Value> {
@@ -74,19 +95,21 @@ impl Stores {
         let (opened_snapshots, cursors) = decode(&value.bytes)?;
         let trees = (1..value.link_count()).map(|link| Ok(value.tree(link)?));
         let (trees, origin) = (trees.collect::<Result<_>>()?, value.tree(0)?);
-        Ok(Self { trees, origin, writes: BTreeMap::new(), opened_snapshots, cursors })
+        let stores = Self::new(trees);
+        let has_flushed = stores.origin.root() != origin.root();
+        Ok(Self { origin, opened_snapshots, cursors, has_flushed, is_thawed: true, ..stores })
     }
 
     /// Makes `storage` what store 0 has become. Every other hold on it is let go first, so that a
     /// run of calls does not copy the same branches again and again.
     pub(crate) fn land(self, storage: &mut Tree) -> Result<()> {
-        let Self { mut trees, origin, writes, cursors, .. } = self;
+        let Self { mut trees, origin, writes, cursors, readers, .. } = self;
         let own = trees.swap_remove(OWN_STORE as usize);
         if writes.is_empty() {
             *storage = own;
             return Ok(());
         }
-        drop((trees, origin, cursors));
+        drop((trees, origin, cursors, readers));
         *storage = own.store().tree();
         *storage = own.updated(writes)?;
         Ok(())
@@ -99,6 +122,8 @@ impl Stores {
         for cursor in self.cursors.iter_mut().flatten().filter(|cursor| cursor.store == OWN_STORE) {
             cursor.position = None;
         }
+        self.readers.get_mut(1 + OWN_STORE as usize).map(Option::take);
+        self.has_flushed = true;
         self.trees[OWN_STORE as usize].update(std::mem::take(&mut self.writes))
     }
 
@@ -106,21 +131,55 @@ impl Stores {
         Ok(self.trees.get(store as usize).ok_or(Cause::BadHandle)?)
     }
 
+    fn set_key(&mut self, space: Space, key: &[u8]) {
+        self.key.clear();
+        self.key.push(space as u8);
+        self.key.extend_from_slice(key);
+    }
+
+    /// Moves a store's reader to [`Self::key`], and says whether that loaded anything. Store 0 is
+    /// read as it was at the start if `at_start`.
+    fn sought(&mut self, store: u32, at_start: bool) -> Answer<(&Reader, bool)> {
+        let tree = self.trees.get(store as usize).ok_or(Cause::BadHandle)?;
+        let (at, tree) = match store {
+            OWN_STORE if at_start || !self.has_flushed => (0, &self.origin),
+            _ => (1 + store as usize, tree),
+        };
+        self.readers.resize_with(self.readers.len().max(at + 1), || None);
+        let (reader, is_new) = match &mut self.readers[at] {
+            Some(reader) => (reader, false),
+            none => (none.insert(tree.reader()?), true),
+        };
+        let has_loaded = reader.seek(&self.key)?;
+        Ok((reader, has_loaded || is_new))
+    }
+
+    /// Does all the lookups that reading a key takes, and says whether they loaded anything.
+    pub(crate) fn seek(&mut self, store: u32, key: &[u8]) -> Answer<bool> {
+        self.set_key(Space::Data, key);
+        let is_twice = store == OWN_STORE && self.has_flushed;
+        Ok(self.sought(store, true)?.1 | (is_twice && self.sought(store, false)?.1))
+    }
+
     /// The branches above a key that its price does not cover.
-    pub(crate) fn excess_depth(&self, store: u32, space: Space, key: &[u8]) -> Answer<u64> {
-        let tree = if store == OWN_STORE { &self.origin } else { self.tree(store)? };
-        excess_depth(tree, &space.key(key))
+    pub(crate) fn excess_depth(&mut self, store: u32, space: Space, key: &[u8]) -> Answer<u64> {
+        self.set_key(space, key);
+        self.excess_depth_of_key(store)
     }
 
-    fn read(&self, store: u32, key: &[u8]) -> Answer<Option<Value>> {
-        match self.writes.get(key).filter(|_| store == OWN_STORE) {
-            Some(written) => Ok(written.clone()),
-            None => Ok(self.tree(store)?.get(key)?),
+    fn excess_depth_of_key(&mut self, store: u32) -> Answer<u64> {
+        if 2 * self.key.len() < FREE_BRANCHES {
+            return self.tree(store).map(|_| 0);
         }
+        Ok(self.sought(store, true)?.0.depth().saturating_sub(FREE_BRANCHES) as u64)
     }
 
-    pub(crate) fn get(&self, store: u32, key: &[u8]) -> Answer<Option<Vec<u8>>> {
-        Ok(self.read(store, &Space::Data.key(key))?.map(|value| value.bytes))
+    pub(crate) fn get(&mut self, store: u32, key: &[u8]) -> Answer<Option<&[u8]>> {
+        self.set_key(Space::Data, key);
+        if store == OWN_STORE && self.writes.contains_key(&self.key) {
+            return Ok(self.writes[&self.key].as_ref().map(|value| &value.bytes[..]));
+        }
+        Ok(self.sought(store, false)?.0.bytes())
     }
 
     /// Sets a key of store 0, or removes it.
@@ -136,7 +195,9 @@ impl Stores {
     }
 
     pub(crate) fn open_snapshot(&mut self, key: &[u8]) -> Answer<Option<u32>> {
-        let Some(link) = self.read(OWN_STORE, &Space::Snapshots.key(key))? else { return Ok(None) };
+        let (key, own) = (Space::Snapshots.key(key), &self.trees[OWN_STORE as usize]);
+        let link = self.writes.get(&key).map_or_else(|| own.get(&key), |it| Ok(it.clone()))?;
+        let Some(link) = link else { return Ok(None) };
         self.opened_snapshots += 1;
         Limit::Snapshots.check(self.opened_snapshots as usize)?;
         self.trees.push(link.tree(0)?);
@@ -161,55 +222,72 @@ impl Stores {
         Ok(())
     }
 
-    /// The cursor, the tree that it reads, and store 0 as it was at the start.
-    pub(crate) fn cursor(&mut self, handle: u32) -> Answer<(&mut Cursor, &Tree, &Tree)> {
-        if matches!(self.cursors.get(handle as usize), Some(Some(Cursor { store: OWN_STORE, .. })))
-        {
+    /// Whether a cursor reads store 0, which it then finds with all the writes so far.
+    pub(crate) fn is_on_own(&mut self, handle: u32) -> Answer<bool> {
+        let is_on_own = self.cursor(handle)?.0.store == OWN_STORE;
+        if is_on_own {
             self.flush()?;
         }
+        Ok(is_on_own)
+    }
+
+    /// The cursor, and the tree that it reads.
+    pub(crate) fn cursor(&mut self, handle: u32) -> Answer<(&mut Cursor, &Tree)> {
         let cursor = self.cursors.get_mut(handle as usize).and_then(Option::as_mut);
         let cursor = cursor.ok_or(Cause::BadHandle)?;
         let tree = &self.trees[cursor.store as usize];
-        Ok((cursor, tree, &self.origin))
+        Ok((cursor, tree))
+    }
+
+    /// The excess depth of the lookups that a cursor's next entry may need: of `from`, and of its key.
+    pub(crate) fn excess_depth_of_next(&mut self, handle: u32) -> Answer<u64> {
+        let (cursor, tree) = self.cursor(handle)?;
+        let store = cursor.store;
+        // Going on through a snapshot passes fewer branches than entries.
+        if store != OWN_STORE && cursor.has_advanced {
+            return Ok(0);
+        }
+        let next = cursor.peek(tree)?.map(|entry| Space::Data.key(key_of(entry)));
+        let mut depth = 0;
+        for key in [(&cursor.from).max(&cursor.prefix).clone(), next.unwrap_or_default()] {
+            self.key = key;
+            depth += self.excess_depth_of_key(store)?;
+        }
+        Ok(depth)
     }
 }
 
-fn excess_depth(tree: &Tree, key: &[u8]) -> Answer<u64> {
-    if 2 * key.len() < FREE_BRANCHES {
-        return Ok(0);
-    }
-    Ok(tree.depth(key)?.saturating_sub(FREE_BRANCHES) as u64)
+/// The key in an entry that [`Cursor::peek`] gave.
+fn key_of(entry: &[u8]) -> &[u8] {
+    &entry[2..][..usize::from(u16::from_le_bytes([entry[0], entry[1]]))]
 }
 
 impl Cursor {
-    /// The excess depth of the lookups that `peek` may need: of `from`, and of the next key.
-    pub(crate) fn excess_depth(&mut self, tree: &Tree, origin: &Tree) -> Answer<u64> {
-        let measured = match self.store {
-            OWN_STORE => origin,
-            // Going on through a snapshot passes fewer branches than entries.
-            _ if self.has_advanced => return Ok(0),
-            _ => tree,
-        };
-        let next = self.peek(tree)?.map(|(key, _)| Space::Data.key(key)).unwrap_or_default();
-        Ok(excess_depth(measured, (&self.from).max(&self.prefix))? + excess_depth(measured, &next)?)
-    }
-
-    /// The next key and value, without moving on.
-    pub(crate) fn peek(&mut self, tree: &Tree) -> Answer<Option<(&[u8], &[u8])>> {
-        let seek = || Position { rest: tree.range(&self.prefix, &self.from), next: None };
-        let position = self.position.get_or_insert_with(seek);
-        if position.next.is_none() {
-            position.next = position.rest.next().transpose()?;
+    /// The next entry as a contract gets it, without moving on.
+    pub(crate) fn peek(&mut self, tree: &Tree) -> Answer<Option<&[u8]>> {
+        let seek = || Position { rest: tree.range(&self.prefix, &self.from), next: Vec::new() };
+        let Position { rest, next } = self.position.get_or_insert_with(seek);
+        if next.is_empty()
+            && let Some(([_, key @ ..], value)) = rest.peek()?
+        {
+            next.extend_from_slice(&(key.len() as u16).to_le_bytes());
+            next.extend_from_slice(key);
+            next.extend_from_slice(value);
+            rest.pass();
         }
-        Ok(position.next.as_ref().map(|(key, value)| (&key[1..], &value.bytes[..])))
+        Ok(Some(&next[..]).filter(|next| !next.is_empty()))
     }
 
     /// Moves past the entry that `peek` gave.
     pub(crate) fn advance(&mut self) {
-        if let Some((key, _)) = self.position.as_mut().and_then(|position| position.next.take()) {
-            self.from.clone_from(&key);
+        if let Some(Position { next, .. }) = self.position.as_mut().filter(|it| !it.next.is_empty())
+        {
+            // Its first byte is the space.
+            self.from.truncate(1);
+            self.from.extend_from_slice(key_of(next));
             self.from.push(0);
             self.has_advanced = true;
+            next.clear();
         }
     }
 }

@@ -59,12 +59,6 @@ impl Tree {
         read::rank(self.link(), key, |link| self.store().load_tree(link))
     }
 
-    /// How many branches a lookup of `key` passes: at most one more than the nibbles in the key.
-    /// Like the root, it depends on the content alone.
-    pub fn depth(&self, key: &[u8]) -> Result<usize> {
-        read::depth(self.link(), key, |link| self.store().load_tree(link))
-    }
-
     /// The value at `key`.
     pub fn get(&self, key: &[u8]) -> Result<Option<Value>> {
         self.get_with(key, |link| self.store().load_tree(link))
@@ -234,6 +228,17 @@ pub struct Iter {
 }
 
 impl Iter {
+    /// The next key and its value's bytes, without copying them or moving on.
+    pub fn peek(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let store = self.tree.store();
+        Ok(self.scan.peek(|link| store.load_listed(link))?.map(|entry| (entry.key, entry.bytes)))
+    }
+
+    /// Moves past the entry that [`Self::peek`] gave.
+    pub fn pass(&mut self) {
+        self.scan.pass();
+    }
+
     pub(crate) fn next_with(
         &mut self,
         mut load: impl FnMut(&Store, &Link) -> Result<Node>,

@@ -13,7 +13,10 @@ use super::{
     bucket::{self, Entry, Place},
     shared_nibbles, slot,
 };
-use crate::node::{Link, Node};
+use crate::{
+    chunk::Kind,
+    node::{Link, Node},
+};
 
 pub(crate) fn totals(node: &Node) -> Totals {
     Branch::of(node).map_or_else(|| bucket::totals(bucket::entries(node)), |branch| branch.totals)
@@ -41,51 +44,57 @@ pub(crate) fn rank<E>(
     Ok(before + bucket::entries(&node).take_while(|entry| entry.key < key).count() as u64)
 }
 
-/// Counts the branches that a lookup of `key` passes.
-pub(crate) fn depth<E>(
-    root: &Link,
-    key: &[u8],
-    mut load: impl FnMut(&Link) -> Result<Node, E>,
-) -> Result<usize, E> {
-    let (mut node, mut branches) = (load(root)?, 0);
-    while let Some(branch) = Branch::of(&node) {
-        branches += 1;
-        let Some(child) = branch.child(slot(key, branch.depth)) else { break };
-        node = load(child)?;
-    }
-    Ok(branches)
-}
-
-/// Looks up keys in one tree. It keeps its last path, so sorted keys load each chunk once.
-pub(crate) struct Finder<'k> {
+/// Looks up keys in one tree, and keeps the path to the last.
+pub(crate) struct Finder {
     /// Each chunk, with the number of leading nibbles that chose it.
     path: Vec<(usize, Node)>,
-    last_key: &'k [u8],
 }
 
-impl<'k> Finder<'k> {
+impl Finder {
     pub(crate) fn new(root: Node) -> Self {
         let mut path = Vec::with_capacity(8);
         path.push((0, root));
-        Self { path, last_key: &[] }
+        Self { path }
     }
 
-    /// A branch's prefix is not compared: a key that strays from it is not in the bucket it reaches.
     pub(crate) fn find<E>(
         &mut self,
-        key: &'k [u8],
-        mut load: impl FnMut(&Link) -> Result<Node, E>,
+        key: &[u8],
+        load: impl FnMut(&Link) -> Result<Node, E>,
     ) -> Result<Option<Entry<'_>>, E> {
-        let shared = shared_nibbles(self.last_key, key);
-        self.last_key = key;
-        self.path
-            .truncate(self.path.iter().take_while(|(chosen_by, _)| *chosen_by <= shared).count());
-        while let Some(branch) = Branch::of(self.last()) {
-            let Some(child) = branch.child(slot(key, branch.depth)) else { return Ok(None) };
+        self.seek(&[], key, load)?;
+        Ok(self.entry(key))
+    }
+
+    /// Moves the path from `last_key` to `key`, and loads only where the two differ. A branch's
+    /// prefix is not compared: a key that strays from it is not in the bucket it reaches.
+    pub(crate) fn seek<E>(
+        &mut self,
+        last_key: &[u8],
+        key: &[u8],
+        mut load: impl FnMut(&Link) -> Result<Node, E>,
+    ) -> Result<(), E> {
+        let shared = shared_nibbles(last_key, key);
+        self.path.truncate(self.path.partition_point(|(chosen_by, _)| *chosen_by <= shared));
+        while let Some(branch) = Branch::of(self.last())
+            && let Some(child) = branch.child(slot(key, branch.depth))
+        {
             let step = (branch.depth + 1, load(child)?);
             self.path.push(step);
         }
-        Ok(bucket::entries(self.last()).find(|entry| entry.key == key))
+        Ok(())
+    }
+
+    /// The entry of the key that the path leads to.
+    pub(crate) fn entry(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let bucket = Some(self.last()).filter(|node| node.kind == Kind::Bucket)?;
+        // Neighbours start alike, so their ends tell them apart soonest.
+        bucket::entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
+    }
+
+    /// The branches on the path.
+    pub(crate) fn depth(&self) -> usize {
+        self.path.len() - usize::from(self.last().kind == Kind::Bucket)
     }
 
     fn last(&self) -> &Node {
@@ -122,14 +131,35 @@ impl Scan {
     /// Passes the next entry to `take`. After an error there are no more.
     pub(crate) fn next<T, E>(
         &mut self,
-        mut load: impl FnMut(&Link) -> Result<Node, E>,
+        load: impl FnMut(&Link) -> Result<Node, E>,
         take: impl FnOnce(Entry<'_>) -> T,
     ) -> Result<Option<T>, E> {
+        let taken = self.peek(load)?.map(take);
+        self.pass();
+        Ok(taken)
+    }
+
+    /// Moves past the entry that [`Self::peek`] gave.
+    pub(crate) fn pass(&mut self) {
+        self.place.advance(&self.bucket);
+    }
+
+    /// The next entry, without moving past it.
+    pub(crate) fn peek<E>(
+        &mut self,
+        mut load: impl FnMut(&Link) -> Result<Node, E>,
+    ) -> Result<Option<Entry<'_>>, E> {
         loop {
-            while let Some(entry) = self.place.advance(&self.bucket) {
-                if entry.key >= &self.start[..] && entry.key.starts_with(&self.prefix) {
-                    return Ok(Some(take(entry)));
+            let mut ahead = self.place;
+            while let Some(Entry { key, .. }) = ahead.advance(&self.bucket) {
+                if (self.start.is_empty() || key >= &self.start[..])
+                    && (self.prefix.is_empty() || key.starts_with(&self.prefix))
+                {
+                    // All that follows is later still.
+                    self.start.clear();
+                    return Ok({ self.place }.advance(&self.bucket));
                 }
+                self.place = ahead;
             }
             let Some(link) = self.next_subtree() else { return Ok(None) };
             let node = load(&link).inspect_err(|_| self.path.clear())?;

@@ -7,5 +7,6 @@ mod memory;
 mod model;
 mod proof;
 mod prune;
+mod reader;
 mod sync;
 mod world;

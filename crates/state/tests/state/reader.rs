@@ -1,0 +1,41 @@
+//! A reader answers as fresh lookups do, whatever it has sought before.
+
+use std::collections::BTreeMap;
+
+use marrowgate_state::{Store, Value};
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+
+/// Few letters, so that keys share prefixes and many are prefixes of others.
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![Just(0x00), Just(0x01), Just(0x10), Just(0xff)], 0..7)
+}
+
+proptest! {
+    #[test]
+    fn any_order_of_keys_gives_the_values_and_depths_of_a_new_reader(
+        entries in btree_map(key(), vec(any::<u8>(), 0..400), 0..400),
+        keys in vec(key(), 0..200),
+    ) {
+        let (entries, mut tree): (BTreeMap<_, _>, _) = (entries, Store::in_memory().tree());
+        tree.update(entries.iter().map(|(key, bytes)| (key, Some(Value::new(&bytes[..])))))?;
+        let mut reader = tree.reader()?;
+        for key in keys.iter().chain(entries.keys()) {
+            let mut fresh = tree.reader()?;
+            fresh.seek(key)?;
+            reader.seek(key)?;
+            prop_assert_eq!(reader.bytes(), entries.get(key).map(|bytes| &bytes[..]));
+            prop_assert_eq!(reader.depth(), fresh.depth());
+        }
+    }
+}
+
+#[test]
+fn keys_in_order_load_each_bucket_once() {
+    let mut tree = Store::in_memory().tree();
+    let keys = Vec::from_iter((0..4096u16).map(u16::to_be_bytes));
+    tree.update(keys.iter().map(|key| (key, Some(Value::default())))).unwrap();
+    let mut reader = tree.reader().unwrap();
+    assert_eq!(keys.iter().filter(|key| reader.seek(&key[..]).unwrap()).count(), 4096 / 16);
+    assert_eq!(reader.depth(), 2);
+}
