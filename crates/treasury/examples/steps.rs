@@ -53,6 +53,12 @@ struct Took {
 }
 
 impl Took {
+    /// Names the thread, so that `perf report --comms` can tell what is timed from its set-up.
+    fn named(name: &str) -> Self {
+        _ = std::fs::write("/proc/self/comm", name);
+        Self::default()
+    }
+
     fn block(&mut self, sandbox: &mut Sandbox) {
         let (began, cpu, reads) = (Instant::now(), cpu_time(), io("syscr"));
         sandbox.block();
@@ -118,7 +124,7 @@ fn heaps(mut chain: Chain) {
         }
     }
     filling.report("filling a heap", COMPUTATIONS);
-    let (mut took, mut steps) = (Took::default(), 0);
+    let (mut took, mut steps) = (Took::named("heaps"), 0);
     for _ in 0..HEAP_BLOCKS {
         took.block(&mut chain.sandbox);
         steps += chain.sandbox.continuations().len() as u64;
@@ -129,7 +135,7 @@ fn heaps(mut chain: Chain) {
 fn payout(chain: &mut Chain, members: &[Member]) {
     let (amount, count) = (Amount(10u128.pow(24)), members.len() as u64);
     let call = Call { tip: Amount(1), ..chain.treasury.dividend("d", amount, count) };
-    let (call, mut took) = (chain.send(ANN, call), Took::default());
+    let (call, mut took) = (chain.send(ANN, call), Took::named("payout"));
     took.until_ended(&mut chain.sandbox, call);
     took.report("a member paid, until it lands", count);
     while chain.sandbox.state().unfolded_credits() > 0 {
@@ -137,6 +143,7 @@ fn payout(chain: &mut Chain, members: &[Member]) {
     }
     took.checkpoint(&chain.sandbox);
     took.report("and until it is folded and on disk", count);
+    Took::named("steps");
     let total = total_shares(members);
     for member in members.iter().step_by(7) {
         let share = exact_share(amount, member.shares, total);
@@ -152,7 +159,7 @@ fn tally(chain: &mut Chain, members: &[Member]) {
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
     Took::default().checkpoint(&chain.sandbox);
     let call = Call { tip: Amount(1), ..treasury.tally("b", members.len() as u64) };
-    let (call, mut took) = (chain.send(ANN, call), Took::default());
+    let (call, mut took) = (chain.send(ANN, call), Took::named("tally"));
     took.until_ended(&mut chain.sandbox, call);
     took.report("a vote tallied", members.len() as u64);
     let mut shares = vec![0; 2];
