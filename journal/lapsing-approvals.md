@@ -121,3 +121,9 @@ the storage. What is left is a payout that the commands began and a hand-made ca
 **A wrong guess.** Five of 1,500 upgrade stories failed, and I took all for lapses that the model did not know. Three
 were. In the other two, a dividend in the old form was sent *after* the upgrade and lapsed for nothing, because the
 fund could not tell when the old code had last been able to change the register. The move now records that time.
+
+## Doubt must lapse
+
+A second reader found two wrong payments across the upgrade, and both came from taking a lack of evidence for evidence. A first dividend that waited behind a
+*grant* had no earlier dividend to compare the register with, and paid the changed one. The model had copied that mistake from the contract. And a first approval of two,
+waiting while the old code lowered the threshold to one, paid alone. Both now lapse. The price is a needless lapse of the same calls when nothing had changed, once in a chain's life.

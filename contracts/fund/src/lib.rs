@@ -12,7 +12,7 @@ use marrowgate_treasury_types::{
 };
 use treasury_core::approvals::{Approvals, Lapse};
 use treasury_core::labels::{self, UNPAID_BACKLOG};
-use treasury_core::layout::{FIRST_RELEASE_UNTIL_MS, Register};
+use treasury_core::layout::Register;
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
@@ -85,7 +85,7 @@ mod methods {
             }
         };
         if basis.is_none() && revision.is_some_and(may_have_changed_unrecorded) {
-            Lapse::Members.fail();
+            Lapse::Unrecorded.fail();
         }
         APPROVALS.decide(FundAction { order, revision }, basis, |action| {
             let paid = Paid(pay(action.order));
@@ -162,7 +162,8 @@ fn officers_only() {
 }
 
 /// Whether the first release's code may have brought the register to `revision` while this call
-/// waited. It recorded no times, but the dividend that the call waited behind kept the register.
+/// waited. It recorded no times, so only a dividend from before the call, which kept the register,
+/// can show that it did not.
 fn may_have_changed_unrecorded(revision: u64) -> bool {
     if REGISTER.counts().changed_ms > 0 {
         return false;
@@ -172,9 +173,8 @@ fn may_have_changed_unrecorded(revision: u64) -> bool {
     let mut dividends = newest_first.filter_map(|number| PAYMENTS.get(&DIVIDENDS.get(&number)?));
     let ahead = dividends.find(|dividend| dividend.time_ms <= context.held_ms);
     // All this is read whether or not the call waited, so that it costs what its simulation did.
-    let differs = ahead.is_some_and(|dividend| paid_from(&dividend).summary().revision != revision);
-    let until_ms = FIRST_RELEASE_UNTIL_MS.at(REGISTER.0).get().unwrap_or(0);
-    differs & (context.held_ms < context.time_ms) & (context.held_ms <= until_ms)
+    let differs = ahead.is_none_or(|dividend| paid_from(&dividend).summary().revision != revision);
+    differs & REGISTER.has_waited_since_first_release()
 }
 
 fn check_payee(to: &Address) {

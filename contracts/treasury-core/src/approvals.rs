@@ -102,6 +102,8 @@ pub enum Lapse {
     Members,
     /// The count of cancels.
     Cancel,
+    /// Perhaps the officers or the register, under the first release, which recorded no times.
+    Unrecorded,
 }
 
 impl Lapse {
@@ -111,6 +113,7 @@ impl Lapse {
             Self::Officers => "the officers have changed",
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
+            Self::Unrecorded => "the first release may have changed the register or the officers",
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
     }
@@ -212,6 +215,12 @@ impl<A: Action> Approvals<A> {
             present.lapse(&action, given.unwrap_or_else(|| present.when_held::<A>()))
         {
             lapse.fail();
+        }
+        // It may have been given as one of several, and would now decide alone.
+        let Term { number, officers, since_ms } = &present.term;
+        let is_undated = given.is_none() && *number > 0 && since_ms.0.is_none();
+        if is_undated && officers.threshold == 1 && self.register.has_waited_since_first_release() {
+            Lapse::Unrecorded.fail();
         }
         let id = proposal_id(context.contract, present.term.number, &action);
         let key = (present.term.number, id);

@@ -28,7 +28,7 @@ pub const TERM: Value<Term> = Value::new(b'o');
 /// The latest recovery that the officers have approved, and how many they have.
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 /// The last moment at which the first release may have changed the register. The ledger writes it.
-pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
+const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 
 /// The [`key_of`] an id.
 pub type IdKey = [u8; 16];
@@ -136,6 +136,12 @@ impl Register {
     /// The officers.
     pub fn term(self) -> Term {
         TERM.at(self.0).get().or_fail("the register is not initialised")
+    }
+
+    /// Whether this call was waiting while the first release could still change the register.
+    pub fn has_waited_since_first_release(self) -> bool {
+        let (context, until_ms) = (context(), FIRST_RELEASE_UNTIL_MS.at(self.0).get().unwrap_or(0));
+        (context.held_ms < context.time_ms) & (context.held_ms <= until_ms)
     }
 
     /// Fails the call unless an officer made it.

@@ -86,7 +86,10 @@ fn refuse_if_ended(nonce: Nonce, user: &TransactionInfo) -> anyhow::Result<()> {
     ensure!(user.nonce == nonce, "transaction {id} has already cancelled it ({standing})");
     ensure!(!user.status.has_ended(), "it is too late to cancel: transaction {id} {standing}");
     if let Some(waiting) = user.progress.as_ref().map(|it| it.waiting).filter(|&calls| calls > 0) {
-        eprintln!("the calls that wait behind it ({waiting}) will go ahead");
+        eprintln!(
+            "the calls that wait behind it ({waiting}) will run next. In a treasury, the approvals \
+             among them lapse, as do those that are pending"
+        );
     }
     Ok(())
 }

@@ -101,7 +101,7 @@ mod tests {
         let hash = Hash::of(&SUCCESSORS.map(|(_, code)| code).concat());
         assert_eq!(
             hash.to_string(),
-            "aa6482f520a1931d70e8479073591e3478191133f39cae37256fbb475c53456f",
+            "e21542780ab7eb9bfe2e6c89e10890c7bb706ad072d3fcc668a30b15c4193dc4",
             "These modules are part of rules 2. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -67,6 +67,7 @@ pub(crate) struct Model {
     revision: u64,
     /// The time of the first release's last block.
     upgraded_ms: u64,
+    upgraded_term: u64,
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -97,6 +98,7 @@ impl Model {
             term: 0,
             revision: 0,
             upgraded_ms: 0,
+            upgraded_term: 0,
             approvals: Approvals::default(),
             fund: Fund::default(),
             ballots: Ballots::default(),
@@ -139,7 +141,7 @@ impl Model {
     /// Drops what the first release may have cancelled or overtaken. No story sends a payout as the
     /// commands do, so all of those are in doubt.
     pub(crate) fn upgrade(&mut self, last_ms: u64) {
-        self.upgraded_ms = last_ms;
+        (self.upgraded_ms, self.upgraded_term) = (last_ms, self.term);
         self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
         self.approvals.all.retain(|(act, ..)| {
             !matches!(act, Act::Move { id, .. } if self.register.has_left_an_address(id))
@@ -223,6 +225,9 @@ impl Model {
         self.may_propose(act, at)?;
         Self::still_holds(act, seen, self.seen(act.part()))?;
         let threshold = usize::from(self.officers.threshold);
+        let is_undated = self.term > 0 && self.term == self.upgraded_term;
+        let is_in_doubt = is_undated && threshold == 1 && at.held_ms <= self.upgraded_ms;
+        require(!is_in_doubt, Rule::LapsesWithOfficers)?;
         let (approvers, lapse) = self.approvers(act);
         let rule = |otherwise| match lapse {
             Some(Rule::LapsesWithCancel) => Rule::LapsesWithCancel,
@@ -257,7 +262,7 @@ impl Model {
                 }
                 let ahead = self.fund.beginnings.iter().rfind(|(ms, _)| *ms <= at.held_ms);
                 let is_in_doubt = at.held_ms <= self.upgraded_ms
-                    && ahead.is_some_and(|(_, revision)| *revision != self.revision);
+                    && ahead.is_none_or(|(_, revision)| *revision != self.revision);
                 require(!is_in_doubt, Rule::LapsesWithRegister)?;
                 require(!self.is_half_loaded, Rule::HalfLoaded)
             }

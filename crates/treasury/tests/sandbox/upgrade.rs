@@ -168,8 +168,38 @@ fn an_old_waiting_dividend_lapses_if_the_released_code_changed_the_register_mean
         chain.send(ANN, treasury.amend(&changes));
         chain.sandbox.block();
         chain.sandbox.upgrade();
-        chain.fails(waiting, "the register has changed");
+        chain.fails(waiting, "may have changed the register");
     }
+}
+
+#[test]
+fn an_old_first_dividend_that_waits_behind_a_grant_does_not_pay_a_changed_register() {
+    let all = members(20_000, 8);
+    let mut chain = released(&all);
+    let treasury = chain.treasury;
+    chain.send(ANN, treasury.grant("g", Amount(1), 20_000));
+    let waiting = chain.send(ANN, treasury.dividend("d", Amount(1 << 80), 20_000));
+    chain.sandbox.block();
+    chain.amend(&[Change::Remove { id: all[0].id.clone() }]);
+    chain.sandbox.upgrade();
+    chain.fails(waiting, "may have changed the register");
+}
+
+#[test]
+fn an_old_waiting_first_approval_does_not_pay_alone_once_the_threshold_has_fallen() {
+    let mut chain = released(&members(20_000, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let grant = treasury.grant("g", Amount(1), 20_000);
+    first_approval::<Payment>(&mut chain, ANN, grant.clone());
+    chain.send(BOB, grant);
+    let waiting = chain.send(ANN, treasury.withdraw("w", NEW, Amount(5)));
+    chain.sandbox.block();
+    let alone = treasury.set_officers(&Officers { addresses: vec![ANN, BOB], threshold: 1 });
+    first_approval::<Summary>(&mut chain, ANN, alone.clone());
+    chain.done::<Summary>(BOB, alone);
+    chain.sandbox.upgrade();
+    chain.fails(waiting, "may have changed the register or the officers");
+    chain.done::<Payment>(ANN, treasury.withdraw("w", NEW, Amount(5)));
 }
 
 #[test]
