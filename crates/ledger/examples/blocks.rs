@@ -289,7 +289,8 @@ fn waiting(mut chain: Chain, count: u64) {
 fn main() {
     let accounts = std::env::args().nth(1).map_or(400_000, |text| text.parse().unwrap());
     let only = std::env::args().nth(2);
-    let wanted = |group| only.as_deref().is_none_or(|only| only.split(',').any(|it| it == group));
+    let wanted =
+        |group: &str| only.as_deref().is_none_or(|only| only.split(',').any(|it| it == group));
     let folder = tempfile::tempdir().unwrap();
     let options = Options { cache_bytes: CACHE_BYTES, ..Options::default() };
     let store = Store::new(Arc::new(FsDisk::new(folder.path()).unwrap()), options).unwrap();
@@ -302,8 +303,8 @@ fn main() {
         repeat("4,000 transfers", 99, chain.clone(), |chain| chain.transfers(ORDINARY));
         repeat("100,000 transfers", 9, chain.clone(), |chain| chain.transfers(100_000));
     }
-    if wanted("skewed") {
-        for (count, blocks) in [(ORDINARY, 99), (100_000, 21), (240_000, 15), (500_000, 9)] {
+    for (count, blocks) in [(ORDINARY, 99), (100_000, 41), (240_000, 31), (500_000, 15)] {
+        if wanted("skewed") || wanted(&count.to_string()) {
             let name = format!("{count} skewed transfers");
             repeat(&name, blocks, chain.clone(), |chain| chain.skewed_transfers(count));
         }
