@@ -36,6 +36,13 @@ fn every_promise_holds_through_each_kind_of_fault() {
     let of_waiting_senders = report["waiting_senders"]["transactions"].as_u64().unwrap();
     assert!((500..=report["transactions"].as_u64().unwrap() - 50).contains(&of_waiting_senders));
     assert_eq!(report["tally"]["votes"], 5_000);
+    let stages = report["stages"].as_array().unwrap();
+    let mean_ms: u64 = stages.iter().map(|it| it["mean_ms"].as_u64().unwrap()).sum();
+    assert!((1..=report["max_ms"].as_u64().unwrap()).contains(&mean_ms));
+    let nodes = report["nodes"].to_string();
+    for stage in ["admission", "slot", "prepare", "announcement"] {
+        assert!(nodes.contains(stage), "no node has timed {stage}: {nodes}");
+    }
 }
 
 #[test]
