@@ -32,8 +32,9 @@ pub(super) struct Money {
     calls: BTreeMap<(Address, Nonce), TxId>,
     digests: BTreeMap<Address, Option<u64>>,
     pub(super) dividends: BTreeSet<String>,
-    /// The dividends that were waiting when a running one was cancelled. They must lapse.
+    /// The dividends that were waiting when another was cancelled or stopped. They must lapse.
     lapsing: BTreeSet<TxId>,
+    running: BTreeSet<TxId>,
 }
 
 impl Money {
@@ -51,6 +52,7 @@ impl Money {
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
             dividends: BTreeSet::new(),
             lapsing: BTreeSet::new(),
+            running: BTreeSet::new(),
         }
     }
 
@@ -73,6 +75,12 @@ impl Money {
                     })?,
                     receipt,
                 );
+            }
+            self.running.extend((receipt.status == Status::Running).then_some(id));
+            if receipt.sender == Setup::officer()
+                && matches!(receipt.kind, Kind::Cancel { ended: Some(_), .. })
+            {
+                self.lapse_waiting_dividends();
             }
             if let Some(details) = receipt.call().filter(|_| receipt.ended())
                 && let Some(call) = self.open.remove(&id)
@@ -169,15 +177,20 @@ impl Money {
         Ok(pays)
     }
 
+    fn lapse_waiting_dividends(&mut self) {
+        let dividends = self.open.iter().filter(|(_, call)| dividend(call).is_some());
+        self.lapsing.extend(dividends.map(|(&id, _)| id).filter(|id| !self.running.contains(id)));
+    }
+
     fn check_result(&mut self, call: &Call, receipt: &Receipt, details: &CallReceipt) -> Checked {
         let (id, cause) = (receipt.id, receipt.failure().map(|failure| &failure.cause));
         if dividend(call).is_some()
             && details.started.is_some()
             && cause.is_some_and(Cause::is_interruption)
         {
-            let waiting = self.open.iter().filter(|(_, other)| dividend(other).is_some());
-            self.lapsing.extend(waiting.map(|(&id, _)| id));
+            self.lapse_waiting_dividends();
         }
+        self.running.remove(&id);
         let must_lapse = self.lapsing.remove(&id)
             && dividend(call).is_some_and(|order| !self.dividends.contains(&order.id));
         if cause

@@ -53,6 +53,10 @@ impl Run {
         {
             return Ok(());
         }
+        // What nobody was promised still takes room in blocks, and the load alone may fill them.
+        self.await_that("every pool is empty", |run| {
+            run.cluster.views().all(|view| view.counters.pool_transactions == 0)
+        })?;
         // With no delay at all, even a window that has stayed shut would carry it.
         let line = Line { delay_ms: self.cluster.slot_ms() / SLOT_PER_DELAY, ..Line::default() };
         self.cluster.nodes.iter_mut().for_each(|node| node.line = line);
