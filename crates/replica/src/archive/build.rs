@@ -4,13 +4,14 @@ use marrowgate_types::{Block, BlockHash, Height, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
 use super::files::{Part, Partial, Stage};
+use super::gather::MOST_STRIPES;
 use super::shelf::{Need, Shelf};
 use super::store::BlockStore;
 use crate::LogError;
 use crate::log::intact;
 
 /// How many stripes ahead a fill asks for, and how many it writes in one job.
-const FILL_STRIPES: u32 = 24;
+const FILL_STRIPES: u32 = MOST_STRIPES as u32;
 
 /// Some files of one segment, written a stripe at a time.
 struct Output {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::code::Seal;
+use super::gather::MOST_STRIPES;
 use super::shelf::Item;
 
 const MAX_SEALS: usize = 64;
 /// The stripes that are kept, unless one block has more.
-const USUAL_STRIPES: usize = 96;
+const USUAL_STRIPES: usize = 2 * MOST_STRIPES;
 
 /// The last used last.
 #[derive(Debug, Default)]

@@ -6,6 +6,7 @@
 //! A client's want is *urgent*: it goes to every producer at once, so that silent ones cost no time.
 //! The rest ask as few as they must. A producer's links also carry its votes, so it gathers a few
 //! stripes at a time, keeps urgent ones to a rate, and rests after each other one for as long as it took.
+//! While stripes come quickly the link has room, and more are gathered at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use marrowgate_types::ProducerId;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::code::STRIPE_BYTES;
 use super::shelf::{Item, Need, Shelf};
 use super::talk::{Supply, Talk};
 use crate::io::Io;
@@ -23,6 +25,11 @@ const MAX_WANTS: usize = 256;
 /// How many wants are worked on at once.
 const PRODUCER_WANTS: usize = 6;
 const FOLLOWER_WANTS: usize = 12;
+/// Each stripe that comes within this time allows one more at once, and each slower one two fewer.
+/// A follower's time includes its upstream's.
+const PRODUCER_QUICK_MS: u64 = 200;
+const FOLLOWER_QUICK_MS: u64 = 1_000;
+pub(super) const MOST_STRIPES: usize = 64;
 /// How long a want lasts after it was last renewed.
 const LAPSE_MS: u64 = 3_000;
 /// How long a peer has to answer before another is asked. A late answer still counts.
@@ -56,6 +63,8 @@ pub(super) struct Gatherer {
     wants: BTreeMap<Item, Want>,
     urgent: Allowance,
     rested_ms: u64,
+    /// How many more stripes than the usual may be gathered at once, unless a client waits for them.
+    extra: usize,
     /// The wants that have been met since the last pass.
     met: BTreeSet<Item>,
 }
@@ -110,19 +119,33 @@ impl Gatherer {
         random: &mut ChaCha8Rng,
     ) {
         let (now_ms, is_producer) = (io.uptime_ms, shelf.me.is_some());
+        let (usual, quick_ms) = match is_producer {
+            true => (PRODUCER_WANTS, PRODUCER_QUICK_MS),
+            false => (FOLLOWER_WANTS, FOLLOWER_QUICK_MS),
+        };
         for want in std::mem::take(&mut self.met).iter().filter_map(|it| self.wants.remove(it)) {
-            if is_producer && !want.urgent && want.need.stripe.is_some() {
-                self.rested_ms = 2 * now_ms - want.begun_ms.unwrap_or(now_ms);
+            let Some(stripe) = want.need.stripe.filter(|_| !want.urgent) else { continue };
+            let took_ms = now_ms - want.begun_ms.unwrap_or(now_ms);
+            self.rested_ms = now_ms + took_ms;
+            // A short stripe says nothing about the link by coming quickly.
+            self.extra = match took_ms <= quick_ms {
+                true => self.extra + usize::from(stripe.len as usize == STRIPE_BYTES),
+                false => self.extra.saturating_sub(2),
             }
+            .min(MOST_STRIPES - usual);
         }
         self.wants.retain(|_, want| want.lapses_ms > now_ms);
-        let most = if is_producer { PRODUCER_WANTS } else { FOLLOWER_WANTS };
         // A client's wants have places of their own, and so have seals, which may not exist yet.
         for kind in [(true, true), (true, false), (false, true), (false, false)] {
             let is_of_kind = |it: &&mut Want| (it.urgent, it.need.stripe.is_none()) == kind;
             let mut wants: Vec<_> = self.wants.values_mut().filter(is_of_kind).collect();
             wants.sort_by_key(|want| want.begun_ms.is_none());
-            for want in wants.into_iter().take(if kind.1 { 2 * most } else { most }) {
+            let most = match kind {
+                (_, true) => 2 * usual,
+                (true, false) => usual,
+                (false, false) => usual + self.extra,
+            };
+            for want in wants.into_iter().take(most) {
                 if want.begun_ms.is_none() && is_producer {
                     if !io.reached(if want.urgent { self.urgent.due_ms() } else { self.rested_ms })
                     {

@@ -53,8 +53,8 @@ use crate::peers::Peers;
 use crate::{Action, Allowance, Config, Halt, Job, JobKind, Message, Peer, Place};
 
 /// The most questions of one peer, and of all followers, that are being answered.
-const MAX_PEER_READS: usize = 32;
-const MAX_FOLLOWER_READS: usize = 32;
+const MAX_PEER_READS: usize = gather::MOST_STRIPES;
+const MAX_FOLLOWER_READS: usize = gather::MOST_STRIPES;
 /// What all followers together are sent of old blocks.
 const FOLLOWER_BYTES_PER_S: u64 = 64 << 20;
 

@@ -242,6 +242,11 @@ impl Upkeep {
         if !io.reached(*progress_ms + patience_ms) {
             let absent = needs.iter().filter(|need| !shelf.cache.has(need.item));
             absent.for_each(|&need| gatherer.want(need, false, now_ms));
+            // The next segment's seal comes meanwhile.
+            let next = self.unfilled.range(..segment).next_back().filter(|it| it.1.failures == 0);
+            let seal =
+                next.map(|(&next, _)| Need::seal(next)).filter(|it| !shelf.cache.has(it.item));
+            seal.into_iter().for_each(|need| gatherer.want(need, false, now_ms));
             *waiting = Some((way, needs));
             return;
         }

@@ -5,14 +5,15 @@
 //! hints are made durable before the state and that tree, so a restart may repeat but never skips.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
 use marrowgate_state::{Options, Store, Tree, Value};
-use marrowgate_types::{BlockRef, Genesis, Height, encode};
+use marrowgate_types::{Address, BlockRef, Genesis, Height, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, changes, landed, payment_key};
@@ -28,6 +29,23 @@ const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
 const TURN: Duration = Duration::from_millis(200);
+/// Past this many blocks to run, another thread reads the next meanwhile.
+const FEW_BLOCKS: u64 = 4;
+
+/// A block, and the accounts that it shows to have changed.
+type Prepared = (LoggedBlock, Vec<(Key, usize)>);
+
+fn prepare(
+    blocks: &BlockStore,
+    height: Height,
+    fee_account: Address,
+) -> Result<Option<Prepared>, HistoryError> {
+    let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
+    let changed = changes(&block, fee_account);
+    let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
+    keys.dedup();
+    Ok(Some((block, keys)))
+}
 
 pub(super) struct Books {
     ledger: Ledger,
@@ -71,15 +89,18 @@ impl Books {
         target: Height,
     ) -> Result<bool, HistoryError> {
         let (start, from) = (Instant::now(), self.tip);
-        while self.tip.height < target
-            && start.elapsed() < TURN
-            && let Lookup::Found(block) = blocks.block(self.tip.height.next())?
-        {
-            self.enter(&block)?;
-            let is_heavy = self.ledger.store().dirty_bytes() >= DIRTY_BYTES;
-            if is_heavy || self.tip.height.0.is_multiple_of(SAVE_BLOCKS) {
-                self.save()?;
-            }
+        let fee_account = self.ledger.genesis().fee_account;
+        let heights = (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < TURN);
+        let mut prepared = heights
+            .map_while(move |height| prepare(blocks, Height(height), fee_account).transpose());
+        if target.0 <= from.height.0 + FEW_BLOCKS {
+            prepared.try_for_each(|it| self.enter(it?))?;
+        } else {
+            let (sender, ready) = mpsc::sync_channel(1);
+            thread::scope(|scope| {
+                scope.spawn(move || prepared.try_for_each(|it| sender.send(it).ok()));
+                ready.into_iter().try_for_each(|it| self.enter(it?))
+            })?;
         }
         Ok(self.tip != from)
     }
@@ -89,7 +110,7 @@ impl Books {
         Statements { height: self.tip.height, ledger: self.ledger.clone(), payments, hints }
     }
 
-    fn enter(&mut self, logged: &LoggedBlock) -> Result<(), HistoryError> {
+    fn enter(&mut self, (logged, keys): Prepared) -> Result<(), HistoryError> {
         let height = logged.reference.height;
         if logged.block.parent != self.tip.hash {
             return Err(HistoryError::Diverged(height));
@@ -100,13 +121,14 @@ impl Books {
             return Err(HistoryError::Diverged(height));
         }
         self.note_payments(height, &outcome)?;
-        let changed = changes(logged, self.ledger.genesis().fee_account);
-        let mut keys: Vec<_> =
-            changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
-        keys.dedup();
         self.index.add_block(height, keys);
         (self.tip, self.state) = (logged.reference, state);
-        Ok(self.index.maintain(height, &Gaps::default(), Height(1))?)
+        self.index.maintain(height, &Gaps::default(), Height(1))?;
+        if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
+        {
+            self.save()?;
+        }
+        Ok(())
     }
 
     fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), HistoryError> {
