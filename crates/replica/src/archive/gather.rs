@@ -1,7 +1,7 @@
 //! Fetching seals and stripes. What arrives is checked, and left in the cache for whoever wanted it.
 //!
 //! A producer asks the others for their pieces, and a follower asks its upstream, which fetches what
-//! it lacks and is asked again. A want lapses unless it is renewed, so nobody waits on anybody.
+//! it lacks and is asked again. If that takes long, its spares are asked too, one more at a time. A want lapses unless it is renewed, so nobody waits on anybody.
 //!
 //! A client's want is *urgent*: it goes to every producer at once, so that silent ones cost no time.
 //! The rest ask as few as they must. A producer's links also carry its votes, so it gathers a few
@@ -35,6 +35,9 @@ const LAPSE_MS: u64 = 3_000;
 /// How long a peer has to answer before another is asked. A late answer still counts.
 const TIMEOUT_MS: u64 = 2_000;
 const UPSTREAM_TIMEOUT_MS: u64 = 15_000;
+/// How long a follower's want waits before it goes to one more spare, if urgent and if not.
+const URGENT_SPARE_MS: u64 = 1_000;
+const SPARE_MS: u64 = 20_000;
 /// The pause after everybody has been asked grows by this, up to the longest.
 const PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 500;
@@ -192,31 +195,42 @@ impl Want {
         shelf.code.needed.saturating_sub(self.pieces.len() + own)
     }
 
+    /// Those of a follower's upstream and spares whose turn has come.
+    fn in_turn<'a>(&self, io: &mut Io<'_>, sources: &'a [Peer]) -> &'a [Peer] {
+        let (begun_ms, gap_ms) =
+            (self.begun_ms.unwrap_or(0), if self.urgent { URGENT_SPARE_MS } else { SPARE_MS });
+        let count =
+            (0..sources.len() as u64).take_while(|it| io.reached(begun_ms + it * gap_ms)).count();
+        &sources[..count]
+    }
+
     fn ask(&mut self, io: &mut Io<'_>, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
         if self.joining || !io.reached(self.next_round_ms) {
             return;
         }
+        let is_follower = shelf.me.is_none();
+        let sources = if is_follower { self.in_turn(io, sources) } else { sources };
         let awaited = self.asked.iter().filter(|(peer, _)| sources.contains(peer));
         let awaited = awaited.filter(|&(_, &until_ms)| !io.reached(until_ms)).count();
         let mut unasked: Vec<_> =
             sources.iter().filter(|it| !self.asked.contains_key(it)).collect();
-        if unasked.is_empty() && awaited == 0 {
-            self.asked.clear();
+        // One who is fetching for a follower is asked again, whether or not the others answer.
+        if unasked.is_empty() && (awaited == 0 || is_follower && awaited < sources.len()) {
+            self.asked.retain(|peer, until_ms| sources.contains(peer) && *until_ms > io.uptime_ms);
             self.rounds += 1;
             self.next_round_ms = io.uptime_ms + (self.rounds * PAUSE_MS).min(LONGEST_PAUSE_MS);
             io.reached(self.next_round_ms);
             return;
         }
         let at_once = match self.need.stripe {
-            _ if self.urgent => sources.len(),
+            _ if self.urgent || is_follower => sources.len(),
             None => SEAL_ASKS,
             Some(_) if self.need.item.block.is_some() => 1,
             Some(_) => self.missing(shelf).max(1),
         };
         let count = at_once.saturating_sub(awaited).min(unasked.len());
         let to: Vec<_> = unasked.partial_shuffle(random, count).0.iter().map(|&&it| it).collect();
-        let until_ms =
-            io.uptime_ms + if shelf.me.is_some() { TIMEOUT_MS } else { UPSTREAM_TIMEOUT_MS };
+        let until_ms = io.uptime_ms + if is_follower { UPSTREAM_TIMEOUT_MS } else { TIMEOUT_MS };
         self.asked.extend(to.iter().map(|&peer| (peer, until_ms)));
         io.reached(until_ms);
         // Too few pieces came in the last round, but somebody may still have the whole.

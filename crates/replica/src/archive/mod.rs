@@ -163,7 +163,9 @@ impl Archive {
         }
         let sources = match self.judge {
             Some(_) => peers.producers(),
-            None => peers.upstream().map(|(peer, _)| peer).into_iter().collect(),
+            None => [Place::Fed, Place::Spare]
+                .map(|it| peers.matching(|_, link| link.gets == it))
+                .concat(),
         };
         self.upkeep.seal(io, &self.store, finalized);
         if caught_up {
@@ -196,10 +198,10 @@ impl Archive {
 
     fn answer(&mut self, io: &mut Io<'_>, peers: &Peers, from: Peer, question: Talk) {
         let is_colleague = self.judge.is_some() && from.producer().is_some();
-        let is_fed = peers.links.get(&from).is_some_and(|link| link.gives == Place::Fed);
+        let has_place = peers.links.get(&from).is_some_and(|link| link.gives != Place::None);
         let followers = self.reads.iter().filter(|(peer, _)| peer.producer().is_none());
         let has_turn = is_colleague
-            || is_fed
+            || has_place
                 && followers.map(|(_, reads)| reads).sum::<usize>() < MAX_FOLLOWER_READS
                 && self.served.due_ms() <= self.now_ms;
         let (segment, shelf) = (question.segment(), self.store.shelf.clone());

@@ -105,6 +105,17 @@ fn any_of_60_producers_gives_an_old_block_in_2_s_with_21_lying_and_19_down() {
 }
 
 #[test]
+fn a_follower_gets_an_old_block_though_its_upstream_withholds_it() {
+    let mut net = frugal(4, 1);
+    let upstream = net.identity(net.view(4).peers[0].peer);
+    net.tamper = Some(Box::new(move |from, to, message| match message {
+        Message::Archive(_) if (from, to) == (upstream, 4) => None,
+        other => Some(other),
+    }));
+    assert!(recall_ms(&mut net, 4, 3) < 3_000);
+}
+
+#[test]
 fn producers_wiped_one_after_another_get_their_shares_back() {
     let mut net = frugal(4, 0);
     for at in 0..4 {
