@@ -173,6 +173,12 @@ impl File for FsFile {
         self.read_at(offset, buffer)
     }
 
+    #[cfg(target_os = "linux")]
+    fn forget(&self, bytes: std::ops::Range<u64>) {
+        let len = bytes.end.saturating_sub(bytes.start).try_into().ok();
+        let _ = rustix::fs::fadvise(&self.0, bytes.start, len, rustix::fs::Advice::DontNeed);
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data().inspect_err(|_| self.forget_cached_pages())
     }

@@ -13,7 +13,7 @@ mod number;
 mod path;
 mod record;
 
-use std::{fmt::Debug, io, sync::Arc};
+use std::{fmt::Debug, io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::MAX_RECORD_BYTES;
@@ -97,6 +97,9 @@ pub trait File: Debug + Send + Sync {
     fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_at(offset, buffer)
     }
+
+    /// Says that these bytes will not be read soon, so the memory that caches them can be used again.
+    fn forget(&self, _bytes: Range<u64>) {}
 
     /// Makes everything appended so far durable.
     fn sync(&self) -> io::Result<()>;

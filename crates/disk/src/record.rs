@@ -184,6 +184,11 @@ impl RecordReader {
         Ok(record)
     }
 
+    /// See [`File::forget`].
+    pub fn forget(&self, bytes: Range<u64>) {
+        self.file.forget(bytes);
+    }
+
     /// The payload of a file that holds one record and nothing else.
     pub fn read_only_record(&self) -> Result<Vec<u8>, DiskError> {
         let len = self.size()?.checked_sub((HEADER_BYTES + FRAME_BYTES) as u64);

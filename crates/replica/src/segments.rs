@@ -4,15 +4,21 @@
 //! twice, and damage in a segment cannot cost the records of another. A segment is synced before
 //! the next begins, so syncing the last makes the whole log durable.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, DiskError, Format, Position, RecordReader, RecordWriter, Scanned};
+use parking_lot::Mutex;
 
 use crate::LogError;
 
 /// Records go to the system once there are this many bytes, while they are still in the processor's cache.
 const BUFFER_BYTES: usize = 256 << 10;
+/// The system is left to cache the last 160 MiB of a log, which is two blocks at the highest rate.
+const STRETCH_BYTES: u64 = 4 << 20;
+const CACHED_STRETCHES: usize = 40;
 
 /// Where a record is. Later records have greater locations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -56,8 +62,12 @@ impl Numbered {
 #[derive(Debug, Clone)]
 pub(crate) struct Segments {
     pub(crate) files: Numbered,
-    pub(crate) format: Format,
+    format: Format,
+    /// The stretches that were written last, the oldest first, each with its segment.
+    cached: Arc<Mutex<VecDeque<Stretch>>>,
 }
+
+type Stretch = (u64, Range<u64>);
 
 /// One segment, open for reading.
 #[derive(Debug)]
@@ -95,6 +105,23 @@ impl Segment {
 }
 
 impl Segments {
+    pub(crate) fn new(files: Numbered, format: Format) -> Self {
+        Self { files, format, cached: Arc::default() }
+    }
+
+    /// Notes a stretch that has been written, and frees the memory that caches the oldest, for the
+    /// next to use. Memory that a virtual machine has never used can cost it more than the writing.
+    fn wrote(&self, stretch: Stretch) {
+        let mut cached = self.cached.lock();
+        cached.push_back(stretch);
+        if cached.len() > CACHED_STRETCHES
+            && let Some((segment, bytes)) = cached.pop_front()
+            && let Ok(Segment { reader, .. }) = self.open(segment)
+        {
+            reader.forget(bytes);
+        }
+    }
+
     /// Opens a segment. One that is gone counts as damaged.
     pub(crate) fn open(&self, segment: u64) -> Result<Segment, LogError> {
         let name = self.files.name(segment);
@@ -186,7 +213,7 @@ impl Appender {
         &mut self,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Result<Location, LogError> {
-        let Segments { files, format } = &self.segments;
+        let Segments { files, format, .. } = &self.segments;
         let writer = match &mut self.writer {
             Some(writer) => writer,
             vacant => {
@@ -197,7 +224,13 @@ impl Appender {
         if writer.buffered_bytes() >= BUFFER_BYTES {
             writer.flush()?;
         }
-        Ok(Location { segment: self.segment, position: writer.append_with(write) })
+        let position = writer.append_with(write);
+        for stretch in position.offset / STRETCH_BYTES..writer.size() / STRETCH_BYTES {
+            // With the one after it, which may be the short end of the file.
+            self.segments
+                .wrote((self.segment, stretch * STRETCH_BYTES..(stretch + 2) * STRETCH_BYTES));
+        }
+        Ok(Location { segment: self.segment, position })
     }
 
     /// Makes the records readable.

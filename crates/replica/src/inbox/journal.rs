@@ -69,7 +69,7 @@ impl Journal {
         chain: ChainId,
         confirmed: impl Fn(&BlockRef) -> bool,
     ) -> Result<Self, LogError> {
-        let segments = Segments { files: Numbered { disk, prefix: "inbox-" }, format: FORMAT };
+        let segments = Segments::new(Numbered { disk, prefix: "inbox-" }, FORMAT);
         let appender = segments.resume(0)?;
         let present = segments.files.list()?;
         let mut mark = None;

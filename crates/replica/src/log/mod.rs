@@ -164,8 +164,7 @@ impl BlockLog {
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
-        let (segments, listings) =
-            (Segments { files: named("blocks-"), format: FORMAT }, named("index-"));
+        let (segments, listings) = (Segments::new(named("blocks-"), FORMAT), named("index-"));
         let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
         for segment in segments.files.list()? {
             let listing = Listing::of(&segments, &listings, segment)?;
