@@ -22,7 +22,7 @@ use crate::{Ledger, Outcome, Result, State};
 const NEW_FROZEN_PAGES: usize = 16_384;
 
 /// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
-/// as far as effort lasts. It clears 50,000 in 15 blocks. More would delay those transactions.
+/// as far as effort lasts. More would delay those transactions.
 pub(crate) const OWED_RELEASES: u64 = 4_096;
 
 /// The code that a deployment stores, the contract's standing, and the types that it declares.
@@ -83,6 +83,8 @@ pub(crate) struct Block {
     /// The memory pages that new computations may still freeze. Then no more places are given.
     pub(crate) pages_to_freeze: usize,
     pub(crate) effort: Effort,
+    /// The effort that the lines have had ahead of the slot.
+    pub(crate) lines_had: u64,
     /// How many calls may be released after the new transactions.
     pub(crate) owed_releases: u64,
     pub(crate) code: HeldCode,
@@ -115,6 +117,7 @@ impl Block {
             free_places: 0,
             pages_to_freeze: NEW_FROZEN_PAGES,
             effort: Effort::new(rulebook.rates, 0),
+            lines_had: 0,
             owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         })

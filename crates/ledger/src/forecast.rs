@@ -137,10 +137,9 @@ impl Forecast {
             rates::of_call(&[]) + RATES.host * call.max_units.min(first_run).to_fuel().0
         };
         let effort = whole(sample.iter().map(|it| u128::from(each(it))).sum());
-        let Shares { ahead, new, .. } = Shares::of(params);
+        let Shares { ahead, lines, .. } = Shares::of(params);
         // Light calls get only the share that runs ahead of the slot.
-        let releasing =
-            (effort / (ahead + new / 2)).max((effort / ahead).min(count / OWED_RELEASES));
+        let releasing = (effort / lines).max((effort / ahead).min(count / OWED_RELEASES));
         let long = sample.iter().filter(|call| call.max_units > first_run);
         let Some(slowest) = long.clone().min_by_key(|call| call.tip) else { return Ok(releasing) };
         let units =

@@ -42,6 +42,8 @@ pub(crate) struct Pins {
     pub(crate) cancels: u64,
     /// Orders the calls that one block held.
     pub(crate) position: u32,
+    /// Whether its sender was on its contract's board when it became a computation.
+    pub(crate) began_on_board: bool,
 }
 
 /// When a call came: its block, and its position there.

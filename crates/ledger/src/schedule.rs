@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Address, Height, Units};
+use marrowgate_types::{Address, Height, Params, Units};
 
 use crate::prepaid::{Prepaid, Progress};
 use crate::table::{Row, Table, decode_grown, encode_grown};
@@ -67,7 +67,15 @@ impl Schedule {
         self.rows.slot(contract.0)?.as_mut().ok_or(Fault::Corrupt("lock"))
     }
 
-    /// Joins the smallest group, which has room while fewer than `max_live` are live.
+    /// Whether a block could give a least step to one more member of the smallest group. It can
+    /// while fewer than `max_live` are live.
+    pub(crate) fn has_room(&self, params: &Params) -> bool {
+        self.group_sizes
+            .iter()
+            .any(|&size| u64::from(size) < params.block_units.0 / params.step_units.0)
+    }
+
+    /// Joins the smallest group, which must have room.
     pub(crate) fn join(&mut self) -> Group {
         let groups = (0..).zip(&mut self.group_sizes);
         let (number, size) = groups.min_by_key(|(_, size)| **size).expect("there is a group");

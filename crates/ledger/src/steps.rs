@@ -8,7 +8,7 @@ use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
 
 use crate::block::{Block, Unfinished};
 use crate::execution::{Ending, Execution};
-use crate::prepaid::{Prepaid, Progress};
+use crate::prepaid::Progress;
 use crate::schedule::Live;
 use crate::{Entry, Result};
 
@@ -30,20 +30,21 @@ impl Block {
         let Params { block_units, step_units, max_live, .. } = self.world.charter.params;
         let (due, members) = self.world.schedule.due(self.world.height);
         let mut spare = block_units - Units(members * step_units.0);
-        for live in (self.rulebook.queue)(&mut self.world)? {
+        let queue = (self.rulebook.queue)(&mut self.world)?;
+        let is_favoured = queue.first().map_or(Ok(false), |first| self.is_favoured(first))?;
+        if !is_favoured {
+            self.effort.offer(self.effort.left() / members.max(1));
+        }
+        for live in queue {
             let units = if live.group == due { spare + step_units } else { spare };
             if units < step_units {
                 continue;
             }
             let (computation, step) = (live.call.id, live.progress.steps + 1);
-            let Prepaid { contract, sender, tip, .. } = live.call;
-            let before = live.frozen.root();
+            let (contract, before) = (live.call.contract, live.frozen.root());
             let Stepped { after, taken, is_cut_short } =
                 self.step(live, step, units.to_fuel(), is_timed)?;
-            // One that offers nothing would have every node's idle time for as long as it lasts.
-            if is_cut_short
-                && (tip > Amount::ZERO || self.world.reservation(contract, sender)?.is_some())
-            {
+            if is_cut_short && is_favoured {
                 let (position, fuel) = (self.continuations.len(), units.to_fuel() - taken);
                 self.unfinished = Some(Unfinished { contract, position, fuel });
             }
@@ -51,8 +52,14 @@ impl Block {
             spare = if passes_on { units - taken.to_units().max(step_units) } else { Units::ZERO };
             self.continuations.push(Continuation { computation, step, units, before, after });
         }
-        self.free_places = max_live - self.world.schedule.count();
+        self.free_places = max_live.saturating_sub(self.world.schedule.count());
         Ok(())
+    }
+
+    /// One that neither tips nor is reserved would have every node's idle time for next to nothing.
+    /// So it gets no extension, and no more effort than each guaranteed step might claim.
+    fn is_favoured(&mut self, Live { call, .. }: &Live) -> Result<bool> {
+        Ok(call.tip > Amount::ZERO || self.world.is_reserved(call)?)
     }
 
     /// Goes on with a step that was cut short. It stays one step.

@@ -200,6 +200,14 @@ impl World {
         Ok(may.then_some(position))
     }
 
+    /// Whether a computation has its contract's reservation. A change of the board does not take
+    /// that away, since the contract would then stay locked for as long as strangers liked.
+    pub(crate) fn is_reserved(&mut self, call: &Prepaid) -> Result<bool> {
+        let began_on_board = call.pins.is_some_and(|pins| pins.began_on_board);
+        Ok(began_on_board && self.charter.reservation(call.contract).is_some()
+            || self.reservation(call.contract, call.sender)?.is_some())
+    }
+
     /// The computation that holds a contract's lock.
     pub(crate) fn lock(&mut self, contract: Address) -> Result<Option<TxId>> {
         Ok(self.schedule.rows.get(contract.0)?.map(|live| live.call.id))

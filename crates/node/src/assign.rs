@@ -37,7 +37,7 @@ impl Profile {
         match self {
             Self::Default => Params::default(),
             Self::Fast => {
-                Params { block_time_ms: 200, block_units: Units(300_000), ..Params::default() }
+                Params { block_time_ms: 200, block_units: Units(1_000_000), ..Params::default() }
             }
         }
     }

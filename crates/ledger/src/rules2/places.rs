@@ -38,7 +38,7 @@ impl Priority {
 pub(crate) fn ranked(world: &mut World) -> Result<Vec<(Priority, Live)>> {
     let mut queue = Vec::new();
     for live in world.schedule.all()? {
-        let is_reserved = world.reservation(live.call.contract, live.call.sender)?.is_some();
+        let is_reserved = world.is_reserved(&live.call)?;
         queue.push((Priority::new(is_reserved, live.call.tip, live.units_left()), live));
     }
     queue.sort_by_key(|(priority, live)| (*priority, live.call.arrival()));
@@ -52,9 +52,9 @@ pub(super) fn queue(world: &mut World) -> Result<Vec<Live>> {
 /// Whether no computation has the place of the reservation at this position.
 fn is_idle(world: &mut World, position: usize) -> Result<bool> {
     for &contract in &world.charter.clone().reservations[position] {
-        let sender = world.schedule.rows.get(contract.0)?.map(|live| live.call.sender);
-        if let Some(sender) = sender
-            && world.reservation(contract, sender)?.is_some()
+        let call = world.schedule.rows.get(contract.0)?.map(|live| live.call.clone());
+        if let Some(call) = call
+            && world.is_reserved(&call)?
         {
             return Ok(false);
         }
@@ -63,10 +63,14 @@ fn is_idle(world: &mut World, position: usize) -> Result<bool> {
 }
 
 /// Whether the place that is kept for a contract is free. A reservation that was made while every
-/// place was held has the first that comes free.
+/// place was held has one beyond `max_live`, unless its guaranteed step would not fit a block.
 pub(super) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool> {
     let Some(position) = world.charter.reservation(contract) else { return Ok(false) };
-    Ok(world.schedule.count() < world.charter.params.max_live && is_idle(world, position)?)
+    let params = &world.charter.params;
+    let most = params.max_live + world.charter.reservations.len() as u64;
+    Ok(world.schedule.count() < most
+        && world.schedule.has_room(params)
+        && is_idle(world, position)?)
 }
 
 /// Whether a place is kept for such a call, and is free.
@@ -76,7 +80,7 @@ pub(crate) fn has_own_place(world: &mut World, contract: Address, sender: Addres
 
 /// Whether a place is free that no reservation keeps.
 pub(crate) fn has_open_place(world: &mut World) -> Result<bool> {
-    let free = world.charter.params.max_live - world.schedule.count();
+    let free = world.charter.params.max_live.saturating_sub(world.schedule.count());
     let reservations = world.charter.reservations.len();
     if free > reservations as u64 {
         return Ok(true);

@@ -30,7 +30,11 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
     let Some(execution) = block.first_run(call, input)? else { return Ok(true) };
     let has_place = finds_place(block, call, granted)?;
     if has_place {
-        block.make_live(call, execution)?;
+        let board = block.world.board(call.contract)?;
+        let began_on_board = board.is_some_and(|board| board.members.contains(&call.sender));
+        let mut call = call.clone();
+        call.pins = call.pins.map(|pins| Pins { began_on_board, ..pins });
+        block.make_live(&call, execution)?;
     }
     Ok(has_place)
 }
@@ -45,7 +49,8 @@ pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     let has_room = block.effort.left() > (ROOM * most).min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
-    call.pins = Some(Pins { unit_price, prices: Rules::CURRENT, code_hash, cancels, position });
+    let (prices, began_on_board) = (Rules::CURRENT, false);
+    call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
         if begin(block, &call, input, false)? {

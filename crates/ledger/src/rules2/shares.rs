@@ -28,7 +28,9 @@ pub(crate) struct Shares {
     /// Each further one: two tenths, since a node cannot leave one half done.
     extension: u64,
     /// The new transactions: five tenths.
-    pub(crate) new: u64,
+    new: u64,
+    /// What lines are owed in all: six tenths, so that one moves faster than calls run without it.
+    pub(crate) lines: u64,
 }
 
 fn slot(params: &Params) -> u64 {
@@ -39,7 +41,7 @@ impl Shares {
     pub(crate) fn of(params: &Params) -> Self {
         let sure = RATES.instruction * params.block_units.min(SURE_UNITS).to_fuel().0;
         let tenth = (slot(params) / 10).max(sure / 4);
-        Self { ahead: 4 * tenth, extension: 2 * tenth, new: 5 * tenth }
+        Self { ahead: 4 * tenth, extension: 2 * tenth, new: 5 * tenth, lines: 6 * tenth }
     }
 }
 
@@ -53,13 +55,14 @@ fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) ->
     block.effort = Effort::new(&RATES, 0);
     block.effort.offer(if block.world.lines.has_ready()? { size / 2 } else { size });
     steps(block)?;
-    let lines = size.saturating_sub(block.effort.spent()).max(size / 2);
-    let end = block.effort.spent() + lines;
+    let began = block.effort.spent();
+    let lines = size.saturating_sub(began).max(size / 2);
     serve_reserved(block, lines / 4)?;
     block.effort.offer(lines / 4);
     grant_places(block)?;
-    block.effort.offer(end.saturating_sub(block.effort.spent()).max(lines / 2));
+    block.effort.offer(lines.saturating_sub(block.effort.spent() - began).max(lines / 2));
     release(block, u64::MAX)?;
+    block.lines_had += block.effort.spent() - began;
     Ok(block.effort.spent().saturating_sub(size))
 }
 
@@ -81,12 +84,12 @@ pub(crate) fn extend(block: &mut Block) -> Result<()> {
 /// Applies the new transactions. Their handling, and what the first helping overran, have the first
 /// claim on their share, but a quarter of it is always left for their calls.
 pub(super) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
-    let share = Shares::of(&block.world.charter.params).new;
+    let Shares { new, lines, .. } = Shares::of(&block.world.charter.params);
     block.effort.spend_on_handling(transactions);
-    let calls = share.saturating_sub(block.effort.spent()).max(share / 4);
+    let calls = new.saturating_sub(block.effort.spent()).max(new / 4);
     block.effort.offer(calls);
     block.apply_all(transactions)?;
-    // The new transactions wait for these, so they get no more than the first half.
-    block.effort.offer(block.effort.left().saturating_sub(calls / 2));
+    // The new transactions wait for these, so lines get no more than they are still owed.
+    block.effort.offer(block.effort.left().min(lines.saturating_sub(block.lines_had)));
     release(block, block.owed_releases)
 }

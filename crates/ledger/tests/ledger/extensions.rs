@@ -18,10 +18,10 @@ fn each_extension_runs_more_calls_and_none_changes_a_result() {
         let mut chain = start.clone();
         chain.extensions = extensions;
         let (ran, expected) =
-            (chain.block().included().count(), floor * (13 + 4 * usize::from(extensions)) / 13);
-        // Past 4,096 released calls, the part that follows the new transactions does not run.
+            (chain.block().included().count(), floor * (2 + usize::from(extensions)).max(3) / 3);
+        // The first takes the place of what would have followed the new transactions.
         assert!(
-            (expected - floor * 5 / 10..expected + floor / 10).contains(&ran),
+            (expected - floor / 10..expected + floor / 10).contains(&ran),
             "{ran} for {expected}"
         );
         chain.extensions = MAX_EXTENSIONS;
@@ -106,4 +106,24 @@ fn extensions_go_only_to_a_step_that_tips_or_is_reserved() {
         chain.state().computations().unwrap()[0].used.0
     });
     assert!((18_000..25_000).contains(&used[0]) && used[1] > 200_000 && used[1] == used[2]);
+}
+
+#[test]
+fn among_many_steps_only_one_that_tips_gets_most_of_a_short_slot() {
+    let fast = Params { block_time_ms: 200, block_units: Units(200_000), ..Params::default() };
+    let [untipped, tipped] = [0, 1].map(|tip| {
+        let mut chain =
+            Sandbox::with_params(Params { step_gap_blocks: 2, max_live: 20, ..fast.clone() });
+        for contract in puppets(&mut chain, 16, 0) {
+            send(&mut chain, alice(), tipped(script().idle(500_000).on(contract), tip));
+        }
+        let used = |chain: &Sandbox| -> u64 {
+            chain.state().computations().unwrap().iter().map(|live| live.used.0).sum()
+        };
+        (0..6).for_each(|_| _ = chain.block());
+        let before = used(&chain);
+        chain.block();
+        used(&chain) - before
+    });
+    assert!(untipped >= 8 * 250 && 2 * untipped < tipped, "{untipped} and {tipped}");
 }

@@ -103,8 +103,39 @@ fn a_reserved_payout_starts_within_2_blocks_and_lands_within_900_whatever_strang
 }
 
 #[test]
-fn a_reservation_made_while_every_place_is_held_gets_the_first_that_is_free() {
-    let mut chain = Sandbox::with_params(crowded());
+fn a_reservation_made_while_every_place_is_held_has_one_beyond_them_until_one_is_free() {
+    let mut chain = Sandbox::new();
+    let fund = treasury(&mut chain);
+    fill_places(&mut chain, 9);
+    chain.reserve(&[fund]);
+    let payout = send(&mut chain, alice(), script().idle(300_000).on(fund));
+    chain.block();
+    assert_eq!(waited(&chain, payout), Some(0));
+    let live = chain.state().computations().unwrap();
+    cancel(&mut chain, live[500].id);
+    let steps = chain.wait(payout).call().unwrap().steps;
+    assert!((78..=82).contains(&steps), "{steps}");
+    chain.block();
+    assert_eq!(chain.state().computations().unwrap().len(), 499);
+}
+
+#[test]
+fn a_reserved_payout_keeps_its_pace_when_its_sender_leaves_the_board() {
+    let (mut chain, register) = one_puppet(0);
+    seat(&mut chain, register, &[alice()], 1);
+    let fund = chain.deploy(alice(), &with_board(1, true), &[register]);
+    chain.reserve(&[fund, register]);
+    spin(&mut chain, 1 << 30, 1);
+    let payout = send(&mut chain, alice(), script().idle(300_000).on(fund));
+    chain.block();
+    seat(&mut chain, register, &[member(1)], 1);
+    (0..32).for_each(|_| _ = chain.block());
+    assert_eq!(chain.receipt(payout).unwrap().status, Status::Succeeded);
+}
+
+#[test]
+fn a_reservation_waits_for_a_place_only_where_a_block_has_no_room_for_its_step() {
+    let mut chain = Sandbox::with_params(Params { max_live: 36, ..crowded() });
     let fund = treasury(&mut chain);
     fill_places(&mut chain, 9);
     chain.reserve(&[fund]);
@@ -228,7 +259,8 @@ fn a_bystander_waits_at_most_a_block_behind_floods_of_slow_calls_and_a_tip_passe
         chain.block();
     }
     chain.block();
-    assert_eq!(calls.iter().map(|&id| waited(&chain, id).unwrap()).max(), Some(1));
+    assert!(calls.iter().all(|&id| waited(&chain, id).unwrap() <= 1));
+    assert!(chain.state().lines(None, 9_000).unwrap().len() > 1_000, "the flood has lasted");
 }
 
 #[test]

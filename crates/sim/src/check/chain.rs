@@ -37,7 +37,7 @@ struct Branch {
 
 impl Branch {
     fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
-        self.steps.apply(block, &state.ledger().genesis().params)?;
+        self.steps.apply(block, state)?;
         self.lines.apply(block, state)?;
         self.money.apply(block, state)
     }

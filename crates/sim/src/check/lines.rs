@@ -124,7 +124,7 @@ impl Lines {
         if is_long && self.may_use_reservation(at, *sender, state) {
             let live = self.live(state);
             let is_taken =
-                live.len() as u64 == state.params().max_live || live.values().any(|&it| it);
+                live.len() as u64 >= state.params().max_live || live.values().any(|&it| it);
             demand!(is_taken, WaitingCalls, "block {height} keeps {id} from its reserved place");
         }
         let contract = self.contracts.entry(at).or_default();

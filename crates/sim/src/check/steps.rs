@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use marrowgate_ledger::Status;
+use marrowgate_ledger::{State, Status};
 use marrowgate_replica::LoggedBlock;
-use marrowgate_types::{Continuation, Hash, Params, TxId};
+use marrowgate_types::{Continuation, Hash, TxId};
 
 use super::{Checked, demand, violation};
 
@@ -19,7 +19,8 @@ struct Live {
 pub(super) struct Steps(BTreeMap<TxId, Live>);
 
 impl Steps {
-    pub(super) fn apply(&mut self, block: &LoggedBlock, params: &Params) -> Checked {
+    pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
+        let params = state.params();
         let height = block.block.height.0;
         for &Continuation { computation: id, step, units, before, after } in
             &block.block.continuations
@@ -64,7 +65,7 @@ impl Steps {
             }
         }
         demand!(
-            self.0.len() as u64 <= params.max_live,
+            self.0.len() as u64 <= params.max_live + state.reservations().len() as u64,
             P4Pace,
             "{} are live after block {height}",
             self.0.len()

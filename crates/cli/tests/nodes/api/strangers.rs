@@ -136,9 +136,9 @@ async fn a_short_calls_wait_is_bounded_by_what_came_before_it_whatever_comes_lat
 async fn a_reserved_payout_keeps_its_pace_whatever_a_stranger_pays_or_puts_in_its_line() {
     const MEMBERS: u32 = 20_000;
     let net = Network::start(&plan(4, 0));
-    let (Treasury { fund, .. }, stranger) =
-        (net.treasury(MEMBERS).await, Stranger::new(&net).await);
-    stranger.hold_places(499).await;
+    let stranger = Stranger::new(&net).await;
+    stranger.hold_places(500).await;
+    let fund = net.treasury(MEMBERS).await.fund;
     let since = net.heights(0).1;
     stranger.send(vec![tipped(fund, "propose", 2_000, 100); 3_000]).await;
     let paid = net.succeeded(net.begun(&format!("treasury grant {fund} 1 --id g1"))).await;
