@@ -4,7 +4,7 @@
 //! with the same effort: the oldest call, which bounds every wait by what came before it; the
 //! least effort had, which keeps a short line from waiting for a long one; and the highest tip.
 
-use marrowgate_types::{Address, Hash, Rules};
+use marrowgate_types::{Address, Amount, Hash, Rules, Units};
 
 use super::places::{finds_place, has_open_place, is_kept_free};
 use super::queues::refile;
@@ -87,13 +87,40 @@ fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> 
     block.world.lines.remove(contract, ticket).map(|_| began)
 }
 
+/// Whether `next` would have won the turn in this order as `first` did. Otherwise a small call
+/// could win turns for dear ones behind it.
+fn shares_turn(order: Queue, first: Terms, next: Terms, least_step: Units) -> bool {
+    match order {
+        Queue::ByTip => next.tip >= first.tip,
+        Queue::ByShare => next.max_units <= first.max_units.max(least_step),
+        _ => true,
+    }
+}
+
+/// What a call is ranked by, beside its age.
+#[derive(Clone, Copy)]
+struct Terms {
+    tip: Amount,
+    max_units: Units,
+}
+
 /// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
 /// cannot be cut short, so the line may also run calls for as long as that took.
-fn take_turn(block: &mut Block, contract: Address, length: u64, most: &mut u64) -> Result<()> {
+fn take_turn(
+    block: &mut Block,
+    contract: Address,
+    order: Queue,
+    length: u64,
+    most: &mut u64,
+) -> Result<()> {
     let (spent, loading) = (block.effort.spent(), block.effort.loading());
+    let (least_step, mut first) = (block.world.charter.params.step_units, None);
     while block.world.lock(contract)?.is_none()
         && let Some(line) = block.world.lines.line_mut(contract)?
         && let Some(lane) = line.ready_lane()?
+        && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
+        && let next = (Terms { tip: call.tip, max_units: call.max_units })
+        && shares_turn(order, *first.get_or_insert(next), next, least_step)
     {
         run_head(block, contract, lane, false)?;
         *most -= 1;
@@ -126,7 +153,7 @@ pub(super) fn release(block: &mut Block, mut most: u64) -> Result<()> {
             lines.header.count = lines.header.count.max(share.served);
         }
         let before = block.effort.spent();
-        take_turn(block, contract, TURN, &mut most)?;
+        take_turn(block, contract, order, TURN, &mut most)?;
         block.effort.spend(TURN_CHANGE);
         let spent = block.effort.spent() - before;
         *had += spent;
@@ -154,7 +181,7 @@ pub(super) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
         {
             refile(&mut block.world, contract, 0)?;
         }
-        take_turn(block, contract, length, &mut { u64::MAX })?;
+        take_turn(block, contract, Queue::ByAge, length, &mut { u64::MAX })?;
         refile(&mut block.world, contract, 0)?;
     }
     Ok(())

@@ -16,13 +16,19 @@ fn spinner(bytes: usize, salt: usize) -> Vec<u8> {
         .unwrap()
 }
 
-/// Queues a new contract of Bob's, and a call to it that never ends.
-fn spin(chain: &mut Sandbox, max_units: u64, tip: u128) -> TxId {
+/// Queues a new contract of Bob's, and gives a call to it that never ends.
+fn endless(chain: &mut Sandbox) -> Call {
     let code = spinner(0, 0);
     let deploy = chain.transaction(bob(), Action::Deploy { code, reads: Vec::new() });
     let contract = Address::of_contract(bob(), deploy.body().nonce);
     chain.submit(deploy);
-    send(chain, bob(), tipped(capped(call(contract, "x", Vec::new()), max_units), tip))
+    call(contract, "x", Vec::new())
+}
+
+/// Queues both.
+fn spin(chain: &mut Sandbox, max_units: u64, tip: u128) -> TxId {
+    let call = endless(chain);
+    send(chain, bob(), tipped(capped(call, max_units), tip))
 }
 
 fn fill_places(chain: &mut Sandbox, tip: u128) {
@@ -325,4 +331,27 @@ fn a_removed_officers_call_does_not_keep_the_board_from_its_reserved_place() {
     chain.wait(tally);
     assert_eq!(cause(&chain.wait(stale)).code(), "overdraft");
     assert_eq!(chain.receipt(payout).unwrap().status, Status::Running);
+}
+
+#[test]
+fn a_small_call_wins_no_turn_for_a_dear_one_behind_it() {
+    let (mut chain, token) = one_puppet(0);
+    let mut own = None;
+    for round in 0..7 {
+        // Ever smaller calls use up all the effort for new ones.
+        for (units, count) in [(2_000, 50), (1_000, 100), (400, 30), (100, 55), (25, 50), (2, 300)]
+        {
+            (0..count).for_each(|_| _ = spin(&mut chain, units, 0));
+        }
+        for _ in 0..if round < 3 { 1_200 } else { 130 } {
+            let call = endless(&mut chain);
+            send(&mut chain, bob(), tipped(capped(call.clone(), 2), 101));
+            send(&mut chain, bob(), capped(call, 2_000));
+        }
+        if round == 5 {
+            own = Some(send(&mut chain, alice(), tipped(capped(script().on(token), 250), 100)));
+        }
+        chain.block();
+    }
+    assert_eq!(waited(&chain, own.unwrap()), Some(1));
 }
