@@ -92,7 +92,14 @@ impl Archive {
         let mut random = ChaCha8Rng::from_seed(Hash::of(&encode(&("archive", config.entropy))).0);
         let key: Option<SecretKey> = config.sign_votes.then(|| config.key.clone());
         let final_quorum = Seats::new(&config.genesis).latest().final_quorum();
-        let judge = store.shelf.me.map(|me| Judge { store: store.clone(), me, key, final_quorum });
+        let window_bytes = config.settings.window_bytes;
+        let judge = store.shelf.me.map(|me| Judge {
+            store: store.clone(),
+            me,
+            key,
+            final_quorum,
+            window_bytes,
+        });
         let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
         let mut archive = Self {
             upkeep: Upkeep::new(random.next_u64() % segments),

@@ -58,6 +58,7 @@ pub(super) struct Judge {
     pub(super) me: ProducerId,
     pub(super) key: Option<SecretKey>,
     pub(super) final_quorum: usize,
+    pub(super) window_bytes: u64,
 }
 
 enum Verdict {
@@ -101,14 +102,19 @@ impl Sharing {
         let (now_ms, slot_ms) = (io.uptime_ms, io.params.block_time_ms);
         let segment_ms = judge.store.shelf.segment_blocks * slot_ms;
         let waited_ms = self.pending[&segment].quorate_ms.map_or(0, |since_ms| now_ms - since_ms);
-        let (judge, turns) = (judge.clone(), waited_ms / (PATIENCE_SEGMENTS * segment_ms));
+        let judge = judge.clone();
         self.judging = true;
-        let work = move || Ok(judge.judge(segment, answers, turns)?);
-        super::run(io, JobKind::Archive, work, move |archive, verdict| {
+        let work = move || {
+            let first_ms = judge.first_patience_ms(segment, segment_ms);
+            let turns =
+                (waited_ms / (PATIENCE_SEGMENTS * segment_ms)).max((waited_ms >= first_ms).into());
+            Ok((judge.judge(segment, answers, turns)?, first_ms))
+        };
+        super::run(io, JobKind::Archive, work, move |archive, (verdict, first_ms)| {
             let Self { pending, judging, .. } = &mut archive.sharing;
             *judging = false;
             let Some(it) = pending.get_mut(&segment) else { return };
-            it.due_ms = now_ms + (slot_ms << it.polls.min(16)).min(2 * segment_ms);
+            it.due_ms = now_ms + (slot_ms << it.polls.min(16)).min(first_ms / 4).max(slot_ms);
             it.polls += 1;
             match verdict {
                 Verdict::TooFew => it.quorate_ms = None,
@@ -120,6 +126,15 @@ impl Sharing {
 }
 
 impl Judge {
+    /// How long a seat may be absent before the first stand-in. The log cannot be cut meanwhile, so
+    /// at high rates that is only as long as a quarter of the window takes to fill.
+    fn first_patience_ms(&self, segment: u64, segment_ms: u64) -> u64 {
+        let seal = self.store.shelf.own_seal(segment);
+        let bytes = seal.and_then(|(seal, _)| seal.table.ends.last().copied()).unwrap_or(0);
+        let filling_ms = (self.window_bytes / 4).saturating_mul(segment_ms) / bytes.max(1);
+        filling_ms.clamp(segment_ms / 4, PATIENCE_SEGMENTS * segment_ms)
+    }
+
     /// Takes a segment as far as `answers` allow, after `turns` of waiting for absent seats.
     fn judge(&self, segment: u64, mut answers: Answers, turns: u64) -> Result<Verdict, LogError> {
         let shelf = &self.store.shelf;

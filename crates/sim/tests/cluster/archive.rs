@@ -150,6 +150,21 @@ fn nothing_is_deleted_while_a_seat_is_absent_until_another_stands_in() {
 }
 
 #[test]
+fn a_stand_in_comes_soon_where_segments_are_as_large_as_the_window() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 2);
+        setup.settings.window_bytes = 64 << 10;
+    });
+    net.kill(3);
+    for _ in 0..40 {
+        net.pay(0, ALICE, 100);
+        net.run_slots(1);
+    }
+    assert!((0..3).all(|at| net.view(at).counters.unshared_segments <= 2));
+    assert_eq!((0..3).map(|at| count(&net, at, "piece-000000002-3")).sum::<usize>(), 1);
+}
+
+#[test]
 fn a_liar_that_claims_every_piece_makes_nobody_delete_a_block() {
     let mut net = frugal(4, 0);
     let first = net.final_height(0) / 4 + 1;
