@@ -132,6 +132,6 @@ pub async fn run(
     let _listeners = watch::start(&run, streams);
     tokio::select! {
         report = script::play(&run, client, &stage, devnet.as_ref()) => report,
-        () = watch::stalled(&run) => bail!("no block has become final since height {}", *run.entered.borrow()),
+        what = watch::stalled(&run) => bail!(what),
     }
 }

@@ -51,12 +51,20 @@ pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     tasks
 }
 
-/// Returns once the chain has stood still for too long.
-pub(super) async fn stalled(run: &Run) {
+/// Says what has stood still, once that has been for too long.
+pub(super) async fn stalled(run: &Run) -> String {
     let longest_fault =
         run.scenario.faults.iter().map(|fault| fault.length).max().unwrap_or_default();
     let mut entered = run.entered.subscribe();
     while timeout(STALL + longest_fault, entered.changed()).await.is_ok() {}
+    let (entered, (announced, _)) = (*entered.borrow(), *run.announced.borrow());
+    if announced > entered {
+        return format!(
+            "block {announced} is final, but the bench has read only up to block {entered}: see \
+             whether its own machine is overloaded"
+        );
+    }
+    format!("no node has announced a final block since height {entered}")
 }
 
 /// The highest block of some level, and the first node to announce it.
