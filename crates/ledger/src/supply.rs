@@ -1,11 +1,27 @@
-//! Counting all the money in a state, for an audit.
+//! Reading many accounts of a state at once.
 
-use marrowgate_types::Amount;
+use marrowgate_types::{Address, Amount, Nonce};
 
+use crate::accounts::NonceUse;
 use crate::prepaid::Prepaid;
 use crate::{Result, State};
 
 impl State {
+    /// [`Self::balance`] for each of many addresses, in far less time.
+    pub fn balances(&self, addresses: &[Address]) -> Result<Vec<Amount>> {
+        let mut accounts = self.world().accounts;
+        accounts.rows.prefetch(addresses.iter().copied())?;
+        addresses.iter().map(|&address| accounts.balance(address)).collect()
+    }
+
+    /// [`Self::nonce_used`] for each of many nonces, in far less time.
+    pub fn nonces_used(&self, nonces: &[(Address, Nonce)]) -> Result<Vec<bool>> {
+        let mut accounts = self.world().accounts;
+        accounts.rows.prefetch(nonces.iter().map(|&(sender, _)| sender))?;
+        let is_used = |&(sender, nonce)| Ok(accounts.nonce(sender, nonce)? == NonceUse::Used);
+        nonces.iter().map(is_used).collect()
+    }
+
     /// All balances and all that open calls have reserved, or `None` if that is beyond 128 bits.
     /// It reads every account.
     pub fn money(&self) -> Result<Option<Amount>> {

@@ -5,7 +5,7 @@ use marrowgate_api::{
     Account, BalanceProof, Balances, BalancesRequest, Bytes, ErrorCode, NextNonce, OpenCall,
     OpenCalls, schema,
 };
-use marrowgate_types::{Address, Amount, Nonce, encode};
+use marrowgate_types::{Address, Nonce, encode};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -115,13 +115,7 @@ pub(super) async fn balances(
         })?;
         let pin = || (addresses.len() >= HOLDING_ADDRESSES).then(|| api.pins.hold(at, &state));
         pin();
-        // In key order, each chunk of the state is loaded once.
-        let mut order: Vec<_> = (0..addresses.len()).collect();
-        order.sort_unstable_by_key(|&index| addresses[index]);
-        let mut balances = vec![Amount::ZERO; addresses.len()];
-        for index in order {
-            balances[index] = state.balance(addresses[index])?;
-        }
+        let balances = state.balances(&addresses)?;
         // The time for the next request starts now, however long this one took.
         pin();
         Ok(encoding.reply(&Balances { height, state_root: state.root(), balances }))
