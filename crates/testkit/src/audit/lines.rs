@@ -1,6 +1,6 @@
 //! Checks that waiting calls run in their turn, from the receipts alone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use marrowgate_ledger::{Entry, Receipt, Result, State, Status, Wait};
 use marrowgate_types::{Address, Rules, TxId};
@@ -17,6 +17,18 @@ enum Lane {
     /// Their senders may have been on a board that goes first. States exist only between blocks,
     /// so that is not certain, and their order is not checked.
     Board,
+}
+
+/// For some contracts, whose calls may go first in one block.
+pub(super) type Boards = BTreeMap<Address, Vec<Address>>;
+
+fn who_goes_first(contract: Address, states: [&State; 2]) -> Result<Vec<Address>> {
+    let mut members = Vec::new();
+    for state in states {
+        let board = state.contract(contract)?.and_then(|contract| contract.board);
+        members.extend(board.into_iter().filter(|it| it.goes_first).flat_map(|it| it.members));
+    }
+    Ok(members)
 }
 
 /// The lines that the receipts so far imply.
@@ -46,6 +58,7 @@ impl Lines {
         &mut self,
         receipt: &Receipt,
         states: [&State; 2],
+        boards: &mut Boards,
         found: &mut Findings,
     ) -> Result<()> {
         let (id, Some(call)) = (receipt.id, receipt.call()) else { return Ok(()) };
@@ -65,13 +78,12 @@ impl Lines {
         if is_long {
             self.join(call.contract, Lane::Long, id);
         } else if receipt.entry == Entry::Parked {
-            let mut lane = Lane::Plain;
-            for state in states.into_iter().filter(|_| has_lanes) {
-                let board = state.contract(call.contract)?.and_then(|contract| contract.board);
-                if board.is_some_and(|it| it.goes_first && it.members.contains(&receipt.sender)) {
-                    lane = Lane::Board;
-                }
-            }
+            let first = match boards.entry(call.contract) {
+                btree_map::Entry::Occupied(known) => known.into_mut(),
+                btree_map::Entry::Vacant(new) => new.insert(who_goes_first(call.contract, states)?),
+            };
+            let is_first = has_lanes && first.contains(&receipt.sender);
+            let lane = if is_first { Lane::Board } else { Lane::Plain };
             self.join(call.contract, lane, id);
         }
         Ok(())

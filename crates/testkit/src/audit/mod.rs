@@ -88,10 +88,11 @@ pub async fn run(
     let mut fetches = fetches.buffered(BLOCKS_AHEAD);
     while let Some(fetched) = fetches.next().await {
         let (raw, served) = fetched.expect("a fetch does not panic")?;
-        if replay.apply(&raw, &served)?.is_break() {
+        let height = raw.block.height;
+        if replay.apply(raw, &served)?.is_break() {
             break;
         }
-        progress(raw.block.height.0, last);
+        progress(height.0, last);
     }
     replay.finish(certificate.as_ref())
 }

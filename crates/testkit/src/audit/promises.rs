@@ -4,13 +4,13 @@
 //! A replay shows only that the node ran the same ledger. These checks keep books of their own, so
 //! they also catch a ledger that is wrong everywhere.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_types::{Address, Amount, Transaction, TxId};
 
 use super::dividends::{Dividend, Dividends};
-use super::lines::Lines;
+use super::lines::{Boards, Lines};
 use super::report::Findings;
 use super::rerun::Reruns;
 use super::{Check, Violation};
@@ -42,14 +42,11 @@ impl Promises {
     ) -> Result<Vec<Violation>> {
         let mut found = Findings::at(after.height());
         let mut contracts: BTreeSet<_> = self.locks.keys().copied().collect();
-        let (mut landed, mut nonces) = (BTreeSet::new(), BTreeSet::new());
+        let (mut landed, mut new, mut boards) = (BTreeSet::new(), Vec::new(), Boards::new());
         for receipt in &outcome.receipts {
-            let Receipt { id, sender, nonce, .. } = *receipt;
+            let id = receipt.id;
             if receipt.entry != Entry::Updated && !self.lines.holds(id) {
-                let once = nonces.insert((sender, nonce))
-                    && !before.nonce_used(sender, nonce)?
-                    && after.nonce_used(sender, nonce)?;
-                found.require(once, Check::P7, format_args!("{id} does not use up a fresh nonce"));
+                new.push(receipt);
             }
             let Kind::Call(call) = &receipt.kind else { continue };
             contracts.insert(call.contract);
@@ -59,9 +56,10 @@ impl Promises {
             let settled = receipt.fee.checked_add(call.refund) == Some(call.prepaid);
             let short = format_args!("the fee and refund of {id} are not what it prepaid");
             found.require(settled || !receipt.ended(), Check::P2, short);
-            self.lines.follow(receipt, [before, after], &mut found)?;
+            self.lines.follow(receipt, [before, after], &mut boards, &mut found)?;
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
+        check_nonces(&new, before, after, &mut found)?;
         contracts.extend(self.lines.contracts());
         for &contract in &contracts {
             self.check_books(contract, after, &mut found)?;
@@ -126,6 +124,23 @@ impl Promises {
         found.require(locked, Check::P3, format_args!("the lock of {contract} is not its call's"));
         Ok(())
     }
+}
+
+/// Each of the transactions that a block holds for the first time must use up a fresh nonce.
+fn check_nonces(
+    new: &[&Receipt],
+    before: &State,
+    after: &State,
+    found: &mut Findings,
+) -> Result<()> {
+    let nonces = Vec::from_iter(new.iter().map(|receipt| (receipt.sender, receipt.nonce)));
+    let (was_used, is_used) = (before.nonces_used(&nonces)?, after.nonces_used(&nonces)?);
+    let mut seen = HashSet::with_capacity(nonces.len());
+    for (at, Receipt { id, .. }) in new.iter().enumerate() {
+        let once = seen.insert(&nonces[at]) && !was_used[at] && is_used[at];
+        found.require(once, Check::P7, format_args!("{id} does not use up a fresh nonce"));
+    }
+    Ok(())
 }
 
 /// Until one of its calls succeeds, a contract's storage stays, and its balance can only grow.

@@ -2,15 +2,18 @@
 //!
 //! Parent hashes tie every block to the last one, and its certificate makes them all final. The
 //! replay stops at a block that it cannot run or whose root differs, since all later ones would.
+//!
+//! One thread does nothing but run blocks, as a producer's does, so that it keeps up with them. The
+//! others meanwhile check that block's signatures, and the promises in the block before it.
 
 use std::ops::ControlFlow;
 
 use marrowgate_client::api::{self, BlockOutcomes, BlockSummary, RawBlock};
-use marrowgate_ledger::{Ledger, State};
+use marrowgate_ledger::{Ledger, Outcome, State};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Amount, Batch, BlockRef, Certificate, Claim, Genesis, Seats, Transaction, Units,
+    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Genesis, Seats, Transaction, TxId, Units,
 };
 use rayon::prelude::*;
 
@@ -20,7 +23,7 @@ use crate::steps::{StepViolation, Steps};
 
 /// Counting the money reads every account, so it is done this seldom, and at the end.
 const BLOCKS_BETWEEN_COUNTS: u64 = 1_000;
-const SIGNATURES_AT_ONCE: usize = 256;
+const SIGNATURES_AT_ONCE: usize = 2_048;
 
 /// An audit in progress.
 #[derive(Debug)]
@@ -31,7 +34,31 @@ pub struct Replay {
     last: BlockRef,
     steps: Steps,
     promises: Promises,
+    /// The last block, until the promises are checked in it.
+    unchecked: Option<Ran>,
     report: Report,
+}
+
+/// A block that has given the state that it claims.
+#[derive(Debug)]
+struct Ran {
+    before: State,
+    batches: Vec<Batch>,
+    outcome: Outcome,
+    after: State,
+}
+
+impl Ran {
+    fn check(self, promises: &mut Promises) -> Result<Findings, Error> {
+        let Self { before, batches, outcome, after } = self;
+        let transactions: Vec<_> = batches.iter().flat_map(Batch::transactions).collect();
+        let mut found = Findings::at(after.height());
+        found.list = promises.check(&before, &transactions, &outcome, &after)?;
+        if after.height().0.is_multiple_of(BLOCKS_BETWEEN_COUNTS) {
+            found.list.extend(promises.count_money(&after)?);
+        }
+        Ok(found)
+    }
 }
 
 impl Replay {
@@ -47,6 +74,7 @@ impl Replay {
             steps: Steps::new(&genesis.params),
             promises: Promises::new(supply),
             report: Report::new(genesis.hash(), state.root()),
+            unchecked: None,
             max_dirty_bytes,
             state,
         })
@@ -55,12 +83,15 @@ impl Replay {
     /// Checks the next block, and says whether the replay can go on.
     pub fn apply(
         &mut self,
-        raw: &RawBlock,
+        raw: RawBlock,
         served: &BlockOutcomes,
     ) -> Result<ControlFlow<()>, Error> {
         let mut found = Findings::at(self.last.height.next());
         self.report.complete =
-            self.follows(raw, &mut found) && self.run(raw, served, &mut found)?;
+            self.follows(&raw, &mut found) && self.run(raw, served, &mut found)?;
+        if let Some(last) = self.unchecked.take_if(|_| !self.report.complete) {
+            self.report.add(last.check(&mut self.promises)?);
+        }
         self.report.add(found);
         self.spill()?;
         Ok(if self.report.complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
@@ -68,6 +99,9 @@ impl Replay {
 
     /// Gives the verdict. `certificate` must make the last block final, if there was any.
     pub fn finish(mut self, certificate: Option<&Certificate>) -> Result<Report, Error> {
+        if let Some(last) = self.unchecked.take() {
+            self.report.add(last.check(&mut self.promises)?);
+        }
         let mut found = Findings::at(self.last.height);
         if self.report.complete && self.last.height.0 > 0 {
             let certificate = certificate.filter(|certificate| certificate.block == self.last);
@@ -112,20 +146,29 @@ impl Replay {
     /// Whether the block gives the state that it claims.
     fn run(
         &mut self,
-        raw: &RawBlock,
+        raw: RawBlock,
         served: &BlockOutcomes,
         found: &mut Findings,
     ) -> Result<bool, Error> {
         let (block, reference) = (&raw.block, raw.block.reference(raw.state_root));
         let transactions: Vec<_> = raw.batches.iter().flat_map(Batch::transactions).collect();
-        self.check_signatures(&transactions, found);
+        let (mut unsigned, mut earlier) = (Vec::new(), None);
+        let ran = rayon::in_place_scope(|scope| -> Result<_, Error> {
+            scope.spawn(|_| earlier = self.unchecked.take().map(|it| it.check(&mut self.promises)));
+            scope.spawn(|_| unsigned = not_signed(&transactions, self.seats.latest().chain()));
+            let ledger = self.state.ledger();
+            let begun = ledger.begin_as(block, &self.state)?;
+            let made = ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
+            Ok((begun.continuations() == block.continuations, made))
+        });
+        let (due, (state, outcome)) = ran?;
+        earlier.transpose()?.into_iter().for_each(|earlier| self.report.add(earlier));
+        for id in unsigned {
+            found.add(Check::Signature, format_args!("{id} is not signed for this chain"));
+        }
         for certificate in &raw.certificates {
             self.check_certificate(certificate, reference, found);
         }
-        let ledger = self.state.ledger();
-        let begun = ledger.begin_as(block, &self.state)?;
-        let (state, outcome) =
-            ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
         let replayed = BlockOutcomes {
             block: BlockSummary::new(reference, block.time),
             producer: block.producer,
@@ -137,7 +180,6 @@ impl Replay {
             let starved = matches!(broken, StepViolation::Starved { .. });
             found.add(if starved { Check::P4 } else { Check::P5 }, broken.describe().2);
         }
-        let due = begun.continuations() == block.continuations;
         if !found.require(due, Check::Continuations, "its steps are not those that are due") {
             return Ok(false);
         }
@@ -147,28 +189,13 @@ impl Replay {
             return Ok(false);
         }
         check_served(served, &replayed, found);
-        found.list.extend(self.promises.check(&self.state, &transactions, &outcome, &state)?);
-        if block.height.0.is_multiple_of(BLOCKS_BETWEEN_COUNTS) {
-            found.list.extend(self.promises.count_money(&state)?);
-        }
-        (self.state, self.last) = (state, reference);
         (self.report.height, self.report.state_root) = (block.height, root);
         self.report.transactions += transactions.len() as u64;
         self.report.continuations += block.continuations.len() as u64;
+        let before = std::mem::replace(&mut self.state, state.clone());
+        self.unchecked = Some(Ran { before, batches: raw.batches, outcome, after: state });
+        self.last = reference;
         Ok(true)
-    }
-
-    fn check_signatures(&self, transactions: &[&Transaction], found: &mut Findings) {
-        let unsigned = transactions.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(|chunk| {
-            let all_hold = Claim::all_hold(&chunk.iter().map(|it| it.claim()).collect::<Vec<_>>());
-            chunk.iter().filter(move |transaction| {
-                transaction.body().chain != self.seats.latest().chain()
-                    || !(all_hold || transaction.claim().holds())
-            })
-        });
-        for id in unsigned.map(|transaction| transaction.id()).collect::<Vec<_>>() {
-            found.add(Check::Signature, format_args!("{id} is not signed for this chain"));
-        }
     }
 
     fn check_certificate(&self, certificate: &Certificate, block: BlockRef, found: &mut Findings) {
@@ -190,6 +217,16 @@ impl Replay {
         }
         Ok(())
     }
+}
+
+fn not_signed(transactions: &[&Transaction], chain: ChainId) -> Vec<TxId> {
+    let unsigned = transactions.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(|chunk| {
+        let all_hold = Claim::all_hold(&chunk.iter().map(|it| it.claim()).collect::<Vec<_>>());
+        chunk.iter().filter(move |transaction| {
+            transaction.body().chain != chain || !(all_hold || transaction.claim().holds())
+        })
+    });
+    unsigned.map(|transaction| transaction.id()).collect()
 }
 
 fn check_served(served: &BlockOutcomes, replayed: &BlockOutcomes, found: &mut Findings) {

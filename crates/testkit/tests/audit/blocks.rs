@@ -101,7 +101,8 @@ impl Chain {
     fn audit(&self) -> Report {
         let store = Store::in_memory();
         let mut replay = Replay::new(&genesis(), store.clone(), 0).unwrap();
-        let _ = self.blocks.iter().try_for_each(|(raw, told)| replay.apply(raw, told).unwrap());
+        let _ =
+            self.blocks.iter().try_for_each(|(raw, told)| replay.apply(raw.clone(), told).unwrap());
         assert_eq!(store.dirty_bytes(), 0, "state is piling up in memory");
         replay.finish(Some(&self.certificate)).unwrap()
     }
