@@ -124,6 +124,14 @@ fn the_ordinary_load_through_one_of_sixty_producers_costs_it_a_few_copies() {
 }
 
 #[test]
+fn a_leader_waits_a_moment_for_a_batch_whose_pieces_are_coming() {
+    // Two trips take longer than the last seal allows, and one does not.
+    let mut load = Load::new(10, 0, Line { delay_ms: 20, ..Line::default() }, 0);
+    load.offer(2_000, 10_000);
+    assert!(load.p99_ms() <= 2_350 && load.refused == 0);
+}
+
+#[test]
 fn a_third_of_the_relays_can_fall_silent_or_spoil_their_pieces_and_delay_nothing() {
     for spoil in [false, true] {
         let mut load = Load::new(10, 0, THIN, 0);

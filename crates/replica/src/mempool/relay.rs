@@ -14,6 +14,10 @@ use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
 const LIFE_MS: u64 = 5_000;
 /// For this long after its first piece a batch counts as on its way, and nobody is asked for it.
 const COMING_MS: u64 = 400;
+/// A leader waits this long, or a tenth of a slot, for a batch whose first piece came within the second
+/// time before its turn. Leaving it out would cost its senders a slot, and voters need it anyway.
+const LEADER_WAIT_MS: u64 = 40;
+const JUST_BEGUN_MS: u64 = 100;
 /// The memory for pieces, of which each relay has an equal share, and as much for batches that
 /// await their check.
 const MAX_BYTES: usize = 64 << 20;
@@ -105,6 +109,15 @@ impl Relay {
 }
 
 impl Mempool {
+    /// Whether a leader whose turn came at `turn_ms` should put its block off for a batch.
+    pub(crate) fn awaits_batch(&self, around: &mut Around<'_>, turn_ms: u64) -> bool {
+        let sets = self.relay.by_age.iter().rev().map(|key| (key.0, self.relay.sets[key].since_ms));
+        let mut recent = sets.take_while(|&(_, since_ms)| since_ms + JUST_BEGUN_MS >= turn_ms);
+        let until_ms = turn_ms + LEADER_WAIT_MS.min(around.io.params.block_time_ms / 10);
+        recent.any(|(label, since_ms)| since_ms <= turn_ms && !around.batches.knows(label.batch))
+            && !around.io.reached(until_ms)
+    }
+
     pub(super) fn take_piece(&mut self, around: &mut Around<'_>, from: Peer, piece: Arc<Piece>) {
         let Label { batch, author, length, .. } = piece.label;
         let is_mine = around.io.me == Peer::Producer(piece.relay);

@@ -50,6 +50,8 @@ struct Turn {
     round: Round,
     parent: BlockRef,
     time: Timestamp,
+    /// The uptime at which it came.
+    came_ms: u64,
 }
 
 impl Producer {
@@ -228,7 +230,7 @@ impl Replica {
                 });
             }
             Action::Build { round, parent, time } => {
-                producer.turn = Some(Turn { round, parent, time })
+                producer.turn = Some(Turn { round, parent, time, came_ms: self.uptime_ms })
             }
             Action::Validate(block) => {
                 let slot_start = Timestamp(block.time.0 - block.time.0 % self.params.block_time_ms);
@@ -266,11 +268,14 @@ impl Replica {
     fn build(&mut self) -> Option<()> {
         let producer = self.role.producer_mut()?;
         producer.turn.take_if(|turn| turn.round < producer.consensus.round());
-        let (Turn { round, parent, time }, id) = (producer.turn?, producer.id);
+        let (Turn { round, parent, time, came_ms }, id) = (producer.turn?, producer.id);
         let failed =
             self.chain.tree.candidates().filter(|(_, it)| it.block.parent == parent.hash).count();
         let (continuations, extensions) =
             self.with_chain(|chain, around| chain.begun_after(around, parent, failed == 0))?;
+        if self.with_mempool(|mempool, around| mempool.awaits_batch(around, came_ms)) {
+            return None;
+        }
         self.review_capacity();
         self.seal_for_block();
         let unconfirmed =
