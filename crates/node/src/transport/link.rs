@@ -148,9 +148,9 @@ impl Link {
         let (pool, transport) = (&transport.pools.dials, transport.clone());
         let closed = link.closed.clone();
         if let Some(widening) = link.widening.as_ref().filter(|_| origin.dialler != peer) {
-            let (transport, carried_bytes) = (transport.clone(), widening.carried_bytes.clone());
+            let (transport, strain) = (transport.clone(), widening.strain.clone());
             pool.spawn(closed.clone().run_until_cancelled_owned(async move {
-                transport.widen_when_busy((peer, origin, address), &carried_bytes).await;
+                transport.widen_when_busy((peer, origin, address), &strain).await;
             }));
         }
         pool.spawn(async move {
@@ -209,6 +209,10 @@ async fn write_frames(
             shed.inc();
         } else if !(has_company && lane.hold(header, &next.frame)) {
             lane.frame(header, &next.frame).await?;
+        }
+        // A follower waits for every frame of its one feed. Producers have more packets than they can afford.
+        if next.stale.is_none() && queued.is_empty() {
+            lane.lead_early().await?;
         }
     }
     lane.shutdown().await

@@ -6,12 +6,16 @@
 //!
 //! Both ends deal in the same order, so segments need no numbers, and nothing is held for reordering.
 //! Each direction changes over at a mark in its stream.
+//!
+//! From then on each segment has a byte before it, its *lead*, which may be sent early as a packet of its
+//! own. TCP misses a packet when a later one arrives, and otherwise only after 200 ms or more. So a
+//! lead that follows a strand's last segment has a loss there repaired in one round trip.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use futures_util::future::try_join_all;
@@ -39,7 +43,24 @@ const BUSY_BYTES_PER_MS: usize = 80;
 /// producers a burst is no reason, and lone messages get over a lost packet sooner on one connection.
 const LOOK_MS: usize = 200;
 const MESH_LOOK_MS: usize = 1_000;
+/// Between producers, frames must also have been under way for this share of that time. On a line that
+/// loses nothing, more connections would only be more packets.
+const MESH_STRAINED_PERCENT: usize = 30;
 pub(super) const WIDENING_TIME: Duration = Duration::from_secs(10);
+
+/// What a lane has done, both ways, since the last look.
+#[derive(Default)]
+pub(super) struct Strain {
+    bytes: AtomicUsize,
+    /// The time from the start of each frame to its end.
+    under_way_us: AtomicUsize,
+}
+
+impl Strain {
+    fn count_since(&self, began: Instant) {
+        self.under_way_us.fetch_add(began.elapsed().as_micros() as usize, Ordering::Relaxed);
+    }
+}
 
 /// One direction of a lane.
 pub(super) struct Braid<T> {
@@ -47,8 +68,10 @@ pub(super) struct Braid<T> {
     turn: usize,
     /// Where the further strands will come from.
     pub(super) more: Option<oneshot::Receiver<Vec<T>>>,
-    /// What the lane has carried, both ways, since the last look.
-    carried_bytes: Arc<AtomicUsize>,
+    strain: Arc<Strain>,
+    /// By bit: the strands whose last segment nothing has followed, and those whose next lead has left.
+    trailing: u32,
+    led: u32,
     /// Small frames that will leave with the next.
     held: Vec<u8>,
 }
@@ -57,7 +80,7 @@ pub(super) struct Braid<T> {
 pub(super) struct Widening {
     reader: oneshot::Sender<Vec<ReadHalf<Connection>>>,
     writer: oneshot::Sender<Vec<WriteHalf<Connection>>>,
-    pub(super) carried_bytes: Arc<AtomicUsize>,
+    pub(super) strain: Arc<Strain>,
 }
 
 pub(super) type Reading = Braid<ReadHalf<Connection>>;
@@ -67,18 +90,18 @@ pub(super) type Writing = Braid<WriteHalf<Connection>>;
 pub(super) fn braid(connection: Connection) -> (Reading, Writing, Widening) {
     let (reading, writing) = tokio::io::split(connection);
     let ((reader, to_read), (writer, to_write)) = (oneshot::channel(), oneshot::channel());
-    let carried_bytes = Arc::<AtomicUsize>::default();
+    let strain = Arc::<Strain>::default();
     (
-        Braid::new(reading, to_read, &carried_bytes),
-        Braid::new(writing, to_write, &carried_bytes),
-        Widening { reader, writer, carried_bytes },
+        Braid::new(reading, to_read, &strain),
+        Braid::new(writing, to_write, &strain),
+        Widening { reader, writer, strain },
     )
 }
 
 impl<T> Braid<T> {
-    fn new(first: T, more: oneshot::Receiver<Vec<T>>, carried_bytes: &Arc<AtomicUsize>) -> Self {
-        let carried_bytes = carried_bytes.clone();
-        Self { strands: vec![first], turn: 0, more: Some(more), carried_bytes, held: Vec::new() }
+    fn new(first: T, more: oneshot::Receiver<Vec<T>>, strain: &Arc<Strain>) -> Self {
+        let (strain, (turn, trailing, led, held)) = (strain.clone(), Default::default());
+        Self { strands: vec![first], turn, more: Some(more), strain, trailing, led, held }
     }
 
     pub(super) fn widen(&mut self, more: Vec<T>) {
@@ -88,7 +111,7 @@ impl<T> Braid<T> {
     /// The strand and the length of the next segment, with so many bytes of a frame `left`.
     fn deal(&mut self, left: usize) -> (&mut T, usize) {
         let length = if self.strands.len() == 1 { left } else { left.min(SEGMENT_BYTES) };
-        self.carried_bytes.fetch_add(length, Ordering::Relaxed);
+        self.strain.bytes.fetch_add(length, Ordering::Relaxed);
         let turn = self.turn;
         self.turn = (turn + 1) % self.strands.len();
         (&mut self.strands[turn], length)
@@ -96,17 +119,30 @@ impl<T> Braid<T> {
 }
 
 impl Reading {
+    async fn skip_lead(&mut self) -> io::Result<()> {
+        if self.strands.len() > 1 {
+            self.strands[self.turn].read_u8().await?;
+        }
+        Ok(())
+    }
+
     /// Reads a frame's header, which goes with its first segment.
     pub(super) async fn header(&mut self) -> io::Result<u32> {
+        self.skip_lead().await?;
         self.strands[self.turn].read_u32().await
     }
 
     pub(super) async fn body(&mut self, mut body: &mut [u8]) -> io::Result<()> {
+        let began = Instant::now();
         while !body.is_empty() {
             let (strand, length) = self.deal(body.len());
             strand.read_exact(&mut body[..length]).await?;
             body = &mut body[length..];
+            if !body.is_empty() {
+                self.skip_lead().await?;
+            }
         }
+        self.strain.count_since(began);
         Ok(())
     }
 }
@@ -126,15 +162,34 @@ impl Writing {
     pub(super) async fn frame(&mut self, header: u32, mut body: &[u8]) -> io::Result<()> {
         self.held.extend(header.to_be_bytes());
         let header = std::mem::take(&mut self.held);
-        let mut header = &header[..];
+        let (mut header, began) = (&header[..], Instant::now());
         while !header.is_empty() || !body.is_empty() {
+            let bit = u32::from(self.strands.len() > 1) << self.turn;
+            let lead = &[0][..usize::from(bit & !self.led != 0)];
+            (self.trailing, self.led) = (self.trailing | bit, self.led & !bit);
             let (strand, length) = match body.len() {
                 0 => (&mut self.strands[self.turn], 0),
                 left => self.deal(left),
             };
-            strand.write_all_buf(&mut Buf::chain(header, &body[..length])).await?;
+            strand
+                .write_all_buf(&mut Buf::chain(Buf::chain(lead, header), &body[..length]))
+                .await?;
             strand.flush().await?;
             (header, body) = (&[], &body[length..]);
+        }
+        self.strain.count_since(began);
+        Ok(())
+    }
+
+    /// Sends the next lead on each strand whose last segment nothing has followed.
+    pub(super) async fn lead_early(&mut self) -> io::Result<()> {
+        let trailing = std::mem::take(&mut self.trailing);
+        self.led |= trailing;
+        for (_, strand) in
+            self.strands.iter_mut().enumerate().filter(|(at, _)| trailing >> at & 1 == 1)
+        {
+            strand.write_u8(0).await?;
+            strand.flush().await?;
         }
         Ok(())
     }
@@ -158,12 +213,18 @@ impl Transport {
     pub(super) async fn widen_when_busy(
         &self,
         (peer, origin, address): (Address, Origin, SocketAddr),
-        carried_bytes: &AtomicUsize,
+        strain: &Strain,
     ) {
-        let look_ms = if self.is_in_mesh(peer) { MESH_LOOK_MS } else { LOOK_MS };
+        let (look_ms, least_percent) = if self.is_in_mesh(peer) {
+            (MESH_LOOK_MS, MESH_STRAINED_PERCENT)
+        } else {
+            (LOOK_MS, 0)
+        };
         loop {
             sleep(Duration::from_millis(look_ms as u64)).await;
-            if carried_bytes.swap(0, Ordering::Relaxed) < BUSY_BYTES_PER_MS * look_ms {
+            let [bytes, us] =
+                [&strain.bytes, &strain.under_way_us].map(|it| it.swap(0, Ordering::Relaxed));
+            if bytes < BUSY_BYTES_PER_MS * look_ms || us / 10 < least_percent * look_ms {
                 continue;
             }
             let opened = timeout(WIDENING_TIME, self.open_strands(peer, origin, address)).await;

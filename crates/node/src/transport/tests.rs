@@ -220,21 +220,36 @@ async fn a_busy_lane_widens_and_keeps_its_frames_whole_and_in_order_both_ways() 
     widen(End::new(0).await).await;
 }
 
+#[tokio::test]
+async fn a_busy_link_between_producers_stays_narrow_while_it_keeps_up() {
+    let (a, mut b) = linked().await;
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_millis(2_500) {
+        a.send(&b, 1, vec![7; 5_000]);
+        b.frame().await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert_eq!(a.transport.widenings.get(), 0);
+}
+
 async fn widen(mut a: End) {
     let mut b = End::new(1).await;
     a.link_to(&mut b).await;
     b.transport.set_pace(a.address, None);
     let sizes = [0, 1, 5_600, 5_601, 0, 100_000, MAX_FRAME_BYTES, 7];
-    let content = |size: usize| (0..size).map(|i| (i % 251) as u8).collect::<Vec<_>>();
+    let frames = sizes.map(|size| Bytes::from_iter((0..size).map(|i| (i % 251) as u8)));
     let (start, mut wide_rounds) = (Instant::now(), 0);
     while wide_rounds < 3 {
         wide_rounds += a.transport.widenings.get() * b.transport.widenings.get();
-        for size in sizes {
-            a.send(&b, 1, content(size));
-            b.send(&a, 1, content(size));
+        // More than the sockets hold, and nobody reads for a while, so the lane is strained.
+        let round = || frames.iter().cycle().take(4 * frames.len());
+        for frame in round() {
+            a.send(&b, 1, frame.clone());
+            b.send(&a, 1, frame.clone());
         }
-        for size in sizes {
-            assert!(b.frame().await.0 == content(size) && a.frame().await.0 == content(size));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        for frame in round() {
+            assert!(b.frame().await.0 == *frame && a.frame().await.0 == *frame);
         }
         assert!(start.elapsed() < PATIENCE);
     }

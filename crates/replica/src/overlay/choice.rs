@@ -10,7 +10,7 @@ use crate::peers::Link;
 use crate::{Peer, Place};
 
 /// What each node on the way counts as.
-const HOP_MS: u64 = 20;
+const HOP_MS: u64 = 30;
 /// A move must save more than this.
 const MARGIN_MS: u64 = 15;
 /// What it counts as to be fed by a node that feeds more than it should.
