@@ -32,7 +32,7 @@ and the bytes are paid always. Sending blocks by the tree and only their names b
 
 ## What 3,000 nodes showed
 
-The example `tree` in `crates/replica` runs 60 producers and 2,940 followers in virtual time, all starting at once from four seeds. The
+The example `tree`, now in `crates/sim`, runs 60 producers and 2,940 followers in virtual time, all starting at once from four seeds. The
 random walk needed no change: it fills the levels with 120, 960 and 1,860, which is the best possible, and takes a fourth when dials are slow.
 
 **Spares that shared the upstream's fate.** An upstream's answer named the followers that it fed, so a node's two spares were likely to be
@@ -178,13 +178,13 @@ The guess was that 2,940 followers starting at once would be the trouble. They w
 99% of the survivors were current 3.0 s after the last block before the loss, and the last after 7.3 s. That follower's log was not kept. In virtual time the last takes up to 4.1 s when
 dials take up to 5 s, and on those machines a first packet to a new peer can take seconds. So a follower that lost its upstream and its spares together is the likely cause, but it was not shown.
 
-## One back-off, and an upstream that stalls
+## One back-off, and the first rule for an upstream that stalls
 
 Following had two counts of failures and four rules for pauses, spread over the replica's own methods. The second count existed because a full node's refusal is no sign of trouble, and a node without blocks is. Now meeting a
 node with blocks clears the one count, and the length of a walk belongs to the list of leads. The tests of the tree passed unchanged.
 
 A follower stayed under a producer that was stopped for 0.9 s in every second, since no one silence reached three heartbeats. Timing its blocks against their slots would need a right clock, and spares report their height too
-seldom to race. So it counts silences of a heartbeat and 200 ms during which a spare was heard, which also tells a stalled upstream from its own pause. Three in 15 s make it leave.
+seldom to race. So it counted silences of a heartbeat and 200 ms during which a spare was heard, which also tells a stalled upstream from its own pause. Three in 15 s made it leave. [One silence does now](#on-ordinary-links).
 
 On real nodes it then moved, but its p99 in that run rose from 3.3 s to 6.2: what the old upstream had not read waited three blocks to be sent again. A follower now sends a new upstream all that it has pending, at the
 price of up to a slot's worth of repeats.
@@ -192,4 +192,49 @@ price of up to a slot's worth of repeats.
 ## Moving up after a loss
 
 Followers used not to move for depth alone. But an orphan takes its whole branch under a spare, and with a fifth of 3,000 nodes lost the deepest was then 7, 8, 8 and 10 levels down in four trees. Moving to any
-shallower spare would crowd the top with twice its fan-out. So a follower moves only with more than six nodes above it, and only to save two. The same four trees then had 7 each.
+shallower spare would crowd the top with twice its fan-out. So a follower moved only with more than six nodes above it, and only to save two. The same four trees then had 7 each. Moves to vacancies have replaced that.
+
+
+## On ordinary links
+
+The aims are a lag of 400 ms at p99, three copies from the busiest follower, 20,000 transfers a second on 100 Mbit/s, and a fifth lost at the cost of under a second.
+
+**The limits.** Three copies of 20,000 transfers of 170 bytes are 82 Mbit/s, so a fan-out of three is the most that the line allows. That puts 2,940 followers on five levels at best. The last batch
+leaves about 250 ms before its block is final, so a way of under 250 ms costs nothing but the certificate's own trips. What remains is loss: at the user's load a link loses a packet about once a
+second, and everything behind it waits. On real machines one connection carried 1 Mbit/s over 90 ms, half of what the usual formula gives, because CUBIC does not grow a window that is seldom full.
+
+### Stripes, or one tuned tree
+
+Both ran in the simulator's example `tree`, at `05d6baf`: ordinary links at three sites, 12 producers and 588 followers, which is as deep as 60 and 2,940. The loss comes just as a block goes down.
+The simulator charges a round trip for a lost packet and nothing for the processor, so it flatters both. [experiments/stripes](../experiments/stripes) has the loser.
+
+| Two seeds each, unless one is given | Lag, p99, ms | Wait, p99 | The busiest sends, copies | A fifth lost: longest lag |
+| --- | --- | --- | --- | --- |
+| **one tree, feeding 3** | 110; 120 | 2,340; 2,340 | 3.2; 3.3 | 980; 910 |
+| three stripes | 120; 130 | 2,330; 2,350 | 5.3; 5.3 | 1,480; 1,050 |
+| one tree, feeding 2 | 170 | 2,380 | 2.2 | 1,080, and then 14 deep |
+| one tree, feeding 8 | 60 | 2,250 | 8.3 | 790 |
+| 20,000 a second to 100 followers: one tree | 200 | 2,420 | 3.2 | 1,030 |
+| the same in stripes | 1,460 | 4,310 | 4.8 | 1,300 |
+
+Stripes were meant to get round the limit of one connection, and more connections do that as well. They keep a tree's depth and wait for three ways in place of one, and a loss hits three times as many. Their copies could be
+bounded, by vacancies for each stripe, which would be three trees to repair. Coded pieces from several parents were not built: with any 4 of 6, a tenth of the followers lose too many parents when a fifth are lost.
+
+Announcing each batch to the spares, to be pulled when it is late, looked best on paper. But batches are not signed, and a follower checks none. Junk from one upstream now stays in its branch, and it would then reach everybody.
+
+Two would meet the aim of three copies with room to spare, but losses take that tree near the limit of 16 levels. So the default is three, and the rest above 3.0 is forwarding and heartbeats.
+
+### What the tree needed
+
+- **Near upstreams.** A link within a site repairs a loss in 10 ms and carries ten times as much. A follower times its request for a place, heartbeats carry the sum from the producer, and followers move to cheaper vacancies. That
+  leaves 36 to 40% fed from another site, where chance gives 67%. It also deepens the tree, to 12 at worst among 2,940, since a selfish follower prefers a near node two levels down. A level then counted as 20 ms, and now as 30.
+- **One silence of 500 ms, where it took three of 700 or one of 1,500.** The next block is due within a second of a loss at the worst moment, so 1,500 cannot meet the aim. A feed now speaks every 150 ms, so 500 is three beats and longer than one
+  lost packet. Leaving was costly when the follower had to fetch what it had missed. Now the new upstream sends that, and a false alarm costs a round trip and a slot's worth of repeats. A stall of 300 ms in every second still moves nobody.
+- **A dead spare is given up after two of its round trips and 200 ms.** The longest lag after a loss was 1,450 to 1,530 ms while that took a second, and 750 to 850 in four seeds after.
+- **No gathering below the first level.** Each relay held small batches for up to 100 ms.
+- **A packet after each strand's last.** TCP finds the loss of a last packet only by a time-out of 200 ms or more, and dealing segments over 24 connections makes one packet in four a last one.
+
+The vacancies in a heartbeat first made it go out at once, as a new path does. The test of a follower that keeps asking for a place showed that any follower could then make a producer write to all its peers.
+
+**Executing a block before it is confirmed was not built.** One level down, on separate machines in dividend day, the lag's median was 10 ms: continuations run ahead anyway, and the transactions run while the last phase of votes
+does. It would gain only where a block takes over 60 ms, and followers would then run blocks that nobody has vouched for.
