@@ -182,6 +182,7 @@ impl Execution {
         let cap = self.host.outlook.as_ref().and_then(|it| it.cap).filter(|&cap| cap <= max_units);
         let prepaid = cap.unwrap_or(max_units).to_fuel() - self.fuel_used();
         let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
+        self.pages.check()?;
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
             Outcome::OutOfFuel if offer < prepaid => return Ok(None),

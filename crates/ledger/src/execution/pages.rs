@@ -9,9 +9,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::sync::Arc;
 
-use marrowgate_state::{Store, Tree, Value};
+use marrowgate_state::{Skimmed, Skimmer, Store, Tree, Value};
 use marrowgate_types::encode;
 use marrowgate_vm::{PAGE_BYTES, Page, Pages};
 
@@ -35,17 +34,21 @@ pub(super) struct SavedPages {
 }
 
 /// What this step has read so far.
-#[derive(Default)]
 struct Read {
+    skimmer: Skimmer,
     rows: BTreeMap<u32, Value>,
     /// Without their patches.
-    pages: BTreeMap<u32, Arc<Page>>,
+    pages: BTreeMap<u32, Skimmed>,
+}
+
+fn as_page(bytes: &Skimmed) -> Result<&Page> {
+    bytes[..].try_into().map_err(|_| BAD_PAGE)
 }
 
 impl Pages for SavedPages {
     fn load(&self, index: u32, out: &mut Page) -> std::result::Result<bool, marrowgate_vm::Fault> {
         let Some(saved) = self.unpatched(index)? else { return Ok(false) };
-        *out = *saved;
+        *out = *as_page(&saved)?;
         self.patches.iter().flat_map(|all| all.get(&index)).for_each(|patch| patch.apply(out));
         Ok(true)
     }
@@ -53,13 +56,23 @@ impl Pages for SavedPages {
 
 impl SavedPages {
     pub(super) fn new(store: &Store, has_patches: bool) -> Self {
-        let patches = has_patches.then(BTreeMap::new);
-        Self { rows: store.tree(), patches, read: RefCell::default() }
+        Self::of(store.tree(), has_patches.then(BTreeMap::new))
+    }
+
+    fn of(rows: Tree, patches: Option<BTreeMap<u32, Patch>>) -> Self {
+        let skimmer = rows.store().skimmer();
+        let read = Read { skimmer, rows: BTreeMap::new(), pages: BTreeMap::new() };
+        Self { rows, patches, read: RefCell::new(read) }
+    }
+
+    /// Hashes the pages that have been loaded. Until then nothing may be made of what ran on them.
+    pub(super) fn check(&mut self) -> Result<()> {
+        Ok(self.read.get_mut().skimmer.check()?)
     }
 
     pub(super) fn thaw(machine: &Value) -> Result<Self> {
         let patches = machine.read_blob(PATCHES)?.map(|bytes| decode(&bytes)).transpose()?;
-        Ok(Self { rows: machine.tree(ROWS)?, patches, read: RefCell::default() })
+        Ok(Self::of(machine.tree(ROWS)?, patches))
     }
 
     /// How many pages a frozen machine has.
@@ -90,15 +103,16 @@ impl SavedPages {
         })
     }
 
-    fn unpatched(&self, index: u32) -> Result<Option<Arc<Page>>> {
+    fn unpatched(&self, index: u32) -> Result<Option<Skimmed>> {
         if self.rows.is_empty() {
             return Ok(None);
         }
-        let (Read { rows, pages }, (row, at)) = (&mut *self.read.borrow_mut(), self.place(index));
+        let (Read { skimmer, rows, pages }, (row, at)) =
+            (&mut *self.read.borrow_mut(), self.place(index));
         if let Entry::Vacant(page) = pages.entry(index)
-            && let Some(bytes) = self.row(rows, row)?.read_blob(at)?
+            && let Some(bytes) = skimmer.read(self.row(rows, row)?, at)?
         {
-            page.insert(bytes.try_into().map_err(|_| BAD_PAGE)?);
+            page.insert(bytes);
         }
         Ok(pages.get(&index).cloned())
     }
@@ -115,15 +129,17 @@ impl SavedPages {
                 whole.push((index, page));
             }
         }
-        let spent = self.take_spent()?;
+        let spent = self.take_spent();
+        self.check()?;
+        let spent = spent?;
         whole.extend(spent.iter().map(|(index, page)| (*index, page)));
         whole.sort_by_key(|&(index, _)| index);
 
-        let (mut read, mut changes) = (self.read.take(), Vec::new());
+        let (mut rows, mut changes) = (std::mem::take(&mut self.read.get_mut().rows), Vec::new());
         for pages in whole.chunk_by(|a, b| self.place(a.0).0 == self.place(b.0).0) {
             let (number, _) = self.place(pages[0].0);
             let blobs = pages.iter().map(|&(index, page)| (self.place(index).1, &page[..]));
-            let row = self.row(&mut read.rows, number)?.with_blobs_at(self.store(), blobs)?;
+            let row = self.row(&mut rows, number)?.with_blobs_at(self.store(), blobs)?;
             changes.push((number.to_be_bytes(), Some(row)));
         }
         self.rows.update(changes)?;
@@ -137,7 +153,8 @@ impl SavedPages {
             return Ok(false);
         };
         let old = patches.remove(&index).unwrap_or_default();
-        let Some(new) = saved.and_then(|saved| old.renewed(&saved, page)) else { return Ok(false) };
+        let saved = saved.as_ref().map(as_page).transpose()?;
+        let Some(new) = saved.and_then(|saved| old.renewed(saved, page)) else { return Ok(false) };
         if !new.is_empty() {
             patches.insert(index, new);
         }
@@ -149,7 +166,7 @@ impl SavedPages {
         let patches = self.patches.iter_mut();
         let spent = Vec::from_iter(patches.flat_map(|all| all.extract_if(.., |_, it| !it.carry())));
         let patched = |(index, patch): (u32, Patch)| {
-            let mut page = *self.unpatched(index)?.ok_or(BAD_PAGE)?;
+            let mut page = *as_page(&self.unpatched(index)?.ok_or(BAD_PAGE)?)?;
             patch.apply(&mut page);
             Ok((index, page))
         };

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_vm::{PAGE_BYTES, Page};
 
 const WORD_BYTES: usize = 8;
+const LINE_BYTES: usize = 64;
 /// A word's number in its page, and the word.
 const CHANGE_BYTES: usize = 2 + WORD_BYTES;
 /// A patch of this many words is worth keeping for a dozen steps.
@@ -21,18 +22,30 @@ pub(super) struct Patch {
     changes: Vec<u8>,
 }
 
+fn words(bytes: &[u8]) -> &[[u8; WORD_BYTES]] {
+    bytes.as_chunks().0
+}
+
 impl Patch {
     /// Makes it the difference from `saved` to `page`, unless that is too large.
     pub(super) fn renewed(self, saved: &Page, page: &Page) -> Option<Self> {
+        // Counting has no branches, so the processor compares many words at once.
+        let differing =
+            words(saved).iter().zip(words(page)).filter(|(old, new)| old != new).count();
+        if differing > MAX_WORDS {
+            return None;
+        }
         let Self { carried, mut changes } = self;
         changes.clear();
-        let words = saved.as_chunks::<WORD_BYTES>().0.iter().zip(page.as_chunks().0);
-        for (number, (_, word)) in (0u16..).zip(words).filter(|(_, (old, new))| old != new) {
-            if changes.len() == MAX_WORDS * CHANGE_BYTES {
-                return None;
+        let lines = saved.as_chunks::<LINE_BYTES>().0.iter().zip(page.as_chunks().0);
+        for (line, (old, new)) in (0u16..).zip(lines).filter(|(_, (old, new))| old != new) {
+            let numbers = line * (LINE_BYTES / WORD_BYTES) as u16..;
+            for (number, (old, new)) in numbers.zip(words(old).iter().zip(words(new))) {
+                if old != new {
+                    changes.extend_from_slice(&number.to_le_bytes());
+                    changes.extend_from_slice(new);
+                }
             }
-            changes.extend_from_slice(&number.to_le_bytes());
-            changes.extend_from_slice(word);
         }
         Some(Self { carried, changes })
     }

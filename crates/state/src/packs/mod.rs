@@ -10,6 +10,7 @@
 //! Invariants:
 //! - A chunk that is here may lack its children. Only the manifest says that a root is whole.
 //! - A chunk is handed out only after it was hashed, so damage is a fault and never wrong data.
+//!   A [`Skimmer`](crate::Skimmer) hashes its own.
 //! - Every entry of the index can be read: it is added after its bytes, and removed before its pack.
 
 pub(crate) mod index;
@@ -67,16 +68,23 @@ impl Packs {
         self.get_outside(hash, None)
     }
 
+    /// The chunk that has the tag of `hash`, without hashing it, if there is just one and it is intact.
+    pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
+        let [(entry, reader)] = &self.candidates(hash, None)[..] else { return None };
+        reader.read_nearby(entry.position()).ok()
+    }
+
+    fn candidates(&self, hash: Hash, skipped_pack: Option<u32>) -> Vec<(Entry, RecordReader)> {
+        // Held across the lookup, so that no pack is dropped before its reader is taken.
+        let readers = self.readers.read();
+        let entries = self.index.find(Tag::of(hash)).into_iter();
+        let entries = entries.filter(|entry| Some(entry.pack) != skipped_pack);
+        entries.map(|entry| (entry, readers[&entry.pack].clone())).collect()
+    }
+
     fn get_outside(&self, hash: Hash, skipped_pack: Option<u32>) -> Result<Option<Found>> {
-        let copies: Vec<_> = {
-            // Held across the lookup, so that no pack is dropped before its reader is taken.
-            let readers = self.readers.read();
-            let entries = self.index.find(Tag::of(hash)).into_iter();
-            let entries = entries.filter(|entry| Some(entry.pack) != skipped_pack);
-            entries.map(|entry| (entry, readers[&entry.pack].clone())).collect()
-        };
         let mut met_damage = false;
-        for (entry, reader) in copies {
+        for (entry, reader) in self.candidates(hash, skipped_pack) {
             match self.read_from(&reader, entry)? {
                 Some(found) if found.hash == hash => return Ok(Some(found)),
                 Some(_) => {}

@@ -8,5 +8,6 @@ mod model;
 mod proof;
 mod prune;
 mod reader;
+mod skim;
 mod sync;
 mod world;
