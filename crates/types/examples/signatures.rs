@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use marrowgate_types::{ChainId, Claim, Hash, SecretKey, Statement};
 
-const SIGNATURES: usize = 8_192;
+const SIGNATURES: usize = 16_000;
 
 fn signed_by(key: usize) -> Claim {
     let statement = Statement::new("marrowgate.tx", ChainId::ZERO, &key);
@@ -16,7 +16,7 @@ fn signed_by(key: usize) -> Claim {
 
 fn main() {
     println!("group  ns a signature: new keys, then the same keys again");
-    for (round, size) in [1, 64, 512, 2_048].into_iter().enumerate() {
+    for (round, size) in [1, 64, 512, 1_000, 2_000, 4_000, 8_000].into_iter().enumerate() {
         let claims: Vec<_> = (round * SIGNATURES..).take(SIGNATURES).map(signed_by).collect();
         let [new, seen] = [(); 2].map(|()| {
             let start = Instant::now();
