@@ -86,6 +86,10 @@ impl Default for PeerSettings {
 pub struct ProcessSettings {
     /// The threads that check batches, and those that serve clients.
     pub threads: Option<NonZeroUsize>,
+    /// Whether a producer checks every signature itself, instead of taking the word of enough others
+    /// for large batches. It is off because it doubles the largest cost of a busy producer. Turn it on
+    /// to rely on nobody, with cores to spare. See `journal/signatures.md`.
+    pub check_every_signature: bool,
 }
 
 impl ProcessSettings {

@@ -10,6 +10,7 @@
 //! | `inbox` | admits transactions and keeps them on disk until a confirmed block holds them |
 //! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
+//! | `vouching` | shares out the signature checks of large batches |
 //! | `overlay` | the follower tree: finding an upstream, giving places and feeding |
 //! | `chain` | logs, executes, commits and checkpoints blocks |
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
@@ -43,6 +44,7 @@ mod pace;
 mod peers;
 mod recovery;
 mod replica;
+mod sample;
 mod segments;
 mod stages;
 mod tree;
@@ -50,6 +52,7 @@ mod verify;
 mod view;
 mod vitals;
 mod votes;
+mod vouching;
 
 pub use archive::{BlockStore, Holding, Item, Lookup, Need, Seal, Supply, Talk};
 pub use config::{Config, Settings};
@@ -59,7 +62,7 @@ pub use freshness::{AsOf, Pulse, window_ms, word_gap_ms};
 pub use held::HeldBatch;
 pub use inbox::Pool;
 pub use job::{Done, Job, JobKind, Queue};
-pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES};
+pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
 pub use log::{BlockLog, LogError, LoggedBlock, Summary};
 pub use marrowgate_consensus::Hindrance;
 pub use mempool::Exchange;
@@ -76,3 +79,4 @@ pub use view::{
 };
 pub use vitals::{Strain, Vitals};
 pub use votes::create_producer;
+pub use vouching::{Duty, Vouchers};

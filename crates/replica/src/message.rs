@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use marrowgate_types::{Block, BlockHash, Certificate, Hash, Height, Transaction, encode};
+use marrowgate_types::{
+    BatchHash, Block, BlockHash, Certificate, Hash, Height, Transaction, encode,
+};
 
 use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
 
@@ -85,6 +87,8 @@ pub enum Message {
     Pulse(Pulse),
     /// Between archives.
     Archive(crate::Talk),
+    /// Between producers: the sender has itself checked these batches' signatures. The driver takes it.
+    Vouched(Vec<BatchHash>),
     /// Along a link of the follower tree.
     Tending(Tending),
 }
@@ -188,6 +192,7 @@ impl Message {
             Self::Consensus(_)
             | Self::Status(_)
             | Self::Pulse(_)
+            | Self::Vouched(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -207,6 +212,7 @@ impl Message {
             Self::Consensus(_) => "consensus",
             Self::Status(_) => "status",
             Self::Pulse(_) => "pulse",
+            Self::Vouched(_) => "vouched",
             Self::Archive(_) => "archive",
             Self::Batches(_) => "batches",
             Self::Transactions(_) => "transactions",

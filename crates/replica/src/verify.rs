@@ -1,6 +1,7 @@
 //! The checks that need no state: who may send what, sizes and signatures.
 //!
-//! Producers check the signatures in every batch that they might vote for. Nobody checks those in a
+//! Producers check the signatures in every batch that they might vote for, unless enough others have
+//! [vouched](crate::Vouchers) for it. Nobody checks those in a
 //! certified block's batches, because the certificate shows that a majority did. Followers run only
 //! certified blocks, so they check no batch at all.
 
@@ -12,7 +13,7 @@ use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Seat
 use crate::batches::Checked;
 use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
-    MAX_REFERRALS, batch_weight,
+    MAX_REFERRALS, MAX_VOUCHED, batch_weight,
 };
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
@@ -85,6 +86,13 @@ impl Verifier {
             Message::Certified { certificate, block } => {
                 require(!self.is_producer, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
+            }
+            Message::Vouched(batches) => {
+                let allowed = self.is_producer && from.producer().is_some();
+                require(
+                    allowed && batches.len() <= MAX_VOUCHED,
+                    "only producers vouch, for a few batches",
+                )?;
             }
             Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
             Message::Join(_) | Message::Tending(Tending::Move) => {

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use super::jobs::Workers;
 use super::log::Narrator;
+use super::vouching::Vouching;
 use crate::checker::Checker;
 use crate::now;
 use crate::transport::{Owner, Room, Taking, Transport};
@@ -34,9 +35,18 @@ type Reply = oneshot::Sender<Vec<Result<(), Refusal>>>;
 /// What other threads send to the replica's.
 pub(crate) enum Input {
     Event(Event),
-    Message { event: Event, _room: Room },
-    Submit { transactions: Vec<Transaction>, reply: Reply, place: OwnedSemaphorePermit },
+    Message {
+        event: Event,
+        _room: Room,
+    },
+    Submit {
+        transactions: Vec<Transaction>,
+        reply: Reply,
+        place: OwnedSemaphorePermit,
+    },
     HandOver(Reply),
+    /// For every other producer.
+    Broadcast(Packet),
 }
 
 impl Input {
@@ -58,20 +68,44 @@ pub(super) struct Links {
     pub(super) batch_checker: Checker,
     /// For followers that this node does not depend on, so that feeding them never waits for a check.
     pub(super) follower_checker: Checker,
+    /// Only one of many producers has this.
+    pub(super) vouching: Option<Arc<Vouching>>,
     pub(super) inputs: mpsc::Sender<Input>,
 }
 
 impl Links {
-    async fn open(&self, from: Peer, frame: &[u8], paced: bool) -> Result<Message, BadMessage> {
+    async fn take(&self, from: Peer, frame: &[u8], room: Room) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
         let claims = self.verifier.claims(from, &message)?;
-        let holds = match message {
+        let (inputs, paced) = (self.inputs.clone(), room.paced);
+        let deliver = move |message| {
+            let _ = inputs
+                .send(Input::Message { event: Event::Received { from, message }, _room: room });
+        };
+        let holds = match (&message, self.vouching.as_ref().zip(from.producer())) {
+            (_, Some((vouching, sender))) if vouching.has_forged(sender) => false,
+            (Message::Vouched(batches), Some((vouching, sender))) => {
+                vouching.hear(sender, batches);
+                return Ok(());
+            }
+            (Message::Batches(batches), Some((vouching, author))) => {
+                vouching.take((author, now()), &batches.clone(), claims, || deliver(message));
+                return Ok(());
+            }
             _ if claims.is_empty() => true,
             _ if paced => self.follower_checker.all_hold(claims).await,
-            Message::Batches(_) => self.batch_checker.all_hold(claims).await,
+            (Message::Batches(_), _) => self.batch_checker.all_hold(claims).await,
             _ => Claim::all_hold(&claims),
         };
-        holds.then_some(message).ok_or(BadMessage::BadSignature)
+        holds.then(|| deliver(message)).ok_or(BadMessage::BadSignature)
+    }
+
+    fn link(&self, key: Address, is_up: bool) -> Peer {
+        let peer = Peer::of(&self.committee, key);
+        if let Some((vouching, producer)) = self.vouching.as_ref().zip(peer.producer()) {
+            vouching.link(producer, is_up);
+        }
+        peer
     }
 
     fn report(&self, event: Event) {
@@ -82,7 +116,7 @@ impl Links {
 
 impl Owner for Links {
     fn connected(&self, key: Address, dialled: Option<String>) {
-        self.report(Event::Connected { peer: Peer::of(&self.committee, key), dialled });
+        self.report(Event::Connected { peer: self.link(key, true), dialled });
     }
 
     fn dial_failed(&self, endpoint: String) {
@@ -90,16 +124,13 @@ impl Owner for Links {
     }
 
     fn disconnected(&self, key: Address) {
-        self.report(Event::Disconnected { peer: Peer::of(&self.committee, key) });
+        self.report(Event::Disconnected { peer: self.link(key, false) });
     }
 
     fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: Room) -> Taking<'a> {
         Box::pin(async move {
             let from = Peer::of(&self.committee, key);
-            let message = self.open(from, frame, room.paced).await.map_err(io::Error::other)?;
-            let event = Event::Received { from, message };
-            let _ = self.inputs.send(Input::Message { event, _room: room });
-            Ok(())
+            self.take(from, frame, room).await.map_err(io::Error::other)
         })
     }
 }
@@ -179,6 +210,10 @@ impl Driver {
                 Input::Submit { transactions, reply, place } => {
                     let ticket = self.tickets.issue(reply, Some(place));
                     self.replica.handle(now(), Event::Submit { ticket, transactions });
+                }
+                Input::Broadcast(packet) => {
+                    let all = self.committee.ids().map(|id| (Peer::Producer(id), packet.clone()));
+                    self.send(&mut all.collect());
                 }
                 Input::HandOver(reply) => {
                     let ticket = self.tickets.issue(reply, None);

@@ -26,13 +26,16 @@ mod metrics;
 mod producers;
 mod room;
 mod vitals;
+mod vouching;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use marrowgate_replica::{Config, Halt, Lane, MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Replica};
+use marrowgate_replica::{
+    Config, Halt, Lane, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
+};
 use marrowgate_types::{Committee, Seats};
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
@@ -46,6 +49,7 @@ use self::driver::{Driver, Links, Tickets};
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
+use self::vouching::Vouching;
 use crate::checker::{Checker, Gather};
 use crate::crash::Trap;
 use crate::handle::Handle;
@@ -275,7 +279,15 @@ impl Parts<'_> {
         let threads = self.settings.process.threads();
         let gather = Gather::BetweenSlots { slot_ms: genesis.params.block_time_ms };
         let batch_checker = Checker::start("batch-checks", threads, Priority::Chain, gather)?;
+        let me =
+            committee.id_of(key.address()).filter(|_| !self.settings.process.check_every_signature);
+        let vouchers = me.and_then(|me| Vouchers::new(&committee, genesis.params.clone(), me));
+        let sender = input_sender.clone();
+        let vouch = move |all| drop(sender.send(Input::Broadcast(Message::Vouched(all).packet())));
+        let vouching = vouchers.map(|it| Vouching::new(it, batch_checker.clone(), vouch));
+        let spared = vouching.as_ref().map(|it| it.spared.clone()).unwrap_or_default();
         let links = Links {
+            vouching,
             committee: committee.clone(),
             verifier: replica.verifier(),
             batch_checker: batch_checker.clone(),
@@ -293,6 +305,11 @@ impl Parts<'_> {
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
         transport.register_metrics(ours);
+        ours.register(
+            "vouched_signatures",
+            "Signatures that enough other producers had checked",
+            spared,
+        );
         ours.register_collector(Box::new(Gauges {
             genesis: genesis.clone(),
             data: self.home.data(),

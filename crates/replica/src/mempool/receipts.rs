@@ -10,19 +10,11 @@ use super::Exchange;
 use super::window::Name;
 use crate::io::Io;
 use crate::limits::MAX_RECEIPTS;
+pub(super) use crate::sample::stands_for;
 use crate::{Message, Peer};
 
-/// A sample has at least this many producers.
-const LEAST_SAMPLE: usize = 15;
 /// The longest that a receipt is kept back.
 const LATE_MS: u64 = 600;
-
-/// How many producers `peer` answers for about `name`: none if it is not in the sample.
-pub(super) fn stands_for(peer: Peer, name: Name, producers: usize) -> usize {
-    let stride = peer.producer().map_or(1, |_| (producers / LEAST_SAMPLE).max(1));
-    let turn = peer.producer().map_or(0, |id| id.index()) + usize::from(name[0]);
-    if turn.is_multiple_of(stride) { stride } else { 0 }
-}
 
 /// What is owed to each peer, and when it is due.
 #[derive(Default)]

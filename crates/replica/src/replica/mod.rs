@@ -326,6 +326,7 @@ impl Replica {
             Message::Mempool(message) => {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
+            Message::Vouched(_) => {}
             Message::Archive(talk) => self.hear_of_archive(from, talk),
             Message::Join(place) => self.join(from, place, false),
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
