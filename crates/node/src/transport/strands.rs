@@ -33,7 +33,8 @@ use super::{LANES, Transport};
 
 /// The lane that widens.
 pub(super) const WIDE_LANE: usize = Lane::Batches as usize;
-/// The most that goes on one strand before the next has its turn. With its header it fills four packets.
+/// A frame is dealt evenly over the strands, in segments of at least this, which with its header fills
+/// four packets. Each segment is a call of the system at both ends.
 const SEGMENT_BYTES: usize = 5_600;
 /// The most that waits to share a packet.
 const HELD_BYTES: usize = 1_200;
@@ -108,9 +109,9 @@ impl<T> Braid<T> {
         self.strands.extend(more);
     }
 
-    /// The strand and the length of the next segment, with so many bytes of a frame `left`.
-    fn deal(&mut self, left: usize) -> (&mut T, usize) {
-        let length = if self.strands.len() == 1 { left } else { left.min(SEGMENT_BYTES) };
+    /// The strand and the length of the next segment, with so many bytes `left` of a frame of `whole`.
+    fn deal(&mut self, left: usize, whole: usize) -> (&mut T, usize) {
+        let length = left.min(whole.div_ceil(self.strands.len()).max(SEGMENT_BYTES));
         self.strain.bytes.fetch_add(length, Ordering::Relaxed);
         let turn = self.turn;
         self.turn = (turn + 1) % self.strands.len();
@@ -134,8 +135,9 @@ impl Reading {
 
     pub(super) async fn body(&mut self, mut body: &mut [u8]) -> io::Result<()> {
         let began = Instant::now();
+        let whole = body.len();
         while !body.is_empty() {
-            let (strand, length) = self.deal(body.len());
+            let (strand, length) = self.deal(body.len(), whole);
             strand.read_exact(&mut body[..length]).await?;
             body = &mut body[length..];
             if !body.is_empty() {
@@ -153,7 +155,7 @@ impl Writing {
     pub(super) fn hold(&mut self, header: u32, body: &[u8]) -> bool {
         let fits = self.strands.len() == 1 && self.held.len() + body.len() <= HELD_BYTES;
         if fits {
-            self.deal(body.len());
+            self.deal(body.len(), body.len());
             self.held.extend(header.to_be_bytes().iter().chain(body));
         }
         fits
@@ -161,7 +163,7 @@ impl Writing {
 
     pub(super) async fn frame(&mut self, header: u32, mut body: &[u8]) -> io::Result<()> {
         self.held.extend(header.to_be_bytes());
-        let header = std::mem::take(&mut self.held);
+        let (header, whole) = (std::mem::take(&mut self.held), body.len());
         let (mut header, began) = (&header[..], Instant::now());
         while !header.is_empty() || !body.is_empty() {
             let bit = u32::from(self.strands.len() > 1) << self.turn;
@@ -169,7 +171,7 @@ impl Writing {
             (self.trailing, self.led) = (self.trailing | bit, self.led & !bit);
             let (strand, length) = match body.len() {
                 0 => (&mut self.strands[self.turn], 0),
-                left => self.deal(left),
+                left => self.deal(left, whole),
             };
             strand
                 .write_all_buf(&mut Buf::chain(Buf::chain(lead, header), &body[..length]))
