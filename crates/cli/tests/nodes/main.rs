@@ -18,3 +18,4 @@ mod statements;
 mod support;
 mod treasury;
 mod upgrade;
+mod vouching;
