@@ -1,6 +1,7 @@
 # Fair shares: bounds that a stranger cannot raise
 
-[docs/ledger.md](../docs/ledger.md#waiting) has the rules. `crates/ledger/tests/ledger/fairness.rs` holds each of them.
+[docs/ledger.md](../docs/ledger.md#waiting) has the rules. `crates/ledger/tests/ledger/fairness.rs` holds each of them on the ledger,
+`crates/cli/tests/nodes/api/strangers.rs` on four real producers, and [the simulator](../docs/simulator.md) under faults.
 
 ## The problem
 
@@ -38,6 +39,8 @@ The cost: a cheap line beside twelve older lines of large modules ran 707 calls 
 | A line counted as old as its oldest call. A stranger's own board kept passing one old call, and so held the oldest place for ever | a line is as old as the call that runs next |
 | A huge tip on a call of 0 units is never paid. 3,000 of them, for 0.15 coin, kept a call that tipped a coin a unit waiting 12 blocks | a tip counts only if it is sure to be paid for the module's size |
 | A removed officer's call at the head of the long lane had no right to the reserved place, and kept the board's payout behind it | while that place is free, the head is tried whoever sent it, and the treasury's guard fails it |
+| A line is ranked by its first call. A tip on 2 units won a turn for 2,000 behind it, and a bystander who tipped waited 24 blocks | a turn ends before a call that would not have won it |
+| A payout lost its reservation when its sender left the board. Beside a rival who tipped 1 it had done 23,250 of 3 million units after 900 blocks | a computation keeps it, and the new board can stop that computation |
 
 ## Equal tips
 
@@ -56,5 +59,15 @@ The slowest first run now counts 9 ms, so a block starts about 130 computations 
 
 ## Reservations end nobody's call
 
-A reservation that is made while all 500 places are held could have had a 501st, which the default budget has room for. Tighter parameters have not,
-and then the guaranteed step would fail. It gets the next free place instead.
+A reservation that was made while all 500 places were held at first got the next free one. But a stranger can top up for ever, and every treasury that is made later, or reserved
+after an upgrade, is in that position. It now has a 501st, for which the default budget has room: a group may have 40 members, and has 25. Only where the guaranteed step would not fit does it still wait.
+
+The library's `create` did not reserve, though the command did, so a program's treasury was open to all of the above. Both now do. The bench gives its reservation back, and tips.
+
+## The deployer has no cap
+
+A method with no guard may use only a first run, unless its deployer calls it. So a deployer who sends 2,000 payees at once does lock his own token, and beside a rival who tips, for hours.
+We kept that. Contracts written for the first release run their long methods unmarked, and a cap on the deployer would break them when they are built again. He could have written any lock into the
+module anyway, and he can end his own with `top-up`, `cancel` or `contract stop`. The same call from any other key fails in its first run, and the token's users see nothing of it.
+
+Giving spare units to whichever computation has calls waiting behind it would shorten such a lock. It would also let anyone pass a payout for the price of one waiting call.

@@ -123,8 +123,9 @@ impl Lines {
             (receipt, matches!(receipt.status, Status::Waiting(_)));
         if is_long && self.may_use_reservation(at, *sender, state) {
             let live = self.live(state);
-            let is_taken =
-                live.len() as u64 >= state.params().max_live || live.values().any(|&it| it);
+            let params = state.params();
+            let room = params.step_gap_blocks * (params.block_units.0 / params.step_units.0);
+            let is_taken = live.len() as u64 == room || live.values().any(|&it| it);
             demand!(is_taken, WaitingCalls, "block {height} keeps {id} from its reserved place");
         }
         let contract = self.contracts.entry(at).or_default();
