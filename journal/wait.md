@@ -14,8 +14,33 @@ needs all three, so those trips are about 140 ms. `wait_stage_seconds` gives, wi
 | at the middle site | 24 | 0 | 6 | 5 | 34 | 51 | 41 | 5 | 166 |
 | at the far site | 46 | 0 | 3 | 2 | 34 | 42 | 58 | 2 | 187 |
 
-So consensus is within about 40 ms of its trips. Senders saw a p50 of 431 ms and a p99 of 737 through one producer, so at the p99
-about 350 ms lie before the slot's own wait, in admission and spreading. No metric splits those yet.
+So consensus is within about 40 ms of its trips. Senders saw a p50 of 431 ms and a p99 of 737 through one producer.
+
+| For a block, at each of 60 producers | Count | Costs, on these machines |
+| --- | --- | --- |
+| trips in a row | 4, and 2 for the last batch | 140 ms, and the 70 ms by which that batch leads the slot |
+| syncs in a row | 4, and 1 for admission | 2 to 7 ms each |
+| votes sent, and as many received | 177 of about 170 bytes | about 200 µs of processor time for one out and one in, with the tunnel. A signature check is 50 of them |
+| pieces passed on, and as many received | 59 for each batch | the same |
+| lone requests, at the producer that takes them | 2,000 a second, and 4,000 in bursts | about 300 µs each, with the tunnel |
+
+## Where the rest went
+
+The guess was loss on single links, and waiting until most hold a batch. The bench now splits each wait, and it was neither. Ordinary load through one producer, at `00e5aeb`, for 30 to 40 s:
+
+| Slot, ms | p50; p99 | Mean of the slowest 1%: admission | slot and spreading | consensus | announcement | status | outcomes | That producer's cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 1,357; 2,342 | 23 | 2,033 | 199 | 8 | 8 | **98** | 0.48 |
+| 200 | 430; 1,274 | 53 | 212 | 228 | **144** | **722** | 0 | 0.61 |
+| 150 | 454; 819 | **390** | 147 | 189 | 87 | 67 | 0 | 0.57 |
+| 100 | 499; 3,093 | **2,495** | 76 | 280 | 295 | 144 | 3 | 0.60 |
+
+**At 2 s it was the bench.** It downloaded each block's 4,000 outcomes once the block was final, from whichever node said so first, and counted that in every wait. It now asks as soon as the block is confirmed,
+and a wait still includes whatever is left. That gain is the bench's and not the product's. In return a wait now includes the request for a status that `Client::send` makes, which it did not before.
+
+**At short slots it is the processor of the producer that takes the load,** though its process shows only 0.6 cores. A profile of its whole machine at 150 ms had 18% idle, 34% in the tunnel and its workers,
+13% in the API, 10% in the votes' lane, 7% in the replica and 5% in clients' signatures, with no function of ours above 1.5%. An idle chain at 100 ms took 0.7 to 0.9 of a machine's 2 cores. So the cost is
+packets. In a burst the API's threads, which yield to the chain's, get what is left.
 
 ## Decisions
 
@@ -38,8 +63,20 @@ a round ahead that it may be cast. That is 2 to 5 ms here, for a round skipped a
 **Votes go twice when nobody can be spared,** on the lane for catching up. In a model of the links that took the p99 from the slot to
 final, with 19 producers silent, from 730 ms to 290. The product was not timed with it.
 
-**Not built:** rounds that overlap, or an anchor from prepare votes. With 499 live computations the processor limits the slot long
-before the trips do.
+**Rounds do not overlap.** `experiments/overlapping-rounds` opens a round on a prepared block, and passes the small model checks. On the same machines at 100 ms, one run each:
+
+| | Blocks, over about 35 s | p50; p99, ms | From the slot to final, mean | Refused as full |
+| --- | --- | --- | --- | --- |
+| one round after another | 272 | 499; 3,093 | 253 ms | 22,663 |
+| overlapping | 331 | 457; 1,371 | 252 ms | 4,645 |
+
+It makes a fifth more blocks, but neither design keeps up with that slot, and both are slower than 150 or 200 ms. From 150 ms up a round ends within its slot, and there is nothing to overlap.
+
+**No anchor from prepare votes.** It would save a trip of 35 ms. It was only reasoned about: a producer that sees 41 prepares would hard-lock a block that nobody else has soft-locked. The next leader may then get a
+sibling confirmed, which that anchor later undoes, with no liar. The confirm phase is what keeps confirmed blocks safe.
+
+**Votes still go from everyone to everyone.** Two collectors at each site who pass certificates on would send a seventh of the messages, for a local hop and a check in each phase, about 25 ms in all. Every judgement of a
+leader's fitness, and the proofs of double votes, rest on seeing each vote. At the peak the requests are most of that producer's packets anyway. It is the next design to try for slots under 200 ms.
 
 ## The fast profile under dividend day
 
