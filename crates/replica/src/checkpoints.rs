@@ -74,6 +74,12 @@ impl Manifest {
         self.finals.last().map_or(Height::ZERO, |checkpoint| checkpoint.block.height)
     }
 
+    /// The first segment of the log with blocks that a restart must know of. A confirmed checkpoint
+    /// does not move it: its branch may be abandoned, and a lock on that holds until all of it is seen.
+    pub(crate) fn needed_segment(&self) -> u64 {
+        self.finals.last().map_or(0, |checkpoint| checkpoint.segment)
+    }
+
     /// The height of the last state on disk.
     pub(crate) fn height(&self) -> Height {
         self.all().next_back().map_or(Height::ZERO, |checkpoint| checkpoint.block.height)

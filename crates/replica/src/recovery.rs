@@ -4,6 +4,7 @@
 //! confirmed after it, checking each root. It stops at the first that it cannot read. Whatever is
 //! lost that way is fetched from peers, as by any node that is behind.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
@@ -33,8 +34,9 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = Manifest::load(&**disk, genesis)?;
     let checkpoints = saved.iter().flat_map(Manifest::all);
-    let (log, bodies) =
-        BlockLog::open(disk, genesis.chain(), checkpoints.map(|it| it.segment).max().unwrap_or(0))?;
+    let last_segment = checkpoints.map(|it| it.segment).max().unwrap_or(0);
+    let needed = saved.as_ref().map_or(0, Manifest::needed_segment);
+    let (log, bodies) = BlockLog::open(disk, genesis.chain(), needed, last_segment)?;
     let blocks = BlockStore::open(disk, log.clone(), config)?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
@@ -51,12 +53,15 @@ pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered
     log.continue_after(finalized, head);
 
     let mut tree = Tree::new(chain);
-    let needed = manifest.all().next_back().map_or(0, |checkpoint| checkpoint.segment);
+    let needed = manifest.needed_segment();
+    let on_trunk = (finalized.height.0..=head.0).filter_map(|it| log.entry(Height(it)).ok()?);
+    let on_trunk: BTreeSet<_> = on_trunk.map(|entry| entry.body).collect();
     // The ancestors of a block that is later than the final one may be of any round.
     let has_later = bodies.iter().any(|&(_, round)| round > finalized.round);
     for (at, _) in bodies.into_iter().rev() {
         if has_later
             && at.segment >= needed
+            && !on_trunk.contains(&at)
             && let Some(block) = intact(log.body(at))?
             && (block.round > finalized.round || block.height > finalized.height)
         {

@@ -157,10 +157,11 @@ struct Shared {
 
 impl BlockLog {
     /// Opens the log, and lists the bodies that are later than its last final block, or lie in
-    /// segment `at_least` or a later one. New records go there too.
+    /// segment `needed` or a later one. New records go to segment `at_least` or a later one.
     pub(crate) fn open(
         disk: &Arc<dyn Disk>,
         chain: ChainId,
+        needed: u64,
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
@@ -178,7 +179,7 @@ impl BlockLog {
                     Mark::Confirmed(_) => {}
                     Mark::Final(at, block) => {
                         index.finalize(block, Some(at));
-                        bodies.retain(|&(at, round)| round > block.round || at.segment >= at_least);
+                        bodies.retain(|&(at, round)| round > block.round || at.segment >= needed);
                     }
                 }
             }

@@ -1,10 +1,12 @@
 //! Producers that withhold, lie or disagree.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use marrowgate_consensus::{Message as Consensus, Proposal};
 use marrowgate_disk::Disk;
-use marrowgate_replica::{Halt, Message, Response, Update};
+use marrowgate_replica::{Halt, Message, Request, Response, Update};
 use marrowgate_types::{
     Block, BlockRef, Certificate, Continuation, Hash, Height, Phase, ProducerId, Round, Rules,
     TxId, Units, Vote,
@@ -212,4 +214,40 @@ fn a_node_that_cannot_recompute_the_state_at_a_fork_fetches_the_damaged_block_ag
 fn a_node_that_cannot_get_the_damaged_block_below_a_fork_fetches_a_later_state() {
     let has_it = |response: &Response, damaged| matches!(response, Response::Blocks(all) if all.iter().any(|it| it.block.height == damaged));
     assert_eq!(state_syncs_past_damage_below_a_fork(has_it), 1);
+}
+
+#[test]
+fn after_a_restart_a_node_can_still_show_that_an_abandoned_branch_is_dead() {
+    let mut net = Net::with(4, 0, |_, settings| settings.checkpoint_blocks = 8);
+    net.until("a checkpoint has been made", 30_000, |net| net.final_height(3) > 8);
+    net.mid_slot();
+    (0..4).for_each(|node| net.audit.may_vote_twice(node));
+    let shown = Rc::new(Cell::new(0));
+    let count = shown.clone();
+    net.tamper = Some(Box::new(move |_, _, message| {
+        if let Message::Reply { id: 77, response: Response::Blocks(headers) } = &message {
+            count.set(headers.len());
+        }
+        None
+    }));
+    // The branch's rounds lie on both sides of the final block's, and it has checkpoints of its own.
+    let (winner, finalized) = empty_child(&net, 3, Round(1_005));
+    for round in (1_000..1_020).map(Round) {
+        let (rival, reference) = empty_child(&net, 3, round);
+        let certificate = forge(&net, Phase::Confirm, reference);
+        net.deliver(0, 3, Message::Certified { certificate, block: Some(rival) });
+        net.run_ms(20);
+    }
+    let BlockRef { hash, height, .. } = net.view(3).confirmed.block;
+    let certificate = forge(&net, Phase::Finalize, finalized);
+    net.deliver(0, 3, Message::Certified { certificate, block: Some(winner) });
+    net.run_ms(50);
+    assert_eq!(net.view(3).confirmed.block, finalized);
+    net.kill(3);
+    net.start(3);
+    net.until("it has a peer", 5_000, |net| !net.view(3).peers.is_empty());
+    let request = Request::Ancestors { hash, height, above: finalized.height };
+    net.inject(3, Message::Ask { id: 77, request });
+    net.run_ms(50);
+    assert_eq!(shown.get() as u64, height.0 - finalized.height.0);
 }
