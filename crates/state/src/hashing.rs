@@ -4,10 +4,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use hashbrown::HashSet;
-use marrowgate_types::Hash;
+use marrowgate_types::{Hash, hash_each};
 
 use crate::{
-    fork, lanes,
+    fork,
     node::{Cell, Link, Node, Visitor},
 };
 
@@ -63,7 +63,7 @@ impl Batch {
                 start..self.encodings.len()
             }));
             let chunks = Vec::from_iter(spans.into_iter().map(|span| &self.encodings[span]));
-            let hashes = lanes::hash_each(&chunks);
+            let hashes = hash_each(&chunks);
             level.iter().zip(hashes).for_each(|((_, cell, _), hash)| cell.set_hash(hash));
         }
         self.chunks.clear();

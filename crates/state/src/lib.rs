@@ -31,7 +31,6 @@ mod checkpoint;
 mod chunk;
 mod fork;
 mod hashing;
-mod lanes;
 mod node;
 mod packs;
 mod pin;

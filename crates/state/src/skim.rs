@@ -10,7 +10,6 @@ use marrowgate_types::Hash;
 use crate::{
     Result, Store, Value,
     chunk::{Chunk, HEADER_BYTES, Kind},
-    lanes,
 };
 
 /// Reads blobs that have passed only their records' checksums. Nothing that depends on their bytes
@@ -65,7 +64,7 @@ impl Skimmer {
     /// Hashes all that has been read since the last check.
     pub fn check(&mut self) -> Result<()> {
         let chunks = Vec::from_iter(self.unchecked.iter().map(|(_, chunk)| &chunk[..]));
-        let mut found = lanes::hash_each(&chunks).into_iter().zip(&self.unchecked);
+        let mut found = marrowgate_types::hash_each(&chunks).into_iter().zip(&self.unchecked);
         if let Some((_, &(wanted, _))) = found.find(|(found, (wanted, _))| found != wanted) {
             return Err(self.store.0.packs.damaged(wanted));
         }

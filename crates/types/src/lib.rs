@@ -11,6 +11,7 @@ mod committee;
 mod genesis;
 mod hash;
 pub mod json_number;
+mod lanes;
 mod numbers;
 mod signature;
 mod transaction;
@@ -23,6 +24,7 @@ pub use block::{Block, BlockRef, Continuation, MAX_EXTENSIONS, Rules};
 pub use committee::{Committee, Seats};
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
+pub use lanes::hash_each;
 pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCES_PER_WORD, Nonce, ProducerId, Round,
     Timestamp, Units,
@@ -30,6 +32,6 @@ pub use numbers::{
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_METHOD_BYTES,
-    MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized, Transaction,
+    MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized, Transaction, Transactions,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

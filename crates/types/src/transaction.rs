@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Address, Amount, ChainId, Claim, Hash, Nonce, Params, SecretKey, Signature, Statement,
-    Timestamp, TxId, Units, encode,
+    Timestamp, TxId, Units, encode, hash_each,
 };
 
 /// The largest module that can be deployed.
@@ -246,6 +246,44 @@ impl Transaction {
         // With this short namespace, Ed25519's inner hash takes one SHA-512 block.
         let statement = Statement::of_digest("marrowgate.tx", self.id.0);
         Claim { signer: self.body.sender, statement, signature: self.signature }
+    }
+}
+
+/// Makes many transactions at once. Their ids are hashed side by side, in less than half the time.
+#[derive(Debug, Default)]
+pub struct Transactions {
+    /// Each still lacks its id.
+    all: Vec<Transaction>,
+    /// What is hashed for each, one after another.
+    named: Vec<u8>,
+}
+
+impl Transactions {
+    /// With room for so many transfers.
+    pub fn with_capacity(count: usize) -> Self {
+        Self { all: Vec::with_capacity(count), named: Vec::with_capacity(count * SHORT_BYTES / 2) }
+    }
+
+    /// Adds what [`Transaction::new`] would make.
+    pub fn push(&mut self, body: Body, signature: Signature) -> Result<(), Oversized> {
+        body.action.check_size()?;
+        let start = self.named.len() + ID_PREFIX.len();
+        (ID_PREFIX, &body).serialize(&mut self.named).expect("writing to memory cannot fail");
+        let size_bytes = self.named.len() - start + signature.0.len();
+        self.all.push(Transaction { body, signature, id: TxId::ZERO, size_bytes });
+        Ok(())
+    }
+
+    /// All of them, in order.
+    pub fn finish(mut self) -> Vec<Transaction> {
+        let mut rest = &self.named[..];
+        let named = self.all.iter().map(|it| {
+            let length = ID_PREFIX.len() + it.size_bytes - it.signature.0.len();
+            rest.split_off(..length).expect("each was written")
+        });
+        let ids = hash_each(&named.collect::<Vec<_>>());
+        self.all.iter_mut().zip(ids).for_each(|(it, id)| it.id = TxId(id.0));
+        self.all
     }
 }
 

@@ -116,6 +116,28 @@ fn a_certificate_needs_a_quorum_of_distinct_producers_of_its_own_chain() {
 }
 
 #[test]
+fn transactions_made_together_equal_those_made_one_by_one() {
+    let bodies = (0..300).map(|at| {
+        let deploy = Action::Deploy { code: vec![1; 7 * at], reads: Vec::new() };
+        let Body { action, .. } = transfer().body().clone();
+        Body {
+            nonce: Nonce(at as u64),
+            action: if at % 3 == 0 { deploy } else { action },
+            ..transfer().body().clone()
+        }
+    });
+    let (signature, mut together) =
+        (transfer().claim().signature, marrowgate_types::Transactions::default());
+    bodies.clone().for_each(|body| together.push(body, signature).unwrap());
+    assert!(
+        together
+            .finish()
+            .into_iter()
+            .eq(bodies.map(|body| Transaction::new(body, signature).unwrap()))
+    );
+}
+
+#[test]
 fn quorums_follow_the_number_of_producers() {
     let quorums = [1, 3, 4, 60].map(|producers| {
         let committee = Committee::new(&genesis(producers));

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind::InvalidData};
 
 use marrowgate_types::{
     Action, Address, Amount, Batch, BatchKind, Body, Call, ChainId, Nonce, ProducerId, Signature,
-    Timestamp, Transaction, Units,
+    Timestamp, Transaction, Transactions, Units,
 };
 
 use super::{Reader, Writer};
@@ -61,39 +61,41 @@ fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transact
 }
 
 /// Takes a batch's section off `bytes`.
-pub(crate) fn unpack_batch(
-    ours: ChainId,
-    bytes: &mut &[u8],
-) -> io::Result<(ProducerId, BatchKind, Vec<Transaction>)> {
-    let mut section = Reader::next(bytes)?;
-    let (author, kind) = (ProducerId(section.number()?), section.plain()?);
-    Ok((author, kind, section.list(|section| read_transaction(section, ours))?))
+pub(crate) fn unpack_batch(ours: ChainId, bytes: &mut &[u8]) -> io::Result<Unpacked> {
+    read_batch(ours, bytes, |_| true)
 }
 
 /// The batch whose section a peer has sent. It may hold only transfers and calls, which unpack to less
 /// than three times their size.
 pub(crate) fn unpack_sent_batch(chain: ChainId, mut bytes: &[u8]) -> io::Result<Batch> {
+    let is_allowed = |flags| [TRANSFER, CALL].contains(&(flags & (TRANSFER | CALL)));
+    read_batch(chain, &mut bytes, is_allowed)
+        .map(|(author, kind, all)| Batch::new(author, kind, all))
+}
+
+type Unpacked = (ProducerId, BatchKind, Vec<Transaction>);
+
+fn read_batch(
+    ours: ChainId,
+    bytes: &mut &[u8],
+    is_allowed: impl Fn(u8) -> bool,
+) -> io::Result<Unpacked> {
     let most = bytes.len() / size_of::<Signature>();
-    let mut section = Reader::next(&mut bytes)?;
+    let mut section = Reader::next(bytes)?;
     let (author, kind) = (ProducerId(section.number()?), section.plain()?);
     let count: usize = section.number()?;
-    let mut transactions = Vec::with_capacity(count.min(most));
+    let mut transactions = Transactions::with_capacity(count.min(most));
     for _ in 0..count {
-        let flags: u8 = section.plain()?;
-        if ![TRANSFER, CALL].contains(&(flags & (TRANSFER | CALL))) {
-            return Err(InvalidData.into());
-        }
-        transactions.push(read_flagged(&mut section, chain, flags)?);
+        let flags = Some(section.plain()?).filter(|&it| is_allowed(it)).ok_or(InvalidData)?;
+        let body = read_body(&mut section, ours, flags)?;
+        transactions
+            .push(body, section.plain()?)
+            .map_err(|error| io::Error::new(InvalidData, error))?;
     }
-    Ok(Batch::new(author, kind, transactions))
+    Ok((author, kind, transactions.finish()))
 }
 
-fn read_transaction(section: &mut Reader<'_>, ours: ChainId) -> io::Result<Transaction> {
-    let flags = section.plain()?;
-    read_flagged(section, ours, flags)
-}
-
-fn read_flagged(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<Transaction> {
+fn read_body(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<Body> {
     let chain = if flags & OTHER_CHAIN == 0 { ours } else { section.plain()? };
     let (sender, nonce) = (section.address()?, Nonce(section.number()?));
     let expires = if flags & EXPIRES == 0 { None } else { Some(Timestamp(section.number()?)) };
@@ -102,8 +104,7 @@ fn read_flagged(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Resul
         CALL => Action::Call(read_call(section.address()?, section)?),
         _ => section.sparse()?,
     };
-    let body = Body { chain, sender, nonce, expires, action };
-    Transaction::new(body, section.plain()?).map_err(|error| io::Error::new(InvalidData, error))
+    Ok(Body { chain, sender, nonce, expires, action })
 }
 
 fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {

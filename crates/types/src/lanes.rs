@@ -12,7 +12,8 @@ use blake3::{
     hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root},
     platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32},
 };
-use marrowgate_types::Hash;
+
+use crate::Hash;
 
 // From the specification of BLAKE3.
 const IV: [u32; 8] = [
@@ -29,7 +30,7 @@ const MAX_PIECES: usize = 8;
 const LEAST_LANES: usize = 4;
 
 /// The hash of each input.
-pub(crate) fn hash_each(inputs: &[&[u8]]) -> Vec<Hash> {
+pub fn hash_each(inputs: &[&[u8]]) -> Vec<Hash> {
     let shape = |&index: &usize| inputs[index].len().saturating_sub(1) / BLOCK_LEN;
     let mut order = Vec::from_iter(0..inputs.len());
     order.sort_unstable_by_key(shape);
