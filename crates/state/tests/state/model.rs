@@ -1,6 +1,9 @@
 //! A tree behaves as a `BTreeMap`, and its root depends on its content alone.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+};
 
 use marrowgate_disk::MemDisk;
 use marrowgate_state::*;
@@ -258,6 +261,16 @@ fn work_large_enough_for_two_threads_gives_what_one_key_at_a_time_gives() {
             singly.root();
         }
         assert_eq!(together.root(), singly.root());
+        let sorted = Vec::from_iter(BTreeSet::from_iter(&keys));
+        let doubled = |old: Option<&[u8]>| old.unwrap_or(b"new").repeat(2);
+        let (mut rewritten, mut in_place) = (together.clone(), together.clone());
+        let double = |_, old: Option<&[u8]>, out: &mut Vec<u8>| out.write_all(&doubled(old)).ok();
+        rewritten.rewrite(sorted.iter().map(|key| &key[..]), &double).unwrap();
+        for key in &keys {
+            let new = Value::new(doubled(bytes(key).as_deref()));
+            in_place = in_place.updated([(key, Some(new))]).unwrap();
+        }
+        assert_eq!(rewritten.root(), in_place.root());
         store.checkpoint(&[&together]).unwrap();
         let found = together.get_many(&keys).unwrap().into_iter();
         assert!(found.map(|value| value.map(|value| value.bytes)).eq(keys.iter().map(bytes)));

@@ -100,6 +100,29 @@ fn it_runs_beside_execution_checkpoints_and_readers() {
     assert!(freed > 0);
 }
 
+/// While it is changed, such a tree has no pin, and nothing else keeps its stored chunks.
+#[test]
+fn a_tree_that_is_changed_in_place_survives_it() {
+    let store = open(&MemDisk::new());
+    let mut world = World::new(&store, 5);
+    world.advance(3000);
+    store.retain(&[]);
+    let World { mut tree, mut expected, .. } = world;
+    thread::scope(|scope| {
+        let changer = scope.spawn(move || {
+            for round in 0..20_000u16 {
+                let (key, bytes) = ((round % 300 * 31).to_be_bytes(), round.to_le_bytes());
+                tree = tree.updated([(key, Some(Value::new(bytes)))]).unwrap();
+                expected.insert(key.to_vec(), bytes.to_vec());
+            }
+            assert!(contents(&tree).unwrap() == expected);
+        });
+        while !changer.is_finished() {
+            store.prune().unwrap();
+        }
+    });
+}
+
 #[test]
 fn it_waits_for_an_unfinished_sync() {
     let peer = Store::in_memory();
