@@ -77,6 +77,11 @@ impl Effort {
         self.until.saturating_sub(self.spent)
     }
 
+    /// The fuel of instructions that the rest of the offer covers.
+    pub(crate) fn sure_fuel(&self) -> Fuel {
+        Fuel(self.left() / self.rates.instruction)
+    }
+
     pub(crate) fn is_on_offer(&self) -> bool {
         self.left() > 0
     }

@@ -12,7 +12,8 @@ use crate::prepaid::Progress;
 use crate::schedule::Live;
 use crate::{Entry, Result};
 
-/// A timed step looks at the effort after this much: 9 ms at the worst.
+/// A timed step looks at the effort after this much, which is 9 ms at the worst, or sooner if
+/// less is on offer.
 const SLICE: Units = Units(2_000);
 
 /// What came of running a computation.
@@ -87,7 +88,8 @@ impl Block {
         let mut execution = Execution::thaw(&live.frozen, |hash| {
             self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
         })?;
-        let slice = SLICE.max(self.world.charter.params.step_units).to_fuel();
+        let least = self.world.charter.params.step_units.to_fuel();
+        let slice = SLICE.to_fuel().min(self.effort.sure_fuel()).max(least);
         // This reads and writes nothing but the execution and the effort.
         let (ending, is_cut_short) = loop {
             let left = offer - (execution.fuel_used() - live.progress.fuel);
