@@ -58,7 +58,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
         client.try_submit(&sent).await?;
         offered.extend(sent.iter().map(|call| call.id()));
     }
-    let outcomes = client.outcomes(&offered).await?;
+    // A busy node refuses a lookup that takes it too long.
+    let mut outcomes = Vec::new();
+    for ids in offered.chunks(1_000) {
+        outcomes.extend(client.outcomes(ids).await?);
+    }
     let count = |status| outcomes.iter().flatten().filter(|it| it.status == status).count();
     assert_eq!(count(TxStatus::Succeeded), 0, "the contract never returns");
     let (offered, ran, waiting) =
