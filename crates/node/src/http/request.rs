@@ -58,6 +58,10 @@ pub(super) fn names_binary(header: Option<&HeaderValue>) -> bool {
     header.is_some_and(|value| value.as_bytes().starts_with(BINARY.as_bytes()))
 }
 
+pub(super) fn bad_borsh(why: impl std::fmt::Display) -> Refused {
+    Refused::bad_request(format!("the borsh body is not valid: {why}"))
+}
+
 /// A request's body, not yet decoded. It counts against the budget while it lives.
 pub(super) struct Payload {
     pub(super) bytes: Vec<u8>,
@@ -120,8 +124,7 @@ impl Payload {
     }
 
     pub(super) fn borsh<T: BorshDeserialize>(&self) -> Reply<T> {
-        borsh::from_slice(&self.bytes)
-            .map_err(|error| Refused::bad_request(format!("the borsh body is not valid: {error}")))
+        borsh::from_slice(&self.bytes).map_err(bad_borsh)
     }
 
     /// Decodes by the request's content type.

@@ -11,19 +11,22 @@ mod gather;
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
 use marrowgate_replica::Refusal;
-use marrowgate_types::{Action, Address, Body, Nonce, Signature, Timestamp, Transaction, TxId};
+use marrowgate_types::{
+    Action, Address, Body, Nonce, Signature, Timestamp, Transaction, Transactions, TxId,
+};
 use utoipa::ToSchema;
 
 pub(super) use self::gate::Gate;
 pub(super) use self::gather::Queues;
 use super::freshness::not_ready;
 use super::reply::{Encoding, Refused, Reply, binary, json};
-use super::request::{Payload, Query};
+use super::request::{Payload, Query, bad_borsh};
 use super::transactions::look_up_each;
 use super::{Api, App};
 use crate::history::{Found, Snapshot};
@@ -134,24 +137,34 @@ fn has_room(api: &Api) -> Reply<()> {
 
 /// Decodes without the size limits, so that an oversized transaction gets a verdict of its own.
 fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
-    let sent: Vec<(Body, Signature)> = if payload.is_binary {
-        payload.borsh()?
-    } else {
+    if !payload.is_binary {
         let sent = if is_lone { vec![payload.json()?] } else { payload.json()? };
-        sent.into_iter().map(JsonTransaction::into_parts).collect()
-    };
-    Refused::unless_within(sent.len(), SUBMIT_TRANSACTIONS, "transactions")?;
-    let (mut verdicts, mut valid) =
-        (Vec::with_capacity(sent.len()), Vec::with_capacity(sent.len()));
-    for (body, signature) in sent {
-        let (id, verdict) = match Transaction::new(body, signature) {
-            Ok(transaction) => (Some(valid.push_mut(transaction).id()), Verdict::Accepted),
-            Err(oversized) => {
-                (None, Verdict::Refused(Problem::new(ErrorCode::TooLarge, oversized)))
-            }
-        };
-        verdicts.push(SubmittedTransaction { id, verdict });
+        return gather_valid(sent.len(), sent.into_iter().map(JsonTransaction::into_parts).map(Ok));
     }
+    let mut rest = &payload.bytes[..];
+    let count = u32::deserialize(&mut rest).map_err(bad_borsh)? as usize;
+    let sent = (0..count).map(|_| BorshDeserialize::deserialize(&mut rest).map_err(bad_borsh));
+    let checked = gather_valid(count, sent)?;
+    rest.is_empty().then_some(checked).ok_or_else(|| bad_borsh("bytes follow the last transaction"))
+}
+
+fn gather_valid(
+    count: usize,
+    sent: impl Iterator<Item = Reply<(Body, Signature)>>,
+) -> Reply<Checked> {
+    Refused::unless_within(count, SUBMIT_TRANSACTIONS, "transactions")?;
+    let (mut verdicts, mut valid) = (Vec::with_capacity(count), Transactions::with_capacity(count));
+    for parts in sent {
+        let (body, signature) = parts?;
+        let verdict = match valid.push(body, signature) {
+            Ok(()) => Verdict::Accepted,
+            Err(oversized) => Verdict::Refused(Problem::new(ErrorCode::TooLarge, oversized)),
+        };
+        verdicts.push(SubmittedTransaction { id: None, verdict });
+    }
+    let valid = valid.finish();
+    let accepted = verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+    accepted.zip(&valid).for_each(|(it, transaction)| it.id = Some(transaction.id()));
     Ok(Checked { verdicts, valid })
 }
 

@@ -72,13 +72,16 @@ async fn make_groups(api: Arc<Api>, queue: usize) {
             *queue = Some(Vec::with_capacity(waiting.len()));
             waiting
         };
+        let mut left: usize = waiting.iter().map(|it| it.transactions.len()).sum();
         let (count, mut waiting) = (waiting.len(), waiting.into_iter().peekable());
         while let Some(came) = waiting.peek().map(|first| first.came) {
-            let (mut all, mut answers) = (Vec::new(), Vec::new());
+            let (mut all, mut answers) =
+                (Vec::with_capacity(left.min(FULL_GROUP + MANY)), Vec::new());
             while let Some(request) = waiting.next_if(|_| all.len() < FULL_GROUP) {
                 answers.push((request.transactions.len(), request.answer));
                 all.extend(request.transactions);
             }
+            left -= all.len();
             tokio::spawn(answer_group(api.clone(), all, answers, came));
         }
         if count > 1 {
