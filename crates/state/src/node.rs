@@ -88,7 +88,14 @@ impl Node {
         black_box((lines, self.links().iter().take(64).filter(|link| link.is_made()).count()));
     }
 
-    /// The same, and the children's cells too.
+    /// Has it fetch only their reference counts.
+    #[inline]
+    fn warm_counts(&self) {
+        let body = if let Body::Shared(bytes) = &self.body { Arc::strong_count(bytes) } else { 0 };
+        black_box((body, self.links.as_ref().map(Arc::strong_count)));
+    }
+
+    /// Has it fetch the body, the links and the children's cells.
     pub(crate) fn warm(&self) {
         self.warm_content();
         self.links().iter().for_each(Link::warm);
@@ -138,7 +145,7 @@ impl Link {
         if let Self::Made(cell) = self
             && let Some(node) = &*cell.node.read()
         {
-            black_box((node.body.first().copied(), node.links().first().map(Self::is_made)));
+            node.warm_counts();
         }
     }
 
@@ -281,13 +288,18 @@ impl Drop for Cell {
         let mut orphans = Vec::new();
         let mut next = self.dirty.take(self.node.get_mut());
         while let Some(mut node) = next {
-            for link in node.links.as_mut().and_then(Arc::get_mut).unwrap_or_default() {
+            let links = node.links.as_mut().and_then(Arc::get_mut).unwrap_or_default();
+            // Changing a reference count waits for its cache line, so each would miss by itself.
+            links.iter().for_each(Link::warm);
+            let first = orphans.len();
+            for link in links {
                 if let Link::Made(cell) = mem::replace(link, Link::EMPTY)
                     && let Some(mut cell) = Arc::into_inner(cell)
                 {
                     orphans.extend(cell.dirty.take(cell.node.get_mut()));
                 }
             }
+            orphans[first..].iter().for_each(Node::warm_counts);
             next = orphans.pop();
         }
     }
