@@ -63,13 +63,7 @@ fn hash_alike(inputs: &[&[u8]], blocks: usize) -> impl Iterator<Item = Hash> {
         let (tail, mut block) = (&input[blocks * BLOCK_LEN..], [0; BLOCK_LEN]);
         block[..tail.len()].copy_from_slice(tail);
         let mut last = words_from_le_bytes_32(&pieces[whole]);
-        Platform::portable().compress_in_place(
-            &mut last,
-            &block,
-            tail.len() as u8,
-            whole as u64,
-            flags,
-        );
+        platform.compress_in_place(&mut last, &block, tail.len() as u8, whole as u64, flags);
         pieces[whole] = le_bytes_from_words_32(&last);
         Hash(merge(&pieces[..=whole], true))
     })
