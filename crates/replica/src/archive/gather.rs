@@ -8,6 +8,7 @@
 //! stripes at a time, keeps urgent ones to a rate, and rests after each other one for as long as it took.
 //! While stripes come quickly the link has room, and more are gathered at once.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ const FOLLOWER_WANTS: usize = 12;
 /// A follower's time includes its upstream's.
 const PRODUCER_QUICK_MS: u64 = 200;
 const FOLLOWER_QUICK_MS: u64 = 1_000;
+/// With this many more at once the link carries 150 Mbit/s or more, and a producer does not rest.
+const AMPLE_EXTRA: usize = 10;
 pub(super) const MOST_STRIPES: usize = 64;
 /// How long a want lasts after it was last renewed.
 const LAPSE_MS: u64 = 3_000;
@@ -129,7 +132,7 @@ impl Gatherer {
         for want in std::mem::take(&mut self.met).iter().filter_map(|it| self.wants.remove(it)) {
             let Some(stripe) = want.need.stripe.filter(|_| !want.urgent) else { continue };
             let took_ms = now_ms - want.begun_ms.unwrap_or(now_ms);
-            self.rested_ms = now_ms + took_ms;
+            self.rested_ms = now_ms + if self.extra < AMPLE_EXTRA { took_ms } else { 0 };
             // A short stripe says nothing about the link by coming quickly.
             self.extra = match took_ms <= quick_ms {
                 true => self.extra + usize::from(stripe.len as usize == STRIPE_BYTES),
@@ -142,7 +145,7 @@ impl Gatherer {
         for kind in [(true, true), (true, false), (false, true), (false, false)] {
             let is_of_kind = |it: &&mut Want| (it.urgent, it.need.stripe.is_none()) == kind;
             let mut wants: Vec<_> = self.wants.values_mut().filter(is_of_kind).collect();
-            wants.sort_by_key(|want| want.begun_ms.is_none());
+            wants.sort_by_key(|want| (want.begun_ms.is_none(), Reverse(want.need.item.segment)));
             let most = match kind {
                 (_, true) => 2 * usual,
                 (true, false) => usual,

@@ -11,7 +11,7 @@ use marrowgate_types::Height;
 
 use super::build::{Draft, Fill, scrub};
 use super::files::Part;
-use super::gather::Gatherer;
+use super::gather::{Gatherer, MOST_STRIPES};
 use super::shelf::Need;
 use super::store::BlockStore;
 use super::survey::{Patch, Survey};
@@ -242,11 +242,19 @@ impl Upkeep {
         if !io.reached(*progress_ms + patience_ms) {
             let absent = needs.iter().filter(|need| !shelf.cache.has(need.item));
             absent.for_each(|&need| gatherer.want(need, false, now_ms));
-            // The next segment's seal comes meanwhile.
-            let next = self.unfilled.range(..segment).next_back().filter(|it| it.1.failures == 0);
-            let seal =
-                next.map(|(&next, _)| Need::seal(next)).filter(|it| !shelf.cache.has(it.item));
-            seal.into_iter().for_each(|need| gatherer.want(need, false, now_ms));
+            // The next segment's seal and first stripes come meanwhile, so that the link never idles.
+            let next = self.unfilled.range(..segment).next_back();
+            if let Some((&next, _)) = next.filter(|(_, retry)| retry.failures == 0) {
+                let room = MOST_STRIPES.saturating_sub(needs.len()) as u32;
+                let ahead = match shelf.cache.seal(next) {
+                    Some(seal) => (0..room).map_while(|it| Need::stripe(&seal, it)).collect(),
+                    None => vec![Need::seal(next)],
+                };
+                let absent = ahead.into_iter().filter(|need| !shelf.cache.has(need.item));
+                absent
+                    .filter(|_| needs[0].stripe.is_some())
+                    .for_each(|need| gatherer.want(need, false, now_ms));
+            }
             *waiting = Some((way, needs));
             return;
         }
