@@ -62,3 +62,23 @@ path. The risk is a disk that fails a read twice and then takes a truncation: th
 `backup` does not talk to the node. Files only grow or are replaced whole, so it opens all of a folder's files between two equal
 readings of the manifests, and copies from those handles. Asking the node to pause pruning would have needed a route that changes the
 node, on an API with no passwords.
+
+## An upgrade on a full disk
+
+It was only suspected, and three faults lay one behind the other. Each was found by filling a small `tmpfs` with the first release.
+
+| The new release | Because | Now |
+| --- | --- | --- |
+| could not write its format number | nothing had been freed yet, and no block may go before it is sealed | the old receipt index goes first. It is made again anyway |
+| filled that room again within seconds | it indexed blocks that were about to be deleted | blocks outside the window at the start are not indexed |
+| with 4 producers, still filled it | it wrote pieces faster than the others confirmed theirs | with under 256 MiB free it seals one segment at a time |
+
+A file of format 1 has 64 MB, and goes only when all its segments are sealed, which for a lone producer takes 40 to 50 MB of room by estimate.
+Punching holes in the file would lift that, for disks too small to go on for long anyway.
+
+## A stall that was the bench's
+
+A lone producer's bench had ended three times with "no block has become final". It came back with the bench and the node on one core beside six
+busy loops: the message named height 17, and the node's files showed more than 128 blocks. The bench gave each read of a block's outcomes 5 s,
+behind its own overdue sending, and began again after each time-out. Each time-out now doubles the next, and the same run ended with every check
+passed, once. The message now says which of the two stands still.

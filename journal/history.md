@@ -34,13 +34,30 @@ from node to node. Signatures and addresses are 93% of a packed transfer, so a c
 They follow from the blocks, and the plan was that only archives keep them. But the usual receipt packs into one byte. With them in the
 segment, any node answers for any block, and a new archive needs no replay before it can find transactions.
 
-## Accounts as numbers: not built
+## Accounts as numbers, on archives only
 
-A transfer packs into 137 bytes where it could take 74, because a block names few addresses twice. A dictionary for a whole segment
-would give about 112 by estimate, and a reader would have to fetch its 9 MB for one block. A dictionary for the whole chain would make each
-segment depend on all before it. Producers reach 1.13 GB a day without either: on one of 60, on separate machines in dividend day, five segments in a row
-each left a piece of 1.65 to 1.68 MB and 14 kB of seal for 128 s. An archive does not reach 20 GB: it takes 22 for the
-blocks, 5.6 for the receipt index and 5.6 for the index by account. Getting there needs a dictionary of its own, and entries of 8 bytes, not 16.
+A transfer packs into 137 bytes where it could take 74, because a batch names few addresses twice. Producers reach their aim without
+more: a piece of 1.79 MB and 12 kB of seal for each 128 s is 1.22 GB a day. An archive took 33: 22 for the blocks and 5.6 for each index.
+
+| Option | For | Against |
+| --- | --- | --- |
+| a dictionary in each segment | segments stay independent | 112 bytes by estimate, and a reader would fetch its 9 MB for one block |
+| one for the whole chain, in the shared encoding | pieces shrink too | each segment would depend on all before it |
+| a general compressor, with the addresses as its dictionary | no knowledge of the format | not tried: a C library, and quick match finders skip over data that looks random |
+| **the archive's own dictionary, applied to stripes as it stores them** | the shared bytes do not change, and a stripe's hash checks the result | one damaged file spoils many wholes, so a chain of 3 producers or fewer, which has no pieces to mend them from, goes without |
+
+The encoding puts each batch's addresses in a row, so the archive finds them without decoding anything. With [smaller
+entries](receipt-index.md#at-250000-a-second) in both indexes, one segment of 256,000 transactions on a network of 60 took:
+
+| MB for 128 s | Before, with 4 producers | After |
+| --- | ---: | ---: |
+| the whole | 32.8 | 20.8 |
+| new addresses, which end once all 400,000 have been seen | | 1.0 |
+| the receipt index | 8.3 | 3.5 |
+| the index by account | 8.3 | 2.4 |
+| GB a day | 33 | 18.7 |
+
+Signatures are 11 of those 18.7. Ten million accounts that are all equally busy would gain little, since a dictionary ends at two million.
 
 ## The size of a stripe
 
@@ -54,13 +71,30 @@ Simulated ordinary links, 60 producers of which 21 lie and 19 are down, blocks o
 A producer draws on 40 connections and a follower on one, which loss makes slow. So a follower's time goes with the bytes that it fetches
 beside the block. A block of 4,000 transfers among strangers is half as large again, and will take a follower more than 2 s on such a link.
 
+On real machines, 60 producers (five to a machine, with ordinary links for each machine) had 21 paused and 19 killed. Twelve blocks of 4,000
+transactions were then read from each of three producers, by a client at one site, and each reply was 700 kB:
+
+| The client is | ms |
+| --- | --- |
+| at the producer's site | 325 to 540 |
+| 40 ms away | 761 to 2,297 |
+| 60 ms away | 956 to 3,017 |
+
+So the gathering takes about 0.4 s, and the rest is the reply on one lossy connection. Two of the 36 took over 2 s. Paused producers
+only withhold; wrong pieces are tested in the simulator.
+
+The follower in that run gave nothing. A producer that hears no majority gives no places, so that its followers look elsewhere, and the
+follower had no link to ask on. Keeping one for old blocks alone was not built. Looking into it showed that an upstream could feed new blocks and keep
+back old ones for ever, so a follower now asks its spares too.
+
 ## Absent seats
 
 Waiting for every producer would keep every whole for as long as one was down, which among 60 is nearly always. Agreeing on who is absent
 would have been a second consensus. Instead each producer decides alone, by a rule that can only keep too much: it deletes a whole when it
 has heard that somebody holds each piece, and if the likely stand-ins stay silent it keeps the piece itself. A first draft counted patience
 in blocks, so after an upgrade every old segment was overdue at once, and the 19 slowest producers would have been stood in for by all.
-Patience runs from when a final quorum is first seen to hold its pieces.
+Patience runs from when a final quorum is first seen to hold its pieces. At 120,000 transfers a second its 512 blocks would be 15 GB, so
+the first stand-in comes once a quarter of the window has been logged. Later ones keep the long wait, since each packs a segment again.
 
 ## What the tests found
 
@@ -103,20 +137,38 @@ and for that block counts as a lost disk.
 | **run the final chain again** | one path for new, fetched and format 1 blocks, and no block waits for it | a second state, and execution twice |
 
 On one producer at 2,000 a second, the second run took 0.04 cores and 64 MB, in one pair of 60 s runs on a busy machine. A node that is an
-archive only by default starts it at the first request, so a devnet pays nothing until then. Transfers get a 16-byte hint each way in the
+archive only by default starts it at the first request, so a devnet pays nothing until then. Transfers get a hint each way in the
 receipt index's structure. A call's credits go into a Merkle tree beside the second state, which makes the two durable together.
 
 ## A new archive
 
-A follower joining 4 producers that kept only pieces, over loopback, three runs with the machine's load at over twice its cores. The
-history was 256 s of 2,000 transactions a second, 65 MB packed.
+A follower joined 4 producers that kept only pieces. Each had a 2-core machine, over three sites with fast links. The history was 2.1 million
+transactions in blocks of 4,000, which is 1,040 s at the user's pace. Seconds from its start, in three runs each:
 
-| After its start, it | Seconds | Times faster than it was made, from ready |
+| | Held every block | Had the index by account |
 | --- | --- | --- |
-| was ready | 1.6 to 2.0 | |
-| held every block | 3.9 to 4.3 | 103 to 137 |
-| found every transaction | 5.5 to 5.7 | 64 to 73 |
-| had the index by account | 14 to 16 | 18 to 21 |
+| 6 stripes under way, and a rest after each | 35 to 41 | 64 to 65 |
+| up to 64 while they come within 200 ms; the next block is decoded while one runs; faster execution | 17 to 19 | 28 to 31 |
+| no rest on a fast link, and the next segment begun before this one ends | **7.5 to 8.2** | 21 to 23 |
+
+Over loopback the first row had met the aim of 100 times, which hid that it was 27 times over real distances. The last is 127 to 139. Every
+transaction could be found after 11, 14 and 20 s, or 51 to 98 times; why that varies was not looked into. The index by account, at 46 to 49 times,
+cannot begin until block 1 is here, and then runs the chain at about 7 µs a transaction beside the receipt index. Fetching the oldest first would overlap the
+two, for about 70 times. It stays newest first, since those are the blocks that people ask for, and a producer's survey needs the later segment.
+A network of 60 was not timed.
+
+## Logging beside deletion
+
+A lone producer on a quiet machine logged blocks of 4,000 transfers four times a second, and deleted a file of 35 MB every 16 s. Three
+machines, with the time to pack, write and sync each block:
+
+| ms | Median | 9 in 10 | Longest |
+| --- | --- | --- | --- |
+| within a second of a deletion, 35 blocks each | 2.9 to 4.4 | 4.3 to 8.6 | 7.3 to 17 |
+| at other times, 477 each | 2.6 to 2.8 | 3.9 to 5.5 | 10 to 33 |
+
+The median meets the aim of 5 ms and the tail does not, with or without a deletion: it is the disk's sync. On a disk of 125 MiB a
+second a block's 570 kB take 4.4 ms by themselves. There the times were 2 to 18 ms, and 2.5 to 9.4 around two deletions.
 
 ## Background writes
 

@@ -68,3 +68,18 @@ its lookups are then the faster ones.
   state finds them only by nonce and their blocks may be gone.
 - The largest runs, of about a billion entries, are not merged. At 50,000 a second with no limit on
   old blocks, a miss reads some seven more runs for each day.
+
+## At 250,000 a second
+
+The figures above are of 16-byte entries. Four things changed, and were measured together ([block-log.md](block-log.md) has the runs):
+
+- **A key is 40 bits of XXH3 with a secret,** where it was 64 of keyed BLAKE3. A clash costs one block read, so the hash need only be
+  unpredictable. Key and ordinal then sort as one 64-bit word.
+- **Pages hold differences.** An entry takes 6.9 bytes, or 4.9 in the index by account, where keys repeat.
+- **Each block is sorted by itself,** where it was merged into one list that every block copied. A large one is sorted on another
+  thread, behind a lock that only lookups take, so an event no longer waits for the index.
+- **A lookup in a large block reads one batch.** The log now packs an outcome against its batches, so decoding it whole would have cost more than before.
+
+Two ideas were dropped. One entry for a sender's 64 nonces would halve the entries, but a lookup by nonce might then read 64 blocks. Not merging
+runs that the window will soon drop would save about a third of the time, but every poll of a pending transaction is a miss, which
+would read 150 runs and not 25. A filter in memory for each run would allow that, and is the next thing to try.
