@@ -89,7 +89,9 @@ pub(super) fn apply_new(block: &mut Block, transactions: &[&Transaction]) -> Res
     let calls = new.saturating_sub(block.effort.spent()).max(new / 4);
     block.effort.offer(calls);
     block.apply_all(transactions)?;
-    // The new transactions wait for these, so lines get no more than they are still owed.
-    block.effort.offer(block.effort.left().min(lines.saturating_sub(block.lines_had)));
+    // The new transactions wait for these, so lines get no more than they are still owed, and
+    // only of the half that dear calls may have.
+    let owed = lines.saturating_sub(block.lines_had);
+    block.effort.offer(owed.min(block.effort.left().saturating_sub(calls / 2)));
     release(block, block.owed_releases)
 }

@@ -178,8 +178,8 @@ fn code_counts_once_in_a_block_as_if_it_were_cold_and_holds_up_no_line_for_ever(
 
     contracts.iter().for_each(|&contract| _ = send(&mut chain, bob(), call(contract)));
     let first = calls_run(&mut chain).0.len();
-    // 100 ns a byte, in half a slot.
-    assert!((38..=42).contains(&first), "{first}");
+    // 100 ns a byte, in the quarter of a slot that dear new calls have.
+    assert!((18..=22).contains(&first), "{first}");
     assert_eq!(calls_run(&mut chain).0.len(), contracts.len() - first);
 }
 
