@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU32},
 };
 
 use rustix::io::Errno;
@@ -18,6 +18,10 @@ const PAGE_BYTES: u64 = 4_096;
 /// one page.
 #[cfg(target_os = "linux")]
 const NEARBY_BYTES: u64 = 64 << 10;
+/// Asking whether a page is cached fetches it, which cuts its surroundings into three operations.
+/// So after a miss, this many reads ask for their surroundings first.
+#[cfg(target_os = "linux")]
+const COLD_READS: u32 = 256;
 
 /// A real folder.
 #[derive(Debug, Clone)]
@@ -49,12 +53,12 @@ impl Disk for FsDisk {
         if is_new {
             sync_name(&path)?;
         }
-        Ok(Arc::new(FsFile(file)))
+        Ok(Arc::new(FsFile::new(file)))
     }
 
     fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
         let file = fs::File::options().read(true).append(true).open(self.folder.join(name));
-        Ok(if_found(file)?.map(|file| Arc::new(FsFile(file)) as _))
+        Ok(if_found(file)?.map(|file| Arc::new(FsFile::new(file)) as _))
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -99,13 +103,22 @@ impl Disk for FsDisk {
 }
 
 #[derive(Debug)]
-struct FsFile(fs::File);
+struct FsFile {
+    file: fs::File,
+    /// How many more nearby reads take it that the file is not in the system's cache.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    cold_reads: AtomicU32,
+}
 
 fn is_unreadable(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 impl FsFile {
+    fn new(file: fs::File) -> Self {
+        Self { file, cold_reads: 0.into() }
+    }
+
     /// Gives zeros for the pages that cannot be read, which their records' checks then report as
     /// damage. A bad sector fails for good, and on ext4 so does a page whose write-back failed.
     fn read_around_holes(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
@@ -113,7 +126,7 @@ impl FsFile {
         while !buffer.is_empty() {
             let len = buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
             let page = buffer.split_off_mut(..len).expect("it is no longer than the buffer");
-            match self.0.read_exact_at(page, offset) {
+            match self.file.read_exact_at(page, offset) {
                 Err(error) if is_unreadable(&error) => {
                     page.fill(0);
                     lost_bytes += len;
@@ -122,7 +135,7 @@ impl FsFile {
             }
             offset += len as u64;
         }
-        tracing::error!(file = ?self.0, lost_bytes, "a read has failed: check the disk's health");
+        tracing::error!(file = ?self.file, lost_bytes, "a read has failed: check the disk's health");
         Ok(())
     }
 
@@ -130,25 +143,25 @@ impl FsFile {
     /// them, sync without error, and rely on bytes that the disk never took.
     fn forget_cached_pages(&self) {
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 }
 
 impl File for FsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn identity(&self) -> io::Result<Identity> {
-        identity(&self.0)
+        identity(&self.file)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&self.0).write_all(bytes)
+        (&self.file).write_all(bytes)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        match self.0.read_exact_at(buffer, offset) {
+        match self.file.read_exact_at(buffer, offset) {
             Err(error) if is_unreadable(&error) => self.read_around_holes(offset, buffer),
             read => read,
         }
@@ -158,33 +171,36 @@ impl File for FsFile {
     fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         use rustix::fs::{Advice, fadvise};
         use rustix::io::{ReadWriteFlags, preadv2};
-        let (len, slices) = (buffer.len(), &mut [io::IoSliceMut::new(buffer)]);
-        match preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) {
-            Ok(cached) if cached == len => return Ok(()),
-            Ok(_) | Err(Errno::AGAIN) => {
-                let start = offset / NEARBY_BYTES * NEARBY_BYTES;
-                let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
-                // The system's own guess can be megabytes. Advice that is refused costs only time.
-                let _ = fadvise(&self.0, 0, None, Advice::Random);
-                let _ = fadvise(&self.0, start, (end - start).try_into().ok(), Advice::WillNeed);
+        use std::sync::atomic::Ordering::Relaxed;
+        let len = buffer.len();
+        if self.cold_reads.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
+            let slices = &mut [io::IoSliceMut::new(buffer)];
+            match preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) {
+                Ok(cached) if cached == len => return Ok(()),
+                Ok(_) | Err(Errno::AGAIN) => self.cold_reads.store(COLD_READS, Relaxed),
+                Err(_) => return self.read_at(offset, buffer),
             }
-            Err(_) => {}
+            // The system's own guess can be megabytes. Advice that is refused costs only time.
+            let _ = fadvise(&self.file, 0, None, Advice::Random);
         }
+        let start = offset / NEARBY_BYTES * NEARBY_BYTES;
+        let end = (offset + len as u64).next_multiple_of(NEARBY_BYTES);
+        let _ = fadvise(&self.file, start, (end - start).try_into().ok(), Advice::WillNeed);
         self.read_at(offset, buffer)
     }
 
     #[cfg(target_os = "linux")]
     fn forget(&self, bytes: std::ops::Range<u64>) {
         let len = bytes.end.saturating_sub(bytes.start).try_into().ok();
-        let _ = rustix::fs::fadvise(&self.0, bytes.start, len, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, bytes.start, len, rustix::fs::Advice::DontNeed);
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data().inspect_err(|_| self.forget_cached_pages())
+        self.file.sync_data().inspect_err(|_| self.forget_cached_pages())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)?;
-        self.0.sync_all().inspect_err(|_| self.forget_cached_pages())
+        self.file.set_len(size)?;
+        self.file.sync_all().inspect_err(|_| self.forget_cached_pages())
     }
 }
