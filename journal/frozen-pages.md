@@ -43,7 +43,7 @@ the rate except the 40 steps and 2 MiB.
 
 ## Where pages live
 
-A frozen memory is a tree from page number to a link to a blob. A step loads only the pages that it touches and makes new blobs
+A frozen memory is a tree from page number to a link to a blob. ([Later](cost-of-a-step.md), 128 pages came to share an entry, and small changes to be kept as patches.) A step loads only the pages that it touches and makes new blobs
 for the dirty ones. They stay in memory until a checkpoint writes them to the packs with everything else.
 
 | Option | Outcome |
