@@ -104,6 +104,9 @@ fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) ->
     let lead = LEAD_MS.min(params.block_time_ms / 3);
     let last = params.next_slot_start(now.after_ms(lead)).0 - lead;
     let steps = (last - now.0 - 1) / interval;
+    // Whoever lets steps pass leaves the start of the slot to the block that is being run.
+    let opening = if most_steps > 1 { params.block_time_ms / 5 } else { 0 };
+    let steps = steps.min((params.block_time_ms - opening - lead) / interval);
     let earlier = |&back: &u64| Some(back + (back + 1).min(most_steps)).filter(|&it| it <= steps);
     let steps = std::iter::successors(Some(0), earlier).last().unwrap_or(0);
     Timestamp(last - steps * interval)
@@ -286,7 +289,7 @@ mod tests {
         assert_eq!(seals_in_a_slot(&params, u64::MAX), [430, 1_230, 1_630, 1_830, 1_930]);
         let every_step: Vec<_> = (30..2_000).step_by(100).collect();
         assert_eq!(seals_in_a_slot(&params, 1), every_step);
-        assert_eq!(seals_in_a_slot(&params, 3), [130, 430, 730, 1_030, 1_330, 1_630, 1_830, 1_930]);
+        assert_eq!(seals_in_a_slot(&params, 3), [430, 730, 1_030, 1_330, 1_630, 1_830, 1_930]);
     }
 
     #[test]
