@@ -189,6 +189,7 @@ impl Message {
     /// Its priority.
     pub fn lane(&self) -> Lane {
         match self {
+            Self::Tending(Tending::Proposed(_)) => Lane::Batches,
             Self::Consensus(_)
             | Self::Status(_)
             | Self::Pulse(_)

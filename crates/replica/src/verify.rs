@@ -2,8 +2,8 @@
 //!
 //! Producers check the signatures in every batch that they might vote for, unless enough others have
 //! [vouched](crate::Vouchers) for it. Nobody checks those in a
-//! certified block's batches, because the certificate shows that a majority did. Followers run only
-//! certified blocks, so they check no batch at all.
+//! certified block's batches, because the certificate shows that a majority did. Followers show only
+//! certified blocks, so they check no batch that they are fed.
 
 use std::sync::Arc;
 
@@ -97,6 +97,13 @@ impl Verifier {
             Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
             Message::Join(_) | Message::Tending(Tending::Move) => {
                 require(from.producer().is_none(), "only followers join")?
+            }
+            Message::Tending(Tending::Proposed(block)) => {
+                require(!self.is_producer, "only followers are fed")?;
+                require(
+                    self.committee.key(block.producer).is_some(),
+                    "a block has no such leader",
+                )?;
             }
             Message::Tending(Tending::Holds(names)) => {
                 require(names.len() <= MAX_HOLDS, "too many batches are named")?

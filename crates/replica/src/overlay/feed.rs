@@ -1,28 +1,28 @@
 //! Feeding the followers that hold a place here.
 //!
-//! A node passes a certified block on before running it, so each level adds one trip and one
-//! certificate check. It remembers its recent batches, and a follower that comes from another
-//! upstream is first sent those that it lacks, so it has nothing to fetch.
+//! A node passes a block on before running it, so each level adds one trip and one certificate check.
+//! It does so as soon as the block is proposed, so followers run it while the producers do. It remembers its
+//! recent batches, and a follower that comes from another upstream is first sent those that it lacks, so
+//! it has nothing to fetch.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use marrowgate_types::{Block, Certificate, Phase, Round};
+use marrowgate_types::{Block, BlockHash, Certificate, Params, Phase, Round};
 
 use super::Tending;
 use crate::io::Io;
 use crate::limits::{MAX_HOLDS, batch_interval_ms, fill};
 use crate::pace::forwarded_bytes_per_s;
-use crate::peers::Peers;
+use crate::peers::{Link, Peers};
 use crate::tree::Tree;
 use crate::{Allowance, HeldBatch, Message, Peer, Place};
 
 /// A producer gathers batches for this long, or up to this size. A follower passes them on at once.
 const GATHER_MS: u64 = 20;
 const BUNDLE_BYTES: usize = 32 << 10;
-/// A new follower is sent the batches of this long ago. It names those of half as long again, since
-/// they may have reached it sooner.
-const RECENT_MS: u64 = 2_000;
+/// The most that is kept for new followers.
+const RECENT_BYTES: usize = 32 << 20;
 const BEAT_MS: u64 = 150;
 
 #[derive(Default)]
@@ -32,8 +32,12 @@ pub(crate) struct Feed {
     bundle_bytes: usize,
     /// When the first of them came.
     bundled_ms: u64,
-    /// Those that have been passed on, each with when.
+    /// Those that have been passed on, each with when, and the names of these and some before.
     recent: VecDeque<(u64, HeldBatch)>,
+    recent_bytes: usize,
+    names: VecDeque<(u64, u64)>,
+    /// The last proposal that was passed on.
+    proposed: Option<BlockHash>,
     /// What has been sent again to new followers.
     resent: Allowance,
     beat_ms: u64,
@@ -41,6 +45,11 @@ pub(crate) struct Feed {
     confirmed: Round,
     finalized: Round,
     pub(crate) last_confirmed: Option<Arc<Block>>,
+}
+
+/// A new follower is sent the batches of this long ago, which covers one that left for being behind.
+fn recent_ms(params: &Params) -> u64 {
+    params.block_time_ms.saturating_mul(3).clamp(1_500, 6_000)
 }
 
 fn short_name(batch: &HeldBatch) -> u64 {
@@ -66,7 +75,7 @@ impl Feed {
 
     /// What to tell a new upstream that this node has.
     pub(super) fn holds(&self) -> Vec<u64> {
-        self.recent.iter().rev().take(MAX_HOLDS).map(|(_, batch)| short_name(batch)).collect()
+        self.names.iter().rev().take(MAX_HOLDS).map(|&(_, name)| name).collect()
     }
 
     /// Sends a new follower the latest certificates, after the recent batches if it says which it `holds`.
@@ -79,8 +88,8 @@ impl Feed {
     ) {
         if let Some(holds) = holds.filter(|_| self.resent.due_ms() <= io.uptime_ms) {
             let holds = BTreeSet::from_iter(holds);
-            let recent = self.recent.iter().filter(|(at_ms, _)| at_ms + RECENT_MS > io.uptime_ms);
-            let lacking = recent.filter(|(_, batch)| !holds.contains(&short_name(batch)));
+            let lacking =
+                self.recent.iter().filter(|(_, batch)| !holds.contains(&short_name(batch)));
             let lacking: Vec<_> = lacking.map(|(_, batch)| batch.clone()).collect();
             let bytes = HeldBatch::total_bytes(&lacking);
             self.resent.spend(io.uptime_ms, bytes, forwarded_bytes_per_s(io.params));
@@ -91,6 +100,31 @@ impl Feed {
             io.send(vec![peer], &Message::Certified { certificate, block });
         }
         io.send(vec![peer], &Message::UpToDate);
+    }
+
+    fn remember(&mut self, batches: Vec<HeldBatch>, io: &Io<'_>) {
+        let (now_ms, recent_ms) = (io.uptime_ms, recent_ms(io.params));
+        for batch in batches {
+            self.recent_bytes += batch.size_bytes();
+            self.names.push_back((now_ms, short_name(&batch)));
+            self.recent.push_back((now_ms, batch));
+        }
+        while let Some((_, old)) = (self.recent).pop_front_if(|(at_ms, _)| {
+            *at_ms + recent_ms <= now_ms || self.recent_bytes > RECENT_BYTES
+        }) {
+            self.recent_bytes -= old.size_bytes();
+        }
+        // They may have reached this node sooner than its next upstream.
+        while self.names.pop_front_if(|(at_ms, _)| *at_ms + 2 * recent_ms <= now_ms).is_some() {}
+    }
+
+    /// The latest proposal on the last certified block, once its batches are here.
+    fn proposal(tree: &Tree) -> Option<(BlockHash, &Arc<Block>)> {
+        let parent = tree.best_confirmed.as_ref()?.block.hash;
+        let children =
+            tree.candidates().filter(|(_, it)| it.block.parent == parent && !it.certified);
+        let gathered = children.filter(|(_, it)| it.batches().is_some());
+        gathered.map(|(hash, it)| (hash, &it.block)).max_by_key(|(_, block)| block.round)
     }
 
     fn block_of(&self, tree: &Tree, certificate: &Certificate) -> Option<Arc<Block>> {
@@ -114,18 +148,20 @@ impl Feed {
             io.send(downstream.clone(), &Message::Tending(Tending::Beat));
         }
         let gathers = io.me.producer().is_some() && !downstream.is_empty();
-        let flush = !gathers || confirmed.is_some() || self.bundle_bytes >= BUNDLE_BYTES;
+        let proposed = Self::proposal(tree).filter(|&(hash, _)| Some(hash) != self.proposed);
+        let is_awaited = confirmed.is_some() || proposed.is_some();
+        let flush = !gathers || is_awaited || self.bundle_bytes >= BUNDLE_BYTES;
         let due_ms = self.bundled_ms + GATHER_MS.min(batch_interval_ms(io.params));
+        let mut passed = Vec::new();
         if !self.bundle.is_empty() && (flush || io.reached(due_ms)) {
-            self.bundle_bytes = 0;
-            send_in_bundles(io, &downstream, &self.bundle);
-            let is_in_tree =
-                peers.links.values().any(|it| (it.gives, it.gets) != (Place::None, Place::None));
-            self.recent.extend(self.bundle.drain(..).filter(|_| is_in_tree).map(|it| (now_ms, it)));
+            (passed, self.bundle_bytes) = (std::mem::take(&mut self.bundle), 0);
+            send_in_bundles(io, &downstream, &passed);
+            let has_place = |link: &Link| link.gives != Place::None || link.gets != Place::None;
+            if !peers.links.values().any(has_place) {
+                passed.clear();
+            }
         }
-        while self.recent.pop_front_if(|(at_ms, _)| *at_ms + RECENT_MS * 3 / 2 <= now_ms).is_some()
-        {
-        }
+        self.remember(passed, io);
         for certificate in confirmed.into_iter().chain(finalized) {
             let round = certificate.block.round;
             let (new, is_final) = (round > self.confirmed, certificate.phase == Phase::Finalize);
@@ -135,6 +171,10 @@ impl Feed {
                 self.finalized = if is_final { round } else { self.finalized };
                 io.send(downstream.clone(), &Message::Certified { certificate, block });
             }
+        }
+        if let Some((hash, block)) = proposed {
+            self.proposed = Some(hash);
+            io.send(downstream, &Message::Tending(Tending::Proposed(block.clone())));
         }
     }
 }

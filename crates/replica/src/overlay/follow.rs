@@ -8,6 +8,7 @@
 //! no upstream, a spare that can feed it is asked at once, whatever else is under way. With
 //! one, it may move to a better spare, and leaves the old upstream only when the new one has agreed.
 
+use marrowgate_types::{Block, BlockRef, Round};
 use rand::RngExt;
 
 use super::search::{Backoff, Leads, Need};
@@ -27,6 +28,10 @@ const CALM_BEATS: u64 = 12;
 const MOVE_BEATS: u64 = 4;
 /// A spare that has not answered in two of its round trips and this long is given up, if there is another.
 const ANSWER_MS: u64 = 200;
+/// On its upstream's word a follower runs this many children of a certified block, and only of rounds
+/// this near. So a liar wastes little of its time or its disk.
+const MAX_PROPOSALS: u8 = 2;
+const NEAR_ROUNDS: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -42,6 +47,8 @@ pub(crate) struct Follower {
     /// What it lacked, and how many spares it had, at the last look.
     need: Need,
     spares: usize,
+    /// The round of the last parent whose proposed children it has run, and their number.
+    proposals: (Round, u8),
     /// Whether the upstream has sent the certificates that it held when it took this node on.
     pub(crate) up_to_date: bool,
 }
@@ -62,6 +69,16 @@ impl Follower {
     /// The feed can overtake the answer that grants it, since they use different lanes.
     pub(crate) fn awaits_feed_from(&self, peer: Peer) -> bool {
         self.state == State::Asking(peer, Place::Fed)
+    }
+
+    /// Whether to run a proposed block, given the last `certified` one.
+    pub(crate) fn may_run(&mut self, block: &Block, certified: BlockRef) -> bool {
+        let count = if self.proposals.0 == certified.round { self.proposals.1 } else { 0 };
+        let follows = (block.parent, block.height) == (certified.hash, certified.height.next());
+        let is_near = (1..=NEAR_ROUNDS).contains(&block.round.0.saturating_sub(certified.round.0));
+        let may_run = follows && is_near && count < MAX_PROPOSALS;
+        self.proposals = (certified.round, count + u8::from(may_run));
+        may_run
     }
 
     /// Does what is due.

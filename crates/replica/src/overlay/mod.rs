@@ -14,8 +14,10 @@ pub(crate) mod places;
 mod search;
 mod watch;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Height, Params};
+use marrowgate_types::{Block, Height, Params};
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::feed::Feed;
@@ -35,6 +37,9 @@ pub enum Tending {
     Holds(Vec<u64>),
     /// A spare that has an upstream asks to be fed, if there is a vacancy.
     Move,
+    /// Down a feed, after its batches: a block that is being voted on. Nothing proves that, so it is only
+    /// run, to be ready when its certificate comes.
+    Proposed(Arc<Block>),
 }
 
 /// The rest of the node, as far as the tree's parts may see it.

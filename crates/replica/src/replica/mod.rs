@@ -331,7 +331,8 @@ impl Replica {
             Message::Join(place) => self.join(from, place, false),
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
             Message::Tending(Tending::Holds(names)) => link.holds = Some(names),
-            Message::Tending(Tending::Beat) => {}
+            Message::Tending(Tending::Proposed(block)) if from_upstream => self.foresee(block),
+            Message::Tending(Tending::Beat | Tending::Proposed(_)) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => self.serve(from, id, request),
             Message::Reply { id, response } => self.reply(from, id, response),

@@ -1,6 +1,8 @@
 //! Where the follower tree meets the rest of the node.
 
-use marrowgate_types::Height;
+use std::sync::Arc;
+
+use marrowgate_types::{Block, Height};
 
 use super::{Replica, Role};
 use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
@@ -101,6 +103,17 @@ impl Replica {
                 feed.welcome(&mut around.io, tree, peer, holds);
             }
         });
+    }
+
+    /// Starts on a block that the upstream says has been proposed.
+    pub(super) fn foresee(&mut self, block: Arc<Block>) {
+        let known = self.target().unwrap_or(self.chain.confirmed().block);
+        if let Role::Follower(follower) = &mut self.role
+            && self.readiness.ready
+            && follower.may_run(&block, known)
+        {
+            self.chain.tree.add_proposed(block);
+        }
     }
 
     pub(super) fn feed_downstream(&mut self) {

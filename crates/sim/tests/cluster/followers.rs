@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Message, Place, Relation, Response};
-use marrowgate_sim::Lie;
+use marrowgate_replica::{Message, Place, Relation, Response, Tending};
+use marrowgate_sim::{Lie, Processor};
+use marrowgate_types::{BatchHash, Block, Timestamp};
 
 use crate::ALICE;
 use crate::net::{Net, SLOT_MS};
@@ -169,6 +170,41 @@ fn what_a_lost_upstream_took_goes_to_the_next_at_once() {
     let sent = net.now();
     net.until_paid(ALICE, 10);
     assert!(net.now().ms_since(sent) <= 2_300);
+}
+
+#[test]
+fn followers_run_a_block_while_the_producers_do() {
+    let mut net = Net::with(4, 12, |params, _| params.block_time_ms = 2_000);
+    net.run_slots(5);
+    // A block of these takes 430 ms.
+    let slow = Processor { cores: 2, signature_ns: 0, unit_ns: 100_000 };
+    net.nodes.iter_mut().for_each(|node| node.processor = slow);
+    net.pay(0, ALICE, 100);
+    let paid = |net: &Net, node| net.view(node).finalized.state.balance(ALICE).unwrap().0 == 100;
+    net.until("a producer has it", 4_000, |net| paid(net, 0));
+    net.until("every follower has it", 100, |net| (4..16).all(|node| paid(net, node)));
+}
+
+#[test]
+fn proposals_that_an_upstream_makes_up_are_never_shown_and_stop_nothing() {
+    let mut net = Net::new(4, 6);
+    net.run_slots(5);
+    net.tamper = Some(Box::new(|_, _, message| {
+        let Message::Tending(Tending::Proposed(real)) = message else { return Some(message) };
+        let mut block = Block::clone(&real);
+        match block.height.0 % 4 {
+            0 => block.batches.clear(),
+            1 => block.time = Timestamp(0),
+            2 => block.round.0 += 50,
+            _ => block.batches.push(BatchHash([7; 32])),
+        }
+        Some(Message::Tending(Tending::Proposed(block.into())))
+    }));
+    for paid in 1..=12 {
+        net.pay(9, ALICE, 1);
+        net.until_paid(ALICE, paid);
+    }
+    net.until("all are current", SLOT_MS, all_current);
 }
 
 #[test]
