@@ -2,11 +2,11 @@
 
 use marrowgate_disk::{Disk, MemDisk};
 use marrowgate_replica::{Lookup, Message, Talk};
-use marrowgate_types::Height;
+use marrowgate_types::{Action, Amount, Body, Height, Nonce};
 
 use crate::ALICE;
 use crate::archive::recall_all;
-use crate::net::Net;
+use crate::net::{Net, key};
 
 fn keeping(producers: usize, blocks: u64) -> Net {
     let mut net = Net::set_up(producers, 0, |setup| {
@@ -165,4 +165,45 @@ fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
     assert_eq!(net.files(0, "whole-000000000").len(), 1);
     net.tamper = None;
     until_first_segment_is_shared(&mut net);
+}
+
+#[test]
+fn of_60_producers_45_are_wiped_and_one_rots_and_each_gets_its_share_back() {
+    let mut net = Net::set_up(60, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (40, 2);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
+        // Checking the signatures of 60 would take minutes.
+        setup.signer = None;
+    });
+    // These make the state quicker to fetch than the blocks.
+    let (payer, chain) = (key("user", 0), net.committee().chain());
+    let pay = |nonce| {
+        let action = Action::Transfer { to: ALICE, amount: Amount(1) };
+        let (sender, nonce) = (payer.address(), Nonce(nonce));
+        Body { chain, sender, nonce, expires: None, action }.sign(&payer).unwrap()
+    };
+    assert_eq!(net.submit(0, (0..3_000).map(pay).collect()), vec![Ok(()); 3_000]);
+    net.run_slots(10);
+    for group in [15..30, 30..45, 45..60] {
+        group.clone().for_each(|at| net.replace_disk(at, MemDisk::new()));
+        group.clone().for_each(|at| net.start(at));
+        net.until("they vote again", 30_000, |net| group.clone().all(|at| net.view(at).voting));
+    }
+    // Fewer hold the first segment's blocks than a seal needs.
+    assert!(net.final_height(0) < 40);
+    assert!((15..60).all(|at| !net.replica(at).block_log().holds(Height(3))));
+    net.until("the first segment is shared, and its blocks are deleted", 120_000, |net| {
+        (0..60).all(|at| {
+            net.files(at, "piece-000000000").len() == 1
+                && net.files(at, "whole-000000000").is_empty()
+                && net.replica(at).block_log().oldest() > Height(40)
+        })
+    });
+
+    let (rotting, name) = (net.nodes[20].disk.clone(), "piece-000000000-20");
+    let sound = rotting.read(name).unwrap();
+    rotting.spoil(name, 200);
+    net.until("the piece is mended", 60_000, |_| rotting.read(name).unwrap() == sound);
+    (0..20).chain(40..60).for_each(|at| net.kill(at));
+    recall_all(&mut net, 39, 40);
 }
