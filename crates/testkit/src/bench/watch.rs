@@ -13,6 +13,7 @@ use marrowgate_types::Height;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::roster::AT_ONCE;
 use super::run::{REQUEST_TIMEOUT, RETRY_PAUSE, Run};
@@ -20,6 +21,8 @@ use super::senders;
 
 /// A node that has been down for a while is asked for its status this often.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A block that is final is asked for again only after this long, or two downloads would slow each other.
+const HEDGE: Duration = Duration::from_millis(250);
 /// A run ends with an error when no block becomes final for this long beyond its longest fault.
 const STALL: Duration = Duration::from_secs(300);
 
@@ -95,7 +98,11 @@ async fn listen(
             }
             let (mut record, now) = (run.record.lock(), run.now());
             record.confirmed.entry(block.height).or_insert((now, node));
-            raise(&confirmed, (block.height, node));
+            // A large block's outcomes come sooner from the senders' own nodes, which are near.
+            let through = &run.scenario.load.through;
+            if through.is_empty() || through.contains(&node) || matches!(event, Event::Final(_)) {
+                raise(&confirmed, (block.height, node));
+            }
             if matches!(event, Event::Final(_)) {
                 after = block.height;
                 record.announce(node, block, now);
@@ -135,13 +142,19 @@ async fn follow(run: Arc<Run>, confirmed: watch::Receiver<Highest>) {
     loop {
         let height = run.entered.borrow().next();
         let confirmer = first_at(confirmed.clone(), height).await;
+        let failed = CancellationToken::new();
+        let early = async {
+            let _ends = failed.drop_guard_ref();
+            fetch_early(&run, confirmer, height).await
+        };
         let late = async {
             let first = first_at(run.announced.subscribe(), height).await;
+            drop(timeout(HEDGE, failed.cancelled()).await);
             run.ask(first, async |client| client.block_outcomes(height).await).await
         };
         let (node, block) = tokio::select! {
             biased;
-            Some(early) = fetch_early(&run, confirmer, height) => early,
+            Some(early) = early => early,
             late = late => late,
         };
         let mut record = run.record.lock();
