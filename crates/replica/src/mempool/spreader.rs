@@ -23,6 +23,15 @@ pub(super) const SMALL_BYTES: usize = 4 << 10;
 const BUSY_COPIES: usize = 4;
 /// And only when it has lately sealed this much, which is about 60 transfers a second.
 const BUSY_BYTES: usize = 8 << 10;
+/// Among more producers than this, whole copies are many messages, and pieces far more.
+const MANY_PRODUCERS: usize = 16;
+/// There an author who has been light sends its first batch whole, and those of the next while too
+/// unless it has one in so many of all the bytes.
+const BEGINNING_MS: u64 = 2_000;
+const STANDING_OUT: usize = 5;
+/// Its window then has room for a whole batch of this size. Smaller ones would cost the receivers so
+/// much more that the window would never grow.
+const LEAST_WHOLE_BYTES: usize = 48 << 10;
 /// "Lately" forgets half in a slot, or in this time if that is longer. Authors who all have an equal
 /// share of a slot's batches may each have most of a moment's.
 const HALF_LIFE_MS: u64 = 500;
@@ -52,6 +61,8 @@ struct Lately {
     own: usize,
     all: usize,
     halvings: u64,
+    /// When this producer last sealed after having been light.
+    began_ms: u64,
 }
 
 impl Lately {
@@ -67,6 +78,9 @@ impl Spreader {
     /// Counts a new batch of any author.
     pub(super) fn count(&mut self, io: &Io<'_>, bytes: usize, own: bool) {
         let lately = self.lately.at(io);
+        if own && lately.own <= BUSY_BYTES {
+            lately.began_ms = io.uptime_ms;
+        }
         lately.all += bytes;
         lately.own += if own { bytes } else { 0 };
     }
@@ -100,11 +114,23 @@ impl Spreader {
 
     /// How many pieces would restore the next batch of `bytes`, if it is to go as pieces.
     pub(super) fn pieces_needed(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
+        self.pieces_if_busy(around, bytes).filter(|_| !self.may_be_one_of_a_crowd(around))
+    }
+
+    fn pieces_if_busy(&mut self, around: &Around<'_>, bytes: usize) -> Option<usize> {
         let (relays, lately) = (self.recipients.len(), self.lately.at(&around.io));
         let (own, all) = (lately.own + bytes, lately.all + bytes);
         let needed = relays.div_ceil(2).max(least_needed(around.io.producers));
         let busy = own > BUSY_BYTES && own * relays > BUSY_COPIES * all;
         (busy && 4 * needed <= 3 * relays).then_some(needed)
+    }
+
+    /// Authors who begin together each see only their own batches, until the others' have come.
+    fn may_be_one_of_a_crowd(&self, around: &Around<'_>) -> bool {
+        let Lately { own, all, began_ms, .. } = self.lately;
+        let is_beginning =
+            around.io.uptime_ms < began_ms + BEGINNING_MS && STANDING_OUT * own <= all;
+        around.io.producers > MANY_PRODUCERS && (own <= BUSY_BYTES || is_beginning)
     }
 
     /// How many times its size the next batch of about `bytes` would cost this producer.
@@ -138,7 +164,17 @@ impl Spreader {
         let is_small = batch.size_bytes() <= SMALL_BYTES;
         // A busy author's small batches go as pieces too, so that they overtake no earlier ones.
         let whole = lacking.len() <= BUSY_COPIES || is_small && batch.kind() == BatchKind::Urgent;
-        let needed = self.pieces_needed(around, batch.size_bytes()).filter(|_| !whole);
+        let needed = match in_background {
+            true => self.pieces_if_busy(around, batch.size_bytes()),
+            false => self.pieces_needed(around, batch.size_bytes()),
+        };
+        let needed = needed.filter(|_| !whole);
+        if !in_background && !whole {
+            let is_crowd = needed.is_none()
+                && around.io.producers > MANY_PRODUCERS
+                && self.lately.all > self.lately.own;
+            window.keep_at_least(usize::from(is_crowd) * LEAST_WHOLE_BYTES * lacking.len());
+        }
         let holders: Vec<_> = self.recipients.keys().filter(|it| !lacking.contains(it)).collect();
         let bytes = match needed {
             Some(needed) => batch.size_bytes() * self.recipients.len() / needed,

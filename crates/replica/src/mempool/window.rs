@@ -41,6 +41,7 @@ pub(super) struct Window {
     landed: VecDeque<(u64, usize)>,
     landed_bytes: usize,
     size_bytes: usize,
+    least_bytes: usize,
     quickest_ms: u64,
     latest_ms: u64,
     /// Whether all flights share one link, on which a lost packet holds them all up for a round trip.
@@ -55,6 +56,7 @@ impl Default for Window {
             landed,
             landed_bytes,
             size_bytes: LEAST_BYTES,
+            least_bytes: LEAST_BYTES,
             quickest_ms: FIRST_GUESS_MS,
             latest_ms,
             stalls,
@@ -75,6 +77,14 @@ impl Window {
     /// What the links take in `ms` while the window is full.
     pub(super) fn drained_in(&self, ms: u64) -> usize {
         self.size_bytes * ms as usize / self.horizon_ms().max(self.latest_ms) as usize
+    }
+
+    /// From now on it is no smaller than `bytes`, if that is more than an idle node's.
+    pub(super) fn keep_at_least(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.least_bytes, bytes.max(LEAST_BYTES));
+        // What it had only as its least was never earned.
+        let earned = if self.size_bytes == before { 0 } else { self.size_bytes };
+        self.size_bytes = earned.max(self.least_bytes);
     }
 
     /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
@@ -150,7 +160,7 @@ impl Window {
             }
             // Slow flights that add up to a window take half of it.
             let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };
-            let least_bytes = self.landed_bytes.max(LEAST_BYTES);
+            let least_bytes = self.landed_bytes.max(self.least_bytes);
             self.size_bytes = self.size_bytes.saturating_sub(cut_bytes).max(least_bytes);
             (self.quickest_ms, self.latest_ms) = (self.quickest_ms.min(took_ms), took_ms);
             false
