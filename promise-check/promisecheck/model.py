@@ -278,13 +278,14 @@ class Model:
         never_ran = life.cancelled and outcome.units == life.size_units
         if life.started is None and not never_ran:
             self.start(life, call, contract)
-        contract.line.pop(id, None)
+        had_waited = contract.line.pop(id, None) is not None
         if outcome.status == "running":
             contract.lock = id
         else:
-            if life.cancelled and contract.lock == id and call.contract in self.roles:
+            if life.cancelled and call.contract in self.roles:
                 books = self.books_at(call.contract, self.height)
-                self.books.set(call.contract, self.height, replace(books, cancels=books.cancels + 1))
+                if contract.lock == id or (had_waited and transaction.sender in books.register.officers):
+                    self.books.set(call.contract, self.height, replace(books, cancels=books.cancels + 1))
             contract.lock = None if contract.lock == id else contract.lock
             self.land(life, call, outcome)
         self.locked.set(call.contract, self.height, contract.lock is not None)

@@ -63,7 +63,7 @@ class Proposal:
     revision: int | None
     """The register that it is for, if it depends on the members."""
     cancels: int | None
-    """How many of its contract's computations had been cancelled, if it depends on that."""
+    """How many cancels its contract had counted, if it depends on that."""
 
     def stands(self, books: "Books") -> bool:
         return (
@@ -305,6 +305,8 @@ class Run:
         ballot = self.books.ballots.get(id)
         if not ballot or not ballot.is_over(self.held_ms, self.halts):
             return self.refuse("refusals of an early tally")
+        if ballot.tally is None and self.books.cancels != self.cancels_when_held:
+            return self.refuse("tallies that lapsed with a cancel")
         sides = [
             [ballot.register.members[voter].shares for voter, chosen in ballot.votes.items() if chosen == n]
             for n in range(len(ballot.question["choices"]))
