@@ -8,8 +8,8 @@
 //! that it does not promise to keep, so its version is pinned.
 
 use blake3::{
-    BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN,
-    hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root},
+    BLOCK_LEN, CHUNK_LEN, IncrementCounter,
+    hazmat::ChainingValue,
     platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32},
 };
 
@@ -21,6 +21,7 @@ const IV: [u32; 8] = [
 ];
 const FIRST_BLOCK: u8 = 1;
 const LAST_BLOCK: u8 = 2;
+const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 
 const BLOCKS_PER_PIECE: usize = CHUNK_LEN / BLOCK_LEN;
@@ -54,19 +55,17 @@ fn hash_alike(inputs: &[&[u8]], blocks: usize) -> impl Iterator<Item = Hash> {
     let of_piece = move |piece| {
         compress(platform, inputs, piece, if piece < whole { BLOCKS_PER_PIECE } else { rest })
     };
-    let by_piece = Vec::from_iter((0..=whole).map(of_piece));
+    let mut by_piece = Vec::from_iter((0..=whole).map(of_piece));
     let flags = LAST_BLOCK | if rest == 0 { FIRST_BLOCK } else { 0 };
     let flags = flags | if whole == 0 { ROOT } else { 0 };
-    inputs.iter().enumerate().map(move |(lane, input)| {
-        let mut pieces = [[0; OUT_LEN]; MAX_PIECES];
-        pieces.iter_mut().zip(&by_piece).for_each(|(value, lanes)| *value = lanes[lane]);
+    for (input, value) in inputs.iter().zip(&mut by_piece[whole]) {
         let (tail, mut block) = (&input[blocks * BLOCK_LEN..], [0; BLOCK_LEN]);
         block[..tail.len()].copy_from_slice(tail);
-        let mut last = words_from_le_bytes_32(&pieces[whole]);
+        let mut last = words_from_le_bytes_32(value);
         platform.compress_in_place(&mut last, &block, tail.len() as u8, whole as u64, flags);
-        pieces[whole] = le_bytes_from_words_32(&last);
-        Hash(merge(&pieces[..=whole], true))
-    })
+        *value = le_bytes_from_words_32(&last);
+    }
+    merge(platform, &mut by_piece, ROOT).into_iter().map(Hash)
 }
 
 /// Each input's chaining value after the first `blocks` blocks of its piece number `piece`.
@@ -95,18 +94,18 @@ fn compress(
     values
 }
 
-/// The value of the subtree over `pieces`.
-fn merge(pieces: &[ChainingValue], is_root: bool) -> ChainingValue {
+/// Each input's value of the subtree over `pieces`, whose top has these `flags`.
+fn merge(platform: Platform, pieces: &mut [Vec<ChainingValue>], flags: u8) -> Vec<ChainingValue> {
     if let [only] = pieces {
-        return *only;
+        return std::mem::take(only);
     }
-    let (left, right) = pieces.split_at(pieces.len().next_power_of_two() / 2);
-    let (left, right) = (merge(left, false), merge(right, false));
-    if is_root {
-        merge_subtrees_root(&left, &right, Mode::Hash).into()
-    } else {
-        merge_subtrees_non_root(&left, &right, Mode::Hash)
-    }
+    let (left, right) = pieces.split_at_mut(pieces.len().next_power_of_two() / 2);
+    let (mut values, right) = (merge(platform, left, 0), merge(platform, right, 0));
+    let pairs = Vec::from_iter(values.iter().zip(right).map(|(&left, right)| [left, right]));
+    let blocks = Vec::from_iter(pairs.as_flattened().as_flattened().as_chunks::<BLOCK_LEN>().0);
+    let (same, out) = (IncrementCounter::No, values.as_flattened_mut());
+    platform.hash_many(&blocks, &IV, 0, same, PARENT | flags, 0, 0, out);
+    values
 }
 
 #[cfg(test)]
