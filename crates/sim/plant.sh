@@ -51,7 +51,7 @@ plant unchecked-steps VotingRules replica/src/chain/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
 plant shut-window Throughput replica/src/mempool/window.rs \
-    's/^        self.landed_bytes.max(LEAST_BYTES)/if self.latest_ms > 1_000 { 1 } else { self.landed_bytes.max(LEAST_BYTES) }/; s/self.quickest_ms.min(took_ms), took_ms/self.quickest_ms.min(took_ms), self.latest_ms.max(took_ms)/'
+    's/self.size_bytes.saturating_sub(cut_bytes).max(least_bytes)/if self.latest_ms > 1_000 { 1 } else { & }/; s/self.quickest_ms.min(took_ms), took_ms/self.quickest_ms.min(took_ms), self.latest_ms.max(took_ms)/'
 plant stale-feed Wire replica/src/overlay/feed.rs 's/it.hash() == certificate.block.hash/tree.chain.confirmed().block == certificate.block/'
 plant skipped-replay Halt replica/src/recovery.rs 's/block.time, transactions)/block.time, transactions.skip(1))/'
 plant forgotten-vote-lock VotingRules consensus/src/rules.rs \

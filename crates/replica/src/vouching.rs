@@ -3,6 +3,7 @@
 //! A producer *vouches* for a batch by telling the others that it has checked it itself, and an author
 //! by sending it. The word of as many as two final quorums have in common, which is 22 of 60, stands
 //! for a check: fewer liars than that include an honest one, and so many could break finality anyway.
+//! However far the final quorum is lowered, it takes over a third.
 //!
 //! Who checks is only a matter of speed. A batch's hash ranks the linked producers, and the first check
 //! at once. The rest wait for word, and check for themselves if it is late or the slot is near.
@@ -58,8 +59,8 @@ impl Vouchers {
     /// For producer `me`, if its committee is large enough to share the checks.
     pub fn new(committee: &Committee, params: Params, me: ProducerId) -> Option<Self> {
         let (size, linked, by_batch) = (committee.size(), BTreeSet::new(), BTreeMap::new());
-        let (needed, by_producer) =
-            (2 * committee.final_quorum() - size, vec![VecDeque::new(); size]);
+        let needed = (2 * committee.final_quorum() - size).max(size / 3 + 1);
+        let by_producer = vec![VecDeque::new(); size];
         (size >= LEAST_PRODUCERS).then_some(Self {
             me,
             params,
@@ -135,12 +136,16 @@ mod tests {
     use super::*;
 
     fn vouchers(producers: u8, me: u16) -> Option<Vouchers> {
+        vouchers_under(Params::default(), producers, me)
+    }
+
+    fn vouchers_under(params: Params, producers: u8, me: u16) -> Option<Vouchers> {
         let producer =
             |at| Producer { name: format!("p{at}"), key: SecretKey::from_seed([at; 32]).address() };
         let genesis = Genesis {
             name: "vouching".into(),
             time: Timestamp(0),
-            params: Params::default(),
+            params,
             fee_account: Address([1; 32]),
             producers: (0..producers).map(producer).collect(),
             allocations: Vec::new(),
@@ -168,6 +173,14 @@ mod tests {
         count.add(ProducerId(21), hash);
         assert!(count.are_enough(hash) && !count.are_enough(batch(1, 1).hash()));
         assert!(vouchers(15, 0).is_none());
+    }
+
+    #[test]
+    fn a_lowered_final_quorum_still_needs_the_word_of_over_a_third() {
+        for (producers, quorum, needed) in [(17, 9, 6), (59, 30, 20), (60, 31, 21), (60, 50, 40)] {
+            let params = Params { final_quorum: Some(quorum), ..Params::default() };
+            assert_eq!(vouchers_under(params, producers, 0).unwrap().needed, needed);
+        }
     }
 
     #[test]
