@@ -10,18 +10,40 @@ use parking_lot::Mutex;
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOCKS: usize = 256;
+const MISSED_BLOCKS: usize = 4;
+const READS_ALONE: u32 = 32;
 
 /// A height, with the block's hash unless it has long been final. A fork switch therefore needs no
 /// eviction.
 pub(super) type Name = (Height, Option<BlockHash>);
 
-/// Least recently used last.
+/// Each list has the least recently used last.
 #[derive(Default)]
-pub(super) struct BlockCache(Mutex<VecDeque<(Name, usize, Arc<Summary>)>>);
+pub(super) struct BlockCache {
+    blocks: Mutex<VecDeque<(Name, usize, Arc<Summary>)>>,
+    /// The last few blocks that were sought and not found, and how often.
+    missed: Mutex<VecDeque<(Name, u32)>>,
+}
 
 impl BlockCache {
+    /// Whether to read one receipt of a block by itself. That takes milliseconds and decoding a
+    /// large block a hundred times as long, so it suits scattered lookups, and not a run of them.
+    pub(super) fn should_read_alone(&self, name: Name) -> bool {
+        if self.get(name).is_some() {
+            return false;
+        }
+        let mut missed = self.missed.lock();
+        let earlier = missed.iter().position(|entry| entry.0 == name);
+        let count = earlier.and_then(|at| missed.remove(at)).map_or(0, |entry| entry.1);
+        if count < READS_ALONE {
+            missed.push_front((name, count + 1));
+            missed.truncate(MISSED_BLOCKS);
+        }
+        count < READS_ALONE
+    }
+
     pub(super) fn get(&self, name: Name) -> Option<Arc<Summary>> {
-        let mut blocks = self.0.lock();
+        let mut blocks = self.blocks.lock();
         let position = blocks.iter().position(|entry| entry.0 == name)?;
         let entry = blocks.remove(position)?;
         blocks.push_front(entry);
@@ -31,7 +53,7 @@ impl BlockCache {
     /// The block that was added last stays, whatever its size.
     pub(super) fn insert(&self, name: Name, block: Arc<Summary>) {
         let bytes = heap_bytes(&block);
-        let mut blocks = self.0.lock();
+        let mut blocks = self.blocks.lock();
         blocks.retain(|entry| entry.0 != name);
         blocks.push_front((name, bytes, block));
         let mut total = 0;
@@ -57,4 +79,18 @@ fn heap_bytes(block: &Summary) -> usize {
         + receipts.iter().filter_map(Receipt::call).map(call).sum::<usize>()
         + block.outcome.repeats.len() * size_of::<Repeat>()
         + block.block.continuations.len() * size_of::<Continuation>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_of_lookups_decodes_its_blocks_and_scattered_ones_decode_none() {
+        let first_decoded = |blocks: u64| {
+            let cache = BlockCache::default();
+            (0..10_000).find(|lookup| !cache.should_read_alone((Height(lookup % blocks), None)))
+        };
+        assert_eq!([1, 2, 20].map(first_decoded), [Some(32), Some(64), None]);
+    }
 }

@@ -190,7 +190,7 @@ impl Snapshot {
     fn receipt(&self, height: Height, ordinal: usize) -> Result<Option<Receipt>> {
         let ours = self.recent(height).map(|block| block.hash);
         if self.is_in_range(height)
-            && self.shared.cache.get((height, ours)).is_none()
+            && self.shared.cache.should_read_alone((height, ours))
             && let Some((hash, receipt)) = self.shared.blocks.receipt(height, ordinal)?
             && ours.is_none_or(|ours| ours == hash)
         {
