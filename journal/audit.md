@@ -45,3 +45,13 @@ is allowed for as a sum.
 
 Any contract can emit an event that looks like a treasury's, which would let a stranger make an honest
 chain fail its audit. Only a fund and a register with the treasury's own code are checked.
+
+## Keeping up
+
+A leader runs calls by its clock, so a chain may hold as many as one core can run. An audit that does anything else on that core falls behind. Now one thread only runs blocks, while the others check
+that block's signatures and the promises in the block before it. Running calls side by side was not built: it would be a second way to execute, and the audit's worth is that it runs the first.
+
+Each transaction also cost two walks through the account tree for its nonce, and each parked call two readings of its contract's board. Both are now read once for a block, and signatures go in groups of 2,048, not 256.
+
+On two cores of a quiet Zen 5, a chain of 4.0 million transfers took 23.6 s before and **11.2 s** after, in one run each: 360,000 a second, in 873 MB where it took 682. Over half of what is left is signatures.
+A chain that was offered 25,000 calls a second for 30 s, more than it ran, took 8.0 and 8.3 s. One with a treasury of 400,000, its dividend, 333,000 votes and 4.9 million transfers took 48 s for its 186 s of blocks.

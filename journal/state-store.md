@@ -121,6 +121,8 @@ The old code, run twice in each turn, differed from itself by up to 6%.
 
 ## Still missed
 
+[executing-transfers.md](executing-transfers.md#the-misses) has later figures.
+
 Blocks of uniform transfers take 2.6 times as long at 10 million, and their processor time, with checkpoints and pruning, is 3.6 times. Blocks of 100,000 take 6.6 times as long. The first ratio was 2.2 before the change above, which
 happened to help only the smaller state. By arithmetic, 8,000 uniform accounts lie in about 11,500 chunks at 400,000 and 19,000 at 10 million, so the shape alone gives 1.7. At 400,000
 the same chunks change again before a checkpoint comes, and at 10 million nearly every one is read, written and later pruned.
