@@ -79,6 +79,7 @@ The figures above are of 16-byte entries. Four things changed, and were measured
 - **Each block is sorted by itself,** where it was merged into one list that every block copied. A large one is sorted on another
   thread, behind a lock that only lookups take, so an event no longer waits for the index.
 - **A lookup in a large block reads one batch.** The log now packs an outcome against its batches, so decoding it whole would have cost more than before.
+  At first every lookup did, and 9,000 ids in one old block took over 10 s. A run of lookups in one block now decodes it.
 
 Two ideas were dropped. One entry for a sender's 64 nonces would halve the entries, but a lookup by nonce might then read 64 blocks. Not merging
 runs that the window will soon drop would save about a third of the time, but every poll of a pending transaction is a miss, which
