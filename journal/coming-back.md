@@ -45,8 +45,12 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
 - **The size of a chunk is unknown when it is asked for.** The top of the tree has small chunks, so the estimate fell, and the first pages of 4 KiB
   overfilled a 1 Mbit/s line: 131 chunks timed out and came twice, and the sync fetched 1.20 times the state. A request now names where its reply should
   stop, which brought that under 1.1.
-- **A second jump.** With short blocks the chain moves more than `sync_gap_blocks` during a sync, which would have started another, for ever. A node now
-  jumps for distance only once until it has been ready. This was found by reading.
+- **A second jump.** With short blocks the chain moves more than `sync_gap_blocks` during a sync, which would have started another, for ever. So a node
+  jumped for distance only once until it had been ready. That was wrong for a node that runs blocks more slowly than they come: it held every header, never asked
+  for a state again, and fell further behind. It now jumps again when it has lost another `sync_gap_blocks` since its last jump.
+- **Asking the file cache first.** To read around a page only when it was cold, a read was first tried with `RWF_NOWAIT`. That try itself starts a small read, which
+  split each window of 64 KiB into three operations. The disk's counters showed it: 20,000 to 24,000 reads of 19 KB for one return. While reads are cold the try
+  is now left out, and they average 49 KB.
 - **Nothing was missing, so nothing was asked for.** Two seeds of 100,000 left a producer behind for ever. It had to undo confirmed blocks, and a damaged
   block kept it from recomputing the state at the fork. It held every header, and a state was only asked for when blocks were missing. A state that
   cannot be recomputed is now a reason too.
@@ -59,27 +63,48 @@ delivered in the last 0.75 s, plus 16 KiB. Each delivered byte makes room for an
 
 ## Results
 
-60 producers of 2 cores on separate machines over three sites, ordinary links with CUBIC, 2,000 transactions a second spread over 48 of them, a payout and
-499 computations. One run. The times are from the start of the process until it is ready and voting. Machines differ by up to a factor of two.
+60 producers of 2 cores on separate machines over three sites, ordinary links with CUBIC, and dividend day through one producer for 11 minutes. One run, at `bfb94ed`.
+The times are from the start of the process until it is ready. Machines differ in speed by up to five times. The middle column is an earlier run, with the
+leases and the pacing above but before [steps were made cheaper](cost-of-a-step.md), and with the load spread over 48 producers.
 
-| | Before | After | Received |
+| | Release 0.1.0 | With leases | Now | Received | Target |
+| --- | --- | --- | --- | --- | --- |
+| one wiped | not in 430 s | about 110 s | **154.5 s** | 1.14 GB for a state of about 1.0 | 150 s; 1.3 times |
+| ten wiped at once | not tried | 103 to 107 s for eight | 104 to 109 s for eight; 121; 167 | 1.16 to 1.18 GB each, for about 1.08 | 200 s; 1.3 times |
+| away for 60 s | 21 s | 15; 17 s | 3.4; **6.6; 8.1; 15.1 s** | 23 to 28 MB, for the middle two | 5 s |
+
+The bytes include the live traffic. The run had no violation, and its p99 was 2,402 ms. While the ten came back, the p99 of each 10 s was between 2,324 and 2,520 ms, but for one of 2,688.
+Before and after, it was between 2,230 and 2,490, but for one of 2,609. So **one window of twelve was about 0.3 s above the usual, where 0.2 is allowed**.
+
+The one wiped node fetched steadily at 7.8 MB/s, where most take the link's 12. The cause was not found. It chose a checkpoint at no multiple of 64, which fewer peers may have held.
+So did three of the ten, which took 105, 121 and 167 s.
+
+Two more cases ran on separate machines, with one producer:
+
+| A follower joins | Release 0.1.0 | Now | Target |
 | --- | --- | --- | --- |
-| one wiped | not in 430 s | about 110 s | 1.18 GB, with the live traffic |
-| ten wiped at once, all at one site | not tried | 103 to 107 s for eight | 1.16 GB each |
-| away for 60 s, two nodes | 21 s | 15 and 17 s | 29 MB |
+| over 100 Mbit/s, while 500 computations rewrite their whole heaps | at block 0 after 300 s and 2.4 GB | 101 s and 1.08 GB, for a state of about 1.03 | 150 s |
+| over 1 Mbit/s with 40 ms of delay and 0.5% loss, for a state of 15.5 MB | | 147 s, which is 1.19 times the line's; 1.14 at `cc1dc0b` | 1.3 times |
+| the same over 2 Mbit/s, at `cc1dc0b` | never | 68 s, which is 1.09 times | 1.3 times |
 
-The wiped nodes received 12.0 MB/s throughout, which is the link's limit. The load ended about halfway through the run of ten, so it says little about
-others' waits. The run's p99 was 2,481 ms and its worst 10 s 3,295 ms, at about the time when the ten were killed.
+Those computations change about 21 words of each page, so patches now absorb a part of their churn. The simulator's test fills 512 bytes of each.
 
-A follower that joined one producer over 100 Mbit/s, while 500 computations rewrote their whole heaps, was ready after about 94 s and 990 MB. Before, it was
-at block 0 after 300 s and 2.4 GB. That is one run on one busy machine.
+On a young chain blocks beat state. In the earlier run two of the ten fetched their first blocks before they had chosen a state, were then no longer empty, and replayed all 380 blocks:
+in 53 and 88 s, with 330 MB. A node could choose by size. It does not, and which of the two an empty node does is a race.
 
-Two of the ten fetched their first blocks before they had chosen a state, were then no longer empty, and replayed all 380 blocks: in 53 and 88 s, with 330 MB.
-So on a young chain blocks beat state, and a node could choose by size. It does not yet.
+The estimate of the state's size, from 4,096 sampled paths, was between 17% under and 14% over.
 
-The estimate of the state's size, from 4,096 sampled paths, was 893 MB for about 1,070. It reached "0 s left" 18 s early.
+### The node that was away
 
-**The node that was away misses its target of 5 s, and not for the network.** Its batches arrived at 7 MB/s until the window of 16 blocks was full. It then ran three blocks a second.
-A producer that never stopped spent 100 ms a block on steps over the whole run, and one of the two spent 230. The first had read 1.2 GB from its disk with 5 GB
-of memory free, so these machines seem to drop their file cache. Twenty-five steps touch 800 pages, which at 3,000 operations a second is 270 ms.
-That is an inference from those counts, and not a profile. If it holds, 40 blocks need 10 s on such a disk, and only holding the frozen gigabyte in the process would help.
+**Three of four miss the target of 5 s, for their disks.** These machines drop their file cache, so a step's 69 pages are cold.
+
+| Took, s | Disk reads | MB read | Running blocks: wall; processor, s | |
+| --- | --- | --- | --- | --- |
+| 3.4 | 3,250 | 139 | 2.5; 1.4 | |
+| 6.6 | 5,378 | 273 | | its blocks held the 50,000 waiting calls |
+| 8.1 | 3,045 | 150 | | the same |
+| 15.1 | 10,750 | 523 | 11.4; 3.7 | and 3.2 s to start |
+
+At 125 MiB a second, 523 MB alone take 4 s. Two changes account for the gain. [The benchmark](cost-of-a-step.md#what-each-change-gains) has the one in processor time. Reading 64 KiB around a cold page
+is the other: before the fix above, two of four producers on such a disk took 8.5 and 7.1 s, with 23,762 and 20,228 reads. They were not separated on 60 machines.
+Reads still wait one after another. Reading the next steps' pages while the last one runs would hide up to the processor's share, and was not built.

@@ -51,6 +51,8 @@ for a step, and include the first computation's spare units, which then added a 
 The last three gain nothing that this benchmark can tell, beside the bytes. It writes as fast as it can, so freed memory is reused before the host takes it. In a whole node,
 checkpoints and pruning together fell from 36 ms a block to between 12 and 15, and the 2.4 times that the script above gave for paced removal was not measured again by itself.
 
+A later change also joins the pieces of many pages side by side, where only their leaves had been hashed so. On a busy machine, in turn, running a step fell from 1,042 and 1,078 µs to 965 and 864.
+
 **The largest single waste was scheduling.** An endless computation that offers no tip was given four tenths of every slot, and later one slice of 2,000 units. That was about 40%, and
 then by arithmetic a quarter, of all steps' work, for nobody. A slice is now no larger than the effort on offer.
 
@@ -82,6 +84,11 @@ The same benchmark with 400,000 members, in µs of the processor for each, on th
 A tally walked the tree twice for each vote, once for the price and once for the value, and hashed each key to count its effort. A reader now keeps its path, and in a step a key
 that lies in the last one's bucket counts no further effort. Scans and staging no longer allocate for each member, and credits that come in order are not sorted.
 
-**A member paid costs about 3.2 µs, against a target of a third of 3.8.** The profile is flat, and the wrong guess was that allocations were the cost. 400,000 random keys make 65,536 buckets of six,
+**A member paid costs 3.2 to 3.8 µs, against a target of a third of 3.8 to 4.3.** The profile is flat, and the wrong guess was that allocations were the cost. 400,000 random keys make 65,536 buckets of six,
 in each of three trees, and each bucket is looked up in the cache (10%), put there or taken out (7%), hashed, indexed (4%) and written. Each of those misses the processor's cache. Buckets five times
 as full would be the cure. Their size is part of every root and proof, so changing it means rebuilding every tree in the first block of new rules, and that was not attempted.
+
+## In whole nodes
+
+4 producers on separate 2-core machines at one site, with the fast profile and `scenarios/tally.toml`. One run, with no violation. A payout to 400,000 alone was final after 1.11 s and 6 blocks.
+**The tally took 9 blocks, or 1.8 s, against a target of 1.5.** No node took more than 0.53 cores or 392 MB.
