@@ -25,6 +25,8 @@ pub(crate) struct Room {
     /// What the links will soon have drained. A follower is not refused for these, but slowed.
     pub(crate) ordinary_bytes: usize,
     pub(crate) bulky_bytes: usize,
+    /// What keepers can be found for in time.
+    pub(crate) waiting_bytes: usize,
     /// Whether blocks are not taking what it has sent.
     pub(crate) congested: bool,
     /// The heaviest block that the producers can run in time.
@@ -36,7 +38,8 @@ impl Room {
         match class {
             Class::Ordinary => Some(&mut self.ordinary_bytes),
             Class::Bulky => Some(&mut self.bulky_bytes),
-            Class::Urgent | Class::Waiting => None,
+            Class::Waiting => Some(&mut self.waiting_bytes),
+            Class::Urgent => None,
         }
     }
 }

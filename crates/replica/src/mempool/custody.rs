@@ -7,6 +7,9 @@
 //!
 //! A follower has one link for both jobs. So its first request also forwards the calls, and takes
 //! its turn in the window as they would have.
+//!
+//! It takes only the calls that the link soon drains. In a longer queue each would fail just as its
+//! turn came, and be sent again, so that none would ever get through.
 
 use std::sync::Arc;
 
@@ -25,6 +28,8 @@ const PATIENCE_MS: u64 = 700;
 const ANSWER_MS: u64 = 4_000;
 /// About this much awaits an answer at once. The rest awaits its turn.
 const MAX_ASKED_BYTES: usize = 2 << 20;
+/// A follower takes what its link drains in this time, and waits this much longer for its upstream.
+const QUEUE_MS: u64 = 2_000;
 /// No more nodes than this are asked to keep the same transactions.
 const MAX_TRIES: usize = 5;
 
@@ -72,6 +77,13 @@ struct Request {
 }
 
 impl Custody {
+    /// How much more of calls to locked contracts the node may take from clients.
+    pub(super) fn room_bytes(&self, io: &Io<'_>, window: &Window) -> usize {
+        let requests = self.consignments.iter().flat_map(|consignment| &consignment.requests);
+        let most = io.me.producer().map_or(window.drained_in(QUEUE_MS), |_| usize::MAX);
+        most.saturating_sub(requests.map(|request| request.bytes).sum())
+    }
+
     /// Looks for keepers of calls that will take about `blocks` to be placed, and then gives `answers`.
     pub(super) fn share(
         &mut self,
@@ -183,7 +195,11 @@ impl Request {
                 && self.asked.iter().any(|it| keepers.contains(it));
         };
         let (blocks, forwarded) = (terms.blocks, terms.forwards && self.asked.is_empty());
-        if around.io.reached(self.next_ms) && (!forwarded || window.has_room(true)) {
+        // Behind a follower's queue the answer is late, and a second copy would only add to that.
+        let is_queued =
+            terms.forwards && self.refusals < self.asked.len() && keepers.contains(&self.asked[0]);
+        let due_ms = self.next_ms + if is_queued { QUEUE_MS } else { 0 };
+        if around.io.reached(due_ms) && (!forwarded || window.has_room(true)) {
             if forwarded {
                 window.send(self.name(), self.bytes, true, around.io.uptime_ms);
             }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::custody::Withheld;
 use super::{Around, Exchange, Mempool};
 use crate::batches::waiting_bytes_per_block;
-use crate::inbox::{Answer, Class, Inbox, Load, Report, Source, Submission, Verdict};
+use crate::inbox::{Answer, Class, Inbox, Load, Report, Room, Source, Submission, Verdict};
 use crate::io::Io;
 use crate::limits::resend_weight;
 use crate::log::intact;
@@ -100,7 +100,8 @@ impl Mempool {
         let (inbox, submissions) =
             (self.intake.inbox.clone(), std::mem::take(&mut self.intake.queued));
         let (state, now) = (around.chain.confirmed().state.clone(), around.io.now);
-        let room = self.outbox.room(around);
+        let waiting_bytes = self.custody.room_bytes(&around.io, &self.outbox.window);
+        let room = Room { waiting_bytes, ..self.outbox.room(around) };
         let (began_ms, is_shared) = (around.io.uptime_ms, submissions.len() > 1);
         let admit = move || inbox.lock().admit(submissions, &state, now, room);
         around.run(JobKind::Admit, admit, move |mempool, around, report| {

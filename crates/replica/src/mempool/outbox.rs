@@ -158,6 +158,7 @@ impl Outbox {
             capacity: around.batches.capacity(),
             ordinary_bytes,
             bulky_bytes,
+            waiting_bytes: usize::MAX,
             congested: is_producer && waited_ms > patience_ms,
         }
     }

@@ -81,6 +81,33 @@ fn a_crowd_of_calls_crosses_a_follower_s_link_once() {
 }
 
 #[test]
+fn a_crowd_that_keeps_asking_gets_through_a_follower_s_thin_link_at_its_rate() {
+    const BYTES_PER_MS: u64 = 250;
+    let (mut net, mut calls) = locked(4, 1);
+    let call = calls[0].body().action.clone();
+    calls.extend((0..10 * CROWD).map(|_| net.sign(call.clone())));
+    let least_ms = calls.iter().map(Transaction::size_bytes).sum::<usize>() as u64 / BYTES_PER_MS;
+    net.nodes[4].line.kbit_per_s = Some(8 * BYTES_PER_MS);
+    let ask =
+        |net: &mut Net, calls: Vec<Transaction>| (Cluster::submit(net, 4, calls.clone()), calls);
+    let mut asking: Vec<_> = calls.chunks(50).map(|it| ask(&mut net, it.to_vec())).collect();
+    let began_ms = net.now_ms();
+    while !asking.is_empty() {
+        net.run_ms(100);
+        let answered = asking.extract_if(.., |(ticket, _)| net.answer(*ticket).is_some());
+        for (ticket, calls) in answered.collect::<Vec<_>>() {
+            let is_taken =
+                |verdict: &Result<(), Refusal>| matches!(verdict, Ok(()) | Err(Refusal::Ledger(_)));
+            let verdicts = calls.into_iter().zip(net.answer(ticket).unwrap());
+            let again: Vec<_> =
+                verdicts.filter(|(_, it)| !is_taken(it)).map(|(call, _)| call).collect();
+            asking.extend((!again.is_empty()).then(|| ask(&mut net, again)));
+        }
+        assert!(net.now_ms() - began_ms < 3 * least_ms / 2, "{} requests are left", asking.len());
+    }
+}
+
+#[test]
 fn a_call_that_no_second_node_holds_is_not_acknowledged_until_one_does() {
     let (mut net, mut calls) = locked(4, 0);
     let both = vec![calls.remove(0), net.transfers(ALICE, 1).remove(0)];
