@@ -28,6 +28,22 @@ run out of places for requests, cancels included. The answer is `not_ready`, whi
 
 A clean stop is the same request with all that the pool holds. A node that is itself stopping says no, so a whole network stops at once without waiting.
 
+## Through a follower
+
+A follower has one link for forwarding a call and for having it kept, and sent it twice. Its first request for a keeper now does both, within the window.
+
+A crowd still choked a thin link for good, which a run on one machine showed by never ending. The queue of requests outlasted the 4 s in which a sender is answered, so each call failed just as its turn came, and was sent again. And an answer that
+was only queued drew a second copy to a spare. In the simulator, senders who ask until they are acknowledged offered about 14 s of the link's rate at once:
+
+| The follower | 4 Mbit/s | 2 Mbit/s | 1 Mbit/s |
+| --- | --- | --- | --- |
+| as it was | not done in four times that | the same | the same |
+| takes only what its link drains in 2 s | 24.6 s | not done | not done |
+| waits 2 s longer for an upstream that is still there | not done | not done | 40.7 s |
+| **both** | 14.0 s | 15.1 s | 33.8 s |
+
+Below 2 Mbit/s the least window, of 256 KiB, is itself seconds long. At 0.5 Mbit/s an earlier form of this still choked. Such a link cannot carry the ordinary load either, so that was left.
+
 ## Undone blocks
 
 Putting the undone batches back in the producers' stores would need no copy, and equal hashes would keep them from doubling. But a store is memory, and followers propose nothing.
