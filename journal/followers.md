@@ -236,5 +236,19 @@ Two would meet the aim of three copies with room to spare, but losses take that 
 
 The vacancies in a heartbeat first made it go out at once, as a new path does. The test of a follower that keeps asking for a place showed that any follower could then make a producer write to all its peers.
 
-**Executing a block before it is confirmed was not built.** One level down, on separate machines in dividend day, the lag's median was 10 ms: continuations run ahead anyway, and the transactions run while the last phase of votes
-does. It would gain only where a block takes over 60 ms, and followers would then run blocks that nobody has vouched for.
+### Running a block before it is confirmed
+
+**It was first left out, on a wrong reading.** One level down in dividend day the lag's median was 10 ms, since continuations run ahead anyway. But the p99 of five minutes is made by their worst two blocks, the first, in which 499
+computations start. The producers ran those, voted, and only then did the follower begin: 1,382 ms of the slowest 1% lay between the final block and the follower's word of it.
+
+A node now passes a proposal down once it holds its batches. The leader's signature does not come with it, so an upstream can make one up. A follower therefore runs only two children of the last certified block, and a test has
+every upstream lie. In the simulator, with a block of 430 ms, twelve followers have it final within 100 ms of a producer. [spreading.md](spreading.md#through-one-follower) has the runs on separate machines.
+
+### On 103 machines
+
+7 producers and 96 followers at `8d2d24d`, which is before followers ran proposals. [docs/performance.md](../docs/performance.md#followers-on-ordinary-links) has the figures.
+
+- **The moment of a loss matters.** Just before a block, the last survivor was current after 3,241 ms, and in mid-slot after 2,200. The clock runs from the last block before the loss, so 2,000 of those are the slot.
+- **3.3 copies, not 3.** The rest is forwarded transactions and heartbeats. `max_followers = 2` gives 2.2 in the simulator.
+- **At 20,000 a second one follower was once 18 s behind.** It had left an upstream that lagged by more than the 2 s of batches that a new one sent, and had to fetch the rest over a full line. A new upstream now sends three slots' worth.
+  That has not been run on separate machines.

@@ -48,7 +48,7 @@ and 2,390 in place of 2,490 through a producer.
 ## A follower's link
 
 One connection under CUBIC and 0.5% loss carries 2 to 3 Mbit/s, against a load of 2.75, and that is so in both directions. Sending up through the spares too would have needed no new connection, but it does nothing for the
-way down, reorders a sender's transactions, and a spare may be deep in the tree. So a busy lane widens to 12 connections. Both ends deal segments in the same order, which needs no sequence numbers and no buffer. The
+way down, reorders a sender's transactions, and a spare may be deep in the tree. So a busy lane widens to more connections: 12 at first, and 24 once one was seen to carry only 1 Mbit/s over 90 ms. Both ends deal segments in the same order, which needs no sequence numbers and no buffer. The
 price is that the slowest connection paces the rest. Opening them only when needed keeps a link to a spare at three.
 
 ## On separate machines
@@ -69,4 +69,50 @@ With repeats and fallbacks off, the same run had none.
 
 The whole dividend day through one producer, at `e57b29a`, in one run of 28 minutes with no leader killed: p50 1,471 ms, **p99 2,501**, longest 2,987, and **2,920** in the worst 10 s, which came just after the landing. Of 3.4 million lone transactions none was refused, the payout took 800 blocks, the longest gap between blocks was 2,194 ms, and there was no violation. That producer took 0.49 cores and 739 MB, and sent 797 kB/s where two others sent 778.
 
-**Through one follower it is not met.** The first 130 s of the day, on the same build, had a p50 of 1,795 ms, a p99 of **21,666** and 23,040 in the worst 10 s, which began at 108 s, around the crowd of 50,000 waiting calls. There were 10,800 refusals, and blocks stayed on time. No profile was taken. One suspect is the follower's processor, as above. Another is that each waiting call goes up its one link twice, forwarded and to be kept, and that requests to keep are outside the window.
+## Through one follower
+
+The first 130 s of the day, on the same build, had a p99 of 21,666 ms, from the crowd of 50,000 waiting calls on, with 10,800 refusals and every block on time. The follower's processor was a suspect, and innocent: with
+9 producers and a follower on separate machines it took 1.2 of 2 cores. The crowd's 10 MB had become 30, over a link that carried 1.7 MB/s. Each call went up to be forwarded and again to be kept, outside the window, and a late
+answer sent it to a spare too. [The first request for a keeper now forwards it](second-holders.md#through-a-follower).
+
+| Build, each in one run | Producers | p99; worst 10 s, ms | The slowest 1% were |
+| --- | --- | --- | --- |
+| `cc1dc0b` | 9 | 3,128 | the crowd |
+| each call goes up once | 9 | 4,772 | still the crowd. It now came at full speed, and 8 connections between producers shed frames. So those widen too |
+| `14f0b6d`, with the tuned tree | 60 | 3,005; 4,392 | the first blocks, in which 499 computations start |
+| `8d2d24d`, on machines whose first packets to a peer were slow | 60 | 3,176; 4,586 | the same: 765 ms in consensus, 750 in announcing and 1,382 until the follower said so |
+| **`c0e4e47`, in which [followers run proposals](followers.md#running-a-block-before-it-is-confirmed)** | 60 | **2,479; 2,855** | no longer the start: 269 ms in consensus, 96 in announcing and 91 until the follower said so |
+
+The last row is one run on fresh machines. Consensus in its slowest 1% is quicker too, which followers cannot have caused: that build had other changes as well. So the followers' share of the gain is not known.
+
+Widening every busy link between 60 producers was a mistake, since the extra packets cost processor time and those links were not the limit. They now widen only when frames wait.
+
+## A node that is late
+
+Admission followed the links, so a producer with a full processor took everything, and its requests queued. A node now measures how long a request would wait for its threads and checks, and refuses a share that grows from none at
+200 ms to all at 800. One producer shared its 2 cores with two busy loops, and got lone transfers that were not sent again, in one run each:
+
+| Offered a second | Final a second | p99, ms |
+| --- | --- | --- |
+| 6,000, before | 2,510, with none refused | 27,908 |
+| 6,000 | 2,888 | 3,098 |
+| 12,000 | 2,634 | 3,717 |
+
+## An even load among 60
+
+Flow control was made for one busy author, and cost the even load both refusals and processor time. The window was only what had just landed, so it forgot its size between a producer's batches, and every batch drew 59 receipts.
+Now it shrinks only when a flight is slow, a sample of 15 answers at once for the rest, and a busy author of whole batches seals 7 times in a slot where it did 20. In the simulator, on ordinary links, with transfers of 170 bytes:
+
+| Offered a second | Refused before | Refused now | p99 now, ms |
+| --- | --- | --- | --- |
+| 39,000 | 3.9% | none | 2,290 |
+| 55,000 | 8.1% | none | 2,910 |
+| 90,000, which is more than the lines carry | | 18% | 5,000 |
+
+The three came together, so their shares are not known. A leader also waits up to 40 ms for a batch whose first piece it has, which took the simulator's p99 through one producer from 2,360 to 2,260 ms.
+
+## Three figures that miss
+
+- **Spread over all, 2,508 ms against 2,430.** Release 0.1.0 had 2,509 on the same machines. The aim was taken with 60 kB packets.
+- **19 producers cut off, 3,631 ms in the worst 10 s against 3,500.** In the slowest 1%, 876 ms were the sender's fetching of outcomes from its next node.
+- **Others' p99 beside an import, 4,187 ms against 3,000.** It was 9,803 while the client's small requests shared connections with the import's. Of what is left, 1,097 ms are the entry node's announcing, with its processor full. No profile of that was taken.
