@@ -238,12 +238,16 @@ async fn a_line_moves_faster_than_four_fifths_of_the_rate_that_calls_run_at_with
         let outcomes = net.client.block_outcomes(Height(height)).await.unwrap().outcomes;
         outcomes.iter().filter(|it| it.status.has_ended()).count()
     };
-    // The block that holds the first of a burst runs as many as one can without a line.
-    let burst = send(3_000).await;
-    let first = net.client.wait(burst[0].id(), FINAL, |_| {}).await.unwrap().started_height;
-    let (first, last) = (first.unwrap().0, burst[2_999].id());
-    let clean = ended(first).await;
+    let first_block = async |calls: &[Transaction]| {
+        net.client.wait(calls[0].id(), FINAL, |_| {}).await.unwrap().started_height.unwrap().0
+    };
+    // The block that holds a few too many runs as many as one can without a line.
+    let probe = send(100).await;
+    let clean = ended(first_block(&probe).await).await;
     assert!((20..100).contains(&clean), "{clean}");
+    net.client.wait(probe[99].id(), FINAL, |_| {}).await.unwrap();
+    let burst = send(3_000).await;
+    let (first, last) = (first_block(&burst).await, burst[2_999].id());
     while !net.info(last).await.status.has_ended() {
         net.until_held(send(clean * 4 / 5).await[0].id()).await;
     }
