@@ -37,6 +37,16 @@ impl Client {
         self.verdicts(transactions).await.result
     }
 
+    /// As [`Self::try_submit`], and whether the client left a node on the way. That one may have taken
+    /// what the last refused, even if the client has come back to it.
+    pub async fn try_submit_noting_moves(
+        &self,
+        transactions: &[Transaction],
+    ) -> (Result<Vec<Verdict>>, bool) {
+        let Tried { result, left_a_node } = self.verdicts(transactions).await;
+        (result, left_a_node)
+    }
+
     async fn verdicts(&self, sent: &[impl BorshSerialize]) -> Tried<Vec<Verdict>> {
         let Tried { result, left_a_node } = self.try_fetch(&Request::binary(SUBMIT, sent)).await;
         let result =

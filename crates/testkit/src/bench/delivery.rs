@@ -82,7 +82,9 @@ impl Delivery {
     ) -> (Vec<Transaction>, Vec<Transaction>, Duration) {
         let Senders { client, nodes } = &self.run.senders[self.senders];
         self.node = client.node();
-        let verdicts = match client.try_submit(&sent).await {
+        let (verdicts, left_a_node) = client.try_submit_noting_moves(&sent).await;
+        self.in_doubt |= left_a_node;
+        let verdicts = match verdicts {
             Ok(verdicts) => verdicts,
             Err(Error::Refused(problem)) => vec![Verdict::Refused(problem); sent.len()],
             Err(_) => {
@@ -90,7 +92,6 @@ impl Delivery {
                 return (Vec::new(), sent, RETRY_PAUSE);
             }
         };
-        self.in_doubt |= client.node() != self.node;
         let (mut acknowledged, mut again, mut pause) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut record = self.run.record.lock();
         for (transaction, verdict) in sent.into_iter().zip(verdicts) {
