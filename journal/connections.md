@@ -49,7 +49,15 @@ Those runs also showed that turns hurt when the crowd is requests: beside 30,000
 was 4.1 to 9.6 s. Each of its 240 events a block waited behind all the requests, once for a thread and once for
 its turn. So 32 events are now made on one trip, up to 32 streams take no turns, and 8 go at a time.
 In two pairs, side by side on a machine under a load of 60 to 80, the bystander's p99 fell from 14.9 to 8.8 s and from
-13.5 to 6.0 s. It has not been timed again on a quiet one.
+13.5 to 6.0 s.
+
+## The bystander beside 16,000 connections
+
+On a quiet machine its p99 was then 3.2 to 4.8 s, against the release's 3.3 to 4.0, three runs each in turn. The comparison was unequal. The release accepted 8,900 of the 30,000 offered and had time to spare,
+and this node accepts all, on 1.8 of its 2 cores. Offered the same 9,000, it gave a p99 of 2.1 s.
+
+What was left is that streams, the index and the gathering of submissions were tasks in one queue with the crowd's thousands. They now have threads of their own.
+Three more pairs, on a machine under a load of 14 to 46, gave 3.3, 5.1 and 2.2 s with 23,000 to 30,000 accepted, against 5.0, 2.9 and 4.1 s with 3,400 to 10,500. That is too noisy to show a gain.
 
 ## Other origins
 

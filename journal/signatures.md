@@ -55,6 +55,34 @@ gave these µs on the Zen 3, in one run:
 
 The 23.3 at 512 is out of line and was not looked into.
 
+## Groups across links
+
+On a busy Zen 5, a signature took 20 µs alone, 6 to 8 in groups of 64, 4.4 to 6 at 512, 3.8 to 4.4 at 4,000 and 4.8 to 5.6 at 8,000. We expected 2.1 in large groups, and never saw it on these machines.
+So groups are of 4,096 at most, and a peer's batch waits up to 50 ms for others unless the slot is near. A batch that is fetched while it is also on its way is checked once.
+Among 60 machines, checks fell from 8.7 µs a transfer to 5.2.
+
+## Sharing out the checks
+
+That was still half of a producer's time. The options were to stay there, to put certificates of checks into blocks, or to let producers take each other's word.
+The last changes no block and no voting rule, so the model is as it was. A producer checks a batch unless 22 of 60 have said that they did, and nothing waits for word that may not come.
+
+Both designs are in one binary (`process.check_every_signature`). These are 60 machines at 120,000 a second for 40 s, from a standing start, one run each:
+
+| | Everybody checks | 22 vouch |
+| --- | --- | --- |
+| signatures spared | | 44% |
+| cores: checks; the whole node | 0.62; 1.25 | 0.37; 1.01 |
+| a block's execution, on the clock | 423 ms | 325 ms |
+| p99, from 20 to 30 s | 3.5 s | 3.1 s |
+| p99, whole run | 4.7 s | 7.7 s |
+
+The whole run was worse with word, because of its first 10 s. Sixty authors who began together each took itself for the only busy one and sent pieces, and their windows then stayed shut.
+They now begin with whole batches. The ceiling on what is spared is 55%, since 27 check at once. It is less because all check what comes near a slot.
+Overloaded producers are late with their word, so at 250,000 offered only a fifth was spared: it helps least when it is needed most.
+
+**The price is in the fault model.** A forged transaction took a majority of liars, and now takes 22, who could already make two blocks final. `audit` finds it afterwards.
+The first version asked only for the overlap of two final quorums. A reviewer saw that this is one producer if the quorum is lowered to a majority, so it is now over a third in any case.
+
 ## What it costs
 
 Commonware calls this crate alpha, so its version is pinned exactly. Its processor detection needs

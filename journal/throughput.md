@@ -74,6 +74,22 @@ It stays at 5,000,000. That is 58,000 transfers a second, or 65% of the 90,000 a
 costs 5.5 µs more, which implies a peak near 72,000. A default low enough to cover calls too would put 50,000 transfers a second out of
 reach, so calls have a bound of their own: see [effort.md](effort.md).
 
+Since leaders propose only what producers can execute ([rate-among-sixty.md](rate-among-sixty.md)), a larger value is no longer a danger on slow machines. The default still stays: without AVX-512 IFMA, a transfer is
+reckoned at 23 µs, which gives the same 58,000. That was not measured again.
+
+## One node, again
+
+One producer on two pinned cores of a Zen 5 under a load of 20, with everything sent to it over HTTP, 50 to a request, for 20 s. One run each, in µs a transfer:
+
+| Offered a second | Version | Checks | API and streams | Inbox | Execution | Log | All | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | 0.1.0 | 5.9 | 4.3 | 4.7 | 2.8 | 1.3 | 20.1 | 2.5 s |
+| 50,000 | `fa49b82` | 4.4 | 3.3 | 2.9 | 1.0 | 0.1 | 12.4 | 2.2 s |
+| 120,000 | `fa49b82` | 5.1 | 2.6 | 3.3 | 1.0 | 0.2 | 12.8 | 2.7 s |
+
+Nothing was refused. Beside them, on two other cores, anvil 1.7.1 was offered 5,000 a second for 60 s and included 3,900, with a p99 of 17 s and 5 GB.
+The API and the inbox take 6 µs where 0.15 would do. The pool was not redesigned, since among 60 producers each admits a sixtieth.
+
 ## Not tried
 
 Executing batches before the slot would take 0.2 to 0.4 s off the wait, but needs the leader's order to
