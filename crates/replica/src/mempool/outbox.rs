@@ -12,7 +12,7 @@ use std::sync::Arc;
 use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
 
 use super::Around;
-use super::spreader::Spreader;
+use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
 use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
@@ -28,9 +28,8 @@ const BUSY_BYTES: usize = 11_000;
 const BUSY_PIECES_BYTES: usize = 48_000;
 /// Their grid is no finer than this, however short the slot.
 const PIECES_GAP_MS: u64 = 100;
-/// Among more producers than this, a busy author of whole batches lets so many steps pass between seals.
+/// Among many producers, a busy author of whole batches lets so many steps pass between seals.
 /// Each of them gets a message from every author.
-const MANY_PRODUCERS: usize = 16;
 const STEPS_AMONG_MANY: u64 = 3;
 /// However small the window, a batch may be this large.
 const LEAST_BATCH_BYTES: usize = 16 << 10;

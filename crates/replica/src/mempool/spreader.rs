@@ -24,7 +24,7 @@ const BUSY_COPIES: usize = 4;
 /// And only when it has lately sealed this much, which is about 60 transfers a second.
 const BUSY_BYTES: usize = 8 << 10;
 /// Among more producers than this, whole copies are many messages, and pieces far more.
-const MANY_PRODUCERS: usize = 16;
+pub(super) const MANY_PRODUCERS: usize = 16;
 /// There an author who has been light sends its first batch whole, and those of the next while too
 /// unless it has one in so many of all the bytes.
 const BEGINNING_MS: u64 = 2_000;
