@@ -23,10 +23,10 @@ pub enum Profile {
     /// 2 s blocks, in which a payout to 400,000 members spans about 300.
     #[default]
     Default,
-    /// 200 ms blocks, with room for that payout in a few seconds.
+    /// 300 ms blocks, with room for that payout in a few seconds.
     ///
-    /// It cuts the wait to about a quarter. It is not the default because every live computation
-    /// then steps ten times as often, which costs as much more processor time and disk, and because
+    /// It cuts the wait to about a third. It is not the default because every live computation
+    /// then steps seven times as often, which costs as much more processor time and disk, and because
     /// the default's pace is the one that was asked for. Choose it where members wait on payments
     /// and the producers are within about 100 ms of each other. See `journal/wait.md`.
     Fast,
@@ -37,7 +37,7 @@ impl Profile {
         match self {
             Self::Default => Params::default(),
             Self::Fast => {
-                Params { block_time_ms: 200, block_units: Units(1_000_000), ..Params::default() }
+                Params { block_time_ms: 300, block_units: Units(1_000_000), ..Params::default() }
             }
         }
     }
@@ -142,7 +142,7 @@ mod tests {
     #[test]
     fn a_profile_keeps_the_promised_pace_of_steps_and_yields_to_what_is_set() {
         let (fast, usual) = (genesis_params(Profile::Fast, None, &[]).unwrap(), Params::default());
-        assert_eq!(fast, Params { block_units: fast.block_units, ..with(200, &[]).unwrap() });
+        assert_eq!(fast, Params { block_units: fast.block_units, ..with(300, &[]).unwrap() });
         assert!(fast.block_units > usual.block_units);
         assert_eq!(fast.step_gap_blocks, usual.step_gap_blocks);
         let slower = Some(Duration::from_millis(500));

@@ -17,7 +17,7 @@ pub(crate) struct Args {
     /// How many producers to start
     #[arg(long, value_name = "N", default_value_t = 4)]
     producers: usize,
-    /// A set of genesis parameters: default, or fast for 200 ms blocks and payouts in seconds
+    /// A set of genesis parameters: default, or fast for short slots and payouts in seconds
     #[arg(long, value_name = "NAME")]
     profile: Option<Profile>,
     /// The length of a slot. 2s is the real pace
