@@ -1,7 +1,7 @@
 # The wait: time-outs that follow the network, and what limits a short slot
 
 Figures from machines are of 60 two-core producers on ordinary links with CUBIC, one run each. The machines' tunnels take up to a
-core of a busy producer, at a higher priority than the node. The changes below were not timed one by one on machines.
+core of a busy producer, at a higher priority than the node. Few of the changes below were timed one by one: [the last section](#what-each-change-gained) says which.
 
 ## The roofline
 
@@ -42,6 +42,21 @@ and a wait still includes whatever is left. That gain is the bench's and not the
 13% in the API, 10% in the votes' lane, 7% in the replica and 5% in clients' signatures, with no function of ours above 1.5%. An idle chain at 100 ms took 0.7 to 0.9 of a machine's 2 cores. So the cost is
 packets. In a burst the API's threads, which yield to the chain's, get what is left.
 
+## The whole day at 2 s
+
+Through one producer at `03f62eb`, for 28 minutes, with the next leader killed 5 ms before its slot, just after the landing: p50 1,414 ms, **p99 2,442**, longest 3,168, and 3,070 in the worst 10 s, which
+hold the end of the rush and the release of the waiting calls. There was no violation. That is within 2,450 by less than runs are likely to differ, and misses the target of 2,300.
+
+| ms | admission | slot | spreading | consensus | announcement | status | outcomes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| mean | 21 | 1,000 | 72 | 262 | 23 | 20 | 8 |
+| mean of the slowest 1% | 29 | 1,947 | 74 | 312 | 83 | 63 | 24 |
+
+The limit of 2,200 is the slot, spreading and 140 ms of trips. Consensus takes 120 ms more than those, because a block is run twice in a row: its proposal arrives 54 to 82 ms into the slot, and running it takes 35 to 79.
+The last three stages are a lost packet between node and client, or a busy node. Sending a proposal before its leader has run it is the next thing to try.
+
+With three producers' disks at 10 operations a second, and ordinary load for 50 s at `00e5aeb`, the p99 was 2,390, of which 80 were the bench's download. One of the three had not caught up 60 s after the end, which the bench counts as a violation.
+
 ## Decisions
 
 **Two time-outs, not one.** A fixed 150 ms was too short for a phase that met one lost packet, and one round in six failed at 250 ms
@@ -80,26 +95,29 @@ leader's fitness, and the proofs of double votes, rest on seeing each vote. At t
 
 ## The fast profile under dividend day
 
-P4 makes 25 of the 499 computations step in every block, however short the slot.
+P4 makes 25 of the 499 computations step in every block, however short the slot. At 200 ms blocks those steps first took 57 to 120 ms of each. The producer that took the load fell behind
+the chain, and through all 60 the p99 was 65 s. The wrong guess was that time-outs kept short slots from working: that was true only of plain load. [Cheaper steps](cost-of-a-step.md) and [fairer shares](fair-shares.md)
+followed, and the profile moved to 300 ms, since consensus alone takes 240 ms of a slot under this load. 200 ms was not run again on 60 machines.
 
-| Run, at 200 ms blocks | Steps of a block, ms | Outcome |
-| --- | --- | --- |
-| through one producer; `block_units` 100,000, steps not bounded in time | 100 to 300, by machine | five producers fell behind, the one that took the load by 100 s |
-| through one producer; steps bounded, no extension for an untipped step | 57 to 92 | that producer still fell behind, and did so at 300 ms blocks too |
-| through all 60; the same code | 80 to 120 | p50 665 ms, p99 65 s; the payout 53 blocks and 25 s; 1,207 rounds for 1,120 blocks |
+| At 300 ms, with a leader killed | Commit | For | p50; p99; worst 10 s, ms | Refusals | The payout |
+| --- | --- | --- | --- | --- | --- |
+| through one producer | `6c9e156` | 100 s | 1,618; 11,045; 13,064 | 675,000 | 16 blocks, 4.9 s |
+| through one producer | `03f62eb` | 90 s | 1,353; 18,617; 23,741 | 1,965,000 | 12 blocks, 4.0 s |
+| through all 60 | `f404cab` | 90 s | 650; 1,667; 1,830 | none | 14 blocks, 4.8 s |
+| through one, confined to 2 cores of a machine with 4 | `f404cab` | 90 s | 510; 1,029; 1,243 | none | 17 blocks, 5.6 s |
 
-The producer that takes all the load had under one core left beside its tunnel. Once it was late, the client opened 16,000
-connections, and answering them took as much time as executing blocks. A client now limits its requests.
+**On two cores the tunnel leaves the entry node too little.** Before the payout its process took 0.6 cores, the tunnel 0.85 and the host 0.1 to 0.3, and the p99 of each 10 s was about 700 ms. Then come 50,000 waiting calls and the
+rush together. The machine was full for 45 s, since a refusal costs most of what taking a request does, and the refused come back. With cores of its own for the tunnel, the same load took the process 1.2 cores at most.
 
-The third run's worst waits began in its first 10 s, and 11,226 short calls were parked in the members' rush, which the bench counts
-as violations. One producer alone shows the same start: the first endless computation takes three quarters of each block's effort,
-and the other 498 starts and all short calls share the rest. So a step that neither tips nor is reserved now gets an eighth in a busy block.
-On one producer of a busy machine, with a smaller register, that took the worst 10 s from 8.2 s to 4.5, in one run each. It was not
-run on the 60 machines. Short calls still wait behind the starts.
+**Spreading the load is worse than a sound entry node.** Sixty producers then each send batches to all, every one of them is busy, and the proposal arrives 110 to 140 ms into the slot, not 50 to 70.
 
-The whole scenario with 4 producers on that busy machine, for 100 s, gave a p50 of 185 ms, a p99 of 396, a worst 10 s of 4.9 s at the
-start, and a payout of 15 blocks. It still ends in failure: 48 short calls were parked in the rush, and the bench counts each as a
-violation. Giving a tipped step half of a busy block's effort in place of three quarters left 51, so that was not kept.
+A client could gather its concurrent submissions into one request, which would remove most of the entry node's packets. It was not built: the bench's one client stands for 20,000 members who cannot do that.
 
-The wrong guess was that the time-outs were what kept short slots from working. They were for plain load. For the whole day it is
-the cost of a step, and running a block's 25 steps side by side is the next thing to try.
+## What each change gained
+
+| Change | Gain |
+| --- | --- |
+| heartbeats share the packets of votes | TCP segments for a block at each of 20 idle producers on one machine, three runs each in turn: 157, 144 and 149 at `00e5aeb`; 120, 112 and 121 at `03f62eb`. Other commits lie between those. Its effect on the wait was not timed |
+| pieces are sealed at most every 100 ms, and the last batch earlier in a short slot | not timed by itself |
+| the bench reads outcomes early | the slowest 1% spend 24 ms on them in the whole day, where they spent 98 under ordinary load. It is no gain of the product's, and explains about as much as the day gained: 2,501 to 2,442 |
+| overlapping rounds | none at any slot that holds |
