@@ -85,6 +85,9 @@ answer sent it to a spare too. [The first request for a keeper now forwards it](
 
 The last row is one run on fresh machines. Consensus in its slowest 1% is quicker too, which followers cannot have caused: that build had other changes as well. So the followers' share of the gain is not known.
 
+On one busy machine, `THROUGH=follower scenarios/ordinary-links` with 12 producers ran 90 s of a day with 40,000 members and the whole crowd: p99 2,282 ms, and 2,440 in the worst 10 s. Before followers ran proposals
+or limited their waiting calls, a like run had a p99 of 5,753.
+
 Widening every busy link between 60 producers was a mistake, since the extra packets cost processor time and those links were not the limit. They now widen only when frames wait.
 
 ## A node that is late
