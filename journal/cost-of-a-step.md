@@ -90,5 +90,9 @@ as full would be the cure. Their size is part of every root and proof, so changi
 
 ## In whole nodes
 
-4 producers on separate 2-core machines at one site, with the fast profile and `scenarios/tally.toml`. One run, with no violation. A payout to 400,000 alone was final after 1.11 s and 6 blocks.
+4 producers on separate 2-core machines at one site, with `scenarios/tally.toml` and the fast profile of the time: 200 ms blocks of 300,000 units. One run, with no violation. A payout to 400,000 alone was final after 1.11 s and 6 blocks.
 **The tally took 9 blocks, or 1.8 s, against a target of 1.5.** No node took more than 0.53 cores or 392 MB.
+
+On the same machines a payout to 10 million, beside 2,000 transactions a second, took **150 blocks and 30.2 s, against a target of 20**. Release 0.1.0 took 77 s at 1 s blocks, on other hardware. Every balance was right.
+The nodes took 0.49 to 0.59 cores and **809 to 842 MB, against 800**. It ran 500,000 units a block, as the small payout did, and no two blocks were over 316 ms apart. So it was held by what a block may run,
+and not by the machines. The others' p50 was 182 ms but **their p99 2.9 s**, nearly all of it in admission. That was not explained. Loading the members took about a quarter of an hour.
