@@ -6,6 +6,7 @@ import contextlib
 import json
 import sys
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from .checks import violations
@@ -13,7 +14,7 @@ from .devnet import Devnet
 from .faults import KINDS, Faults
 from .model import Model
 from .record import Down, Fault, Mishap, Record, Writer
-from .recorder import Nodes, Plan, record, say
+from .recorder import Nodes, Plan, leave_to_others, record, say
 from .workload import KEYS, Load
 
 RECORD = "record.jsonl.gz"
@@ -36,6 +37,8 @@ MUST_REACH = (
 SHOULD_REACH = (
     "dividends while the register changed",
     "approvals of what has lapsed",
+    "cancels in line by an officer",
+    "cancels in line by a stranger",
     "votes that waited past the deadline",
     "exports after the register changed",
     "exports by a node without the dividend's block",
@@ -68,6 +71,7 @@ def arguments() -> argparse.Namespace:
     devnet = commands.add_parser("devnet", parents=[run], help="record and check a devnet, causing faults")
     devnet.add_argument("--producers", default="4")
     devnet.add_argument("--block-time", default="200ms")
+    devnet.add_argument("--profile", default="default")
     devnet.add_argument("--setting", action="append", default=[], help="passed to `marrowgate devnet`")
     devnet.add_argument("--doomed", type=int, default=1, help="producers that lose disks: up to half")
     devnet.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND")
@@ -76,6 +80,7 @@ def arguments() -> argparse.Namespace:
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")
     attach.add_argument("--doomed", nargs="*", default=[], metavar="URL", help="nodes that will lose a disk")
     attach.add_argument("--spared", nargs="*", default=[], metavar="URL", help="followers that no fault hits")
+    attach.add_argument("--lost", metavar="URL", help="a doomed node that you will end for good, last of all")
     attach.add_argument("--alone", action="store_true", help="nobody else sends: check the fee account too")
     commands.add_parser("check", help="check a record again").add_argument("out", type=Path)
 
@@ -84,6 +89,8 @@ def arguments() -> argparse.Namespace:
         parser.error("--doomed must name some of the --api URLs, and not all")
     if args.command == "attach" and not set(args.spared) <= set(args.api) - set(args.doomed):
         parser.error("--spared must name --api URLs that are not doomed")
+    if args.command == "attach" and args.lost and args.lost not in args.doomed:
+        parser.error("--lost must be one of --doomed")
     if args.command == "devnet" and not 1 <= args.doomed <= int(args.producers) // 2:
         parser.error("--doomed must be between 1 and half of --producers")
     if args.command != "check" and min(args.members, args.voters) < KEYS:
@@ -104,9 +111,10 @@ def run(args: argparse.Namespace) -> None:
     with contextlib.closing(Writer(args.out / RECORD)) as writer:
         if args.command == "attach":
             doomed, spared = (list(map(args.api.index, urls)) for urls in (args.doomed, args.spared))
-            asyncio.run(record(plan(Nodes(args.api, args.key, doomed, spared, args.alone)), writer))
+            disturb = partial(leave_to_others, args.out, args.api.index(args.lost) if args.lost else None)
+            asyncio.run(record(plan(Nodes(args.api, args.key, doomed, spared, args.alone)), writer, disturb))
             return
-        options = ["--producers", args.producers, "--block-time", args.block_time]
+        options = ["--producers", args.producers, "--block-time", args.block_time, "--profile", args.profile]
         options += [f"--setting={setting}" for setting in args.setting]
         devnet = Devnet(program, args.out / "net", options, writer)
         try:

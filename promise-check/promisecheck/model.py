@@ -284,7 +284,10 @@ class Model:
         else:
             if life.cancelled and call.contract in self.roles:
                 books = self.books_at(call.contract, self.height)
-                if contract.lock == id or (had_waited and transaction.sender in books.register.officers):
+                is_officers = transaction.sender in books.register.officers
+                if had_waited:
+                    self.reached[f"cancels in line by {'an officer' if is_officers else 'a stranger'}"] += 1
+                if contract.lock == id or (had_waited and is_officers):
                     self.books.set(call.contract, self.height, replace(books, cancels=books.cancels + 1))
             contract.lock = None if contract.lock == id else contract.lock
             self.land(life, call, outcome)

@@ -6,12 +6,13 @@ import time
 from collections.abc import AsyncIterator, Callable
 
 from .client import now
-from .record import Orphaned, Signed
+from .record import Mishap, Orphaned, Signed
 from .workload import HOG, SHORT, Workload
 
 ENDLESS_UNITS = 30_000_000
 RESCUE_S = 60
 SHOWN = 40
+FED_CALLS, FEED_GAP_S, SILENT_S = 100, 0.05, 10
 MOST_CALLS = 5000
 """They fit one request, and are more than a node can pass to the other producers before it answers."""
 
@@ -59,6 +60,30 @@ class Orphans:
         while not ids and now() < deadline:
             ids = [each.id for each in await self.client.submit(node, batch) if each.verdict != "refused"]
         yield lambda: self.client.add(Orphaned(node, cleanly, int(time.time() * 1000), ids))
+        await self.await_rescue(lock, ids)
+
+    async def feed_until_lost(self, node: int, announce: Callable[[], None]) -> None:
+        """For a node that somebody else ends: it is sent calls without a break until it falls silent."""
+        lock, ids = await self.lock(node), list[str]()
+        announce()
+        heard, heard_ms, deadline = now(), 0, now() + RESCUE_S
+        while now() < heard + SILENT_S:
+            batch = [self.workload.call(self.workload.orphanage, SHORT) for _ in range(FED_CALLS)]
+            self.sender.note(batch)
+            if verdicts := await self.client.submit(node, batch):
+                ids += [each.id for each in verdicts if each.verdict != "refused"]
+                heard, heard_ms = now(), int(time.time() * 1000)
+            if now() > deadline:
+                self.client.add(Mishap(f"node {node}, which was to be lost, still answering"))
+                break
+            await asyncio.sleep(FEED_GAP_S if verdicts else 1)
+        else:
+            self.client.add(Orphaned(node, False, heard_ms, ids))
+            self.client.gone.add(node)
+        await self.await_rescue(lock, ids)
+
+    async def await_rescue(self, lock: Signed, ids: list[str]) -> None:
+        workload, sender = self.workload, self.sender
         sender.owed |= set(ids) - sender.ended
         deadline = now() + RESCUE_S
         while not sender.held.issuperset(ids) and now() < deadline:

@@ -54,11 +54,15 @@ def say(text: str) -> None:
     print(f"promise-check: {text}", file=sys.stderr, flush=True)
 
 
-async def leave_alone(duration: float, _: Orphans) -> None:
-    await asyncio.sleep(duration)
+async def leave_to_others(folder: Path, lost: int | None, duration: float, orphans: Orphans) -> None:
+    end = now() + duration
+    while now() < end and not (folder / "healed").exists():
+        await asyncio.sleep(0.2)
+    if lost is not None:
+        await orphans.feed_until_lost(lost, (folder / "feeding").touch)
 
 
-async def record(plan: Plan, writer: Writer, disturb: Disturb = leave_alone) -> None:
+async def record(plan: Plan, writer: Writer, disturb: Disturb) -> None:
     """`disturb` is given the duration. It returns when the faults are over."""
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, limit_per_host=64)) as session:
         nodes, client = plan.nodes, Client(plan.nodes.urls, session, writer)

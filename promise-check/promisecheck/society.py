@@ -5,6 +5,7 @@ among the calls of one step: the model works out what each must do from the orde
 """
 
 import asyncio
+import itertools
 import os
 from collections.abc import Sequence
 
@@ -40,6 +41,7 @@ class Society:
         self.payment_ids: list[str] = []
         self.opened: dict[str, int] = {}
         """A height by which each ballot was open."""
+        self.stories_told = itertools.count()
         self.decisions: list[Signed] = []
         """The officers' calls in the story so far."""
 
@@ -203,9 +205,26 @@ class Society:
         await sender.send([first.sign(api.Cancel(slow.transaction.nonce))])
         await sender.wait([*timely, *late], sender.ended)
 
+        await self.cancel_in_line(plain)
         tallies = [self.call(second, ballots, "tally", id=id) for id in (plain, timed)]
         await sender.settle([self.call(self.stranger, ballots, "tally", id=plain), *tallies])
         await self.read_results()
+
+    async def cancel_in_line(self, uncounted: str) -> None:
+        """A waiting call is cancelled between two approvals. An officer's lapses the first, and no other."""
+        sender, ballots = self.sender, self.treasury.ballots
+        question = {"text": "Still?", "choices": ["a", "b"], "closes_ms": None}
+        earlier, later = self.enact(ballots, {"Open": {"id": new_name(), "question": question}})
+        await sender.settle([earlier])
+        lock = self.call(self.officers[0], ballots, "tally", hurry=False, id=uncounted)
+        await sender.send([lock])
+        await sender.wait([lock], sender.held)
+        key = self.stranger if next(self.stories_told) % 2 else self.officers[1]
+        regretted = self.votes(uncounted, [key])
+        await sender.send([*regretted, later])
+        await sender.wait(regretted, sender.held)
+        await sender.settle([key.sign(api.Cancel(regretted[0].transaction.nonce))])
+        await sender.wait([lock, later], sender.ended)
 
     def question(self, height: int) -> tuple[str, str, Json]:
         """A view that a node at this height can answer: its contract, method and arguments."""
