@@ -375,7 +375,9 @@ class Model:
         if effect.what == "dividends":
             amended = self.books_at(call.contract, self.height).register is not effect.books.register
             self.reached["dividends while the register changed"] += amended
-        self.books.set(call.contract, self.height, effect.books)
+        # The ledger counts cancels, so those made while this call ran outlast its writes.
+        cancels = self.books_at(call.contract, self.height).cancels
+        self.books.set(call.contract, self.height, replace(effect.books, cancels=cancels))
         if effect.proposal and (output := self.outputs.get(life.signed.id)):
             result = abi.decode_output(self.interface(call.contract), call.method, output)
             if "Pending" in result:

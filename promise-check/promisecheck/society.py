@@ -5,7 +5,6 @@ among the calls of one step: the model works out what each must do from the orde
 """
 
 import asyncio
-import itertools
 import os
 from collections.abc import Sequence
 
@@ -41,7 +40,6 @@ class Society:
         self.payment_ids: list[str] = []
         self.opened: dict[str, int] = {}
         """A height by which each ballot was open."""
-        self.stories_told = itertools.count()
         self.decisions: list[Signed] = []
         """The officers' calls in the story so far."""
 
@@ -219,7 +217,7 @@ class Society:
         lock = self.call(self.officers[0], ballots, "tally", hurry=False, id=uncounted)
         await sender.send([lock])
         await sender.wait([lock], sender.held)
-        key = self.stranger if next(self.stories_told) % 2 else self.officers[1]
+        key = self.rng.choice((self.stranger, self.officers[1]))
         regretted = self.votes(uncounted, [key])
         await sender.send([*regretted, later])
         await sender.wait(regretted, sender.held)

@@ -319,7 +319,8 @@ def a_final_block_without_fsync(model: Model) -> None:
 
 @caught_by("nodes_catch_up_before_answering")
 def an_answer_from_an_old_disk(model: Model) -> None:
-    down = model.record.all(rec.Down)[-1]
+    lost = model.record.all(rec.Orphaned)[-1].node
+    down = next(down for down in reversed(model.record.all(rec.Down)) if down.node != lost)
     reads = (read for read in ready_statuses(model) if read.node == down.node and read.asked > down.asked)
     next(reads).reply.confirmed_height = model.setup.first_height
 

@@ -76,6 +76,30 @@ def a_lapsed_grant_that_is_paid(model: Model) -> None:
     succeed_as(model, "approvals of what has lapsed", "grants")
 
 
+def opening_behind_a_cancel(model: Model, what: str) -> api.Outcome:
+    """That of an approval which waited in one line with a vote that was cancelled."""
+    regretted = [life for life in model.lives.values() if life.cancelled and life.started is None]
+    for life in cases(model, what):
+        call = life.signed.transaction.action
+        for other in regretted:
+            vote = other.signed.transaction.action
+            assert isinstance(call, api.Call) and isinstance(vote, api.Call)
+            waited = life.held <= (other.ended or 0) < (life.started or 0)
+            if waited and (vote.contract, vote.method) == (call.contract, "vote"):
+                return last_outcome(model, life)[1]
+    raise LookupError(what)
+
+
+@caught_by(APPROVALS)
+def an_approval_that_outlives_an_officers_cancel_in_line(model: Model) -> None:
+    opening_behind_a_cancel(model, "approvals that lapsed in line").status = "succeeded"
+
+
+@caught_by(BALLOTS)
+def a_stranger_who_lapses_an_approval(model: Model) -> None:
+    opening_behind_a_cancel(model, "ballots").status = "failed"
+
+
 @caught_by(APPROVALS)
 def a_proposal_that_outlives_its_officers(model: Model) -> None:
     succeed_as(model, "approvals from before a change of officers", "withdrawals")
