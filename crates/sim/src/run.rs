@@ -169,7 +169,11 @@ impl Run {
 
     /// Lets time pass until `done` holds. Strangers may have left more steps than the time for
     /// healing has room for, so that time lasts while blocks have held nine tenths of what they can.
-    fn await_steps(&mut self, what: &str, done: impl FnMut(&mut Self) -> bool) -> Checked {
+    pub(crate) fn await_steps(
+        &mut self,
+        what: &str,
+        done: impl FnMut(&mut Self) -> bool,
+    ) -> Checked {
         let Params { block_units, step_units, .. } = self.cluster.setup.params;
         let steps = |run: &Self| run.cluster.audit.counts[Seen::Step];
         let (before, per_block) = (steps(self), block_units.0 / step_units.0);

@@ -54,8 +54,10 @@ impl Run {
             return Ok(());
         }
         // What nobody was promised still takes room in blocks, and the load alone may fill them.
-        self.await_that("every pool is empty", |run| {
+        // It may also lock the contract, and a block takes far fewer calls to a locked one.
+        self.await_steps("every pool is empty and no call is open", |run| {
             run.cluster.views().all(|view| view.counters.pool_transactions == 0)
+                && run.cluster.audit.open_calls() == 0
         })?;
         // With no delay at all, even a window that has stayed shut would carry it.
         let line = Line { delay_ms: self.cluster.slot_ms() / SLOT_PER_DELAY, ..Line::default() };
