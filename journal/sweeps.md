@@ -18,7 +18,7 @@ Undoing the chain down to the damage would have been as short, but tells clients
 **57561** was the test's fault. Its strangers left 60 calls on a chain with room for one step a block, and healing had 290 slots. Given longer it took 334 blocks with 334 steps, so the
 chain never idled. Sending less would have thinned every other seed. That one wait now lasts for as long as blocks have held nine tenths of the steps that they can.
 
-**37666** came up in the smaller sweeps that followed: 13,000, 6,000 and 12,000 seeds, as other work landed. Three more failures in those were checks that had fallen behind the product.
+**37666** came up in the smaller sweeps that followed: 53,000 seeds in all, as other work landed. Four more failures in those were checks that had fallen behind the product.
 A producer was soft-locked on a branch that the others had left, and restarted. A checkpoint had moved the start of its log's replay past that branch's lower blocks, so it could
 no longer show that the branch was dead, and never voted again. With three producers that stops finality. Replay now starts early enough for every block above the last final one.
 

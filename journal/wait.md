@@ -55,6 +55,9 @@ hold the end of the rush and the release of the waiting calls. There was no viol
 The limit of 2,200 is the slot, spreading and 140 ms of trips. Consensus takes 120 ms more than those, because a block is run twice in a row: its proposal arrives 54 to 82 ms into the slot, and running it takes 35 to 79.
 The last three stages are a lost packet between node and client, or a busy node. Sending a proposal before its leader has run it is the next thing to try.
 
+With 19 producers paused for 40 s of a 50 s run of ordinary load, at `f404cab`, the p99 was 2,380. From the slot to final took 285 ms at the mean and **531** at the p99, against a target of 400. That is the slowest of 27 blocks.
+Each phase then waits for the last of 41 votes, so any lost packet counts.
+
 With three producers' disks at 10 operations a second, and ordinary load for 50 s at `00e5aeb`, the p99 was 2,390, of which 80 were the bench's download. One of the three had not caught up 60 s after the end, which the bench counts as a violation.
 
 ## Decisions
@@ -76,7 +79,7 @@ block, and a leader already gives up on a prepared block that nobody holds. The 
 a round ahead that it may be cast. That is 2 to 5 ms here, for a round skipped after every restart, and was not built.
 
 **Votes go twice when nobody can be spared,** on the lane for catching up. In a model of the links that took the p99 from the slot to
-final, with 19 producers silent, from 730 ms to 290. The product was not timed with it.
+final, with 19 producers silent, from 730 ms to 290. The product was not timed without it.
 
 **Rounds do not overlap.** `experiments/overlapping-rounds` opens a round on a prepared block, and passes the small model checks. On the same machines at 100 ms, one run each:
 
@@ -105,9 +108,13 @@ followed, and the profile moved to 300 ms, since consensus alone takes 240 ms of
 | through one producer | `03f62eb` | 90 s | 1,353; 18,617; 23,741 | 1,965,000 | 12 blocks, 4.0 s |
 | through all 60 | `f404cab` | 90 s | 650; 1,667; 1,830 | none | 14 blocks, 4.8 s |
 | through one, confined to 2 cores of a machine with 4 | `f404cab` | 90 s | 510; 1,029; 1,243 | none | 17 blocks, 5.6 s |
+| the same | `f404cab` | all 5 minutes | 479; 1,027; 1,757 | none | 12 blocks, 4.3 s |
 
 **On two cores the tunnel leaves the entry node too little.** Before the payout its process took 0.6 cores, the tunnel 0.85 and the host 0.1 to 0.3, and the p99 of each 10 s was about 700 ms. Then come 50,000 waiting calls and the
 rush together. The machine was full for 45 s, since a refusal costs most of what taking a request does, and the refused come back. With cores of its own for the tunnel, the same load took the process 1.2 cores at most.
+
+**With those cores, 900 ms is still missed, by two moments.** In the five minutes, 27 of 31 windows of 10 s had a p99 under 900, most near 650. The worst two, at 1,732 and 1,559, lie around the payout and the release of the waiting calls. The slowest 1% spent
+718 ms in consensus and 492 waiting for a slot, so blocks were late, by up to 0.7 s. Which part of those blocks took the time was not found.
 
 **Spreading the load is worse than a sound entry node.** Sixty producers then each send batches to all, every one of them is busy, and the proposal arrives 110 to 140 ms into the slot, not 50 to 70.
 
