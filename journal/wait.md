@@ -106,12 +106,14 @@ followed, and the profile moved to 300 ms, since consensus alone takes 240 ms of
 | --- | --- | --- | --- | --- | --- |
 | through one producer | `6c9e156` | 100 s | 1,618; 11,045; 13,064 | 675,000 | 16 blocks, 4.9 s |
 | through one producer | `03f62eb` | 90 s | 1,353; 18,617; 23,741 | 1,965,000 | 12 blocks, 4.0 s |
-| through all 60 | `f404cab` | 90 s | 650; 1,667; 1,830 | none | 14 blocks, 4.8 s |
+| through one producer | `f404cab` | all 5 minutes | 493; 1,615; 1,913 | 16,429 | 16 blocks, 5.1 s |
+| through all 60, where the kill did not happen | `f404cab` | 90 s | 650; 1,667; 1,830 | none | 14 blocks, 4.8 s |
 | through one, confined to 2 cores of a machine with 4 | `f404cab` | 90 s | 510; 1,029; 1,243 | none | 17 blocks, 5.6 s |
 | the same | `f404cab` | all 5 minutes | 479; 1,027; 1,757 | none | 12 blocks, 4.3 s |
 
-**On two cores the tunnel leaves the entry node too little.** Before the payout its process took 0.6 cores, the tunnel 0.85 and the host 0.1 to 0.3, and the p99 of each 10 s was about 700 ms. Then come 50,000 waiting calls and the
-rush together. The machine was full for 45 s, since a refusal costs most of what taking a request does, and the refused come back. With cores of its own for the tunnel, the same load took the process 1.2 cores at most.
+**On two cores the tunnel leaves the entry node too little.** At `03f62eb`, before the payout, its process took 0.6 cores, the tunnel 0.85 and the host 0.1 to 0.3, and the p99 of each 10 s was about 700 ms. Then come 50,000 waiting calls and the
+rush together. The machine was full for 45 s, since a refusal costs most of what taking a request does, and the refused come back. At `f404cab` the same machine no longer collapsed. Which commit did that, or whether the host was less busy, is not known.
+Its slowest 1% spent 850 ms on the announcement and 405 in consensus, so that node still heard late. With cores of its own for the tunnel, the announcement took 8, and the process 1.2 cores at the peak.
 
 **With those cores, 900 ms is still missed, by two moments.** In the five minutes, 27 of 31 windows of 10 s had a p99 under 900, most near 650. The worst two, at 1,732 and 1,559, lie around the payout and the release of the waiting calls. The slowest 1% spent
 718 ms in consensus and 492 waiting for a slot, so blocks were late, by up to 0.7 s. Which part of those blocks took the time was not found.
