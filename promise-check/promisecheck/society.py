@@ -40,8 +40,8 @@ class Society:
         self.payment_ids: list[str] = []
         self.opened: dict[str, int] = {}
         """A height by which each ballot was open."""
-        self.decisions: list[Signed] = []
-        """The officers' calls in the story so far."""
+        self.results: dict[str, asyncio.Task[Json]] = {}
+        """Those of the officers' calls in the story so far."""
 
     def new_key(self) -> Signer:
         key = Signer(os.urandom(32), self.funder.chain)
@@ -67,7 +67,7 @@ class Society:
         data = abi.encode_input(self.treasury.interfaces[contract], method, args)
         signed = key.sign(api.Call(contract, method, data, "0", MAX_UNITS, str(self.tip * hurry)))
         if method != "vote":
-            self.decisions.append(signed)
+            self.results[signed.id] = asyncio.create_task(self.read_result(signed))
         return signed
 
     def enact(self, contract: str, action: Json) -> list[Signed]:
@@ -76,7 +76,13 @@ class Society:
         ]
 
     async def result(self, signed: Signed) -> Json:
-        """That of an officer's call which has ended. It is empty if the call failed."""
+        """That of an officer's call. It is empty if the call failed."""
+        return await self.results[signed.id]
+
+    async def read_result(self, signed: Signed) -> Json:
+        """As soon as the call ends, before nodes prune it: the model needs each proposal's name."""
+        while signed.id not in self.sender.ended:
+            await asyncio.sleep(0.05)
 
         async def ask(node: int) -> api.TransactionInfo | None:
             info = await self.sender.client.lookup(node, signed.id)
@@ -92,9 +98,8 @@ class Society:
         return str((await self.result(signed)).get("Pending", {}).get("proposal", "00" * 32))
 
     async def read_results(self) -> None:
-        """Before nodes prune them: the model needs them to know what each proposal is called."""
-        await asyncio.gather(*map(self.result, self.decisions))
-        self.decisions.clear()
+        await asyncio.gather(*self.results.values())
+        self.results.clear()
 
     def amendment(self) -> tuple[Json, list[Signer]]:
         """Returns it with the keys that it concerns: the retired one first, and the two new ones last."""
