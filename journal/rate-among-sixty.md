@@ -44,12 +44,14 @@ A batch is still a list of decoded transactions, though an id no longer allocate
 
 ## Against release 0.1.0
 
-In turn, each from new homes, with no violation.
+In turn, each from new homes, with no violation. Other runs came between the two of the third pair at 50,000.
 
 | | Release 0.1.0 | Now |
 | --- | --- | --- |
-| 50,000 a second for 30 s: p99, ms | 3,440; 6,392; 7,623 | 2,588; 2,606 |
-| the median producer's cores; MB | 0.96 to 0.99; 550 | 0.53; 380 |
+| 50,000 a second for 30 s: p99, ms | 3,440; 6,392; 7,623 | 2,588; 2,606; 2,497 |
+| the median producer's cores; MB | 0.96 to 0.99; 550 | 0.49 to 0.53; 360 to 380 |
+| 2,000 a second for 20 s, one to a request, over 60,000 accounts: p99, ms | 2,288; 2,294; 2,291 | 2,276; 2,274; 2,270 |
+| the median producer's cores; MB; kB sent a second | 0.156; 138 to 153; 353 | 0.148; 124; 294 |
 
 ## 250,000 offered
 

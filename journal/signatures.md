@@ -80,6 +80,9 @@ The whole run was worse with word, because of its first 10 s. Sixty authors who 
 They now begin with whole batches. The ceiling on what is spared is 55%, since 27 check at once. It is less because all check what comes near a slot.
 Overloaded producers are late with their word, so at 250,000 offered only a fifth was spared: it helps least when it is needed most.
 
+With 19 producers paused, neither design holds 120,000. Everybody checking gave a p99 of 16 s and gaps of 2.9 s. Word gave **31 s**, gaps of 4.1 s and 84,000 final a second. Neither had a violation.
+That is one run each, of different builds and 40 minutes apart, so it does not show that word is the cause. It has not been ruled out.
+
 **The price is in the fault model.** A forged transaction took a majority of liars, and now takes 22, who could already make two blocks final. `audit` finds it afterwards.
 The first version asked only for the overlap of two final quorums. A reviewer saw that this is one producer if the quorum is lowered to a majority, so it is now over a third in any case.
 
