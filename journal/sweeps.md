@@ -7,6 +7,7 @@ The tests run the first 1,000 seeds. Each of these faults passed those, and need
 | `e57b29a` | at least 19; it was read before every part had ended | ten stopped the chain after clocks jumped in turn, since a minority could date a block far ahead. Two left a node behind for ever at a fork over a damaged block. Four were the simulator starting a dividend before its import had run. Three missed the throughput demanded after healing |
 | `606f21d` | 3 | 48264 lost a block that had been confirmed without a sync, on the shorter of two branches. The other two are below |
 | `ceb9e9b` | 2 | 77013 and 57561, which are below |
+| `22c63b9` | 4 | 22806, 85302, 43008 and 21901, all on progress and [all still open](#the-four-at-22c63b9) |
 
 A seed is a poor regression test. Two that had found a bug passed on the next build without reaching it, because other changes had moved their draws, and they were nearly
 taken as proof of the fix. A directed test that fails without the fix took their place.
@@ -22,7 +23,35 @@ chain never idled. Sending less would have thinned every other seed. That one wa
 A producer was soft-locked on a branch that the others had left, and restarted. A checkpoint had moved the start of its log's replay past that branch's lower blocks, so it could
 no longer show that the branch was dead, and never voted again. With three producers that stops finality. Replay now starts early enough for every block above the last final one.
 
-## What the last sweep reached
+## The four at `22c63b9`
+
+Each was run again with every node's files, log and pool printed. Three are faults in the node, so no test was changed. None of the remedies below has been tried.
+
+**22806 and 85302: the block is there, and nobody offers it.** A node jumps to a state only once it is shown that the chain goes on from its last final block N.
+The peer answers from its log alone (`logged_hash`), and the archive gives others a table only once it is sealed (`talk::supply`). A block that has left the log for a whole
+with no seal is served by neither. The waiting producers could add the signatures that the seal lacks, but survey only once they have caught up. Both seeds keep one block in the log.
+
+| Seed | Waiting | Who has block N+1 | How it came about |
+| --- | --- | --- | --- |
+| 22806 | producers 0, 2 and 3 of 4, at block 1 | producer 1, in `whole-0` with `table-0` | 3 was paused and then stopped by a full disk. 0 and 2 were wiped before any seal was made, and came back as far as block 1 |
+| 85302 | producers 0 and 1 of 6, at block 3 | producers 3, 4 and 5, in `whole-1` with `table-1` | 1 was restored from a copy, 0 was wiped, and 2 had jumped over the segment. Blocks are confirmed up to 657, and final up to 6 |
+
+Nothing is lost, but the logged advice to start a node that has the block is no help, since it is running. The likely remedy is for `offer_state` to read `base` from
+the peer's own archive too, as a peer's word is already enough.
+
+**43008: final blocks 10 to 32 are lost, to more faults than history survives.** Two pieces of four restore a segment, and all four producers held theirs of block 10.
+Producers 0 and 1 were wiped at 29.8 s and 30.0 s, and producer 2 at 33.6 s, when the first two still reported about 20 lacking segments each. That left producer 3's piece.
+The docs count a disk as lost until it lacks none, but the simulator counts it as back once it votes. An old copy then put producer 2 at block 9, producer 1 came back as far,
+and both wait for block 10, as they are meant to. The demand for progress is wrong here unless the simulator takes the operator's step. It should do so only after finding that no disk has the
+block, or it would hide the two seeds above.
+
+**21901: a follower's recovery feeds itself.** No transaction is stuck: all that was acknowledged is final, no call is open, and no block after 150 has a receipt.
+After a state sync the follower sends about 80 old transactions (1.6 MB) again, and those with a used nonce go at 1/64 of a block. After 10 s of that it leaves its only upstream as starved.
+It is back in 1.2 s, which with 100 ms blocks is past this seed's `sync_gap_blocks` of 4, so it syncs and reads them all back from its inbox. That came round nine times within the wait, with blocks
+that held only repeats. Given five times as long, the pool emptied at about 250 s, after the twentieth departure was not followed by a sync. The wait is right to fail. The likely remedy is that a transaction
+whose nonce is used does not count towards starving.
+
+## What the sweep at `ceb9e9b` reached
 
 | Reached | Seeds of 99,998 | Times | Seeds of 200 with 60 producers |
 | --- | ---: | ---: | ---: |
