@@ -7,7 +7,7 @@ The tests run the first 1,000 seeds. Each of these faults passed those, and need
 | `e57b29a` | at least 19; it was read before every part had ended | ten stopped the chain after clocks jumped in turn, since a minority could date a block far ahead. Two left a node behind for ever at a fork over a damaged block. Four were the simulator starting a dividend before its import had run. Three missed the throughput demanded after healing |
 | `606f21d` | 3 | 48264 lost a block that had been confirmed without a sync, on the shorter of two branches. The other two are below |
 | `ceb9e9b` | 2 | 77013 and 57561, which are below |
-| `22c63b9` | 4 | 22806, 85302, 43008 and 21901, all on progress and [all still open](#the-four-at-22c63b9) |
+| `22c63b9` | 4 | 22806, 85302, 43008 and 21901, all on progress and [two still open](#the-four-at-22c63b9) |
 
 A seed is a poor regression test. Two that had found a bug passed on the next build without reaching it, because other changes had moved their draws, and they were nearly
 taken as proof of the fix. A directed test that fails without the fix took their place.
@@ -25,10 +25,10 @@ no longer show that the branch was dead, and never voted again. With three produ
 
 ## The four at `22c63b9`
 
-Each was run again with every node's files, log and pool printed. Three are faults in the node, so no test was changed. None of the remedies below has been tried.
+Each was run again with every node's files, log and pool printed. Three are faults in the node, so no test was changed.
 
 **22806 and 85302: the block is there, and nobody offers it.** A node jumps to a state only once it is shown that the chain goes on from its last final block N.
-The peer answers from its log alone (`logged_hash`), and the archive gives others a table only once it is sealed (`talk::supply`). A block that has left the log for a whole
+The peer answered from its log alone, and the archive gives others a table only once it is sealed (`talk::supply`). A block that has left the log for a whole
 with no seal is served by neither. The waiting producers could add the signatures that the seal lacks, but survey only once they have caught up. Both seeds keep one block in the log.
 
 | Seed | Waiting | Who has block N+1 | How it came about |
@@ -36,8 +36,8 @@ with no seal is served by neither. The waiting producers could add the signature
 | 22806 | producers 0, 2 and 3 of 4, at block 1 | producer 1, in `whole-0` with `table-0` | 3 was paused and then stopped by a full disk. 0 and 2 were wiped before any seal was made, and came back as far as block 1 |
 | 85302 | producers 0 and 1 of 6, at block 3 | producers 3, 4 and 5, in `whole-1` with `table-1` | 1 was restored from a copy, 0 was wiped, and 2 had jumped over the segment. Blocks are confirmed up to 657, and final up to 6 |
 
-Nothing is lost, but the logged advice to start a node that has the block is no help, since it is running. The likely remedy is for `offer_state` to read `base` from
-the peer's own archive too, as a peer's word is already enough.
+Nothing is lost, but the logged advice to start a node that has the block is no help, since it is running. A peer now reads the hash from
+its own archive too, as its word is already enough, and both seeds pass. Only they test it, so it still needs a directed test.
 
 **43008: final blocks 10 to 32 are lost, to more faults than history survives.** Two pieces of four restore a segment, and all four producers held theirs of block 10.
 Producers 0 and 1 were wiped at 29.8 s and 30.0 s, and producer 2 at 33.6 s, when the first two still reported about 20 lacking segments each. That left producer 3's piece.

@@ -17,8 +17,8 @@ use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
 use crate::pace::chain_bytes_per_s;
 use crate::segments::Location;
 use crate::{
-    Action, Allowance, BlockLog, Header, HeldBatch, JobKind, Message, Peer, Place, Request,
-    Response,
+    Action, Allowance, BlockLog, BlockStore, Header, HeldBatch, JobKind, Message, Peer, Place,
+    Request, Response,
 };
 
 /// A reply aims at this many blocks.
@@ -73,10 +73,14 @@ fn ancestors(
     fill_message(known.into_iter().chain(logged).take(BLOCKS_PER_REPLY), size_bytes)
 }
 
-/// The hash of the confirmed block at `height`, if it or its child is in the log.
-fn logged_hash(log: &BlockLog, height: Height) -> Option<BlockHash> {
-    let own = log.reference(height).ok()?.map(|(block, _)| block.hash);
-    own.or_else(|| Some(log.header(Height(height.0.checked_add(1)?)).ok()??.block.parent))
+/// The hash of the confirmed block at `height`, if this node holds it or its child. Others cannot
+/// read a segment that has no seal yet, so this node's word may be all that they can get.
+fn held_hash(blocks: &BlockStore, height: Height) -> Option<BlockHash> {
+    let (log, child) = (blocks.log(), Height(height.0.checked_add(1)?));
+    let own = log.reference(height).ok().flatten().map(|(block, _)| block.hash);
+    own.or_else(|| Some(log.header(child).ok()??.block.parent))
+        .or_else(|| Some(blocks.archived(height).ok()?.reference.hash))
+        .or_else(|| Some(blocks.archived(child).ok()?.block.parent))
 }
 
 fn logged_batches(
@@ -194,12 +198,12 @@ impl Replica {
         let offer = [last, self.service.leases.newest()].into_iter().flatten().find_map(|root| {
             self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
         });
-        let (store, log) = (self.chain.ledger.store().clone(), self.chain.log.clone());
+        let (store, blocks) = (self.chain.ledger.store().clone(), self.block_store());
         self.read_for(peer, id, move || {
             offer.map_or(Response::Nothing, |(certificate, bytes)| {
                 let root = certificate.block.state_root;
                 let bytes = *bytes.get_or_init(|| store.estimate_bytes(root).unwrap_or(0));
-                Response::Checkpoint { certificate, bytes, base: logged_hash(&log, base) }
+                Response::Checkpoint { certificate, bytes, base: held_hash(&blocks, base) }
             })
         });
     }

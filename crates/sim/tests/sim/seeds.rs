@@ -27,6 +27,11 @@ fn the_seeds_that_once_found_bugs_pass() {
 }
 
 #[test]
+fn a_node_catches_up_though_its_next_block_is_only_in_a_peers_unsealed_segment() {
+    passes([22_806, 85_302].into_iter(), None);
+}
+
+#[test]
 fn a_seed_reproduces_its_run_exactly() {
     let runs = || (2_000..2_100).map(|seed| simulate(seed, None).unwrap()).collect::<Vec<_>>();
     let (first, second) = (runs(), std::thread::spawn(runs).join().unwrap());
