@@ -118,4 +118,7 @@ The three came together, so their shares are not known. A leader also waits up t
 
 - **Spread over all, 2,508 ms against 2,430.** Release 0.1.0 had 2,509 on the same machines. The aim was taken with 60 kB packets.
 - **19 producers cut off, 3,631 ms in the worst 10 s against 3,500.** In the slowest 1%, 876 ms were the sender's fetching of outcomes from its next node.
-- **Others' p99 beside an import, 4,187 ms against 3,000.** It was 9,803 while the client's small requests shared connections with the import's. Of what is left, 1,097 ms are the entry node's announcing, with its processor full. No profile of that was taken.
+- **Others' p99 beside an import, 4,187 ms against 3,000.** It was 9,803 while the client's small requests shared connections with the import's. Of what is left, 1,097 ms are the entry node's announcing, with its processor full. That run was not profiled, so a like one was:
+  12 producers on one busy machine, with the entry node on two cores. `perf` gave it 0.63 cores for ordinary load, of which the API's two pools took 0.36, signatures 0.11 and the replica 0.09.
+  Over the 26 s of setting up and loading, only execution grew, from nothing to 0.34. Others' worst 10 s had a p99 of 3,220 ms. So taking the import costs little. Running it is what competes with the API, whose
+  threads have the lower priority, and the separate machines are slower and give up to a core to their tunnels. Raising the priority of the streams was not tried.
