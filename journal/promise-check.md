@@ -203,3 +203,36 @@ Both are fixed, and the seeds that showed them pass.
 All 50 checks held, but for one alarm in seed 14 that was the model's mistake. A vote was parked in block 102, its member was moved in block 103,
 and it then counted. That is what `treasury.md` promises, and the model now demands it. A clean stop had something left to hand over in only three of
 the seven runs: in the others, blocks took everything within 2 s of the node's exit. Killed processes keep their unsynced writes, so none of this tests `fsync`.
+
+## Power cuts on ordinary links
+
+At `d8f7ba4`, two chains each had 13 two-core producers and 3 one-core followers, on separate machines over three sites, on ordinary links.
+The bench sent 700 transactions a second beside the recorder. In 280 s each chain met, in this order:
+
+1. a power cut on two producers and a follower, a pause of four nodes for 14 s, and a power cut on all;
+2. a copy 80 s old on a producer and a follower, and a wiped producer;
+3. a partition of 7 against 6 for 35 s, with a power cut on all inside it;
+4. a pause of 7 producers, a partition of the three sites, and a third power cut on all.
+
+Then a producer lost power for good while calls to a locked contract flowed through it, and nobody sent them again (`--lost`).
+
+| Pace | Archives | The recorder's transactions | Dividends | Calls that the lost node had acknowledged | Checks that held | The bench's violations, in 238,000 |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| default | all | 93,416 | 11 | 6,800 | 50 of 50 | 0 |
+| fast | none, 200 blocks kept | 181,455 | 57 | 7,300 | 50 of 50 | 0 |
+
+All the lost node's calls were in blocks within 2 s of its end, so these two runs show nothing of second holders. An earlier one, at `fee8891`, had 100 that came later.
+Neither run undid a block, stopped a node cleanly, spared a follower or compared the fee account.
+
+With no archive, one follower at the far site took 7 minutes to serve 1,000 old blocks, four at a time. The producers at its site took 4.
+No promise bounds that, and the cause was not sought.
+
+Twelve devnets of 3, 4 and 7 producers, with blocks of 200 ms to 2 s, each met all 17 kinds of fault. Six ran before `d8f7ba4`, four on it,
+and two on `0118faf`, with no archives. In each, about 3,000 to 9,000 calls came from a second holder. No run showed a fault of the product. Two faults were the check's own.
+
+| Fault | How it showed | Now |
+| --- | --- | --- |
+| the model forgot a cancel that it had counted under another call's lock, when that call landed | the load never cancelled an officer's waiting call on purpose. Once it did, the model wanted a lapsed approval to succeed. It would have passed a treasury that ignored the cancel | the count outlasts the landing. The failed records pass, and the good record holds the case |
+| officers' results were read only at the end of a story | in a trial on separate machines with 200 blocks kept, results from blocks 577 to 660 were asked for when every node's history began at 705 or later. All 97 alarms differed only in a proposal's unread name. That trial was stopped before its end | each is read as soon as its call ends |
+
+A cancel in line needs a lock that lasts. In the fast profile the tally that gives it mostly ends first, so those runs may not reach the case.
