@@ -57,7 +57,7 @@ pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     start_changed_copy(folder, |_| ())
 }
 
-fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
+pub(crate) fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
     let scratch = tempfile::tempdir().unwrap();
     copy(&Path::new(folder).join("."), scratch.path());
     // Git does not keep the modes that key files need.

@@ -1,8 +1,9 @@
-//! Four producers of format 1, killed in mid-payout, carry on under this release.
+//! Four producers of each released format, killed in mid-payout, carry on under this release.
 //!
-//! `tests/make-four-producers` made the folder. Three withdrawals wait behind the payout, two ballots
+//! `tests/make-four-producers` made the folders. Three withdrawals wait behind the payout, two ballots
 //! are open and a dividend has one approval of two. Node 3 stopped some blocks before the others, and
-//! nodes 0 and 1 are locked on a confirmed block that is not final.
+//! nodes 0 and 1 are locked on a confirmed block that is not final. `tests/move-four-producers` carried
+//! the folder of format 1 on into format 2.
 
 use std::fs;
 use std::path::Path;
@@ -13,12 +14,13 @@ use marrowgate_testkit::devnet::Devnet;
 use marrowgate_types::{Address, Amount, Height, TxId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::old_data::{read_json, start_copy};
+use crate::old_data::{read_json, start_changed_copy, start_copy};
 use crate::program::{Ran, command};
 use crate::support::{self, block_on, client, until};
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-four-producers");
+const DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 const COIN: u128 = 1_000_000;
 /// The dividend that was paid, the one that was running, and the one that was proposed.
 const DIVIDENDS: [u128; 3] = [1_234_567_891, 777_000_001, 55_500_000];
@@ -76,7 +78,8 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: He
             for old in &statuses {
                 let id = old["id"].as_str().unwrap().parse().unwrap();
                 let mut new = json!(client.transaction(id).await.unwrap().unwrap());
-                new["height"] = old["height"].clone();
+                // These describe the reply, and not the transaction.
+                (new["height"], new["age_ms"]) = (old["height"].clone(), old["age_ms"].clone());
                 assert_keeps(old, &new);
             }
             tops.push(client.block(top).await.unwrap().state_root);
@@ -88,9 +91,34 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: He
     assert!(tops.iter().all(|root| *root == tops[0]));
 }
 
+/// A vote record of format 2 names its own file, so a node would see that the test runs on a copy.
+fn start_as_the_original(folder: &str) -> (TempDir, Devnet) {
+    start_changed_copy(&format!("{DATA}/{folder}"), |devnet| {
+        for node in 0..4 {
+            let file = devnet.join(format!("node{node}/settings.toml"));
+            let settings = fs::read_to_string(&file).unwrap();
+            fs::write(file, settings.replace("[chain]\n", "[chain]\nrecognise_copies = false\n"))
+                .unwrap();
+        }
+    })
+}
+
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
-    let (scratch, devnet) = start_copy(FOLDER);
+    carry_on(start_copy(&format!("{DATA}/format-1-four-producers")));
+}
+
+#[test]
+fn so_do_four_of_format_2() {
+    carry_on(start_as_the_original("format-2-four-producers"));
+}
+
+#[test]
+fn so_do_four_whose_payout_is_frozen_across_both_moves() {
+    carry_on(start_as_the_original("format-2-moved"));
+}
+
+fn carry_on((scratch, devnet): (TempDir, Devnet)) {
     let (dir, api) = (scratch.path(), devnet.node(3).api());
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
