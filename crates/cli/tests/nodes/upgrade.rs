@@ -79,7 +79,9 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: He
                 let id = old["id"].as_str().unwrap().parse().unwrap();
                 let mut new = json!(client.transaction(id).await.unwrap().unwrap());
                 // These describe the reply, and not the transaction.
-                (new["height"], new["age_ms"]) = (old["height"].clone(), old["age_ms"].clone());
+                for field in ["height", "age_ms", "stale"] {
+                    new[field] = old[field].clone();
+                }
                 assert_keeps(old, &new);
             }
             tops.push(client.block(top).await.unwrap().state_root);
