@@ -50,7 +50,9 @@ impl Store {
 impl Skimmer {
     /// What [`Value::read_blob`] gives, unless the next check fails.
     pub fn read(&mut self, value: &Value, index: usize) -> Result<Option<Skimmed>> {
-        if let Some(Err(hash)) = value.links_in(&self.store).get(index).map(|link| link.dirty())
+        // A gap names no chunk, so whatever shares its tag is a stranger's.
+        let link = value.links_in(&self.store).get(index).filter(|link| !link.is_empty());
+        if let Some(Err(hash)) = link.map(|link| link.dirty())
             && let Some(bytes) = self.store.0.packs.only_candidate(hash)
             && Chunk::split(&bytes).is_some_and(|it| it.kind == Kind::Blob && it.links().len() == 0)
         {

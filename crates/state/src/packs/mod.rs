@@ -69,6 +69,7 @@ impl Packs {
     }
 
     /// The chunk that has the tag of `hash`, without hashing it, if there is just one and it is intact.
+    /// `hash` must name a chunk that is here, since anyone can make another with any tag.
     pub(crate) fn only_candidate(&self, hash: Hash) -> Option<Vec<u8>> {
         let [(entry, reader)] = &self.candidates(hash, None)[..] else { return None };
         reader.read_nearby(entry.position()).ok()

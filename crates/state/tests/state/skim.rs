@@ -45,3 +45,21 @@ fn intact_records_of_the_wrong_pack_fail_the_check() {
     assert!(matches!(skimmer.check(), Err(StateError::Damaged(_))));
     assert!(open(&disk).open(root).is_none());
 }
+
+/// The index knows 40 bits of a hash, and a gap is the link whose bits are all zero.
+#[test]
+fn a_gap_is_not_taken_for_a_blob_whose_hash_begins_like_it() {
+    let ground = [410_016_u32, 1_724_949_367].map(u32::to_le_bytes).concat();
+    let stranger = [&b"\0asm\x01\0\0\0\0\x33\0"[..], &[0; 42], &ground].concat();
+    let disk = MemDisk::new();
+    let (root, store) = (saved(&disk), open(&disk));
+    let (blob, mut tree) = (store.blob(&stranger).unwrap(), store.tree());
+    assert_eq!(blob.hash().0[..5], [0; 5]);
+    tree.insert(b"", Value::default().with_blob(&blob)).unwrap();
+    store.checkpoint(&[&tree]).unwrap();
+
+    let mut skimmer = store.skimmer();
+    assert!(skimmer.read(&value(&store, root), 0).unwrap().is_none());
+    skimmer.check().unwrap();
+    assert_eq!(store.chunk(Hash::ZERO).unwrap(), None);
+}
