@@ -47,12 +47,14 @@ pub enum ErrorCode {
     CallFailed,
     /// The node is at fault.
     Internal,
+    /// The transaction may have been taken, so this is no refusal. Send the same bytes again.
+    InDoubt,
 }
 
 impl ErrorCode {
     /// Whether the same request may succeed later without any change.
     pub fn is_temporary(self) -> bool {
-        matches!(self, Self::NotReady | Self::Busy)
+        matches!(self, Self::NotReady | Self::Busy | Self::InDoubt)
     }
 
     /// Whether a transaction that is refused so can take effect through no node, ever.

@@ -195,8 +195,11 @@ pub enum Verdict {
     Accepted,
     /// A block holds it already.
     Known,
-    /// The node did not take it.
+    /// The node did not take it from this request.
     Refused(Problem),
+    /// The node or a block may hold it, so it may take effect. The code is `in_doubt` or
+    /// `history_unavailable`.
+    Unknown(Problem),
 }
 
 /// The verdict on one transaction.

@@ -69,6 +69,7 @@ impl Metrics {
         match verdict {
             Verdict::Accepted | Verdict::Known => &self.accepted,
             Verdict::Refused(problem) if problem.code.is_temporary() => &self.deferred,
+            Verdict::Unknown(_) => &self.deferred,
             Verdict::Refused(_) => &self.refused,
         }
         .inc();

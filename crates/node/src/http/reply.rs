@@ -111,7 +111,7 @@ impl IntoResponse for Refused {
             if let Self::Fetching(at) = self { Some(Extension(Fetching(at))) } else { None };
         let problem = self.into_problem();
         let status = match problem.code {
-            NotReady => StatusCode::SERVICE_UNAVAILABLE,
+            NotReady | InDoubt => StatusCode::SERVICE_UNAVAILABLE,
             Busy => StatusCode::TOO_MANY_REQUESTS,
             NotFound => StatusCode::NOT_FOUND,
             HistoryUnavailable => StatusCode::GONE,
