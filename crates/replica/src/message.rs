@@ -11,7 +11,7 @@ use marrowgate_types::{
 use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
 
 /// Nodes talk only if this is equal.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 
 /// The priority of a message. Order is kept within a lane, and not between lanes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

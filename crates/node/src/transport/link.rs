@@ -22,10 +22,10 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::strands::{Reading, WIDE_LANE, WIDENING_TIME, Widening, Writing, braid};
+use super::strands::{BEAT, BEAT_GAP, Reading, WIDE_LANE, WIDENING_TIME, Widening, Writing, braid};
 use super::tls::Connection;
 use super::{LANES, MAX_FRAME_BYTES, Transport};
 
@@ -35,7 +35,7 @@ pub(super) const SEND_QUEUE_BYTES: [usize; LANES] = [8 << 20, 64 << 20, 32 << 20
 const FRAME_OVERHEAD_BYTES: usize = 128;
 /// A lane may have this many frames with the owner, of [`MAX_FRAME_BYTES`] in all.
 pub(super) const MAX_UNHANDLED_FRAMES: usize = 16;
-/// A frame that has begun must end, or it would hold its room for ever.
+/// A frame from a peer that is held to a pace must end, or anyone could hold its room for ever.
 const FRAME_TIME: Duration = Duration::from_secs(20);
 /// A batch that has waited this long for a producer's link is in a block, or its author has given it up.
 pub(super) const STALE_TIME: Duration = Duration::from_secs(3);
@@ -156,7 +156,11 @@ impl Link {
         pool.spawn(async move {
             if let Some(Some(Ok(Err(error)))) = closed.run_until_cancelled(tasks.join_next()).await
             {
-                tracing::debug!(%peer, "a link failed: {error}");
+                if in_mesh && error.kind() == io::ErrorKind::TimedOut && transport.may_warn() {
+                    tracing::warn!(%peer, "a connection to a producer has gone silent: dialling again");
+                } else {
+                    tracing::debug!(%peer, "a link failed: {error}");
+                }
             }
             transport.wind_down(peer, origin, tasks, LINGER).await;
         });
@@ -197,11 +201,24 @@ async fn write_frames(
     mut queued: mpsc::UnboundedReceiver<Queued>,
     shed: Counter,
 ) -> io::Result<()> {
-    while let Some(next) = queued.recv().await {
+    let mut beats = interval_at(Instant::now() + BEAT_GAP, BEAT_GAP);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let next = tokio::select! {
+            next = queued.recv() => match next {
+                None => return lane.shutdown().await,
+                next => next,
+            },
+            _ = beats.tick() => None,
+        };
         if let Some(more) = lane.more.as_mut().and_then(|more| more.try_recv().ok()) {
             lane.frame(WIDENED, &[]).await?;
             lane.widen(more);
         }
+        let Some(next) = next else {
+            lane.beat().await?;
+            continue;
+        };
         let header = next.frame.len() as u32 | next.content as u32;
         // On a lane that sheds frames, the next one might never leave.
         let has_company = next.stale.is_none() && !queued.is_empty();
@@ -215,7 +232,6 @@ async fn write_frames(
             lane.lead_early().await?;
         }
     }
-    lane.shutdown().await
 }
 
 struct Reader {
@@ -237,13 +253,19 @@ impl Reader {
                 lane.widen(timeout(WIDENING_TIME, more).await?.map_err(io::Error::other)?);
                 continue;
             }
+            if header == BEAT {
+                lane.pass_turn();
+                self.await_turn(0).await?;
+                continue;
+            }
             let length = (header & !(Content::Addresses as u32)) as usize;
             let paced = self.await_turn(length).await?;
             let bytes = length.max(MAX_FRAME_BYTES / MAX_UNHANDLED_FRAMES) as u32;
             let in_lane = lane_room.clone().acquire_many_owned(bytes).await;
             let room = Room { _in_lane: in_lane.expect("it is never closed"), paced };
             let mut frame = vec![0; length];
-            timeout(FRAME_TIME, lane.body(&mut frame)).await??;
+            let limit = if paced { FRAME_TIME } else { Duration::MAX };
+            timeout(limit, lane.body(&mut frame)).await??;
             self.transport.received_bytes.inc_by(length as u64);
             // A closed link reads on, since closing a socket with unread bytes resets it.
             if !self.closed.is_cancelled() {

@@ -10,6 +10,9 @@
 //! From then on each segment has a byte before it, its *lead*, which may be sent early as a packet of its
 //! own. TCP misses a packet when a later one arrives, and otherwise only after 200 ms or more. So a
 //! lead that follows a strand's last segment has a loss there repaired in one round trip.
+//!
+//! Every strand proves that it is alive. One whose turn has not come for a while carries a *beat*, which
+//! only passes the turn on, and a reader gives up on a strand that stays silent.
 
 use std::io;
 use std::net::SocketAddr;
@@ -48,6 +51,12 @@ const MESH_LOOK_MS: usize = 1_000;
 /// loses nothing, more connections would only be more packets.
 const MESH_STRAINED_PERCENT: usize = 30;
 pub(super) const WIDENING_TIME: Duration = Duration::from_secs(10);
+/// The header of a beat.
+pub(super) const BEAT: u32 = 1 << 29;
+/// Every strand carries something within twice this, so no firewall takes it for idle.
+pub(super) const BEAT_GAP: Duration = Duration::from_secs(2);
+/// A strand that is waited for this long without a byte is dead.
+pub(super) const SILENCE: Duration = Duration::from_secs(8);
 
 /// What a lane has done, both ways, since the last look.
 #[derive(Default)]
@@ -67,6 +76,8 @@ impl Strain {
 pub(super) struct Braid<T> {
     strands: Vec<T>,
     turn: usize,
+    /// How often the turn has passed since the last beats.
+    turns: usize,
     /// Where the further strands will come from.
     pub(super) more: Option<oneshot::Receiver<Vec<T>>>,
     strain: Arc<Strain>,
@@ -101,28 +112,44 @@ pub(super) fn braid(connection: Connection) -> (Reading, Writing, Widening) {
 
 impl<T> Braid<T> {
     fn new(first: T, more: oneshot::Receiver<Vec<T>>, strain: &Arc<Strain>) -> Self {
-        let (strain, (turn, trailing, led, held)) = (strain.clone(), Default::default());
-        Self { strands: vec![first], turn, more: Some(more), strain, trailing, led, held }
+        let (strain, (turn, turns, trailing, led, held)) = (strain.clone(), Default::default());
+        Self { strands: vec![first], turn, turns, more: Some(more), strain, trailing, led, held }
     }
 
     pub(super) fn widen(&mut self, more: Vec<T>) {
         self.strands.extend(more);
+        self.turns = 0;
+    }
+
+    /// Ends the present strand's turn, and returns that strand.
+    pub(super) fn pass_turn(&mut self) -> &mut T {
+        let turn = self.turn;
+        (self.turn, self.turns) = ((turn + 1) % self.strands.len(), self.turns + 1);
+        &mut self.strands[turn]
     }
 
     /// The strand and the length of the next segment, with so many bytes `left` of a frame of `whole`.
     fn deal(&mut self, left: usize, whole: usize) -> (&mut T, usize) {
         let length = left.min(whole.div_ceil(self.strands.len()).max(SEGMENT_BYTES));
         self.strain.bytes.fetch_add(length, Ordering::Relaxed);
-        let turn = self.turn;
-        self.turn = (turn + 1) % self.strands.len();
-        (&mut self.strands[turn], length)
+        (self.pass_turn(), length)
     }
+}
+
+/// Fills `bytes` from a strand, however slowly they come, unless it goes silent.
+async fn fill(strand: &mut ReadHalf<Connection>, mut bytes: &mut [u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        if timeout(SILENCE, strand.read_buf(&mut bytes)).await?? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
 }
 
 impl Reading {
     async fn skip_lead(&mut self) -> io::Result<()> {
         if self.strands.len() > 1 {
-            self.strands[self.turn].read_u8().await?;
+            fill(&mut self.strands[self.turn], &mut [0]).await?;
         }
         Ok(())
     }
@@ -130,7 +157,9 @@ impl Reading {
     /// Reads a frame's header, which goes with its first segment.
     pub(super) async fn header(&mut self) -> io::Result<u32> {
         self.skip_lead().await?;
-        self.strands[self.turn].read_u32().await
+        let mut header = [0; 4];
+        fill(&mut self.strands[self.turn], &mut header).await?;
+        Ok(u32::from_be_bytes(header))
     }
 
     pub(super) async fn body(&mut self, mut body: &mut [u8]) -> io::Result<()> {
@@ -138,7 +167,7 @@ impl Reading {
         let whole = body.len();
         while !body.is_empty() {
             let (strand, length) = self.deal(body.len(), whole);
-            strand.read_exact(&mut body[..length]).await?;
+            fill(strand, &mut body[..length]).await?;
             body = &mut body[length..];
             if !body.is_empty() {
                 self.skip_lead().await?;
@@ -180,6 +209,16 @@ impl Writing {
             (header, body) = (&[], &body[length..]);
         }
         self.strain.count_since(began);
+        Ok(())
+    }
+
+    /// Sends a beat on each strand whose turn has not come since this was last called.
+    pub(super) async fn beat(&mut self) -> io::Result<()> {
+        while self.turns < self.strands.len() {
+            self.frame(BEAT, &[]).await?;
+            self.pass_turn();
+        }
+        self.turns = 0;
         Ok(())
     }
 

@@ -13,6 +13,8 @@ use super::handshake::MAX_HANDSHAKES;
 use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
 use super::*;
 
+mod silence;
+
 const PATIENCE: Duration = Duration::from_secs(60);
 const REFUSED: &[u8] = b"a frame that the owner refuses";
 
