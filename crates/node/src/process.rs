@@ -58,6 +58,11 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// How many files the process may open.
+pub(crate) fn open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into()) as usize
+}
+
 /// The wall clock.
 pub fn now() -> Timestamp {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

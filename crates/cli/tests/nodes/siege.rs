@@ -196,3 +196,34 @@ fn a_node_with_capped_memory_makes_blocks_and_serves_clients_through_every_flood
     assert!(refusal.unwrap().unwrap().starts_with("HTTP/1.1 413"));
     node.stop();
 }
+
+#[test]
+fn strangers_on_the_peer_port_leave_a_node_its_files() {
+    const FILES: usize = 256;
+    let mut network = Network::launch(1, 0, |_| ());
+    network.devnet.node(0).kill().unwrap();
+    let home = Home::new(network.devnet.node(0).home());
+    let capped = format!(r#"ulimit -n {FILES}; exec "$0" node --home "$1""#);
+    let mut command = Command::new("sh");
+    command.args(["-c", &capped, PROGRAM]).arg(home.path()).stdout(Stdio::null());
+    let node = Running(command.spawn().unwrap());
+    network.pay_through(0, Wait::FINAL);
+
+    let peers = home.settings().unwrap().peers.listen.to_string();
+    let (chain, files) = (network.devnet.genesis().chain(), format!("/proc/{}/fd", node.0.id()));
+    let open_files = || std::fs::read_dir(&files).unwrap().count();
+    let most = open_files() + FILES / 3;
+    block_on(async {
+        let (mut guests, mut idle) = (Vec::new(), Vec::new());
+        for index in 0..FILES / 2 {
+            let key = SecretKey::from_seed([index as u8; 32]);
+            guests.push(BareLink::open(&peers, chain, &key).await);
+            for _ in 0..2 {
+                idle.push(TcpStream::connect(&peers).await.unwrap());
+            }
+            assert!(open_files() < most, "{index} strangers hold {} files", open_files());
+        }
+    });
+    network.pay_through(0, Wait::FINAL);
+    node.stop();
+}

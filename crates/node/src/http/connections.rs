@@ -24,7 +24,6 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use marrowgate_api::{ErrorCode, Problem};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -35,6 +34,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::front::Front;
+use crate::process::open_file_limit;
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -72,6 +72,13 @@ impl Bounds {
         let residents = max_connections.min(files.saturating_sub(newcomers + visitors));
         Self { residents, visitors, newcomers }
     }
+}
+
+/// How many of the files that the process may open no client can take.
+pub(crate) fn files_left(max_connections: usize) -> usize {
+    let open_files = open_file_limit();
+    let Bounds { residents, visitors, newcomers } = Bounds::new(max_connections, open_files);
+    open_files.saturating_sub(residents + visitors + newcomers)
 }
 
 /// What all connections share.
@@ -141,9 +148,8 @@ pub(super) async fn serve(
     max_connections: usize,
     stop: CancellationToken,
 ) {
-    let open_files =
-        getrlimit(Resource::Nofile).current.map_or(u32::MAX.into(), |it| it.min(u32::MAX.into()));
-    let bounds = Bounds::new(max_connections, open_files as usize);
+    let open_files = open_file_limit();
+    let bounds = Bounds::new(max_connections, open_files);
     if bounds.residents < max_connections {
         let connections = bounds.residents;
         tracing::info!(open_files, connections, "the limit on open files bounds the clients");

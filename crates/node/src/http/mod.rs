@@ -6,7 +6,7 @@
 mod accounts;
 mod activity;
 mod blocks;
-mod connections;
+pub(crate) mod connections;
 mod console;
 mod contracts;
 pub(crate) mod cors;

@@ -56,7 +56,7 @@ use crate::handle::Handle;
 use crate::history::Accounts;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
 use crate::process::{Priority, pool};
-use crate::transport::{AddressBook, LANES, MAX_FRAME_BYTES, Pools, Transport};
+use crate::transport::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use crate::{CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, http};
 use crate::{now, raise_open_file_limit, stop_signal};
 
@@ -299,8 +299,9 @@ impl Parts<'_> {
             )?,
             inputs: input_sender.clone(),
         };
+        let door = Door::new(http::connections::files_left(self.settings.api.max_connections));
         let transport =
-            Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, links);
+            Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, door, links);
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");

@@ -28,10 +28,6 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// The owner turns to another node long before this, and that one is no quicker to reach if it is
 /// the network that is slow. So its dials get longer than the mesh's, which are simply repeated.
 const OWNER_DIAL_TIME: Duration = Duration::from_secs(10);
-/// Incoming handshakes, and then links that lack a lane. Past each limit the oldest goes: refusing
-/// the newest would let idle connections keep every producer out.
-pub(super) const MAX_HANDSHAKES: usize = 1024;
-const MAX_PARTIAL_LINKS: usize = 512;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Who asked for a dial. The owner is told the endpoint only of its own.
@@ -122,11 +118,12 @@ impl Transport {
         loop {
             partial.retain(|link: &PartialLink| link.since.elapsed() < HANDSHAKE_TIME);
             tokio::select! {
-                accepted = listener.accept() => match accepted {
+                // A handshake that was given up holds its socket until it has ended.
+                accepted = listener.accept(), if handshakes.len() <= self.door.handshakes => match accepted {
                     Ok((socket, _)) => {
                         self.accepted.inc();
                         by_age.push_back(handshakes.spawn(self.clone().answer(socket)));
-                        if by_age.len() > MAX_HANDSHAKES {
+                        if by_age.len() > self.door.handshakes {
                             by_age.pop_front().inspect(|oldest| oldest.abort());
                         }
                     }
@@ -188,9 +185,7 @@ impl Transport {
             adopted.unwrap_or_else(|error| tracing::debug!("dropped a link: {error}"));
         } else {
             partial.push_back(link);
-            while partial.iter().map(|link| link.lanes.len()).sum::<usize>()
-                > MAX_PARTIAL_LINKS * LANES
-            {
+            while partial.iter().map(|link| link.lanes.len()).sum::<usize>() > self.door.partial {
                 partial.pop_front();
             }
         }

@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::door::Pass;
 use super::strands::{BEAT, BEAT_GAP, Reading, WIDE_LANE, WIDENING_TIME, Widening, Writing, braid};
 use super::tls::Connection;
 use super::{LANES, MAX_FRAME_BYTES, Transport};
@@ -91,8 +92,8 @@ struct SendQueue {
 /// The sending end of a link. Dropping it closes the link.
 pub(super) struct Link {
     pub(super) origin: Origin,
-    /// A follower that dialled this node. Anyone can be one.
-    pub(super) guest: bool,
+    /// Of a follower that dialled this node. Anyone can be one.
+    pub(super) guest: Option<Pass>,
     pub(super) pace: watch::Sender<Option<Pace>>,
     /// Whether both ends are producers.
     pub(super) in_mesh: bool,
@@ -120,7 +121,7 @@ impl Link {
         transport: &Arc<Transport>,
         peer: Address,
         origin: Origin,
-        guest: bool,
+        guest: Option<Pass>,
         connections: Vec<Connection>,
     ) -> io::Result<Self> {
         let pace = watch::Sender::new((!transport.is_producer(peer)).then_some(Pace::STRANGER));
@@ -130,7 +131,7 @@ impl Link {
         let address = connections[WIDE_LANE].get_ref().0.peer_addr()?;
         let mut tasks = JoinSet::new();
         for (lane, mut connection) in connections.into_iter().enumerate() {
-            let pool = transport.pools.of(lane, guest);
+            let pool = transport.pools.of(lane, link.guest.is_some());
             move_to(pool, &mut connection)?;
             let (reading, writing, widening) = braid(connection);
             if lane == WIDE_LANE {
@@ -146,7 +147,7 @@ impl Link {
             tasks.spawn_on(write_frames(writing, queued, transport.shed.clone()), pool);
         }
         let (pool, transport) = (&transport.pools.dials, transport.clone());
-        let closed = link.closed.clone();
+        let (closed, pass) = (link.closed.clone(), link.guest.clone());
         if let Some(widening) = link.widening.as_ref().filter(|_| origin.dialler != peer) {
             let (transport, strain) = (transport.clone(), widening.strain.clone());
             pool.spawn(closed.clone().run_until_cancelled_owned(async move {
@@ -163,6 +164,7 @@ impl Link {
                 }
             }
             transport.wind_down(peer, origin, tasks, LINGER).await;
+            drop(pass);
         });
         Ok(link)
     }

@@ -11,6 +11,7 @@
 
 mod addresses;
 mod bare;
+mod door;
 mod greeting;
 mod handshake;
 mod link;
@@ -40,6 +41,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::addresses::AddressBook;
 pub use self::bare::BareLink;
+pub(crate) use self::door::Door;
 pub use self::greeting::Greeting;
 use self::handshake::Caller;
 pub(crate) use self::link::Room;
@@ -93,6 +95,7 @@ pub(crate) struct Transport {
     tls: Tls,
     committee: Committee,
     pools: Pools,
+    door: Door,
     owner: Box<dyn Owner>,
     /// The owner is told of each change under this lock, so that it hears of them in order.
     links: Mutex<HashMap<Address, Link>>,
@@ -116,6 +119,7 @@ impl Transport {
         addresses: AddressBook,
         protocol_version: u16,
         pools: Pools,
+        door: Door,
         owner: impl Owner + 'static,
     ) -> Arc<Self> {
         let incarnation = getrandom::u64().expect("the operating system supplies randomness");
@@ -129,6 +133,7 @@ impl Transport {
             tls: Tls::new(key),
             committee,
             pools,
+            door,
             owner: Box::new(owner),
             links: Mutex::default(),
             addresses: Mutex::new(addresses),
@@ -238,8 +243,10 @@ impl Transport {
         let mut links = self.links.lock();
         let old = links.get(&peer);
         let guest = origin.dialler == peer && !self.is_producer(peer);
-        if guest && old.is_none() && links.values().filter(|link| link.guest).count() >= MAX_GUESTS
-        {
+        let has_room =
+            || old.is_some() || links.values().filter(|it| it.guest.is_some()).count() < MAX_GUESTS;
+        let pass = (guest && has_room()).then(|| self.door.admit()).flatten();
+        if guest && pass.is_none() {
             return Err(io::Error::other("this node has all the guests that it takes"));
         }
         if old.is_none_or(|old| origin.replaces(&old.origin)) {
@@ -248,7 +255,7 @@ impl Transport {
                 self.owner.disconnected(peer);
             }
             self.owner.connected(peer, dialled);
-            match Link::start(self, peer, origin, guest, connections) {
+            match Link::start(self, peer, origin, pass, connections) {
                 Ok(link) => {
                     self.introduce(peer, &link);
                     links.insert(peer, link);

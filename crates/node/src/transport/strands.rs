@@ -308,7 +308,10 @@ impl Transport {
     ) {
         let is_welcome = self.links.lock().get(&peer).is_some_and(|link| {
             let is_stranger = *link.pace.borrow() == Some(Pace::STRANGER);
-            link.origin == origin && link.widening.is_some() && !is_stranger
+            link.origin == origin
+                && link.widening.is_some()
+                && !is_stranger
+                && link.guest.as_ref().is_none_or(|pass| pass.widen(strands.len()))
         });
         if is_welcome {
             let transport = self.clone();
@@ -323,7 +326,7 @@ impl Transport {
     fn add_strands(&self, peer: Address, origin: Origin, mut strands: Vec<Connection>) {
         let mut links = self.links.lock();
         let Some(link) = links.get_mut(&peer).filter(|link| link.origin == origin) else { return };
-        let pool = self.pools.of(WIDE_LANE, link.guest);
+        let pool = self.pools.of(WIDE_LANE, link.guest.is_some());
         // Without them the reader fails at the peer's mark, which ends the link.
         if let Some(Widening { reader, writer, .. }) = link.widening.take()
             && strands.iter_mut().all(|strand| move_to(pool, strand).is_ok())

@@ -8,8 +8,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
+use super::door::MAX_HANDSHAKES;
 use super::greeting::HandshakeError;
-use super::handshake::MAX_HANDSHAKES;
 use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
 use super::*;
 
@@ -99,7 +99,9 @@ impl End {
             endpoint.parse().ok(),
             Timestamp::ZERO,
         );
-        let transport = Transport::new(&key(number), committee(chain), book, version, pools, owner);
+        let door = Door::new(20_000);
+        let transport =
+            Transport::new(&key(number), committee(chain), book, version, pools, door, owner);
         let mut tasks = JoinSet::new();
         tasks.spawn(transport.clone().listen(listener));
         Self { transport, heard, endpoint, address: key(number).address(), tasks }
