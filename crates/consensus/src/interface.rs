@@ -208,6 +208,13 @@ pub enum Hindrance {
          gone for good and this disk was not restored, restart this one with --trust-disk"
     )]
     Unsure { answered: usize, needed: usize },
+    #[error(
+        "this producer's disk cannot be told from an old copy, so it does not vote until every \
+         other has answered from a sound disk, and {missing} have not. Start them. If they or their \
+         disks are gone for good, restart this one with --trust-disk. Blocks that only they hold \
+         are then lost, even final ones"
+    )]
+    Unproven { missing: usize },
 }
 
 /// Evidence that another process votes with this producer's key.

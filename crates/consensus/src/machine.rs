@@ -98,7 +98,8 @@ impl Consensus {
     pub fn new(config: Config, now: Timestamp) -> Self {
         let Config { committee, params, genesis, me, signer, record, challenge, trust_disk } =
             config;
-        let record = record.unwrap_or_else(Record::lost);
+        let mut record = record.unwrap_or_else(Record::lost);
+        record.unproven &= !trust_disk;
         let timing = Timing::new(&params);
         let mut machine = Self {
             me,

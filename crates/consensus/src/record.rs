@@ -47,6 +47,9 @@ pub struct Record {
     /// remembering this, and on their being able to prove it with `entry`.
     pub(crate) reach: Round,
     pub(crate) entry: Entry,
+    /// Nothing shows that it is the latest. Whoever saves the record saves this beside it.
+    #[borsh(skip)]
+    pub(crate) unproven: bool,
 }
 
 impl Record {
@@ -61,6 +64,7 @@ impl Record {
             behind: false,
             reach: Round::ZERO,
             entry: Entry::Genesis,
+            unproven: false,
         }
     }
 
@@ -73,6 +77,17 @@ impl Record {
     #[must_use]
     pub fn copied(self) -> Self {
         Self { behind: true, ..self }
+    }
+
+    /// The same record on a disk that cannot be told from a copy.
+    #[must_use]
+    pub fn unproven(self) -> Self {
+        Self { unproven: true, ..self }
+    }
+
+    /// Whether it is [unproven](Self::unproven), and the others have yet to settle that.
+    pub fn is_unproven(&self) -> bool {
+        self.unproven
     }
 
     /// The same record without whatever names a block that the disk has `lost`. A copy that was

@@ -12,6 +12,9 @@
 //!
 //! In a [thin](Committee::is_thin) committee every producer recovers after every start. One whose
 //! record looks good votes meanwhile, but is not *sure* of its past, and backs no anchor.
+//!
+//! An *unproven* record may be a copy, and so may those of a majority. Its producer is a witness,
+//! but votes only once every other has answered and shown no vote that it lacks, or it has recovered.
 
 use std::collections::BTreeSet;
 
@@ -59,7 +62,7 @@ impl Restart {
         challenge: [u8; 32],
         trust_disk: bool,
     ) -> Self {
-        let recovers = record.behind || committee.is_thin() && !trust_disk;
+        let recovers = record.behind || record.unproven || committee.is_thin() && !trust_disk;
         let (producers, majority) = (committee.size(), committee.majority());
         Self {
             challenge,
@@ -93,7 +96,8 @@ impl Restart {
             State::Halted => Standing::Halted,
             State::Recovered(_) | State::Overruled => Standing::Voting,
             State::Waiting(_) if record.behind => Standing::Recovering,
-            _ if !record.behind && self.has_enough_answers() => Standing::Voting,
+            _ if record.behind || record.unproven => Standing::Challenging,
+            _ if self.has_enough_answers() => Standing::Voting,
             _ => Standing::Challenging,
         }
     }
@@ -105,6 +109,9 @@ impl Restart {
 
     /// The answers that its recovery still waits for, if any.
     pub(crate) fn hindrance(&self, record: &Record) -> Option<Hindrance> {
+        if record.unproven && !record.behind {
+            return Some(Hindrance::Unproven { missing: self.producers - 1 - self.greeted.len() });
+        }
         let (answered, needed) = (self.answered.len(), self.witnesses);
         let waits = matches!(self.state, State::Bounding(_) | State::Waiting(_));
         (waits && answered < needed).then_some(match record.behind {
@@ -116,6 +123,23 @@ impl Restart {
     /// The round that the others must vote above before this producer has recovered.
     pub(crate) fn horizon(&self) -> Option<Round> {
         if let State::Waiting(horizon) = self.state { Some(horizon) } else { None }
+    }
+
+    /// Whether an unproven record waits for an answer from `peer`.
+    pub(crate) fn awaits(&self, peer: ProducerId, record: &Record) -> bool {
+        record.unproven && !record.behind && !self.greeted.contains(&peer)
+    }
+
+    /// Ends the doubt about an unproven record if every other producer has answered.
+    pub(crate) fn prove(&mut self, committee: &Committee, record: &mut Record) -> bool {
+        let proven = record.unproven && !record.behind && self.greeted.len() + 1 == self.producers;
+        if proven {
+            record.unproven = false;
+            if !committee.is_thin() {
+                self.state = State::Trusting;
+            }
+        }
+        proven
     }
 
     /// Whether to challenge `peer`, whose last vote seen was in round `voted`. A trusting producer
@@ -138,12 +162,13 @@ impl Restart {
         record: &mut Record,
     ) {
         let vote = answer.my_vote.filter(|vote| vote.voter == from);
-        if !self.wants_answer(from, || vote.map_or(Round::ZERO, |vote| vote.block.round)) {
+        let wanted = self.wants_answer(from, || vote.map_or(Round::ZERO, |vote| vote.block.round));
+        if !wanted && !self.awaits(from, record) {
             return;
         }
-        for set in [&mut self.answered, &mut self.greeted, &mut self.replied] {
-            set.insert(from);
-        }
+        self.answered.extend(wanted.then_some(from));
+        self.greeted.insert(from);
+        self.replied.insert(from);
         for lock in answer.soft_lock.iter().chain(&answer.hard_lock) {
             raise(&mut record.soft_lock, lock);
         }
@@ -170,7 +195,7 @@ impl Restart {
     pub(crate) fn finish(&mut self, record: &mut Record) -> bool {
         let done = self.horizon().filter(|_| self.answered.len() >= self.witnesses);
         let Some(horizon) = done else { return false };
-        (record.floor, record.behind) = (horizon, false);
+        (record.floor, record.behind, record.unproven) = (horizon, false, false);
         self.state = State::Recovered(horizon);
         true
     }

@@ -6,12 +6,15 @@ use std::{
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{Arc, atomic::AtomicU32},
+    time::Duration,
 };
 
 use rustix::io::Errno;
 
-use crate::path::{UNFINISHED, create_folder, identity, replace_file_with, sync_name, unfinished};
-use crate::{Disk, File, Identity};
+use crate::path::{
+    UNFINISHED, birth, create_folder, identity, replace_file_with, sync_name, unfinished,
+};
+use crate::{Disk, File, Identity, if_found};
 
 const PAGE_BYTES: u64 = 4_096;
 /// A disk of 3,000 operations and 125 MiB a second takes only half as long again over this as over
@@ -35,13 +38,6 @@ impl FsDisk {
         let folder = std::path::absolute(folder.into())?;
         create_folder(&folder)?;
         Ok(Self { folder })
-    }
-}
-
-fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
     }
 }
 
@@ -154,6 +150,12 @@ impl File for FsFile {
 
     fn identity(&self) -> io::Result<Identity> {
         identity(&self.file)
+    }
+
+    fn time_in_use(&self) -> io::Result<Option<Duration>> {
+        let metadata = self.file.metadata()?;
+        let (born, written) = (birth(&metadata), metadata.modified()?);
+        Ok(born.map(|born| written.duration_since(born).unwrap_or_default()))
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

@@ -13,14 +13,14 @@ mod number;
 mod path;
 mod record;
 
-use std::{fmt::Debug, io, ops::Range, sync::Arc};
+use std::{fmt::Debug, io, ops::Range, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use number::{push_number, take_number};
-pub use path::{create_folder, replace_file, sync_name};
+pub use path::{create_folder, if_found, replace_file, sync_name};
 pub use record::{
     Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record,
     save_record_with,
@@ -84,6 +84,12 @@ pub trait File: Debug + Send + Sync {
 
     /// What tells it from a copy.
     fn identity(&self) -> io::Result<Identity>;
+
+    /// The time from its creation to its last write, if that is known. A copy was written all at
+    /// once, or claims a last write before its creation, which counts as zero.
+    fn time_in_use(&self) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
 
     /// Adds bytes at the end. On failure, some of them may have been added.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;

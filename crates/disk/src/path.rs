@@ -7,7 +7,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use crate::Identity;
@@ -15,10 +15,24 @@ use crate::Identity;
 /// Ends the name of a replacement that is still being written.
 pub(crate) const UNFINISHED: &str = ".unfinished";
 
+/// `None` for a file that is absent. Any other error says nothing about that, and stays one.
+pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 /// Creates a folder and its parents, where they are missing.
 pub fn create_folder(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    let mut missing = 0;
+    for path in folder.ancestors() {
+        if path.try_exists()? {
+            break;
+        }
+        missing += 1;
+    }
     fs::create_dir_all(&folder)?;
     folder.ancestors().take(missing + 1).try_for_each(sync_folder)
 }
@@ -41,9 +55,14 @@ pub(crate) fn replace_file_with<B: AsRef<[u8]>>(
     sync_name(path)
 }
 
+/// When a file was created, unless its file system does not say.
+pub(crate) fn birth(metadata: &fs::Metadata) -> Option<SystemTime> {
+    metadata.created().ok().filter(|&time| time > UNIX_EPOCH)
+}
+
 pub(crate) fn identity(file: &fs::File) -> io::Result<Identity> {
     let metadata = file.metadata()?;
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let born = birth(&metadata).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok(Identity { inode: metadata.ino(), born_ns: born.unwrap_or_default().as_nanos() })
 }
 

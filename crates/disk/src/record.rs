@@ -8,7 +8,7 @@
 //! and stays on the disk.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -155,6 +155,11 @@ impl RecordReader {
     /// The file's identity.
     pub fn identity(&self) -> Result<Identity, DiskError> {
         self.file.identity().map_err(DiskError::io(&self.name))
+    }
+
+    /// See [`File::time_in_use`].
+    pub fn time_in_use(&self) -> Result<Option<Duration>, DiskError> {
+        self.file.time_in_use().map_err(DiskError::io(&self.name))
     }
 
     /// The payload at `at`, once it has passed its check.

@@ -3,13 +3,14 @@
 //! A key file is readable only by its owner from the moment it exists, is synced before its address
 //! is shown to anyone, and is never overwritten.
 
-use std::fs::{self, File, OpenOptions, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use marrowgate_types::{Address, SecretKey};
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 const MAX_FILE_BYTES: u64 = 4096;
 
@@ -57,18 +58,16 @@ pub fn write(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> {
         io::ErrorKind::AlreadyExists => KeyFileError::Exists(path.into()),
         _ => KeyFileError::Io { path: path.into(), source },
     };
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    fill(file.map_err(failed)?, path, key).map_err(|error| {
-        // Nobody has seen this key's address yet, and half a file would block the next attempt.
-        let _ = fs::remove_file(path);
-        failed(error)
-    })
+    save(path, key).map_err(failed)
 }
 
-fn fill(mut file: File, path: &Path, key: &SecretKey) -> io::Result<()> {
+/// The file gets its name only when it is whole, since half of one would block the next attempt.
+fn save(path: &Path, key: &SecretKey) -> io::Result<()> {
     let text = serde_json::to_string_pretty(&Contents { address: key.address(), seed: key.seed() });
+    let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name("."))?;
     writeln!(file, "{}", text?)?;
-    file.sync_all()?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
     marrowgate_disk::sync_name(path)
 }
 

@@ -12,16 +12,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk, create_folder, replace_file};
+use marrowgate_disk::{Disk, FsDisk, Identity, create_folder, if_found, replace_file, sync_name};
 use marrowgate_keyfile::KeyFileError;
-use marrowgate_replica::{Halt, create_producer};
-use marrowgate_types::{BadGenesis, Genesis, Seats, SecretKey};
+use marrowgate_replica::{Halt, create_producer, create_unproven_producer};
+use marrowgate_types::{Address, BadGenesis, Genesis, Seats, SecretKey};
 
 use crate::Settings;
 use crate::backup::UNFINISHED_MARK;
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
-pub const DISK_FORMAT: u32 = 2;
+pub const DISK_FORMAT: u32 = 3;
+/// Lies in `data` from the making of the key until the home joins a chain. It names the key and
+/// its own file, so it vouches neither for another key nor from a copy of the home.
+const UNUSED_KEY_MARK: &str = "UNUSED-KEY";
 /// How long a node that was just killed is given to let go of its home and ports.
 pub(crate) const HANDOVER_TIME: Duration = Duration::from_secs(2);
 pub(crate) const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -114,11 +117,6 @@ impl Home {
         self.0.join("genesis.json")
     }
 
-    /// Exists from the making of the key until the home joins a chain.
-    fn unused_key_mark(&self) -> PathBuf {
-        self.data().join("UNUSED-KEY")
-    }
-
     /// Exists if the data began in format 1, when every node kept all blocks by default.
     fn upgraded_mark(&self) -> PathBuf {
         self.data().join("FROM-FORMAT-1")
@@ -130,13 +128,13 @@ impl Home {
         self.0.join("STARTED")
     }
 
-    pub(crate) fn has_started(&self) -> bool {
-        self.start_mark().exists()
+    pub(crate) fn has_started(&self) -> Result<bool, HomeError> {
+        exists(&self.start_mark())
     }
 
     /// A node runs without the mark if it must, since only `data` need be writable.
     pub(crate) fn note_start(&self) {
-        if !self.has_started()
+        if !matches!(self.has_started(), Ok(true))
             && let Err(error) = save(&self.start_mark(), "")
         {
             tracing::debug!(%error, "cannot mark the home as started");
@@ -146,38 +144,77 @@ impl Home {
     /// Whether the data began in format 1.
     pub(crate) fn is_upgraded(&self) -> Result<bool, HomeError> {
         self.prepare_data()?;
-        Ok(self.upgraded_mark().exists())
+        exists(&self.upgraded_mark())
     }
 
     /// Makes the folder and a new key in it.
     pub fn init(&self) -> Result<SecretKey, HomeError> {
+        self.init_with(|_| Ok(()))
+    }
+
+    /// The same, where `prepare` writes what goes with the key's address. The key is saved last, so
+    /// after a crash either all is done or it can all be done again.
+    pub fn init_with<E: From<HomeError>>(
+        &self,
+        prepare: impl FnOnce(Address) -> Result<(), E>,
+    ) -> Result<SecretKey, E> {
         create_folder(&self.0).map_err(at(&self.0))?;
-        let key = marrowgate_keyfile::create(&self.key_file())?;
+        let (data, key) = (self.data(), marrowgate_keyfile::generate());
+        let _lock = self.lock()?;
+        if exists(&self.key_file())? {
+            return Err(HomeError::Key(KeyFileError::Exists(self.key_file())).into());
+        }
         self.prepare_data()?;
-        save(&self.unused_key_mark(), "")?;
+        let mark = |file| unused_key_mark(key.address(), file);
+        let marked = FsDisk::new(&data).and_then(|disk| disk.replace_with(UNUSED_KEY_MARK, &mark));
+        marked.map_err(at(&data))?;
+        prepare(key.address())?;
+        marrowgate_keyfile::write(&self.key_file(), &key).map_err(HomeError::Key)?;
         Ok(key)
     }
 
-    /// Ties the home to a chain. A settings file that is already there is kept.
+    /// Ties the home to a chain. A settings file that is already there is kept. The genesis is saved
+    /// last, so after a crash either all is done or it can be run again.
     pub fn join(&self, genesis: &Genesis, settings: &Settings) -> Result<(), HomeError> {
         let _lock = self.lock()?;
-        let key = self.key()?;
-        if self.genesis_file().exists() {
+        let key = self.key()?.address();
+        if exists(&self.genesis_file())? {
             return Err(HomeError::Joined(self.0.clone()));
         }
         self.prepare_data()?;
-        if !self.settings_file().exists() {
+        if !exists(&self.settings_file())? {
             self.save_settings(settings)?;
         }
-        // A key that was brought from elsewhere may have voted, so it gets no clean record.
-        let mark = self.unused_key_mark();
-        if mark.exists() {
-            if Seats::new(genesis).latest().id_of(key.address()).is_some() {
-                create_producer(&self.open_disk()?, genesis).map_err(HomeError::Halt)?;
-            }
-            fs::remove_file(&mark).map_err(at(&mark))?;
+        if Seats::new(genesis).latest().id_of(key).is_some() {
+            self.create_vote_record(genesis, key)?;
         }
+        let mark = self.data().join(UNUSED_KEY_MARK);
+        if_found(fs::remove_file(&mark)).and_then(|_| sync_name(&mark)).map_err(at(&mark))?;
         write_genesis(&self.genesis_file(), genesis)
+    }
+
+    /// A key that was brought from elsewhere may have voted, so it gets no record.
+    fn create_vote_record(&self, genesis: &Genesis, key: Address) -> Result<(), HomeError> {
+        let path = self.data().join(UNUSED_KEY_MARK);
+        let read = || {
+            let disk = FsDisk::new(self.data())?;
+            let file = disk.find(UNUSED_KEY_MARK)?.map(|file| file.identity()).transpose()?;
+            Ok(disk.read(UNUSED_KEY_MARK)?.zip(file))
+        };
+        let created = match read().map_err(at(&path))? {
+            Some((mark, file)) if mark == unused_key_mark(key, file) => {
+                create_producer(&self.open_disk()?, genesis)
+            }
+            // Earlier formats name no key.
+            Some((mark, _)) if mark.is_empty() || mark.starts_with(key.to_string().as_bytes()) => {
+                create_unproven_producer(&self.open_disk()?, genesis)
+            }
+            _ => Ok(()),
+        };
+        match created {
+            Err(Halt::AlreadyCreated) => Ok(()),
+            created => created.map_err(HomeError::Halt),
+        }
     }
 
     /// Takes the home for this process. The lock is on the folder itself, so it outlasts `data`.
@@ -219,7 +256,7 @@ impl Home {
     /// The chain that the home has joined.
     pub fn genesis(&self) -> Result<Genesis, HomeError> {
         let path = self.genesis_file();
-        if path.exists() { read_genesis(&path) } else { Err(HomeError::Missing(path)) }
+        if exists(&path)? { read_genesis(&path) } else { Err(HomeError::Missing(path)) }
     }
 
     /// The operator's choices.
@@ -242,10 +279,10 @@ impl Home {
     }
 
     /// Makes `data` if it is absent, refuses a later format, and closes an earlier one to the
-    /// release that wrote it. The files of format 1 are read as they are.
+    /// release that wrote it. The files of earlier formats are read as they are.
     fn prepare_data(&self) -> Result<(), HomeError> {
         let (data, path) = (self.data(), self.data().join("FORMAT"));
-        if data.join(UNFINISHED_MARK).exists() {
+        if exists(&data.join(UNFINISHED_MARK))? {
             return Err(HomeError::UnfinishedBackup(data));
         }
         // Each file of records names its own version too, so a lost number is just written again.
@@ -263,9 +300,7 @@ impl Home {
                 // The receipt index is made again in any case. On a full disk, its room is what
                 // lets the first segments be sealed, and so the first blocks be deleted.
                 let index = self.history_data();
-                if index.exists() {
-                    fs::remove_dir_all(&index).map_err(at(&index))?;
-                }
+                if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
                 save(&self.upgraded_mark(), "")?;
             }
             _ => create_folder(&self.chain_data()).map_err(at(&data))?,
@@ -292,6 +327,14 @@ pub(crate) fn save(path: &Path, text: &str) -> Result<(), HomeError> {
     replace_file(path, text.as_bytes()).map_err(at(path))
 }
 
+fn unused_key_mark(key: Address, file: Identity) -> Vec<u8> {
+    format!("{key} {} {}\n", file.inode, file.born_ns).into_bytes()
+}
+
+fn exists(path: &Path) -> Result<bool, HomeError> {
+    path.try_exists().map_err(at(path))
+}
+
 fn at(path: &Path) -> impl Fn(io::Error) -> HomeError {
     move |source| HomeError::Io { path: path.into(), source }
 }
@@ -310,6 +353,16 @@ fn invalid<E: ToString>(path: &Path) -> impl Fn(E) -> HomeError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_init_that_was_cut_short_can_be_run_again_and_a_whole_one_cannot() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::new(folder.path());
+        assert!(home.init_with(|_| Err(HomeError::Missing("card".into()))).is_err());
+        let key = home.init().unwrap().address();
+        assert!(home.init_with::<HomeError>(|_| panic!("it would overwrite the card")).is_err());
+        assert_eq!(home.key().unwrap().address(), key);
+    }
 
     #[test]
     fn an_upgrade_frees_the_old_receipt_index_before_it_writes_anything() {

@@ -78,5 +78,5 @@ pub use view::{
     Activity, Condition, Counters, PeerView, ProducerView, Relation, Tip, Update, View,
 };
 pub use vitals::{Strain, Vitals};
-pub use votes::create_producer;
+pub use votes::{create_producer, create_unproven_producer};
 pub use vouching::{Duty, Vouchers};

@@ -5,10 +5,15 @@
 //!
 //! From a producer's first start each record names the file that it is in, so a copy of the file
 //! gives itself away. A copy may lack later votes, and is saved as such before anything else is.
+//!
+//! A record of disk format 1 names no file, and a copy has the same bytes. The file's times show
+//! most such copies. Where they do not, the record is [unproven](Record::unproven).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_consensus::{DoubleVote, Record};
 use marrowgate_disk::{
     COPY_MARK, Disk, Format, Identity, RecordReader, RecordWriter, Scanned, load_record,
@@ -26,16 +31,45 @@ const PROOFS_FORMAT: Format = Format { magic: *b"MGDV", version: 1 };
 /// At this size the file is replaced by one that holds only the last record.
 const COMPACT_BYTES: u64 = 4 << 20;
 
+/// What follows each record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Origin {
+    /// The file that it was written to. A new home's names none, and can be copied to its machine.
+    file: Option<Identity>,
+    is_proven: bool,
+}
+
+impl Origin {
+    fn of(record: &Record, file: Option<Identity>) -> Self {
+        Self { file, is_proven: !record.is_unproven() }
+    }
+
+    /// Disk format 2 has just the file or nothing, and format 1 nothing.
+    fn decode(bytes: &[u8]) -> Self {
+        let named = borsh::from_slice(bytes).map(|file| Self { file: Some(file), is_proven: true });
+        named.or_else(|_| borsh::from_slice(bytes)).unwrap_or_default()
+    }
+}
+
 /// Writes a new producer's round-0 vote record, which lets it vote from its first start.
 ///
 /// Call this once, when the producer's home is created. A producer whose data is lost must start
 /// without a record, so that it learns from the others which votes it may have cast.
 pub fn create_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), Halt> {
-    if last_saved(&**disk, genesis)?.is_some() {
+    create(&**disk, genesis, &Record::first())
+}
+
+/// The same for a key that is probably unused. It first votes once every other producer has answered.
+pub fn create_unproven_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), Halt> {
+    create(&**disk, genesis, &Record::first().unproven())
+}
+
+fn create(disk: &dyn Disk, genesis: &Genesis, record: &Record) -> Result<(), Halt> {
+    if last_saved(disk, genesis)?.is_some() {
         return Err(Halt::AlreadyCreated);
     }
-    // It names no file, so that a new home can be copied to its machine.
-    Ok(save_record(&**disk, NAME, FORMAT, &encode(&(genesis.hash(), Record::first())))?)
+    let bytes = encode(&(genesis.hash(), record, Origin::of(record, None)));
+    Ok(save_record(disk, NAME, FORMAT, &bytes)?)
 }
 
 /// Replaces the kept proofs. There is one for each producer at most.
@@ -49,11 +83,8 @@ pub(crate) fn load_proofs(disk: &dyn Disk) -> Result<Vec<DoubleVote>, Halt> {
     Ok(bytes.flatten().and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
 }
 
-/// The last record and the file that it names, unless later ones are lost to damage.
-fn last_saved(
-    disk: &dyn Disk,
-    genesis: &Genesis,
-) -> Result<Option<(Record, Option<Identity>)>, Halt> {
+/// The last record and its origin, unless later ones are lost to damage.
+fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Origin)>, Halt> {
     let mut last = Vec::new();
     let reader = RecordReader::open(disk, NAME, FORMAT)?;
     let end = reader.scan(|scanned| {
@@ -71,8 +102,28 @@ fn last_saved(
     let (mut rest, expected) = (last.as_slice(), genesis.hash());
     match <(BlockHash, Record)>::deserialize(&mut rest) {
         Ok((found, _)) if found != expected => Err(Halt::OtherChain { expected, found }),
-        saved => Ok(saved.ok().map(|(_, record)| (record, borsh::from_slice(rest).ok()))),
+        saved => Ok(saved.ok().map(|(_, record)| (record, Origin::decode(rest)))),
     }
+}
+
+/// Whether the file was written in much less time than it took to cast its votes.
+fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result<bool, Halt> {
+    let mut heights = BTreeSet::new();
+    reader.scan(|scanned| {
+        if let Scanned::Record(_, mut bytes) = scanned
+            && let Ok((_, record)) = <(BlockHash, Record)>::deserialize(&mut bytes)
+        {
+            heights.extend(record.last_vote().map(|vote| vote.block.height));
+        }
+    })?;
+    // A block takes a slot. The first two votes may have been late, and half is left for clocks.
+    let slots = heights.len().saturating_sub(2) as u64;
+    let least = Duration::from_millis(slots * genesis.params.block_time_ms / 2);
+    Ok(reader.time_in_use()?.is_some_and(|time| time < least))
+}
+
+fn stored(genesis: BlockHash, record: &Record, file: Identity) -> Vec<u8> {
+    encode(&(genesis, record, Origin::of(record, Some(file))))
 }
 
 #[derive(Debug)]
@@ -89,20 +140,30 @@ impl VoteFile {
         disk: Arc<dyn Disk>,
         config: &Config,
     ) -> Result<(Self, Option<Record>), Halt> {
-        let (mut record, named) = last_saved(&*disk, &config.genesis)?.unzip();
-        let writer = RecordWriter::open(&*disk, NAME, FORMAT, |_| {})?;
-        let (named, identity) = (named.flatten(), writer.identity()?);
+        let (mut record, origin) = last_saved(&*disk, &config.genesis)?.unzip();
+        let (origin, reader) =
+            (origin.unwrap_or_default(), RecordReader::open(&*disk, NAME, FORMAT)?);
         let marked = disk.find(COPY_MARK).map_err(LogError::io(COPY_MARK))?.is_some();
-        let moved = named.map_or(config.has_started, |named| named != identity);
+        let moved = match origin.file {
+            Some(file) => file != reader.identity()?,
+            None => config.has_started || is_younger_than_its_votes(&reader, &config.genesis)?,
+        };
         let is_copy = marked || moved && config.settings.recognise_copies;
         if is_copy && record.is_some() {
             tracing::warn!("the data is a copy, so this producer recovers before it votes");
             record = record.map(Record::copied);
+        } else if !origin.is_proven && !config.trust_disk {
+            record = record.map(Record::unproven);
         }
-        let mut file = Self { disk, genesis: config.genesis.hash(), writer, identity };
-        if let Some(record) = record.as_ref().filter(|_| is_copy || named != Some(identity)) {
-            file.save(record)?;
+        let genesis = config.genesis.hash();
+        // The verdict is saved in one step, since any write to the file changes its times.
+        if let Some(record) = &record
+            && (is_copy || origin != Origin::of(record, Some(reader.identity()?)))
+        {
+            save_record_with(&*disk, NAME, FORMAT, |file| stored(genesis, record, file))?;
         }
+        let writer = RecordWriter::open(&*disk, NAME, FORMAT, |_| {})?;
+        let file = Self { disk, genesis, identity: writer.identity()?, writer };
         if marked {
             file.disk.remove(COPY_MARK).map_err(LogError::io(COPY_MARK))?;
         }
@@ -111,7 +172,7 @@ impl VoteFile {
 
     /// Makes `record` durable.
     pub(crate) fn save(&mut self, record: &Record) -> Result<(), Halt> {
-        let bytes = |identity| encode(&(self.genesis, record, identity));
+        let bytes = |file| stored(self.genesis, record, file);
         if self.writer.size() < COMPACT_BYTES {
             self.writer.append(&bytes(self.identity));
             self.writer.sync()?;
@@ -165,6 +226,30 @@ mod tests {
     fn a_record_from_before_the_first_start_is_a_copy_in_a_home_that_has_started() {
         let (config, disk) = created();
         assert!(is_copy(&disk, &Config { has_started: true, ..config }));
+    }
+
+    #[test]
+    fn a_record_of_format_1_is_unproven_at_every_start_until_it_is_saved_as_proven() {
+        let (config, disk) = created();
+        let old = encode(&(config.genesis.hash(), Record::first()));
+        save_record(&disk, NAME, FORMAT, &old).unwrap();
+        let open = |has_started| {
+            VoteFile::open(Arc::new(disk.clone()), &Config { has_started, ..config.clone() })
+        };
+        assert_eq!(open(false).unwrap().1, Some(Record::first().unproven()));
+        let (mut file, record) = open(true).unwrap();
+        assert_eq!(record, Some(Record::first().unproven()));
+        file.save(&Record::first()).unwrap();
+        assert_eq!(open(true).unwrap().1, Some(Record::first()));
+    }
+
+    #[test]
+    fn a_record_of_format_2_that_names_its_own_file_is_proven() {
+        let (config, disk) = created();
+        let old = |file| encode(&(config.genesis.hash(), Record::first(), file));
+        save_record_with(&disk, NAME, FORMAT, old).unwrap();
+        assert!(is_copy(&disk.copy(), &config));
+        assert_eq!(VoteFile::open(Arc::new(disk), &config).unwrap().1, Some(Record::first()));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! `marrowgate genesis`: how separate operators agree on a chain without sharing a secret.
 
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -92,7 +92,7 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 }
 
 fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
-    ensure!(!args.out.exists(), "{} exists: choose another with --out", args.out.display());
+    ensure!(!exists(&args.out)?, "{} exists: choose another with --out", args.out.display());
     let cards = args.cards.iter().map(|path| Card::read(path)).collect::<Result<Vec<_>, _>>()?;
     let params = genesis_params(args.profile.unwrap_or_default(), args.block_time, &args.set)?;
     let allocate = |text: &String| {
@@ -122,6 +122,10 @@ fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
     global.print(&json!({ "hash": hash, "file": args.out, "seeds": seeds }), text)
 }
 
+fn exists(path: &Path) -> anyhow::Result<bool> {
+    path.try_exists().with_context(|| format!("cannot use {}", path.display()))
+}
+
 fn allocation(text: &str, decimals: u8) -> anyhow::Result<Allocation> {
     let (address, coins) = text.split_once('=').context("write ADDRESS=COINS")?;
     Ok(Allocation { address: address.parse()?, balance: Amount::from_coins(coins, decimals)? })
@@ -141,7 +145,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
     let mut settings = Settings::default();
     settings.peers.seeds = args.seeds;
     let card = Card::file_in(&home);
-    if card.exists() {
+    if exists(&card)? {
         settings.peers.advertise = Card::read(&card)?.endpoint;
     }
     if let Some(endpoint) = &settings.peers.advertise {

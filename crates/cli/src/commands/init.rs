@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use marrowgate_disk::replace_file;
 use marrowgate_node::{Endpoint, Home};
 use marrowgate_types::Address;
 use serde::{Deserialize, Serialize};
@@ -50,15 +51,18 @@ impl Card {
 pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let folder = args.home.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let home = Home::new(args.home);
-    let key = home.init()?.address();
-    let card = Card { name: args.name.unwrap_or(folder), key, endpoint: args.advertise };
-    let file = Card::file_in(&home);
-    fs::write(&file, serde_json::to_string_pretty(&card)? + "\n")
-        .with_context(|| format!("cannot write {}", file.display()))?;
+    let (name, file) = (args.name.unwrap_or(folder), Card::file_in(&home));
+    let card = |key| Card { name: name.clone(), key, endpoint: args.advertise.clone() };
+    let save_card = |key| {
+        let text = serde_json::to_string_pretty(&card(key))? + "\n";
+        replace_file(&file, text.as_bytes())
+            .with_context(|| format!("cannot write {}", file.display()))
+    };
+    let key = home.init_with(save_card)?.address();
     let text = format!(
         "Made the key {key}.\nTo be a producer, send {} to whoever assembles the genesis. It holds \
          no secret.\nWhen you have the genesis, run `marrowgate genesis join`.",
         file.display()
     );
-    global.print(&card, text)
+    global.print(&card(key), text)
 }

@@ -52,12 +52,29 @@ pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> T {
     serde_json::from_slice(&fs::read(file).unwrap()).unwrap()
 }
 
-/// Starts every node of a copy of the devnet in `folder`.
+/// Starts every node of a copy of the devnet in `folder`, as if it were the original.
 pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     start_changed_copy(folder, |_| ())
 }
 
-pub(crate) fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
+fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
+    let (scratch, devnet) = open_copy(folder);
+    devnet.nodes().iter().for_each(|node| take_for_the_original(node.home()));
+    change(scratch.path());
+    devnet.start_all().unwrap();
+    devnet.wait_ready(PATIENCE).unwrap();
+    (scratch, devnet)
+}
+
+/// Its files' identities and times would show a node that the test runs on a copy.
+pub(crate) fn take_for_the_original(home: &Path) {
+    let file = home.join("settings.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    fs::write(file, settings.replace("[chain]\n", "[chain]\nrecognise_copies = false\n")).unwrap();
+}
+
+/// A copy of the devnet in `folder`, with no node started.
+pub(crate) fn open_copy(folder: &str) -> (TempDir, Devnet) {
     let scratch = tempfile::tempdir().unwrap();
     copy(&Path::new(folder).join("."), scratch.path());
     // Git does not keep the modes that key files need.
@@ -67,10 +84,7 @@ pub(crate) fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (T
     for home in fs::read_dir(scratch.path()).unwrap() {
         let _ = fs::remove_file(home.unwrap().path().join("data/addresses.json"));
     }
-    change(scratch.path());
     let devnet = Devnet::open(PROGRAM.as_ref(), scratch.path(), None).unwrap();
-    devnet.start_all().unwrap();
-    devnet.wait_ready(PATIENCE).unwrap();
     (scratch, devnet)
 }
 

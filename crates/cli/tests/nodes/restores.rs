@@ -3,10 +3,13 @@
 use std::process::Command;
 
 use marrowgate_client::Wait;
+use marrowgate_node::{Home, Settings, read_genesis};
 use marrowgate_testkit::devnet::Node;
 
+use crate::old_data::{open_copy, take_for_the_original};
 use crate::support::{BLOCK_TIME, Network, PATIENCE, block_on, until};
 
+const OLD_DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 const NEEDS_OPERATOR: i32 = 78;
 
 /// Runs a script in a node's home.
@@ -62,6 +65,57 @@ fn a_lone_producer_goes_on_from_a_copy_whose_votes_are_newer_than_its_blocks() {
     node.start_trusting_disk().unwrap();
     network.pay_through(0, Wait::FINAL);
     network.assert_agreement();
+}
+
+#[test]
+fn a_copy_of_a_whole_home_of_format_1_gives_itself_away() {
+    let (_scratch, devnet) = open_copy(&format!("{OLD_DATA}/format-1"));
+    devnet.start_all().unwrap();
+    until_logged(devnet.node(0), "1 of 1 producers run on restored");
+}
+
+#[test]
+fn homes_of_format_1_with_no_sign_of_a_copy_wait_for_every_producer_and_name_it() {
+    let (_scratch, devnet) = open_copy(&format!("{OLD_DATA}/format-1-four-producers"));
+    let nodes = devnet.nodes();
+    nodes.iter().for_each(|node| take_for_the_original(node.home()));
+    nodes[..3].iter().for_each(|node| node.start().unwrap());
+    let last = &Home::new(nodes[3].home()).genesis().unwrap().producers[3].name;
+    until_logged(&nodes[0], &format!("waiting_for=[{last:?}]"));
+    assert!(nodes[..3].iter().all(|node| node.status().is_none_or(|status| !status.ready)));
+    nodes[3].start().unwrap();
+    devnet.wait_ready(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_used_key_in_a_new_home_does_not_begin_the_chain_again() {
+    let network = Network::launch(1, 0, |_| ());
+    let node = network.devnet.node(0);
+    node.kill().unwrap();
+    let home = Home::new(node.home());
+    let (genesis, settings) = (home.genesis().unwrap(), home.settings().unwrap());
+    shell(node, "mv key.json ../saved.json; rm -r ./*");
+    home.init().unwrap();
+    shell(node, "cp ../saved.json key.json");
+    home.join(&genesis, &settings).unwrap();
+    node.start().unwrap();
+    until_logged(node, "1 of 1 producers run on restored");
+}
+
+#[test]
+fn a_join_that_was_cut_short_can_be_run_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = Home::new(dir.path());
+    let mut genesis = read_genesis(format!("{OLD_DATA}/format-1/genesis.json").as_ref()).unwrap();
+    genesis.producers[0].key = home.init().unwrap().address();
+    // A second name keeps the very file, as a cut before its removal would.
+    let (mark, kept) = (home.data().join("UNUSED-KEY"), dir.path().join("kept"));
+    std::fs::hard_link(&mark, &kept).unwrap();
+    home.join(&genesis, &Settings::default()).unwrap();
+    std::fs::rename(kept, mark).unwrap();
+    std::fs::remove_file(dir.path().join("genesis.json")).unwrap();
+    home.join(&genesis, &Settings::default()).unwrap();
+    assert_eq!(home.genesis().unwrap().hash(), genesis.hash());
 }
 
 /// Four producers, all down. Three have copies from before a final payment, which the first holds.

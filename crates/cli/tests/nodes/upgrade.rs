@@ -16,7 +16,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::old_data::{read_json, start_changed_copy, start_copy};
+use crate::old_data::{read_json, start_copy};
 use crate::program::{Ran, command};
 use crate::support::{self, block_on, client, until};
 
@@ -93,21 +93,13 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: He
     assert!(tops.iter().all(|root| *root == tops[0]));
 }
 
-/// A vote record of format 2 names its own file, so a node would see that the test runs on a copy.
 fn start_as_the_original(folder: &str) -> (TempDir, Devnet) {
-    start_changed_copy(&format!("{DATA}/{folder}"), |devnet| {
-        for node in 0..4 {
-            let file = devnet.join(format!("node{node}/settings.toml"));
-            let settings = fs::read_to_string(&file).unwrap();
-            fs::write(file, settings.replace("[chain]\n", "[chain]\nrecognise_copies = false\n"))
-                .unwrap();
-        }
-    })
+    start_copy(&format!("{DATA}/{folder}"))
 }
 
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
-    carry_on(start_copy(&format!("{DATA}/format-1-four-producers")));
+    carry_on(start_as_the_original("format-1-four-producers"));
 }
 
 #[test]

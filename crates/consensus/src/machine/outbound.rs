@@ -66,7 +66,10 @@ impl Consensus {
         let wanted: Vec<_> = (self.peers.iter())
             .filter(|(id, peer)| *id != self.me && (challenging || !peer.silent))
             .map(|(id, _)| id)
-            .filter(|&id| self.restart.wants_answer(id, || self.last_voted(id)))
+            .filter(|&id| {
+                self.restart.wants_answer(id, || self.last_voted(id))
+                    || self.restart.awaits(id, &self.record)
+            })
             .collect();
         if !wanted.is_empty() && self.reached(self.due.challenge) {
             let message = Message::Challenge(self.restart.challenge);

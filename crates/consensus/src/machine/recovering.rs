@@ -5,7 +5,7 @@
 //! what it confirms while it is sure of its past. Backing is not signed: a thin committee survives
 //! no liar in any case, so its producers take each other's word, also that a block is an anchor.
 
-use marrowgate_types::{BlockRef, Phase};
+use marrowgate_types::{BlockRef, Phase, ProducerId};
 
 use super::Consensus;
 use crate::pacing::Ms;
@@ -21,9 +21,15 @@ impl Consensus {
         self.standing() == Standing::Voting && self.restart.is_sure()
     }
 
-    /// Whether its disk is known to be empty or old, and it has yet to recover.
+    /// Whether its disk is empty, old or unproven, and it has yet to recover.
     pub fn is_behind(&self) -> bool {
-        self.record.behind
+        self.record.behind || self.record.unproven
+    }
+
+    /// The producers whose answers an unproven record waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = ProducerId> {
+        let others = self.peers.iter().map(|(id, _)| id).filter(|&id| id != self.me);
+        others.filter(|&id| self.restart.awaits(id, &self.record))
     }
 
     /// What doubts about the producers' disks are holding up, if anything.
@@ -37,6 +43,9 @@ impl Consensus {
 
     /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
+        if self.restart.prove(&self.committee, &mut self.record) {
+            self.unsaved.get_or_insert_default();
+        }
         let Holding::Held { block, .. } = tip else { return };
         if self.restart.finish(&mut self.record) {
             self.unsaved.get_or_insert_default();

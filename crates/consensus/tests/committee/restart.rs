@@ -175,6 +175,46 @@ fn a_majority_of_copies_waits_for_the_operator_and_then_keeps_what_any_producer_
     }
 }
 
+fn unproven(sim: &Sim, index: usize) -> Disk {
+    let mut disk = sim.nodes[index].disk.clone();
+    disk.record = disk.record.map(|record| record.unproven());
+    disk
+}
+
+#[test]
+fn unproven_disks_go_on_by_themselves_once_all_are_up_or_on_the_operators_word() {
+    for (producers, trusted) in
+        [(1, false), (2, false), (3, false), (4, false), (7, false), (4, true)]
+    {
+        let mut sim = Sim::running(producers, SLOT_MS, 12);
+        let last = producers - 1;
+        let disks: Vec<_> = (0..producers).map(|index| unproven(&sim, index)).collect();
+        (0..producers).for_each(|index| sim.stop(index));
+        for (index, disk) in disks[..last].iter().enumerate() {
+            sim.nodes[index].trust_disk = trusted;
+            sim.restart_on(index, disk.clone());
+        }
+        sim.run(SLOT_MS);
+        let confirmed = sim.watch.confirmed;
+        sim.run(20 * SLOT_MS);
+        assert_eq!(sim.watch.confirmed != confirmed, trusted);
+        let waits = (!trusted).then_some(Hindrance::Unproven { missing: 1 });
+        assert!((0..last).all(|index| hindrance(&sim, index) == waits));
+        sim.restart_on(last, disks[last].clone());
+        sim.heal_and_demand_progress();
+        assert!(sim.nodes.iter().all(|node| !node.disk.record.as_ref().unwrap().is_unproven()));
+    }
+}
+
+#[test]
+fn an_unproven_disk_joins_a_running_chain_though_another_producer_is_down() {
+    let mut sim = Sim::running(7, SLOT_MS, 13);
+    sim.stop(6);
+    sim.restart_on(0, unproven(&sim, 0));
+    sim.run_until(30 * SLOT_MS, |sim| sim.standing(0) == Some(Standing::Voting));
+    sim.heal_and_demand_progress();
+}
+
 #[test]
 fn the_operators_word_gives_no_minority_a_vote() {
     let mut sim = Sim::running(5, SLOT_MS, 10);

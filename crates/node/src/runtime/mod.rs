@@ -172,7 +172,7 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     config.settings = settings.chain.clone();
     let kept_all = config.genesis.name == DEVNET_NAME || home.is_upgraded()?;
     config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
-    (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started());
+    (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started()?);
     Ok((config, settings))
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use marrowgate_consensus::{self as consensus, Chain, Consensus, Hindrance, Holding, Signer};
 use marrowgate_disk::Disk;
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committee, Hash, Phase, ProducerId, Round, Rules, Timestamp, Units,
-    Vote, encode,
+    Block, BlockHash, BlockRef, Committee, Genesis, Hash, Phase, ProducerId, Round, Rules,
+    Timestamp, Units, Vote, encode,
 };
 use parking_lot::Mutex;
 
@@ -114,13 +114,16 @@ impl Producer {
     }
 
     /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
-    fn report_hindrance(&mut self, uptime_ms: u64, patience_ms: u64) {
+    fn report_hindrance(&mut self, genesis: &Genesis, uptime_ms: u64, patience_ms: u64) {
         let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
         self.hindered = self.consensus.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
             if due_ms <= uptime_ms || is_stranded(hindrance) && !before.is_some_and(is_stranded) {
-                tracing::error!("{hindrance}");
+                let name = |id: ProducerId| genesis.producers.get(usize::from(id.0));
+                let awaited = self.consensus.awaited().filter_map(name).map(|it| &it.name);
+                let awaited = Some(awaited.collect::<Vec<_>>()).filter(|it| !it.is_empty());
+                tracing::error!(waiting_for = awaited.map(tracing::field::debug), "{hindrance}");
                 return (hindrance, uptime_ms + REMINDER_GAP_MS);
             }
             (hindrance, due_ms)
@@ -196,7 +199,7 @@ impl Replica {
             producer.consensus.set_running_ahead(self.chain.is_running_ahead());
             let actions = producer.consensus.poll(now, &self.chain.tree);
             let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * self.params.block_time_ms);
-            producer.report_hindrance(self.uptime_ms, patience_ms);
+            producer.report_hindrance(&self.config.genesis, self.uptime_ms, patience_ms);
             let wait_ms = producer.consensus.deadline().ms_since(now).max(1);
             self.reached(self.uptime_ms.saturating_add(wait_ms));
             actions.into_iter().try_for_each(|action| self.carry_out(action))?;
