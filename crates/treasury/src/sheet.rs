@@ -18,7 +18,7 @@ use self::members::Members;
 pub use self::row::Flaw;
 use self::row::Row;
 pub use self::shares::BadShares;
-use self::workbook::Workbook;
+use self::workbook::{Places, Workbook};
 use crate::{Former, Member};
 
 /// How many rows of title and notes may stand above the header.
@@ -69,13 +69,14 @@ fn read_workbook(
     let mut tops = Vec::new();
     for name in workbook.worksheets(layout.worksheet.as_deref())? {
         let mut top: Vec<Row> = Vec::new();
-        workbook.visit_rows(&name, MAX_TITLE_ROWS, |row| top.push(row))?;
+        workbook.visit_rows(&name, &Places::new(), MAX_TITLE_ROWS, |row| top.push(row))?;
         tops.push((name, top));
     }
     let [(name, header)] = Header::find_all(tops, layout)?.try_into().map_err(|all: Vec<_>| {
         SheetErrors::SeveralWorksheets(all.into_iter().map(|(name, _)| name).collect())
     })?;
     let mut members = Members::new(header, None, retired);
-    workbook.visit_rows(&name, usize::MAX, |row| members.add(&row))?;
+    let uncomputed = workbook.uncomputed(&name)?;
+    workbook.visit_rows(&name, &uncomputed, usize::MAX, |row| members.add(&row))?;
     members.finish()
 }

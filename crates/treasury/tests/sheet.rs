@@ -5,7 +5,9 @@ use marrowgate_treasury::sheet::{
     BadRow, BadShares, Flaw, Layout, Mistake, SheetErrors, read, read_with,
 };
 use marrowgate_types::{Address, ParseAddressError};
-use rust_xlsxwriter::{Format, Workbook, Worksheet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
 
 /// Replaces `@1` to `@3` by addresses.
 fn sheet(template: &str) -> String {
@@ -59,6 +61,8 @@ fn a_legacy_encoding_matters_only_in_an_id() {
     let latin1 = |template| sheet(template).chars().map(|c| c as u8).collect::<Vec<u8>>();
     let names = latin1("member,name,address,shares\n007,Zo\u{eb},@1,12\n");
     assert_eq!(read(&names).unwrap(), clean()[..1]);
+    let grouped = latin1("member;address;shares\n007;@1;1\u{a0}200\n");
+    assert_eq!(read(&grouped).unwrap()[0].shares, 1_200);
     let ids = latin1("member,address,shares\nZo\u{eb},@1,12\n");
     assert_eq!(mistakes(&ids), [(2, Mistake::IdNotUtf8("Zo\u{fffd}".into()))]);
 }
@@ -107,6 +111,53 @@ fn a_number_with_a_doubtful_meaning_is_never_guessed() {
 fn an_open_quote_cannot_hide_members() {
     let text = sheet("member,address,shares,name\na,@1,1,\"Al\nb,@2,2,Bo\n");
     assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::OpenQuote)]);
+    for rows in [
+        "a,\"Al,@1,1\nb,\"Bo\",@2,2\n",
+        "a,\",@1,1\nb,\",@2,2\n",
+        "a,\",,1\nb,\",@2,2\n",
+        "a,\"Al,@1,1\nb,Bo\",@2,2\n",
+    ] {
+        let text = sheet(&format!("member,name,address,shares\n{rows}"));
+        assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::OpenQuote)], "{text}");
+    }
+    let postal = "member,post,address,shares\na,\"1 Mill Lane,\nLeeds, Yorks,\nUK\",@1,1\n";
+    assert_eq!(shares_of(postal), Ok(vec![1]));
+}
+
+#[test]
+fn a_delimiter_in_a_name_cannot_move_another_number_into_the_shares() {
+    for (cells, expected) in [
+        (["Al,2019,50,", "Smith, Bo,2021,10,", "Cy,2020,40,chair"], Err(vec![3])),
+        (["Al,2019,50", "Smith, Bo,2021,10", "Cy,2020,40,chair"], Err(vec![3])),
+        (["Li, Al,2019,50,", "Smith, Bo,2021,10,", "Wu, Cy,2020,40,"], Err(vec![2, 3, 4])),
+        (["Al,2019,50,,", "Bo,2021,10,,", "Cy,2020,40,chair,"], Ok(vec![50, 10, 40])),
+        (["Al,2019,50", "Bo,2021,10", "Cy,2020,40,chair"], Ok(vec![50, 10, 40])),
+    ] {
+        let [a, b, c] = cells;
+        let text =
+            format!("member,address,name,joined,shares,notes\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
+        assert_eq!(shares_of(&text), expected, "{text}");
+        assert_eq!(shares_of(&text.replace(',', ";")), expected, "{text}");
+    }
+    assert_eq!(shares_of("address,shares,name,member,notes\n@1,5,Smith, Bo,7,\n"), Err(vec![2]));
+}
+
+#[test]
+fn of_two_headings_for_one_column_only_the_user_chooses() {
+    let text = sheet("Member,Wallet,Shares,Shares held\n007,@1,500,12\n");
+    let repeated = SheetErrors::RepeatedColumn { line: 1, column: "shares" };
+    assert_eq!(read(text.as_bytes()), Err(repeated));
+    let layout = Layout { columns: [None, None, Some("shares held".into())], worksheet: None };
+    assert_eq!(read_with(text.as_bytes(), &layout, &[]).unwrap(), clean()[..1]);
+}
+
+#[test]
+fn a_rounded_id_is_refused_however_it_is_spelt() {
+    for id in ["1.23457e+11", "1.23457E11", "1,23457E+11", "1e+11"] {
+        let text = sheet(&format!("member;address;shares\n{id};@1;2\n"));
+        assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::IdRounded(id.into()))]);
+    }
+    assert_eq!(shares_of("member,address,shares\n12E4,@1,2\n"), Ok(vec![2]));
 }
 
 #[test]
@@ -154,7 +205,10 @@ fn a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read() {
         ("shares,note", ["1,000", "35,", "7,new"], Err(vec![2])),
         ("shares,", ["1,200", "3,500", "7,000"], Err(vec![2, 3, 4])),
         ("paid,shares,note", ["1,200,5,", "35,6,", "7,7,"], Err(vec![2])),
-        ("shares,branch", ["1,200", "35,104", "7,000"], Ok(vec![1, 35, 7])),
+        ("shares,branch", ["1,200", "35,104", "7,000"], Err(vec![2, 3, 4])),
+        ("shares,branch", ["1,\"200\"", "35,\"104\"", "7,\"000\""], Ok(vec![1, 35, 7])),
+        ("shares,phone,note", ["500,,", "1,20,000,,", "20,,"], Err(vec![3])),
+        ("shares,phone,note", ["500", "1,20,000", "20"], Err(vec![3])),
         ("shares,branch", ["1,200", "35,", "7,12"], Ok(vec![1, 35, 7])),
     ] {
         let [a, b, c] = cells;
@@ -245,4 +299,69 @@ fn a_workbooks_cell_that_may_not_be_what_was_typed_is_refused() {
             .unwrap();
         assert_eq!(mistakes(&workbook([worksheet])), [(4, expected)]);
     }
+}
+
+#[test]
+fn a_formula_counts_only_if_it_was_computed() {
+    let with = |cells: &[(u32, u16, &str)]| {
+        let mut worksheet = worksheet("Now");
+        for &(row, column, result) in cells {
+            worksheet.write(row, column, Formula::new("=Other!A1").set_result(result)).unwrap();
+        }
+        workbook([worksheet])
+    };
+    let uncomputed = |line, column| (line, Mistake::Flawed(column, Flaw::Uncomputed));
+    assert_eq!(mistakes(&with(&[(3, 3, "0")])), [uncomputed(4, "shares")]);
+    let linked = with(&[(7, 1, ""), (7, 2, ""), (7, 3, "")]);
+    assert_eq!(mistakes(&linked), ["member", "address", "shares"].map(|it| uncomputed(8, it)));
+    assert_eq!(read(&with(&[(3, 3, "12"), (3, 4, "0"), (5, 4, "0"), (6, 3, "0")])), Ok(clean()));
+}
+
+#[test]
+fn a_workbook_with_any_bit_flipped_is_read_right_or_refused() {
+    let (whole, mut random) = (workbook([worksheet("Now")]), ChaCha8Rng::seed_from_u64(1));
+    for at in 0..whole.len() {
+        let mut copy = whole.clone();
+        copy[at] ^= 1 << random.random_range(0..8);
+        if let Ok(members) = read(&copy) {
+            assert_eq!(members, clean(), "byte {at}");
+        }
+    }
+}
+
+/// Names get stray marks, names and numbers lose their quotes, and rows gain a delimiter at the end.
+#[test]
+fn a_sheet_with_slips_in_any_order_of_columns_is_read_right_or_refused() {
+    const TEXTS: [&str; 9] =
+        ["Al", "Bo", "Cy", "\"Li, Al\"", "\"Mill Lane,\nLeeds\"", "Li, Al", "\"Al", "\"", "Al\""];
+    let mut read_right = 0;
+    for seed in 0..20_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut columns = vec!["member", "address", "shares", "name", "joined"];
+        (1..columns.len()).for_each(|at| columns.swap(at, random.random_range(0..=at)));
+        let member = |n: u8| Member {
+            id: format!("m{n}"),
+            address: Address([n; 32]),
+            shares: [7, 1_200, 35][usize::from(n)],
+        };
+        let members = [0, 1, 2].map(member);
+        let (mut text, end) =
+            (columns.join(",") + ",notes\n", [",", ",,"][random.random_range(0..2)]);
+        for Member { id, address, shares } in &members {
+            let cell = |column: &&str| match *column {
+                "member" => id.clone(),
+                "address" => address.to_string(),
+                "shares" if *shares == 1_200 && random.random() => "1,200".into(),
+                "shares" => shares.to_string(),
+                "joined" => "2021".into(),
+                _ => TEXTS[random.random_range(0..TEXTS.len())].into(),
+            };
+            text += &(columns.iter().map(cell).collect::<Vec<_>>().join(",") + end + "\n");
+        }
+        if let Ok(found) = read(text.as_bytes()) {
+            assert_eq!(found, members, "{text}");
+            read_right += 1;
+        }
+    }
+    assert!(read_right > 1_000, "{read_right}");
 }

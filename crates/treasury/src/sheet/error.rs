@@ -18,6 +18,8 @@ const STRETCHES_SHOWN: usize = 20;
 pub enum SheetErrors {
     #[error("this workbook cannot be read ({0}): save it as .xlsx with no password, or as CSV")]
     Workbook(String),
+    #[error("this workbook is damaged ({0}): use another copy of it")]
+    Damaged(String),
     #[error("name one of the workbook's worksheets with --worksheet: it has {0:?}")]
     NoWorksheet(Vec<String>),
     #[error("the worksheets {0:?} each list members: name the whole list with --worksheet")]
@@ -101,7 +103,15 @@ pub enum Mistake {
     SplitNumber(String),
     #[error("the row has more cells than the header: put quotes around cells that hold a {0:?}")]
     TooManyCells(char),
-    #[error("a quotation mark is not closed, which hides the members on the following lines")]
+    #[error(
+        "the row has more cells than line {other_line}, so its shares may be the number further right: \
+         put quotes around cells that hold a {delimiter:?}, and give every row as many cells"
+    )]
+    ShiftedShares { delimiter: char, other_line: usize },
+    #[error(
+        "a quotation mark swallows the cells or rows that follow it: close it or remove it. A cell of \
+         several lines cannot hold an address"
+    )]
     OpenQuote,
     #[error("this member stands above the header: move the header from line {0} to the top")]
     AboveHeader(usize),

@@ -67,7 +67,7 @@ impl Header {
     }
 }
 
-/// The cells of `row` that best name one of [`COLUMNS`].
+/// The cells of `row` that could name one of [`COLUMNS`]. Only the user can choose among them.
 fn candidates(row: &Row, column: usize, layout: &Layout) -> Vec<usize> {
     let cells = |is_match: &dyn Fn(&str) -> bool| -> Vec<usize> {
         (0..row.cells.len()).filter(|&at| is_match(row.value(at))).collect()
@@ -75,7 +75,7 @@ fn candidates(row: &Row, column: usize, layout: &Layout) -> Vec<usize> {
     let chosen = layout.columns[column].as_deref();
     let name = chosen.unwrap_or(COLUMNS[column]).trim().to_lowercase();
     let exact = cells(&|heading| heading.to_lowercase() == name);
-    if !exact.is_empty() {
+    if chosen.is_some() && !exact.is_empty() {
         return exact;
     }
     let (name, also) = (plain(&name), if chosen.is_some() { &[] } else { ALSO[column] });

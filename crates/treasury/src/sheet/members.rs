@@ -21,14 +21,13 @@ const TOTALS: [&str; 12] = [
 
 pub(super) struct Members<'a> {
     header: Header,
-    /// That of a CSV file.
-    delimiter: Option<char>,
     retired: HashMap<Address, &'a Former>,
     good: Vec<Member>,
     bad_rows: Vec<BadRow>,
     id_lines: HashMap<String, usize>,
     address_lines: HashMap<Address, usize>,
-    splits: Splits,
+    /// Only a CSV file has any.
+    splits: Option<Splits>,
     marks: Marks,
     /// Shares such as `1,200`, which only the whole column can explain: the line and the cell.
     doubtful: Vec<(usize, String)>,
@@ -49,13 +48,12 @@ impl<'a> Members<'a> {
         Self {
             last_member_line: header.row.line,
             header,
-            delimiter,
             retired: retired.iter().map(|it| (it.address, it)).collect(),
             good: Vec::new(),
             bad_rows: Vec::new(),
             id_lines: HashMap::new(),
             address_lines: HashMap::new(),
-            splits: Splits::default(),
+            splits: delimiter.map(Splits::new),
             marks: Marks::default(),
             doubtful: Vec::new(),
             totals: Vec::new(),
@@ -66,18 +64,24 @@ impl<'a> Members<'a> {
     /// Takes each row in turn, the titles and the header too.
     pub(super) fn add(&mut self, row: &Row) {
         let [id, address, shares] = self.header.positions.map(|at| row.value(at));
+        let [lacks_id, lacks_address, lacks_shares] =
+            self.header.positions.map(|at| row.flaw(at) == Some(Flaw::Uncomputed));
         if row.line < self.header.row.line {
             if resembles_member(row) {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
             }
-        } else if hides_members(row) {
+        } else if row.swallows_cells {
             self.refuse(row.line, Mistake::OpenQuote);
+        } else if lacks_id || lacks_address {
+            self.add_member(row);
+        } else if row.filled().next().is_none() {
         } else if self.header.is_repeated_by(row) {
         } else if resembles_address(address) {
             self.add_member(row);
         } else if is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
             self.add_total(row);
-        } else if address.is_empty() && shares.is_empty() && !resembles_member(row) {
+        } else if address.is_empty() && shares.is_empty() && !lacks_shares && !resembles_member(row)
+        {
             self.notes.push(row.line);
         } else {
             self.add_member(row);
@@ -93,8 +97,8 @@ impl<'a> Members<'a> {
                 self.refuse(line, Mistake::Shares(cell, BadShares::Ambiguous));
             }
         }
-        let splits = std::mem::take(&mut self.splits).finish(&self.header);
-        // A split number explains whatever else seems wrong with its row.
+        let splits = self.splits.take().map(|it| it.finish(&self.header)).unwrap_or_default();
+        // A split cell explains whatever else seems wrong with its row.
         self.bad_rows.retain(|bad| splits.binary_search_by_key(&bad.line, |it| it.line).is_err());
         self.bad_rows.extend(splits);
         if self.bad_rows.is_empty() {
@@ -143,14 +147,8 @@ impl<'a> Members<'a> {
         let line = row.line;
         self.refuse_notes();
         self.last_member_line = line;
-        if self.delimiter == Some(',') {
-            self.splits.add(&self.header, row);
-        }
-        let mut past_header = self.header.row.cells.len()..row.cells.len();
-        if let Some(delimiter) = self.delimiter
-            && past_header.any(|at| !row.value(at).is_empty())
-        {
-            return self.refuse(line, Mistake::TooManyCells(delimiter));
+        if let Some(splits) = &mut self.splits {
+            splits.add(&self.header, row);
         }
         let id = self.cell(row, 0).and_then(|cell| self.new_id(line, cell));
         let address = self.cell(row, 1).and_then(|cell| self.new_address(line, cell));
@@ -194,7 +192,8 @@ impl<'a> Members<'a> {
         if let Err(why) = check_name(&id) {
             return Err(Mistake::Id(id, why));
         }
-        if id.contains("E+") && shares::is_scientific(&id) {
+        // An id such as 12E4 is no rounded number: every program writes those with a mark or a sign.
+        if id.contains(['.', ',', '+']) && shares::is_scientific(&id) {
             return Err(Mistake::IdRounded(id));
         }
         let first_line = *self.id_lines.entry(id.clone()).or_insert(line);
@@ -218,15 +217,10 @@ impl<'a> Members<'a> {
 /// Whether the row has an address and two more values, in any order and with any delimiter. A title
 /// may name the treasury's address, but then has less.
 fn resembles_member(row: &Row) -> bool {
-    let parts = row.filled().flat_map(|cell| cell.split(DELIMITERS.map(char::from)));
+    let parts = row.filled().flat_map(|cell| cell.lines());
+    let parts = parts.flat_map(|line| line.split(DELIMITERS.map(char::from)));
     let parts: Vec<_> = parts.map(|part| part.trim_matches([' ', '"'])).collect();
     parts.len() >= COLUMNS.len() && parts.into_iter().any(resembles_address)
-}
-
-/// Whether a quotation mark that was left open has swallowed the rows below.
-fn hides_members(row: &Row) -> bool {
-    let later_lines = row.cells.iter().filter_map(|cell| Some(cell.split_once('\n')?.1));
-    later_lines.flat_map(|text| text.split(|c: char| !c.is_alphanumeric())).any(resembles_address)
 }
 
 fn is_labelled_total(row: &Row) -> bool {

@@ -2,7 +2,7 @@
 
 use csv::StringRecord;
 
-/// A row that is not blank.
+/// A row that is not blank, or that may not be.
 #[derive(Debug, Default)]
 pub(super) struct Row {
     /// The line on which it begins, or its number in a worksheet, from 1.
@@ -10,6 +10,10 @@ pub(super) struct Row {
     pub(super) cells: StringRecord,
     /// The cells whose text may not be what was meant, by column. That matters only if they are read.
     pub(super) flaws: Vec<(usize, Flaw)>,
+    /// The columns of a CSV file's row that are in quotes.
+    pub(super) quoted: Vec<usize>,
+    /// Whether a quotation mark has made one cell of what may be several, or of several rows.
+    pub(super) swallows_cells: bool,
 }
 
 /// Why a cell's text cannot be trusted.
@@ -26,6 +30,10 @@ pub enum Flaw {
     OtherType,
     #[error("holds a formula's error")]
     Error,
+    #[error(
+        "holds a formula with no result: recalculate the workbook in a spreadsheet, and save it"
+    )]
+    Uncomputed,
     #[error("holds a number that its format shows as something else: enter it as text")]
     Formatted,
 }

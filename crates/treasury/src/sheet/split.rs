@@ -1,63 +1,91 @@
-//! Finds numbers such as `1,200` that were written without quotes, and so fell into two cells.
+//! Finds the rows of a CSV file in which a delimiter without quotes may have cut a cell in two, as
+//! in `1,200` or `Smith, Bob`.
 //!
-//! `1` and `200` may as well be two columns, so one row cannot tell. The whole file can: a program
-//! that writes CSV properly gives every row as many cells, and a column of its own has numbers in
-//! every row, or some that could not be the end of another.
+//! A cut to the left of the address moves the address, which shows. One to its right shows only in
+//! the row's width, and a file may leave out blank cells at the end of its rows, or add one. So a row
+//! is refused if it is wider than the header or another row, and could be read in a second way.
 
 use super::header::Header;
 use super::row::Row;
-use super::shares::is_digits;
+use super::shares::{is_digits, is_grouped};
 use super::{BadRow, Mistake};
 
-#[derive(Default)]
+/// The most cells into which a number of shares is looked for as cut.
+const MOST_GROUPS: usize = 4;
+
 pub(super) struct Splits {
-    rows: usize,
-    /// The fewest and the most cells in a row.
-    widths: Option<(usize, usize)>,
+    delimiter: char,
+    /// The width and the line of the narrowest row, and the width of the widest.
+    narrowest: (usize, usize),
+    widest: usize,
     /// Whether the cell after the shares was ever a number that could not be their end.
     has_own_numbers: bool,
     /// The rows in which it could be.
     at_shares: Vec<BadRow>,
-    /// The rows with more cells than the header in which any number could be split, by width.
-    in_wide_rows: Vec<(usize, BadRow)>,
+    /// The line of each row whose true shares may stand further right, and its true width if so.
+    shifted: Vec<(usize, usize)>,
+    too_wide: Vec<BadRow>,
 }
 
 impl Splits {
+    pub(super) fn new(delimiter: char) -> Self {
+        let (widest, has_own_numbers, at_shares, shifted, too_wide) = Default::default();
+        let narrowest = (usize::MAX, 0);
+        Self { delimiter, narrowest, widest, has_own_numbers, at_shares, shifted, too_wide }
+    }
+
     pub(super) fn add(&mut self, header: &Header, row: &Row) {
-        let (width, shares) = (row.cells.len(), header.positions[2]);
-        let (least, most) = self.widths.unwrap_or((width, width));
-        (self.rows, self.widths) = (self.rows + 1, Some((least.min(width), most.max(width))));
-        match split_at(row, shares) {
-            Some(bad) => self.at_shares.push(bad),
+        let (line, width, named) = (row.line, row.cells.len(), header.row.cells.len());
+        let [id, address, shares] = header.positions;
+        let is_filled = |at| !row.value(at).is_empty();
+        let may_have_moved_id =
+            id > address && (id + 1..=id + width.saturating_sub(named)).any(is_filled);
+        if (named..width).any(is_filled) || may_have_moved_id {
+            self.too_wide.push(BadRow { line, mistake: Mistake::TooManyCells(self.delimiter) });
+        }
+        if shares < address || !is_filled(shares) {
+            return;
+        }
+        (self.narrowest, self.widest) = (self.narrowest.min((width, line)), self.widest.max(width));
+        match cut_number(row, shares).filter(|_| self.delimiter == ',') {
+            Some(number) => {
+                self.at_shares.push(BadRow { line, mistake: Mistake::SplitNumber(number) })
+            }
             None => self.has_own_numbers |= is_digits(row.value(shares + 1)),
         }
-        if width > header.row.cells.len() {
-            let last = header.positions.into_iter().fold(0, usize::max);
-            let bad = (0..=last).find_map(|column| split_at(row, column));
-            self.in_wide_rows.extend(bad.map(|bad| (width, bad)));
+        if shares > address + 1 {
+            let next = (shares + 1..width).find(|&at| super::shares::parse(row.value(at)).is_ok());
+            self.shifted.extend(next.map(|at| (line, width - (at - shares))));
         }
     }
 
+    /// One mistake for each row that has any, in the order of their lines.
     pub(super) fn finish(self, header: &Header) -> Vec<BadRow> {
-        let (least, most) = self.widths.unwrap_or_default();
         let is_named = !header.row.value(header.positions[2] + 1).is_empty();
-        let is_in_every_row = self.rows > 1 && self.at_shares.len() == self.rows;
-        let is_column = least == most && is_named && (self.has_own_numbers || is_in_every_row);
-        let wide = self.in_wide_rows.into_iter().filter(|(width, _)| *width > least);
-        let at_shares = self.at_shares.into_iter().filter(|_| !is_column);
-        let mut bad: Vec<_> = at_shares.chain(wide.map(|(_, bad)| bad)).collect();
+        let is_column = self.narrowest.0 == self.widest && is_named && self.has_own_numbers;
+        let (least, other_line) = self.narrowest.min((header.row.cells.len(), header.row.line));
+        let mistake = Mistake::ShiftedShares { delimiter: self.delimiter, other_line };
+        let shifted = self.shifted.into_iter().filter(|&(_, true_width)| true_width >= least);
+        let mut bad: Vec<_> = (self.at_shares.into_iter().filter(|_| !is_column))
+            .chain(self.too_wide)
+            .chain(shifted.map(|(line, _)| BadRow { line, mistake: mistake.clone() }))
+            .collect();
         bad.sort_by_key(|bad| bad.line);
         bad.dedup_by_key(|bad| bad.line);
         bad
     }
 }
 
-/// The mistake, if this cell and the next would be one number with the comma between them.
-fn split_at(row: &Row, column: usize) -> Option<BadRow> {
-    let (start, end) = (row.value(column), row.cells.get(column + 1)?.trim_end());
-    let (group, fraction) = end.split_once('.').unwrap_or((end, "0"));
-    let starts = is_digits(start) && start.len() <= 3 && !start.starts_with('0');
-    let ends = is_digits(group) && group.len() == 3 && is_digits(fraction);
-    let mistake = || Mistake::SplitNumber(format!("{start},{end}"));
-    (starts && ends).then(|| BadRow { line: row.line, mistake: mistake() })
+/// The number that this cell and the next few would be, with the commas between them.
+fn cut_number(row: &Row, column: usize) -> Option<String> {
+    let mut number = row.value(column).to_owned();
+    let unquoted = |at: &usize| !row.quoted.contains(at);
+    for at in (column..column + MOST_GROUPS).take_while(unquoted).skip(1) {
+        let group = row.cells.get(at).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
+        number.extend([",", group.trim_end()]);
+        if is_grouped(&number) {
+            return Some(number);
+        }
+    }
+    None
 }

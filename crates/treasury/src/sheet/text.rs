@@ -1,6 +1,6 @@
 //! The rows of a CSV file.
 
-use super::row::{Flaw, Row};
+use super::row::{Flaw, Row, resembles_address};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -18,16 +18,16 @@ pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         // The reader's position lies before the blank lines that it skips.
         let rest = &text.as_bytes()[start.byte() as usize..];
         let blank_lines = rest.iter().take_while(|&&byte| byte == b'\n').count();
-        let flaws = broken_quotes(&rest[blank_lines..], delimiter);
-        Row { line: start.line() as usize + blank_lines, cells, flaws }
+        let mut row = Row { line: start.line() as usize + blank_lines, cells, ..Row::default() };
+        examine_quotes(&mut row, &rest[blank_lines..], delimiter);
+        row
     });
-    rows.filter(|row| row.filled().next().is_some())
+    rows.filter(|row| row.swallows_cells || row.filled().next().is_some())
 }
 
-/// The cells of the first row that open a quote, and do not end where it closes. The CSV reader
-/// lets them pass, and makes `12` of `"1"2`.
-fn broken_quotes(mut rest: &[u8], delimiter: u8) -> Vec<(usize, Flaw)> {
-    let mut flaws = Vec::new();
+/// Notes what the quotes do in `row`, with which `rest` begins. The CSV reader lets a cell go on
+/// after its closing quote, and makes `12` of `"1"2`.
+fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
     for column in 0.. {
         let (is_quoted, mut is_closed) = (rest.starts_with(b"\""), true);
         // A doubled quote reads as one quoted stretch straight after another.
@@ -38,13 +38,27 @@ fn broken_quotes(mut rest: &[u8], delimiter: u8) -> Vec<(usize, Flaw)> {
         }
         let end = rest.iter().position(|&byte| byte == delimiter || byte == b'\n');
         let (unquoted, after) = rest.split_at(end.unwrap_or(rest.len()));
-        if is_quoted && !(is_closed && unquoted.trim_ascii().is_empty()) {
-            flaws.push((column, Flaw::BrokenQuote));
+        if is_quoted {
+            let is_broken = !(is_closed && unquoted.trim_ascii().is_empty());
+            let cell = row.cells.get(column).unwrap_or_default();
+            row.swallows_cells |= swallows_cells(cell, is_broken, delimiter.into());
+            row.flaws.extend(is_broken.then_some((column, Flaw::BrokenQuote)));
+            row.quoted.push(column);
         }
         match after.strip_prefix(&[delimiter]) {
             Some(next) => rest = next,
             None => break,
         }
     }
-    flaws
+}
+
+/// Whether the quotes around `cell` may be two stray marks with other cells between them. Two that
+/// look like a pair give themselves away by a member's address, or by each standing alone in a cell.
+fn swallows_cells(cell: &str, is_broken: bool, delimiter: char) -> bool {
+    let ends = [delimiter, '\n'];
+    let has_address = || cell.split(|c: char| !c.is_alphanumeric()).any(resembles_address);
+    let inner = cell.trim_matches(' ');
+    let are_dittos = inner.starts_with(ends) && inner.ends_with(ends) && inner.contains(delimiter);
+    (is_broken && cell.trim_end_matches('\n').contains(ends))
+        || (cell.contains('\n') && (are_dittos || has_address()))
 }

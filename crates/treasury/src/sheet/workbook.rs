@@ -1,8 +1,11 @@
 //! The rows of an .xlsx workbook, with each cell as the text that its owner sees.
 
-use std::io::Cursor;
+use std::collections::HashSet;
+use std::io::{self, BufReader, Cursor};
 
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use quick_xml::events::Event;
+use zip::ZipArchive;
 
 use super::SheetErrors;
 use super::row::{Flaw, Row};
@@ -12,16 +15,44 @@ const MAX_COLUMNS: usize = 1_000;
 /// A spreadsheet keeps and shows 15 digits of a number.
 const EXACT_BELOW: f64 = 1e15;
 
-pub(super) struct Workbook<'a>(Xlsx<Cursor<&'a [u8]>>);
+/// Cells, by row and column.
+pub(super) type Places = HashSet<(u32, u32)>;
+
+pub(super) struct Workbook<'a> {
+    xlsx: Xlsx<Cursor<&'a [u8]>>,
+    /// Whether its writer left the formulas for a spreadsheet to compute.
+    awaits_calculation: bool,
+}
 
 impl<'a> Workbook<'a> {
     pub(super) fn open(bytes: &'a [u8]) -> Result<Self, SheetErrors> {
-        Xlsx::new(Cursor::new(bytes)).map(Self).map_err(unreadable)
+        let awaits_calculation = match ZipArchive::new(Cursor::new(bytes)) {
+            Ok(parts) => examine(parts).map_err(|why| SheetErrors::Damaged(why.to_string()))?,
+            // The workbook's reader says better what else it is.
+            Err(_) => false,
+        };
+        Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(unreadable)?, awaits_calculation })
+    }
+
+    /// The formulas that have no result, or only the 0 that a writer puts in its place.
+    pub(super) fn uncomputed(&mut self, worksheet: &str) -> Result<Places, SheetErrors> {
+        let mut cells = self.xlsx.worksheet_cells_reader(worksheet).map_err(unreadable)?;
+        let mut places = Places::new();
+        while let Some(cell) = cells.next_cell_with_formula().map_err(unreadable)? {
+            let has_no_result = || {
+                cell.value == DataRef::Empty
+                    || (self.awaits_calculation && matches!(&*shown(&cell.value, "").0, "" | "0"))
+            };
+            if cell.formula.is_some() && has_no_result() {
+                places.insert(cell.pos);
+            }
+        }
+        Ok(places)
     }
 
     /// The worksheet that was chosen, or else all that are visible.
     pub(super) fn worksheets(&self, chosen: Option<&str>) -> Result<Vec<String>, SheetErrors> {
-        let all = self.0.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet);
+        let all = self.xlsx.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet);
         let wanted = all.clone().filter(|it| match chosen {
             Some(name) => it.name.to_lowercase() == name.to_lowercase(),
             None => it.visible == SheetVisible::Visible,
@@ -37,17 +68,18 @@ impl<'a> Workbook<'a> {
     pub(super) fn visit_rows(
         &mut self,
         worksheet: &str,
+        uncomputed: &Places,
         mut most: usize,
         mut visit: impl FnMut(Row),
     ) -> Result<(), SheetErrors> {
-        let mut cells = self.0.worksheet_cells_reader(worksheet).map_err(unreadable)?;
+        let mut cells = self.xlsx.worksheet_cells_reader(worksheet).map_err(unreadable)?;
         let mut row = Row::default();
         while most > 0 {
             let next = cells.next_cell_with_style_id().map_err(unreadable)?;
             let line = next.as_ref().map(|(cell, _)| cell.get_position().0 as usize + 1);
             if line != Some(row.line) {
                 let done = std::mem::take(&mut row);
-                if done.filled().next().is_some() {
+                if done.filled().next().is_some() || !done.flaws.is_empty() {
                     visit(done);
                     most -= 1;
                 }
@@ -58,15 +90,41 @@ impl<'a> Workbook<'a> {
             if column < row.cells.len() {
                 return Err(SheetErrors::Workbook("its cells are out of order".into()));
             }
-            if column < MAX_COLUMNS && *cell.get_value() != DataRef::Empty {
-                let format = cells.styles().get(style).and_then(|it| it.number_format.as_ref());
-                let (text, flaw) = shown(cell.get_value(), format.map_or("", |it| &it.format_code));
+            if uncomputed.contains(&cell.get_position()) {
+                row.flaws.push((column, Flaw::Uncomputed));
+            } else if column < MAX_COLUMNS && *cell.get_value() != DataRef::Empty {
+                let format = match cells.styles().get(style) {
+                    Some(style) => style.number_format.as_ref().map_or("", |it| &it.format_code),
+                    None if style == 0 => "",
+                    None => "unknown",
+                };
+                let (text, flaw) = shown(cell.get_value(), format);
                 row.cells.extend(std::iter::repeat_n("", column - row.cells.len()));
                 row.cells.push_field(&text);
                 row.flaws.extend(flaw.map(|flaw| (column, flaw)));
             }
         }
         Ok(())
+    }
+}
+
+/// Reads every part to its end, since only that tests its checksum. Returns whether the workbook asks
+/// to be calculated when it is opened.
+fn examine(mut parts: ZipArchive<Cursor<&[u8]>>) -> Result<bool, Box<dyn std::error::Error>> {
+    for index in 0..parts.len() {
+        io::copy(&mut parts.by_index(index)?, &mut io::sink())?;
+    }
+    let Ok(part) = parts.by_name("xl/workbook.xml") else { return Ok(false) };
+    let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
+    loop {
+        match xml.read_event_into(&mut buffer)? {
+            Event::Start(tag) | Event::Empty(tag) if tag.local_name().as_ref() == "calcPr" => {
+                let flag = tag.try_get_attribute("fullCalcOnLoad")?;
+                return Ok(flag.is_some_and(|it| matches!(&*it.value, "1" | "true")));
+            }
+            Event::Eof => return Ok(false),
+            _ => buffer.clear(),
+        }
     }
 }
 
