@@ -337,7 +337,7 @@ fn a_sheet_with_slips_in_any_order_of_columns_is_read_right_or_refused() {
     let mut read_right = 0;
     for seed in 0..20_000 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut columns = vec!["member", "address", "shares", "name", "joined"];
+        let mut columns = ["member", "address", "shares", "name", "joined"];
         (1..columns.len()).for_each(|at| columns.swap(at, random.random_range(0..=at)));
         let member = |n: u8| Member {
             id: format!("m{n}"),

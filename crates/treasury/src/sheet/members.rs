@@ -74,8 +74,7 @@ impl<'a> Members<'a> {
             self.refuse(row.line, Mistake::OpenQuote);
         } else if lacks_id || lacks_address {
             self.add_member(row);
-        } else if row.filled().next().is_none() {
-        } else if self.header.is_repeated_by(row) {
+        } else if row.filled().next().is_none() || self.header.is_repeated_by(row) {
         } else if resembles_address(address) {
             self.add_member(row);
         } else if is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
