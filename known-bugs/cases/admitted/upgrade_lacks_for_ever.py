@@ -1,0 +1,32 @@
+"""After the upgrade of a chain whose producers had pruned old blocks, marrowgate_lacking_segments never
+returns to 0.
+
+Three producers of four ran 0.1.0 with `keep_blocks`, and the fourth kept everything. It serves those blocks,
+but the others never get them or their share, so the wait that the documents demand before a disk is replaced
+never ends. With --control nobody had pruned.
+"""
+
+import time
+
+from harness.case import CONTROL, first_release, say, verdict, wait_for
+from harness.load import bulk
+from harness.net import Net
+
+net = Net(4, block_time="100ms", sets=["ordinary_units=1000000"], start=False, binary=first_release())
+for i in range(0 if CONTROL else 3):
+    net.set(i, "keep_blocks", 16)
+net.up()
+bulk(net, 90, 12)
+last = net.height()
+wait_for(lambda: net.height() > last + 200)
+say("under 0.1.0 block 10 gives", [net.block(10, i)[0] for i in range(4)])
+net.upgrade()
+deadline = time.time() + 60
+while any(lacking := [net.metrics(i).get("lacking_segments") for i in range(4)]) and time.time() < deadline:
+    time.sleep(1)
+say("lacking segments:", lacking, "; block 10 gives", [net.block(10, i)[0] for i in range(4)])
+verdict(
+    any(lacking),
+    "60 s after the upgrade producers still lack segments that a running producer holds",
+    "nobody lacks a segment",
+)

@@ -1,0 +1,71 @@
+"""One free request to /view or /simulate makes a node take gigabytes, until it dies for want of memory.
+
+A run is bounded only in units. What it writes is kept in memory until it ends, and a kept snapshot pins the
+chunks that the next write would have replaced. So a contract of 300 bytes, deployed once for under 100 base
+units, takes over 4 GB in a view and far more in a simulation. The request needs no key and pays nothing.
+
+The node has default settings, and its memory is capped at 2 GiB (the project's siege test uses 1 GiB).
+--simulate uses a plain loop of storage_set and snapshot_keep through /simulate. --control runs the same loop
+for as many units, without keeping the snapshots.
+"""
+
+import sys
+import threading
+import time
+
+from harness.case import CONTROL, say, verdict
+from harness.loopback import http
+from harness.modules import module
+from harness.net import Net
+from harness.signing import Account
+
+KEEP = "(call $snapshot_keep (i32.const 0) (i32.const 0) (i32.const {}))"
+if "--simulate" in sys.argv:
+    route, code = (
+        "simulate",
+        f"""(memory 1) (func (export "run") (local $i i32)
+      (loop $again
+        (i32.store (i32.const 0)
+          (i32.and (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 1023)))
+        (i32.store (i32.const 16) (local.get $i))
+        (call $storage_set (i32.const 0) (i32.const 4) (i32.const 16) (i32.const 100))
+        {"" if CONTROL else KEEP.format(4)} (br $again)))""",
+    )
+else:  # Keys of zeros, of every length, lie under one branch for each length.
+    route, code = (
+        "view",
+        f"""(memory 1) (func (export "run") (local $i i32)
+      (loop $keys
+        (call $storage_set (i32.const 0) (local.get $i) (i32.const 0) (i32.const 0))
+        (br_if $keys
+          (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 257))))
+      (loop $again
+        (i32.store (i32.const 1024) (local.tee $i (i32.add (local.get $i) (i32.const 1))))
+        (call $storage_set (i32.const 0) (i32.const 256) (i32.const 1024) (i32.const 4))
+        {"" if CONTROL else KEEP.format(0)} (br $again)))""",
+    )
+
+net = Net(start=False)
+net.start(0, "prlimit", f"--data={2 << 30}", "--core=0")
+assert net.ready(0) == "ready", net.log(0, 3)
+contract = Account(net, 1000).deploy(module(code))
+say(f"the node has {net.megabytes()} MB. One POST to /{route}")
+answers: list[object] = []
+peak = 0
+threading.Thread(
+    target=lambda: answers.append(
+        http(f"{net.api(0)}/v1/contracts/{contract}/{route}", {"method": "run"}, 150)
+    ),
+    daemon=True,
+).start()
+while not answers:
+    peak = max(peak, net.megabytes())
+    time.sleep(0.02)
+time.sleep(1)
+say(f"answer: {str(answers[0])[:150]}; peak {peak} MB; the node: {net.state(0)}")
+say(net.whole_log(0).splitlines()[-3:])
+verdict(
+    not net.alive(0),
+    f"one unsigned request to /{route} killed the node",
+    f"the node answered and lives, after a peak of {peak} MB",
+)

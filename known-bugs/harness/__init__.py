@@ -1,0 +1,1 @@
+"""What the cases share. The runner gives them their binaries and namespaces."""

@@ -1,0 +1,84 @@
+"""Disks that are small, or whose power can be cut: those are shut down with no flush and mounted again."""
+
+import atexit
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from harness.case import WORK, broken, sh
+from harness.faults import require_namespaces
+from harness.net import Net
+
+SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+
+
+def move_to_small_disk(folder: Path, limits: str) -> None:
+    """Puts the folder's files on a tmpfs with those options, under the same name."""
+    require_namespaces()
+    folder.rename(first := folder.with_suffix(".first"))
+    folder.mkdir()
+    sh("mount", "-t", "tmpfs", "-o", limits, "small", folder)
+    atexit.register(sh, "umount", "--lazy", folder)
+    shutil.copytree(first, folder, dirs_exist_ok=True)
+    shutil.rmtree(first)
+
+
+class Disk:
+    def __init__(self, name: str) -> None:
+        require_namespaces()
+        self.image, self.path = WORK / f"{name}.img", WORK / name
+        self.path.mkdir()
+        sh("truncate", "-s", "600M", self.image)
+        sh("mkfs.ext4", "-q", self.image)
+        sh("mount", "-o", "loop", self.image, self.path)
+        atexit.register(sh, "umount", "--lazy", self.path)
+
+    def sync(self) -> None:
+        sh("sync", "-f", self.path)
+
+    def commit(self) -> None:
+        """Another program syncs a file of its own, which commits the journal."""
+        with open(self.path / "other", "ab") as other:
+            other.write(b".")
+            other.flush()
+            os.fsync(other.fileno())
+
+    def cut(self) -> None:
+        """Loses all that is not on the disk. Its programs must have been killed."""
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(folder)
+        for _ in range(100):
+            if subprocess.run(["umount", self.path], capture_output=True).returncode == 0:
+                break
+            time.sleep(0.05)
+        else:
+            broken("cannot unmount")
+        sh("mount", "-o", "loop", self.image, self.path)
+
+    def prove(self) -> None:
+        with open(self.path / "proof", "wb") as file:
+            file.write(b"synced")
+            file.flush()
+            os.fsync(file.fileno())
+            file.write(b" and not")
+        self.cut()
+        assert (self.path / "proof").read_bytes() == b"synced", (
+            "the cut must keep what is synced and lose the rest"
+        )
+
+
+def snapshot(net: Net, i: int) -> dict[Path, bytes]:
+    return {it: it.read_bytes() for it in net.files(i, "*") if it.is_file()}
+
+
+def roll_back(net: Net, i: int, files: dict[Path, bytes]) -> None:
+    """Writes a snapshot's bytes into the same files, as rolling back a volume does."""
+    for file in snapshot(net, i).keys() - files.keys():
+        file.unlink()
+    for file, content in files.items():
+        file.write_bytes(content)

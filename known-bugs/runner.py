@@ -1,0 +1,182 @@
+"""Runs the cases of cases.toml, and fails unless each ends as the table says."""
+
+import argparse
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from enum import StrEnum
+from functools import cache
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")).resolve()
+LIMIT_S = 900
+RELEASES = {"format-1": ("MARROWGATE_FORMAT_1", "7e425a6"), "format-2": ("MARROWGATE_FORMAT_2", "96606b1")}
+NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+
+
+class End(StrEnum):
+    PASSED = "passed"
+    EXPECTED_FAILURE = "failed as expected"
+    SKIPPED = "skipped"
+    FAILED = "FAILED"
+    UNEXPECTED_PASS = "PASSED UNEXPECTEDLY"
+    OTHER_REASON = "FAILED FOR ANOTHER REASON"
+    BROKEN = "BROKEN SET-UP"
+
+
+GOOD = {End.PASSED, End.EXPECTED_FAILURE, End.SKIPPED}
+
+
+@dataclass(frozen=True)
+class Case:
+    """A row of the table. `name` is a script under cases/, and then its options."""
+
+    name: str
+    bug: str
+    state: str
+    reason: str
+    needs: str = ""
+    by_hand: str = ""
+
+    def __post_init__(self) -> None:
+        if self.state not in ("open", "fixed"):
+            raise ValueError(f"{self.name}: the state must be open or fixed")
+
+    @property
+    def script(self) -> Path:
+        return HERE / "cases" / f"{self.name.split()[0]}.py"
+
+
+def table() -> list[Case]:
+    return [Case(name, **row) for name, row in tomllib.loads((HERE / "cases.toml").read_text()).items()]
+
+
+def judge(case: Case, status: int, output: str) -> End:
+    """A verdict counts only if the exit status and the last line agree on it."""
+    last = "".join(output.splitlines()[-1:])
+    if "Traceback (most recent" in output or (status, last.split(":")[0]) not in ((0, "OK"), (1, "BUG")):
+        return End.BROKEN
+    if case.state == "fixed":
+        return End.FAILED if status else End.PASSED
+    if not status:
+        return End.UNEXPECTED_PASS
+    return End.EXPECTED_FAILURE if re.search(case.reason, output, re.DOTALL) else End.OTHER_REASON
+
+
+def succeeds(*command: str | Path) -> bool:
+    return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
+
+
+def build_release(commit: str, binary: Path) -> None:
+    print(f"Building commit {commit}, once", flush=True)
+    with tempfile.TemporaryDirectory(dir=binary.parent) as source:
+        archive = subprocess.check_output(["git", "-C", HERE.parent, "archive", commit])
+        subprocess.run(["tar", "-xC", source], input=archive, check=True)
+        build = ["cargo", "build", "--release", "--locked", "-p", "marrowgate", "--target-dir", "target"]
+        subprocess.run(build, cwd=source, check=True)
+        os.replace(Path(source) / "target/release/marrowgate", binary)
+
+
+@cache
+def lack(need: str) -> str:
+    """Why a need is not met, or nothing. A released binary is built from git history if it must be."""
+    if need in RELEASES:
+        variable, commit = RELEASES[need]
+        binary = Path(os.environ.get(variable, TARGET / f"known-bugs/marrowgate-{commit}")).resolve()
+        if not binary.exists():
+            if not succeeds("git", "-C", HERE, "cat-file", "-e", commit):
+                return f"git history lacks commit {commit}, and {variable} names no binary"
+            build_release(commit, binary)
+        os.environ[variable] = str(binary)
+        return ""
+    if need == "root":
+        return "" if succeeds(*NAMESPACES, "true") else "no network and mount namespaces, which take root"
+    if need == "loop":
+        return "" if succeeds("losetup", "--find") else "no loop device"
+    if need == "web":
+        return "" if (HERE.parent / "web/dist/client/index.js").exists() else "web/ci has not built web/dist"
+    return "" if shutil.which(need) else f"{need} is not installed"
+
+
+def execute(case: Case, log: Path) -> int:
+    """Runs a script in a process group of its own, and leaves nothing of that running."""
+    is_apart = not lack("root") and "cargo" not in case.needs.split()  # cargo needs its registry.
+    command = [*NAMESPACES * is_apart, sys.executable, str(case.script), *case.name.split()[1:]]
+    with open(log, "w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as work:
+        environment = os.environ | {"PYTHONPATH": str(HERE), "TMPDIR": work}
+        environment |= {"KNOWN_BUGS_NAMESPACES": "1"} if is_apart else {}
+        child = subprocess.Popen(
+            command,
+            cwd=HERE.parent,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=out,
+            stderr=out,
+            start_new_session=True,
+        )
+        with suppress(subprocess.TimeoutExpired):
+            child.wait(LIMIT_S)
+        with suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
+        return child.wait()
+
+
+def run(case: Case, logs: Path) -> End:
+    if lacks := "; ".join(filter(None, map(lack, case.needs.split()))):
+        print(f"{End.SKIPPED:19} {case.bug:5} {case.name}: {lacks}", flush=True)
+        return End.SKIPPED
+    log, began = logs / (re.sub(r"[/ ]", "-", case.name) + ".log"), time.time()
+    status = execute(case, log)
+    output = log.read_text(errors="replace")
+    end = judge(case, status, output)
+    shown = "".join(output.splitlines()[-1:])[:150] if end in GOOD else f"\n{output[-3000:]}"
+    print(f"{end:19} {case.bug:5} {case.name} ({time.time() - began:.0f} s): {shown}", flush=True)
+    return end
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(prog="known-bugs/run", description=__doc__)
+    parser.add_argument("wanted", nargs="*", help="bugs such as F40, or starts of names; by default all")
+    parser.add_argument("--ci", action="store_true", help="leave out the cases that are run by hand")
+    parser.add_argument(
+        "--control", action="store_true", help="leave each trigger out, so that all must pass"
+    )
+    parser.add_argument("--binary", type=Path, default=TARGET / "debug/marrowgate", help="the binary to test")
+    parser.add_argument(
+        "--logs", type=Path, default=TARGET / "known-bugs/logs", help="where outputs are kept"
+    )
+    parser.add_argument("-j", type=int, default=4, help="how many run at once")
+    given = parser.parse_args()
+    wanted = tuple(given.wanted)
+    cases = [it for it in table() if not wanted or it.bug in wanted or it.name.startswith(wanted)]
+    cases = [it for it in cases if not (given.ci and it.by_hand)]
+    if not cases or not given.binary.exists():
+        parser.error(f"there is no {given.binary}: run `cargo build`" if cases else "no case matches")
+    if given.control:
+        cases = [replace(it, name=f"{it.name} --control", state="fixed") for it in cases]
+    # Under `nohup` this is ignored, and the nodes would inherit that.
+    signal.signal(signal.SIGHUP, lambda *_: None)
+    os.environ["MARROWGATE"] = str(given.binary.resolve())
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    given.logs.mkdir(parents=True, exist_ok=True)
+    for need in {need for it in cases for need in it.needs.split()}:
+        lack(need)
+    with ThreadPoolExecutor(given.j) as pool:
+        ends = Counter(pool.map(lambda it: run(it, given.logs), cases))
+    print(", ".join(f"{count} {end}" for end, count in ends.items()), f"(outputs are in {given.logs})")
+    return ends.keys() <= GOOD
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

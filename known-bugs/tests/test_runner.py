@@ -1,0 +1,37 @@
+"""The runner's judgement, and the table's agreement with the scripts."""
+
+import re
+
+import pytest
+
+from runner import HERE, RELEASES, Case, End, judge, table
+
+
+@pytest.mark.parametrize(
+    ("state", "status", "output", "end"),
+    [
+        ("open", 1, "a step\nBUG: paid twice\n", End.EXPECTED_FAILURE),
+        ("open", 1, "BUG: never paid\n", End.OTHER_REASON),
+        ("open", 0, "OK: not paid twice\n", End.UNEXPECTED_PASS),
+        ("open", 1, "AssertionError: paid twice\n", End.BROKEN),
+        ("open", 1, "Traceback (most recent call last):\nBUG: paid twice\n", End.BROKEN),
+        ("open", -9, "BUG: paid twice\n", End.BROKEN),
+        ("fixed", 0, "OK: paid once\n", End.PASSED),
+        ("fixed", 1, "BUG: paid twice\n", End.FAILED),
+        ("fixed", 0, "", End.BROKEN),
+    ],
+)
+def test_only_the_stated_end_is_good(state: str, status: int, output: str, end: End) -> None:
+    assert judge(Case("any", "F0", state, "paid twice"), status, output) == end
+
+
+def test_the_table_lists_every_script_and_no_other() -> None:
+    assert {it.script for it in table()} == set((HERE / "cases").rglob("*.py"))
+
+
+def test_no_reason_fits_a_bare_verdict() -> None:
+    assert [it.name for it in table() if re.search(it.reason, "BUG: ")] == []
+
+
+def test_ci_builds_no_release() -> None:
+    assert [it.name for it in table() if not it.by_hand and RELEASES.keys() & it.needs.split()] == []
