@@ -137,7 +137,7 @@ class BlockOutcomes(Struct):
 
 class Verdict(Struct):
     id: str
-    verdict: Literal["accepted", "known", "refused"]
+    verdict: Literal["accepted", "known", "refused", "unknown"]
     code: str | None = None
 
 

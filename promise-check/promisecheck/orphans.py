@@ -58,7 +58,8 @@ class Orphans:
         ids: list[str] = []
         deadline = now() + RESCUE_S
         while not ids and now() < deadline:
-            ids = [each.id for each in await self.client.submit(node, batch) if each.verdict != "refused"]
+            verdicts = await self.client.submit(node, batch)
+            ids = [each.id for each in verdicts if each.verdict in ("accepted", "known")]
         yield lambda: self.client.add(Orphaned(node, cleanly, int(time.time() * 1000), ids))
         await self.await_rescue(lock, ids)
 
@@ -71,7 +72,7 @@ class Orphans:
             batch = [self.workload.call(self.workload.orphanage, SHORT) for _ in range(FED_CALLS)]
             self.sender.note(batch)
             if verdicts := await self.client.submit(node, batch):
-                ids += [each.id for each in verdicts if each.verdict != "refused"]
+                ids += [each.id for each in verdicts if each.verdict in ("accepted", "known")]
                 heard, heard_ms = now(), int(time.time() * 1000)
             if now() > deadline:
                 self.client.add(Mishap(f"node {node}, which was to be lost, still answering"))

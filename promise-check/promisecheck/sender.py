@@ -60,9 +60,9 @@ class Sender:
         self.note(batch)
         settled = set()
         for verdict in await self.client.submit(node, batch):
-            if verdict.verdict == "refused":
+            if verdict.verdict in ("refused", "unknown"):
                 # A node that is a block behind may not have seen the sender's first money.
-                if verdict.code not in ("busy", "not_ready", "cannot_pay"):
+                if verdict.code not in ("busy", "not_ready", "in_doubt", "cannot_pay"):
                     settled.add(verdict.id)
             elif node not in self.doomed:
                 settled.add(verdict.id)

@@ -89,7 +89,10 @@ impl Client {
             in_doubt |= left_a_node
                 || may_be_kept
                 || error.code().is_none_or(|code| {
-                    matches!(code, ErrorCode::HistoryUnavailable | ErrorCode::Internal)
+                    matches!(
+                        code,
+                        ErrorCode::HistoryUnavailable | ErrorCode::Internal | ErrorCode::InDoubt
+                    )
                 });
             if indexes.len() < before {
                 backoff = self.backoff_from_now();
@@ -113,7 +116,7 @@ fn keep_refused(
 ) -> Result<()> {
     let mut refusals = Vec::new();
     for (index, verdict) in std::mem::take(indexes).into_iter().zip(verdicts) {
-        if let Verdict::Refused(problem) = verdict {
+        if let Verdict::Refused(problem) | Verdict::Unknown(problem) = verdict {
             indexes.push(index);
             refusals.push(Error::Rejected { index, id: transactions[index].id(), problem });
         }

@@ -14,7 +14,7 @@ def acknowledgements(record: rec.Record) -> dict[tuple[str, int], float]:
     times: dict[tuple[str, int], float] = {}
     for read in record.all(rec.Verdicts):
         for verdict in read.reply.transactions:
-            if verdict.verdict != "refused" and read.node not in record.setup.doomed:
+            if verdict.verdict in ("accepted", "known") and read.node not in record.setup.doomed:
                 times.setdefault((verdict.id, read.node), read.answered)
     return times
 
@@ -60,6 +60,7 @@ def refusals_have_cause(model: Model) -> Evidence:
                 None: True,
                 "busy": True,
                 "not_ready": True,
+                "in_doubt": verdict.verdict == "unknown",
                 "nonce_used": winner != verdict.id,
                 "history_unavailable": verdict.code == "history_unavailable"
                 and 0 < used_at < max(starts[read.node], gaps.unseen(read)),

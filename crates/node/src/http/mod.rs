@@ -128,7 +128,11 @@ impl Api {
         work: impl FnOnce(&Self, &Snapshot) -> Reply<T> + Send + 'static,
     ) -> Reply<T> {
         let api = self.clone();
-        let reply = self.lanes.reads.run(move || work(&api, &snapshot)).await;
+        self.noting_damage(self.lanes.reads.run(move || work(&api, &snapshot)).await)
+    }
+
+    /// Has the index rebuilt if `reply` has found it spoilt.
+    fn noting_damage<T>(&self, reply: Reply<T>) -> Reply<T> {
         if matches!(reply, Err(Refused::SpoiledIndex)) {
             self.history.rebuild();
         }

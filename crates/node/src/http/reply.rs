@@ -158,7 +158,13 @@ pub(super) fn binary(value: &impl BorshSerialize) -> Response {
     ([(CONTENT_TYPE, BINARY)], encode(value)).into_response()
 }
 
-/// A reply's bytes, which count against the budget until the client has read them.
+/// A part of the budget for replies. It is held until the client has read the reply that fills it.
+pub(super) struct Room(Option<OwnedSemaphorePermit>);
+
+/// Marks a reply that has its [`Room`], so that nothing refuses it any more.
+#[derive(Clone, Copy)]
+struct HasRoom;
+
 struct Charged {
     bytes: Bytes,
     _charge: OwnedSemaphorePermit,
@@ -170,15 +176,36 @@ impl AsRef<[u8]> for Charged {
     }
 }
 
+fn size_bytes(response: &Response) -> usize {
+    response.body().size_hint().exact().unwrap_or(0) as usize
+}
+
+impl Room {
+    pub(super) fn take(budget: &Budget, bytes: usize) -> Reply<Self> {
+        Ok(Self((bytes > Budget::EXEMPT_BYTES).then(|| budget.take(bytes)).transpose()?))
+    }
+
+    /// Gives back what `response` does not need.
+    pub(super) async fn fill(self, mut response: Response) -> Response {
+        let size = size_bytes(&response);
+        if size <= Budget::EXEMPT_BYTES {
+            return response;
+        }
+        response.extensions_mut().insert(HasRoom);
+        let Some(mut taken) = self.0 else { return response };
+        let _charge = taken.split(size).unwrap_or(taken);
+        let (parts, body) = response.into_parts();
+        let bytes = Box::pin(axum::body::to_bytes(body, size)).await;
+        let bytes = bytes.expect("a body of a known size is in memory");
+        Response::from_parts(parts, Body::from(Bytes::from_owner(Charged { bytes, _charge })))
+    }
+}
+
 async fn charge(response: Response, budget: &Budget) -> Reply {
-    let size = response.body().size_hint().exact().unwrap_or(0) as usize;
-    if size <= Budget::EXEMPT_BYTES {
+    if response.extensions().get::<HasRoom>().is_some() {
         return Ok(response);
     }
-    let _charge = budget.take(size)?;
-    let (parts, body) = response.into_parts();
-    let bytes = Box::pin(axum::body::to_bytes(body, size)).await.map_err(Refused::internal)?;
-    Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Charged { bytes, _charge }))))
+    Ok(Room::take(budget, size_bytes(&response))?.fill(response).await)
 }
 
 /// Wraps every route.

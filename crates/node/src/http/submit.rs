@@ -2,34 +2,33 @@
 //!
 //! Each gets its own verdict, and `accepted` means that it is on this node's disk. Sending one
 //! again gives `accepted` or `known`, so a client that lost a reply simply repeats its request.
+//! A request is refused whole only if it has stored nothing.
 //!
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
 mod gate;
 mod gather;
+mod verdict;
 
 use std::sync::Arc;
 
+use axum::response::IntoResponse;
 use borsh::BorshDeserialize;
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
-use marrowgate_replica::Refusal;
-use marrowgate_types::{
-    Action, Address, Body, Nonce, Signature, Timestamp, Transaction, Transactions, TxId,
-};
+use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
 use utoipa::ToSchema;
 
 pub(super) use self::gate::Gate;
 pub(super) use self::gather::Queues;
+use self::verdict::{Stub, VERDICT_BYTES};
 use super::freshness::not_ready;
-use super::reply::{Encoding, Refused, Reply, binary, json};
+use super::reply::{Encoding, Refused, Reply, Room, binary, json};
 use super::request::{Payload, Query, bad_borsh};
-use super::transactions::look_up_each;
 use super::{Api, App};
-use crate::history::{Found, Snapshot};
 
 /// A request up to this size is decoded in less time than handing it to another thread would take.
 const INLINE_BYTES: usize = 16 << 10;
@@ -45,16 +44,6 @@ enum Submission {
     Many(Vec<JsonTransaction>),
 }
 
-/// What is needed of a transaction after the replica has taken it.
-#[derive(Clone, Copy)]
-struct Stub {
-    id: TxId,
-    sender: Address,
-    nonce: Nonce,
-    expires: Option<Timestamp>,
-    is_call: bool,
-}
-
 /// A request, as far as it has been checked.
 struct Checked {
     /// One for each transaction sent. Those in `valid` count as accepted for now.
@@ -63,19 +52,30 @@ struct Checked {
 }
 
 impl Checked {
-    fn refuse_calls(&mut self, problem: &Problem) {
+    /// Keeps from the replica those whose action `is_barred`.
+    fn bar(&mut self, api: &Api, problem: &Problem, is_barred: impl Fn(&Action) -> bool) {
         let mut provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
         self.valid.retain(|transaction| {
             let one = provisional.next().expect("each has a verdict");
-            if matches!(transaction.body().action, Action::Call(_)) {
-                one.verdict = Verdict::Refused(problem.clone());
+            if is_barred(&transaction.body().action) {
+                one.verdict = Stub::of(api, transaction).put_off(problem.clone());
             }
             one.verdict == Verdict::Accepted
         });
     }
 }
 
-/// Sends one transaction or many. A lone JSON object that is refused gives an error status.
+fn is_call(action: &Action) -> bool {
+    matches!(action, Action::Call(_))
+}
+
+/// Whether a node that is full may still have room for it, in a share of its own.
+fn has_own_share(action: &Action) -> bool {
+    is_call(action)
+        || matches!(action, Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. })
+}
+
+/// Sends one transaction or many. A lone JSON object that is not taken for sure gives an error status.
 #[utoipa::path(post, path = "/v1/transactions", params(Demand),
     request_body(content((Submission = "application/json"), ("application/octet-stream"))),
     responses((status = OK, content((Submitted = "application/json"), ("application/octet-stream")))))]
@@ -92,7 +92,7 @@ pub(super) async fn submit(
     let doubt = standing.doubt().map(|cause| not_ready(&cause));
     let unmet = standing.require(demand, crate::now()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
-    has_room(&api)?;
+    let full = has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.
     let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
         (decode(&payload, is_lone)?, payload)
@@ -101,34 +101,46 @@ pub(super) async fn submit(
         Box::pin(api.lanes.signatures.run(decoding)).await?
     };
     if let Some(doubt) = &doubt {
-        checked.refuse_calls(doubt);
+        checked.bar(&api, doubt, is_call);
+    }
+    if let Some(full) = &full {
+        checked.bar(&api, full, |action| !has_own_share(action));
     }
     let Checked { mut verdicts, valid } = checked;
+    let room = Room::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
+
+    // Nothing may fail from here on, since transactions may have been stored.
     let doubt = doubt.or(unmet);
-    let answers = hand_over(&api, valid, doubt.clone()).await?;
+    let answers = hand_over(&api, valid, doubt.clone()).await;
     let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
     provisional.zip(answers).for_each(|(one, answer)| one.verdict = answer);
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
-    // Only the refusal of a whole request tells its sender for certain that no call was kept.
-    if let Some(doubt) = doubt
-        && !verdicts.is_empty()
-        && verdicts.iter().all(|it| matches!(&it.verdict, Verdict::Refused(why) if *why == doubt))
-    {
-        return Err(doubt.into());
-    }
-    match (&verdicts[..], encoding) {
-        ([SubmittedTransaction { verdict: Verdict::Refused(problem), .. }], _) if is_lone => {
-            Err(problem.clone().into())
+    // A balancer, or a client with other nodes, goes by the status.
+    let fits_all = |problem: &Problem| {
+        let fits = |it: &SubmittedTransaction| it.verdict == Verdict::Refused(problem.clone());
+        !verdicts.is_empty() && verdicts.iter().all(fits)
+    };
+    let whole = match &verdicts[..] {
+        [SubmittedTransaction { verdict: Verdict::Refused(why) | Verdict::Unknown(why), .. }]
+            if is_lone =>
+        {
+            Some(why.clone())
         }
-        (_, Encoding::Json) => {
-            Ok(json(&Submitted { height: api.standing().health().height, transactions: verdicts }))
+        _ => doubt.into_iter().chain(full).find(fits_all),
+    };
+    let response = match (whole, encoding) {
+        (Some(problem), _) => Refused::from(problem).into_response(),
+        (None, Encoding::Json) => {
+            json(&Submitted { height: api.standing().health().height, transactions: verdicts })
         }
-        _ => Ok(binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>())),
-    }
+        _ => binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>()),
+    };
+    Ok(room.fill(response).await)
 }
 
-/// Refuses a request that would only wait, before it has cost anything.
-fn has_room(api: &Api) -> Reply<()> {
+/// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
+/// replica's refusal, if that has just been full.
+fn has_room(api: &Api) -> Reply<Option<Problem>> {
     if api.checker.backlog() >= MAX_UNCHECKED {
         return Err(Refused::busy("checking signatures"));
     }
@@ -174,105 +186,15 @@ async fn hand_over(
     api: &Arc<Api>,
     transactions: Vec<Transaction>,
     doubt: Option<Problem>,
-) -> Reply<Vec<Verdict>> {
-    let stub = |transaction: &Transaction| {
-        let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
-        Stub {
-            id: transaction.id(),
-            sender,
-            nonce,
-            expires,
-            is_call: matches!(action, Action::Call(_)),
-        }
-    };
-    let stubs: Vec<_> = transactions.iter().map(stub).collect();
-    let answers = gather::take(api, transactions).await;
-    let verdict = |answer: Result<(), Refusal>| {
-        answer.map_or_else(|refusal| Verdict::Refused(problem(&refusal)), |()| Verdict::Accepted)
-    };
-    let verdicts: Vec<_> = answers.into_iter().map(verdict).zip(stubs).collect();
+) -> Vec<Verdict> {
+    let stubs: Vec<_> = transactions.iter().map(|it| Stub::of(api, it)).collect();
+    let answers = stubs.into_iter().zip(gather::take(api, transactions).await);
+    let verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
     // Calls may be refused for their own share, while there is room for everything else.
-    let is_full = |(verdict, stub): &(Verdict, Stub)| match verdict {
-        Verdict::Refused(problem) if problem.code == ErrorCode::Busy && !stub.is_call => {
-            Some(problem.clone())
-        }
+    let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {
+        Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.is_call => Some(why),
         _ => None,
-    };
-    verdicts.iter().find_map(is_full).inspect(|problem| api.gate.shut(problem));
-    if !verdicts.iter().any(|(verdict, _)| is_refused_for_good(verdict)) {
-        return Ok(verdicts.into_iter().map(|(verdict, _)| verdict).collect());
-    }
-    let review = move |_: &Api, snapshot: &Snapshot| {
-        look_up_each(verdicts, |(verdict, stub)| review(snapshot, verdict, stub, doubt.as_ref()))
-    };
-    Box::pin(async { api.read_from(api.current_snapshot().await?, review).await }).await
-}
-
-fn is_refused_for_good(verdict: &Verdict) -> bool {
-    matches!(verdict, Verdict::Refused(problem) if !problem.code.is_temporary())
-}
-
-/// The replica also refuses the retry of a transaction that has taken effect.
-fn review(
-    snapshot: &Snapshot,
-    verdict: Verdict,
-    stub: Stub,
-    doubt: Option<&Problem>,
-) -> Reply<Verdict> {
-    let Stub { id, sender, nonce, expires, .. } = stub;
-    if !is_refused_for_good(&verdict) {
-        return Ok(verdict);
-    }
-    if !snapshot.confirmed.state.nonce_used(sender, nonce)? {
-        let Verdict::Refused(problem) = verdict else { return Ok(verdict) };
-        return Ok(Verdict::Refused(match (problem.code, doubt) {
-            // The replica is a block ahead, and that block may hold this very transaction.
-            (ErrorCode::NonceUsed, _) => Refused::busy("indexing a block").into_problem(),
-            (ErrorCode::CannotPay, Some(doubt)) => doubt.clone(),
-            // Only a final block that is past its time shows that no block ever held it in time.
-            (ErrorCode::Expired, _) if Some(snapshot.finalized.state.time()) <= expires => {
-                not_ready("its time is up, but a block that is not final here yet may hold it")
-            }
-            _ => problem,
-        }));
-    }
-    let refused = |code, message: String| Verdict::Refused(Problem::new(code, message));
-    Ok(match snapshot.winner(sender, nonce)? {
-        Some(winner) if winner == id => Verdict::Known,
-        Some(_) if matches!(snapshot.find(id)?, Found::Lost { .. }) => Verdict::Known,
-        Some(winner) => refused(
-            ErrorCode::NonceUsed,
-            format!("transaction {winner} has used nonce {nonce}: sign this one with another"),
-        ),
-        None => refused(
-            ErrorCode::HistoryUnavailable,
-            format!(
-                "nonce {nonce} was used before this node's history begins, perhaps by this very \
-                 transaction: ask another node before you sign it anew"
-            ),
-        ),
-    })
-}
-
-fn problem(refusal: &Refusal) -> Problem {
-    let (code, retry_after_ms) = match *refusal {
-        Refusal::NotReady { retry_after_ms } | Refusal::Unshared { retry_after_ms } => {
-            (ErrorCode::NotReady, Some(retry_after_ms))
-        }
-        Refusal::Full { retry_after_ms } => (ErrorCode::Busy, Some(retry_after_ms)),
-        Refusal::BadSignature => (ErrorCode::BadSignature, None),
-        Refusal::Ledger(ref refusal) => (ledger_code(refusal), None),
-    };
-    Problem { code, message: refusal.to_string(), retry_after_ms }
-}
-
-fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
-    use marrowgate_ledger::Refusal::*;
-    match refusal {
-        WrongChain { .. } => ErrorCode::WrongChain,
-        NonceUsed { .. } => ErrorCode::NonceUsed,
-        Expired { .. } => ErrorCode::Expired,
-        CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
-        BadModule(_) => ErrorCode::BadModule,
-    }
+    });
+    full.inspect(|problem| api.gate.shut(problem));
+    verdict::review(api, verdicts, doubt).await
 }

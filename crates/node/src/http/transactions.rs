@@ -11,7 +11,7 @@ use marrowgate_api::{
     TxStatus, Waiting, schema,
 };
 use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
-use marrowgate_types::{Address, Height, Nonce, TxId};
+use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
 
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{Path, Payload};
@@ -27,7 +27,7 @@ const LOOKUP_TIME: Duration = Duration::from_secs(20);
 pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
     let pooled = api.node.pool().get(id);
     api.read_from(api.current_snapshot().await?, move |api, snapshot| {
-        match (snapshot.find(id)?, pooled) {
+        match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, pooled) {
             (Found::Nothing, Some(transaction)) => {
                 Ok(json(&TransactionInfo::pending(&transaction, snapshot.height(Level::Confirmed))))
             }
@@ -58,13 +58,15 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
     let asked = api.read(move |api, _| {
         let OutcomesRequest { ids } = payload.decode()?;
         Refused::unless_within(ids.len(), OUTCOME_IDS, "ids")?;
-        let asked: Vec<_> = ids.into_iter().map(|id| (id, api.node.pool().contains(id))).collect();
+        let pooled = |id| api.node.pool().get(id).as_ref().map(Pooled::of);
+        let asked: Vec<_> = ids.into_iter().map(|id| (id, pooled(id))).collect();
         Ok((asked, payload))
     });
     // The payload stays charged for the ids that were decoded from it.
     let (asked, _payload) = asked.await?;
     api.read_from(api.current_snapshot().await?, move |api, snapshot| {
-        let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled))?;
+        let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled));
+        let outcomes = outcomes.collect::<Reply<Vec<_>>>()?;
         if outcomes.contains(&None) {
             api.standing().require_current()?;
         }
@@ -74,18 +76,47 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
 }
 
 /// Maps `items` through a lookup in the history, within the time that one request may take.
-pub(super) fn look_up_each<T, U>(items: Vec<T>, look_up: impl Fn(T) -> Reply<U>) -> Reply<Vec<U>> {
+pub(super) fn look_up_each<T, U>(
+    items: Vec<T>,
+    look_up: impl Fn(T) -> Reply<U>,
+) -> impl Iterator<Item = Reply<U>> {
     let start = Instant::now();
-    let timely = |item| {
+    let timely = move |item| {
         let message = "these transactions lie in too many old blocks: send fewer at a time";
         let late = start.elapsed() > LOOKUP_TIME;
         if late { Err(Refused::new(ErrorCode::TooLarge, message)) } else { look_up(item) }
     };
-    items.into_iter().map(timely).collect()
+    items.into_iter().map(timely)
 }
 
-fn outcome(snapshot: &Snapshot, id: TxId, pooled: bool) -> Reply<Option<Outcome>> {
-    Ok(match snapshot.find(id)? {
+/// The sender and the nonce of a transaction that the pool holds.
+#[derive(Clone, Copy)]
+struct Pooled(Address, Nonce);
+
+impl Pooled {
+    fn of(transaction: &Transaction) -> Self {
+        Self(transaction.body().sender, transaction.body().nonce)
+    }
+}
+
+/// A state sync skips blocks, and leaves in the pool what they held. So one that is there is
+/// pending only if its nonce is unused, or was used by another.
+fn find(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Found> {
+    Ok(match (snapshot.find(id)?, pooled) {
+        (Found::Nothing, Some(Pooled(sender, nonce))) => {
+            match snapshot.find_by_nonce(sender, nonce)? {
+                Found::Open(other) | Found::Ended { receipt: other, .. } if other.id != id => {
+                    Found::Nothing
+                }
+                found => found,
+            }
+        }
+        (found, _) => found,
+    })
+}
+
+fn outcome(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Option<Outcome>> {
+    Ok(match find(snapshot, id, pooled)? {
         Found::Open(receipt) => Some(describe::outcome(&receipt, false)),
         Found::Ended { receipt, height } => {
             Some(describe::outcome(&receipt, snapshot.is_final(height)))
@@ -93,7 +124,7 @@ fn outcome(snapshot: &Snapshot, id: TxId, pooled: bool) -> Reply<Option<Outcome>
         Found::Lost { height, .. } => {
             Some(Outcome::unpaid(id, TxStatus::Failed, snapshot.is_final(height)))
         }
-        Found::Nothing if pooled => Some(Outcome::unpaid(id, TxStatus::Pending, false)),
+        Found::Nothing if pooled.is_some() => Some(Outcome::unpaid(id, TxStatus::Pending, false)),
         Found::Nothing | Found::Forgotten => None,
     })
 }

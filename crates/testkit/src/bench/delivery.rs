@@ -98,7 +98,7 @@ impl Delivery {
             let id = transaction.id();
             let Some(in_flight) = record.in_flight.get_mut(&id) else { continue };
             in_flight.node = nodes[client.node()];
-            let Verdict::Refused(problem) = verdict else {
+            let (Verdict::Refused(problem) | Verdict::Unknown(problem)) = verdict else {
                 in_flight.acknowledged.get_or_insert(self.run.now());
                 acknowledged.push(transaction);
                 continue;
@@ -114,7 +114,7 @@ impl Delivery {
                     record.refused_as_full += 1;
                     record.give_up(id);
                 }
-                ErrorCode::NotReady => {
+                ErrorCode::NotReady | ErrorCode::InDoubt => {
                     // A node may keep a call that it cannot yet acknowledge.
                     self.in_doubt = true;
                     again.push(transaction);

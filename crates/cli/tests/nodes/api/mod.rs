@@ -12,3 +12,4 @@ mod openapi;
 mod payments;
 mod refusals;
 mod strangers;
+mod verdicts;

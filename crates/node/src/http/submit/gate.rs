@@ -1,6 +1,6 @@
 //! The way in for transactions: refusing whole requests before they have cost anything.
 //!
-//! It is shut for a while after the replica has refused one as full. And it turns away a share of
+//! It is shut to transfers for a while after the replica has refused one as full. And it turns away a share of
 //! requests while the node itself is *late*, which a probe measures by going where a request goes:
 //! through the API's queue of tasks, and the queue of signatures.
 
@@ -41,8 +41,8 @@ struct State {
 }
 
 impl Gate {
-    /// Lets a request in, or refuses it.
-    pub(super) fn pass(&self, checker: &Checker) -> Reply<()> {
+    /// Refuses a request, or lets it in and gives the replica's refusal if the gate is shut.
+    pub(super) fn pass(&self, checker: &Checker) -> Reply<Option<Problem>> {
         let (mut state, now) = (self.0.lock(), Instant::now());
         if state.start_probe(now) {
             let (gate, checker) = (self.clone(), checker.clone());
@@ -53,10 +53,14 @@ impl Gate {
                 gate.0.lock().end_probe(Instant::now());
             });
         }
-        state.refusal(now).map_or(Ok(()), |problem| Err(problem.into()))
+        if let Some(problem) = state.refusal(now) {
+            return Err(problem.into());
+        }
+        let shut = state.shut.clone().filter(|(until, _)| now < *until);
+        Ok(shut.map(|(_, problem)| state.spread(problem, now)))
     }
 
-    /// Refuses every request with `problem`, until its time to retry.
+    /// Has transfers refused with `problem`, until its time to retry.
     pub(super) fn shut(&self, problem: &Problem) {
         let pause = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
         self.0.lock().shut = Some((Instant::now() + pause, problem.clone()));
@@ -85,15 +89,14 @@ impl State {
     }
 
     fn refusal(&mut self, now: Instant) -> Option<Problem> {
-        let shut = self.shut.as_ref().filter(|(until, _)| now < *until);
-        let problem = match shut {
-            Some((_, problem)) => problem.clone(),
-            None => {
-                self.is_turned_away(now).then(|| Refused::busy("with requests"))?.into_problem()
-            }
-        };
+        let refused = self.is_turned_away(now).then(|| Refused::busy("with requests"))?;
+        Some(self.spread(refused.into_problem(), now))
+    }
+
+    /// Makes the wait long enough that the refused do not all come back at once.
+    fn spread(&mut self, problem: Problem, now: Instant) -> Problem {
         let retry_after_ms = problem.retry_after_ms.unwrap_or(0).max(self.count_refusal(now));
-        Some(problem.retry_after_ms(retry_after_ms))
+        problem.retry_after_ms(retry_after_ms)
     }
 
     fn is_turned_away(&mut self, now: Instant) -> bool {
