@@ -5,9 +5,9 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, Format, MemDisk, RecordWriter, Scanned};
 use marrowgate_ledger::BalanceProof;
 use marrowgate_ledger::sandbox::{FAUCET, Sandbox};
-use marrowgate_replica::{Action, Event, Replica, create_producer};
+use marrowgate_replica::{Action, Event, Moment, Now, Replica, create_producer};
 use marrowgate_state::{Proof, Store};
-use marrowgate_types::{Amount, Hash, Height, encode};
+use marrowgate_types::{Amount, Hash, Height, Timestamp, encode};
 
 use crate::canonical;
 use crate::wire::config;
@@ -25,18 +25,23 @@ fn open(disk: &MemDisk, name: &str) -> Option<(RecordWriter, Vec<Vec<u8>>)> {
     Some((writer.ok()?, records))
 }
 
+/// The clocks of a machine whose wall clock is never set.
+pub(crate) fn at(wall: Timestamp) -> Now {
+    Now { wall, steady: Moment(wall.0 as i64) }
+}
+
 /// The disk of a lone producer that has made three blocks.
 fn short_chain() -> MemDisk {
     let (disk, config) = (MemDisk::new(), config(0));
     create_producer(&(Arc::new(disk.clone()) as Arc<dyn Disk>), &config.genesis).unwrap();
     let mut now = config.genesis.time;
-    let mut replica = Replica::open(config, Arc::new(disk.clone()), now).unwrap();
+    let mut replica = Replica::open(config, Arc::new(disk.clone()), at(now)).unwrap();
     while replica.view().finalized.block.height < Height(3) {
         now = now.after_ms(100);
-        replica.handle(now, Event::Tick);
+        replica.handle(at(now), Event::Tick);
         while let Some(action) = replica.poll() {
             if let Action::Run(job) = action {
-                replica.handle(now, Event::Done(job.run()));
+                replica.handle(at(now), Event::Done(job.run()));
             }
         }
     }
@@ -70,7 +75,7 @@ pub(crate) fn check_log(bytes: &[u8]) -> bool {
     records.iter().for_each(|record| _ = writer.append(record));
     writer.sync().unwrap();
     let now = config.genesis.time;
-    let Ok(replica) = Replica::open(config, Arc::new(disk), now) else { return false };
+    let Ok(replica) = Replica::open(config, Arc::new(disk), at(now)) else { return false };
     let height = replica.view().confirmed.block.height;
     (1..=height.0).filter(|&at| replica.block_log().block(Height(at)).is_ok()).count() > 0
 }

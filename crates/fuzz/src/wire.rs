@@ -71,7 +71,9 @@ pub(crate) fn check_message(bytes: &[u8]) -> bool {
     static VERIFIERS: LazyLock<[Verifier; 2]> = LazyLock::new(|| {
         [0, 1].map(config).map(|config| {
             let now = config.genesis.time;
-            Replica::open(config, Arc::new(MemDisk::new()), now).unwrap().verifier()
+            Replica::open(config, Arc::new(MemDisk::new()), crate::storage::at(now))
+                .unwrap()
+                .verifier()
         })
     });
     let Some(message) = canonical::<Message>(bytes) else { return false };

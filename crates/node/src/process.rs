@@ -3,8 +3,10 @@
 use std::io;
 use std::time::SystemTime;
 
+use marrowgate_replica::{Moment, Now};
 use marrowgate_types::Timestamp;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -67,6 +69,19 @@ pub(crate) fn open_file_limit() -> usize {
 pub fn now() -> Timestamp {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp(since_1970.as_millis() as u64)
+}
+
+/// The steady clock. Unlike that of `Instant`, it runs on while the machine is suspended.
+pub(crate) fn moment() -> Moment {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    Moment(time.tv_sec * 1_000 + time.tv_nsec / 1_000_000)
+}
+
+pub(crate) fn clocks() -> Now {
+    Now { wall: now(), steady: moment() }
 }
 
 /// Takes over SIGTERM and SIGINT at once, and returns a future that ends at the first of them.

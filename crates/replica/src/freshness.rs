@@ -6,10 +6,11 @@
 //! upstream's word, which carries the age of the upstream's own knowledge.
 //!
 //! A word is dated by an echo of this node's own clock, and never by when it arrives: after a pause
-//! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the wall
-//! clock, which runs while the process or its machine is stopped.
+//! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the
+//! [steady](Moment) one.
 
 mod pulses;
+mod time;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Params, Round, Timestamp};
 
 pub(crate) use self::pulses::{Around, Pulses};
+pub use self::time::{Moment, Now};
 use crate::Peer;
 use crate::limits::heartbeat_ms;
 
@@ -41,15 +43,15 @@ pub enum AsOf {
     /// Not since it started.
     #[default]
     Never,
-    /// Then, by its own wall clock.
-    Time(Timestamp),
+    /// Then, by its own steady clock.
+    Time(Moment),
     /// It is the only producer, so nothing happens without it.
     Always,
 }
 
 impl AsOf {
     /// How long ago that is.
-    pub fn age_ms(self, now: Timestamp) -> Option<u64> {
+    pub fn age_ms(self, now: Moment) -> Option<u64> {
         match self {
             Self::Never => None,
             Self::Time(time) => Some(now.ms_since(time)),
@@ -81,17 +83,18 @@ pub(crate) struct Word {
 /// What two linked nodes exchange to date their knowledge.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pulse {
-    /// The sender's clock.
-    stamp: Timestamp,
+    /// The sender's clocks.
+    wall: Timestamp,
+    stamp: Moment,
     /// The receiver's last stamp, plus no more than the time that has passed since it arrived.
-    echo: Option<Timestamp>,
+    echo: Option<Moment>,
     word: Option<Word>,
 }
 
 impl Pulse {
-    /// The sender's clock, and the receiver's as of one round trip before the pulse arrives.
-    pub(crate) fn clocks(&self) -> Option<(Timestamp, Timestamp)> {
-        Some((self.stamp, self.echo?))
+    /// The sender's wall clock, and the round trip, if the pulse arrives `now`.
+    pub(crate) fn clock(&self, now: Moment) -> Option<(Timestamp, u64)> {
+        Some((self.wall, now.0.abs_diff(self.echo?.0)))
     }
 }
 
@@ -99,19 +102,19 @@ impl Pulse {
 #[derive(Debug, Default)]
 struct Witness {
     /// Its last stamp, and this node's uptime when that came.
-    stamp: Option<(Timestamp, u64)>,
+    stamp: Option<(Moment, u64)>,
     /// The date of its last word.
-    heard: Option<Timestamp>,
+    heard: Option<Moment>,
     /// The date of its last word whose blocks this node has.
-    reached: Option<Timestamp>,
-    unreached: VecDeque<(Timestamp, Reach)>,
+    reached: Option<Moment>,
+    unreached: VecDeque<(Moment, Reach)>,
 }
 
 /// The dates up to which enough peers have given their word.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Dates {
-    pub(crate) heard: Option<Timestamp>,
-    pub(crate) reached: Option<Timestamp>,
+    pub(crate) heard: Option<Moment>,
+    pub(crate) reached: Option<Moment>,
 }
 
 /// The words of a node's peers.
@@ -120,16 +123,10 @@ pub(crate) struct Witnesses(BTreeMap<Peer, Witness>);
 
 impl Witnesses {
     /// The pulse to send to `peer` now.
-    pub(crate) fn pulse(
-        &self,
-        peer: Peer,
-        now: Timestamp,
-        uptime_ms: u64,
-        word: Option<Word>,
-    ) -> Pulse {
+    pub(crate) fn pulse(&self, peer: Peer, now: Now, uptime_ms: u64, word: Option<Word>) -> Pulse {
         let stamp = self.0.get(&peer).and_then(|witness| witness.stamp);
         let echo = stamp.map(|(stamp, came_ms)| stamp.after_ms(uptime_ms - came_ms));
-        Pulse { stamp: now, echo, word }
+        Pulse { wall: now.wall, stamp: now.steady, echo, word }
     }
 
     /// Takes in a pulse, and its word if that `counts`. Returns whether the sender needs an answer
@@ -139,25 +136,21 @@ impl Witnesses {
         peer: Peer,
         pulse: Pulse,
         counts: bool,
-        now: Timestamp,
+        now: Moment,
         uptime_ms: u64,
     ) -> bool {
         let witness = self.0.entry(peer).or_default();
         let is_new = witness.stamp.replace((pulse.stamp, uptime_ms)).is_none();
-        // An echo from the future is of a clock that has since been set back.
+        // An echo from the future is of the clock of an earlier run.
         let echo = pulse.echo.filter(|&echo| echo <= now.after_ms(DRIFT_MS));
         if let (Some(echo), Some(word), true) = (echo, pulse.word, counts) {
-            let date = Timestamp(echo.min(now).0.saturating_sub(word.age_ms));
+            let date = echo.min(now).before_ms(word.age_ms);
             witness.heard = Some(date);
             let is_full = witness.unreached.len() == MAX_UNREACHED;
             witness.unreached.pop_back_if(|(_, reach)| is_full || *reach == word.reach);
             witness.unreached.push_back((date, word.reach));
         }
         is_new || pulse.echo.is_none()
-    }
-
-    pub(crate) fn forget_words(&mut self) {
-        self.0.values_mut().for_each(|it| *it = Witness { stamp: it.stamp, ..Witness::default() });
     }
 
     /// Forgets the peers that are not `linked`.
@@ -172,7 +165,7 @@ impl Witnesses {
                 witness.reached = witness.unreached.drain(..=last).next_back().map(|(at, _)| at);
             }
         }
-        let vouched = |date: fn(&Witness) -> Option<Timestamp>| {
+        let vouched = |date: fn(&Witness) -> Option<Moment>| {
             let mut dates: Vec<_> = self.0.values().filter_map(date).collect();
             let place = dates.len().checked_sub(needed)?;
             Some(*dates.select_nth_unstable(place).1)
@@ -193,33 +186,37 @@ mod tests {
         Reach { confirmed: Round(round), finalized: Round(round) }
     }
 
+    fn at(ms: i64) -> Now {
+        Now { wall: Timestamp::ZERO, steady: Moment(ms) }
+    }
+
     /// Has a peer, whose clock is an hour fast, get a pulse sent at `asked`, and answer 100 ms later
     /// that it is at `round`. The answer is read at `read`.
-    fn exchange(ours: &mut Witnesses, peer: u16, asked: u64, round: u64, read: u64) {
+    fn exchange(ours: &mut Witnesses, peer: u16, asked: i64, round: u64, read: i64) {
         let (peer, mut theirs) = (Peer::Producer(ProducerId(peer)), Witnesses::default());
-        let (ask, clock) = (ours.pulse(peer, Timestamp(asked), 0, None), asked + 3_600_000);
-        assert!(theirs.hear(ME, ask, true, Timestamp(clock), 7));
+        let (ask, clock) = (ours.pulse(peer, at(asked), 0, None), asked + 3_600_000);
+        assert!(theirs.hear(ME, ask, true, Moment(clock), 7));
         let word = Some(Word { reach: reach(round), age_ms: 0 });
-        let answer = theirs.pulse(ME, Timestamp(clock + 100), 107, word);
-        ours.hear(peer, answer, true, Timestamp(read), 0);
+        let answer = theirs.pulse(ME, at(clock + 100), 107, word);
+        ours.hear(peer, answer, true, Moment(read), 0);
     }
 
     #[test]
     fn a_word_that_lay_in_a_socket_is_as_old_as_when_it_was_given() {
         let mut ours = Witnesses::default();
         exchange(&mut ours, 1, 1_000, 5, 61_000);
-        assert_eq!(ours.dates(reach(5), 1).reached, Some(Timestamp(1_100)));
+        assert_eq!(ours.dates(reach(5), 1).reached, Some(Moment(1_100)));
     }
 
     #[test]
     fn a_word_counts_only_once_its_blocks_are_reached() {
         let mut ours = Witnesses::default();
-        (1..=20).for_each(|round| exchange(&mut ours, 1, round * 1_000, round, 30_000));
-        let heard = Some(Timestamp(20_100));
+        (1..=20).for_each(|round| exchange(&mut ours, 1, round * 1_000, round as u64, 30_000));
+        let heard = Some(Moment(20_100));
         assert_eq!(ours.dates(reach(0), 1), Dates { heard, reached: None });
-        assert_eq!(ours.dates(reach(3), 1).reached, Some(Timestamp(3_100)));
+        assert_eq!(ours.dates(reach(3), 1).reached, Some(Moment(3_100)));
         let unsaved = Reach { confirmed: Round(20), finalized: Round(4) };
-        assert_eq!(ours.dates(unsaved, 1).reached, Some(Timestamp(4_100)));
+        assert_eq!(ours.dates(unsaved, 1).reached, Some(Moment(4_100)));
         assert_eq!(ours.dates(reach(20), 1).reached, heard);
     }
 
@@ -229,7 +226,7 @@ mod tests {
         for (peer, asked, round) in [(1, 1_000, 5), (2, 2_000, 5), (3, 3_000, 5), (4, 4_000, 999)] {
             exchange(&mut ours, peer, asked, round, 5_000);
         }
-        assert_eq!(ours.dates(reach(5), 2).reached, Some(Timestamp(2_100)));
+        assert_eq!(ours.dates(reach(5), 2).reached, Some(Moment(2_100)));
         assert_eq!(ours.dates(reach(5), 4).reached, None);
     }
 }

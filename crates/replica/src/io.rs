@@ -13,7 +13,7 @@ pub(crate) struct Io<'a> {
     pub(crate) me: Peer,
     /// How many producers there are.
     pub(crate) producers: usize,
-    /// The wall clock, which decides slots.
+    /// The producers' time, which decides slots.
     pub(crate) now: Timestamp,
     /// The clock for time-outs.
     pub(crate) uptime_ms: u64,

@@ -14,7 +14,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
-use marrowgate_replica::{Activity, AsOf, Hindrance, View, window_ms, word_gap_ms};
+use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, View, window_ms, word_gap_ms};
 use marrowgate_types::{Height, Timestamp};
 use tokio::time::{Instant, timeout};
 use utoipa::IntoParams;
@@ -24,7 +24,7 @@ use super::reply::{Refused, Reply};
 use super::request::Query;
 use super::{Api, App};
 use crate::history::Snapshot;
-use crate::now;
+use crate::process::moment;
 
 /// How long a request waits for the node to meet its demand.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub(super) struct Standing {
     is_quiet: bool,
     /// The time in the last confirmed block, and when this node confirmed it.
     block_time: Timestamp,
-    confirmed_at: Timestamp,
+    confirmed_at: Moment,
 }
 
 impl Standing {
@@ -61,11 +61,11 @@ impl Standing {
             as_of: AsOf::Never,
             is_quiet: false,
             block_time: view.confirmed.state.time(),
-            confirmed_at: now(),
+            confirmed_at: moment(),
         }
     }
 
-    fn is_current(&self, now: Timestamp) -> bool {
+    fn is_current(&self, now: Moment) -> bool {
         let is_fresh = self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= self.window_ms);
         self.serves && self.activity == Activity::Current && is_fresh
     }
@@ -75,8 +75,9 @@ impl Standing {
     }
 
     pub(super) fn health(&self) -> Health {
-        let now = now();
-        let age_ms = self.as_of.age_ms(now).unwrap_or_else(|| now.ms_since(self.block_time));
+        let now = moment();
+        let age_ms =
+            self.as_of.age_ms(now).unwrap_or_else(|| crate::now().ms_since(self.block_time));
         let (height, final_height) = (self.height, self.final_height);
         Health { height, final_height, age_ms, stale: !self.is_current(now) }
     }
@@ -109,7 +110,7 @@ impl Standing {
 
     /// Why a sender should go elsewhere, if they should.
     pub(super) fn ailment(&self) -> Option<String> {
-        let still_ms = now().ms_since(self.confirmed_at);
+        let still_ms = moment().ms_since(self.confirmed_at);
         let (height, seconds) = (self.height, still_ms / 1_000);
         let stopped = || format!("the chain has stopped: no block since {height}, {seconds} s ago");
         self.doubt().or_else(|| (still_ms > self.window_ms).then(|| self.with_hindrance(stopped())))
@@ -121,7 +122,7 @@ impl Standing {
     }
 
     /// Refuses unless the node meets the `demand` of a request that `came` at that time.
-    pub(super) fn require(&self, demand: Demand, came: Timestamp) -> Reply<()> {
+    pub(super) fn require(&self, demand: Demand, came: Moment) -> Reply<()> {
         if demand.max_age_ms.is_some() || !self.is_cut_off() {
             self.require_current()?;
         }
@@ -167,8 +168,8 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             Some(snapshot) => (&snapshot.confirmed, &snapshot.finalized),
             None => (&view.confirmed, &view.finalized),
         };
-        if confirmed.block.height != standing.height || standing.confirmed_at > now() {
-            standing.confirmed_at = now();
+        if confirmed.block.height != standing.height {
+            standing.confirmed_at = moment();
         }
         api.standing.send_replace(Standing {
             activity: view.activity,
@@ -215,7 +216,7 @@ pub(super) async fn guard(
 /// Waits for as long as the node comes closer to meeting `demand`. If word of the chain has just
 /// ceased, what the node has is the latest that it can know, until that is stale.
 async fn await_demand(api: &Api, demand: Demand) -> Reply<Standing> {
-    let (came, mut watch) = (now(), api.standing.subscribe());
+    let (came, mut watch) = (moment(), api.standing.subscribe());
     let gap = Duration::from_millis(word_gap_ms(&api.genesis.genesis.params));
     let deadline = Instant::now() + PATIENCE;
     loop {

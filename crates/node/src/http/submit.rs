@@ -90,7 +90,7 @@ pub(super) async fn submit(
         standing.require_current()?;
     }
     let doubt = standing.doubt().map(|cause| not_ready(&cause));
-    let unmet = standing.require(demand, crate::now()).err().map(Refused::into_problem);
+    let unmet = standing.require(demand, crate::process::moment()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     let full = has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.

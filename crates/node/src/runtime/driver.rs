@@ -21,6 +21,7 @@ use super::log::Narrator;
 use super::vouching::Vouching;
 use crate::checker::Checker;
 use crate::now;
+use crate::process::{clocks, moment};
 use crate::transport::{Owner, Room, Taking, Transport};
 
 /// The view is at most this stale, and a jump of the clock is noticed within this time.
@@ -183,7 +184,7 @@ impl Driver {
     /// Waits for inputs, but not past the replica's deadline.
     fn next_burst(&mut self) -> Vec<Input> {
         let idle = self.deferred.as_ref().is_none_or(VecDeque::is_empty);
-        let wait = Duration::from_millis(self.replica.deadline().ms_since(now()));
+        let wait = Duration::from_millis(self.replica.deadline().ms_since(moment()));
         let first = idle.then(|| self.inputs.recv_timeout(wait.min(REFRESH_GAP)).ok()).flatten();
         let mut burst = Vec::new();
         for input in first.into_iter().chain(self.inputs.try_iter()) {
@@ -205,11 +206,11 @@ impl Driver {
         for input in self.next_burst() {
             match input {
                 Input::Event(event) | Input::Message { event, .. } => {
-                    self.replica.handle(now(), event)
+                    self.replica.handle(clocks(), event)
                 }
                 Input::Submit { transactions, reply, place } => {
                     let ticket = self.tickets.issue(reply, Some(place));
-                    self.replica.handle(now(), Event::Submit { ticket, transactions });
+                    self.replica.handle(clocks(), Event::Submit { ticket, transactions });
                 }
                 Input::Broadcast(packet) => {
                     let all = self.committee.ids().map(|id| (Peer::Producer(id), packet.clone()));
@@ -217,12 +218,12 @@ impl Driver {
                 }
                 Input::HandOver(reply) => {
                     let ticket = self.tickets.issue(reply, None);
-                    self.replica.handle(now(), Event::HandOver { ticket });
+                    self.replica.handle(clocks(), Event::HandOver { ticket });
                 }
             }
         }
-        let time = now();
-        if self.replica.deadline() <= time {
+        let time = clocks();
+        if self.replica.deadline() <= time.steady {
             self.replica.handle(time, Event::Tick);
         }
     }

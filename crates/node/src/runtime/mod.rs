@@ -55,7 +55,7 @@ use crate::crash::Trap;
 use crate::handle::Handle;
 use crate::history::Accounts;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
-use crate::process::{Priority, pool};
+use crate::process::{Priority, clocks, pool};
 use crate::transport::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use crate::{CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, http};
 use crate::{now, raise_open_file_limit, stop_signal};
@@ -126,7 +126,7 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
         let (config, settings) = configure(home, options)?;
         let (opening, chosen) = (home.clone(), config.clone());
         let replica = spawn_blocking(move || {
-            Replica::open(chosen, opening.open_disk()?, now()).map_err(NodeError::Halt)
+            Replica::open(chosen, opening.open_disk()?, clocks()).map_err(NodeError::Halt)
         });
         let Some(replica) = stop.run_until_cancelled(replica).await else { return Ok(()) };
         let replica = replica.map_err(io::Error::from)??;

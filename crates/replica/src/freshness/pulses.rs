@@ -1,8 +1,8 @@
 //! Exchanging pulses: whom a node tells what and when, and what it concludes.
 
-use marrowgate_types::{Params, Timestamp};
+use marrowgate_types::Params;
 
-use super::{AsOf, Pulse, Reach, Witnesses, Word, window_ms};
+use super::{AsOf, Moment, Now, Pulse, Reach, Witnesses, Word, window_ms};
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
@@ -16,6 +16,8 @@ const PUBLISH_GAP_MS: u64 = 50;
 /// What the pulses need to know of the rest of the node.
 pub(crate) struct Around<'a> {
     pub(crate) io: Io<'a>,
+    /// This node's own clocks.
+    pub(crate) now: Now,
     pub(crate) peers: &'a Peers,
     /// How many producers make a majority.
     pub(crate) majority: usize,
@@ -49,11 +51,9 @@ impl Around<'_> {
 pub(crate) struct Pulses {
     witnesses: Witnesses,
     pub(crate) as_of: AsOf,
-    published: Timestamp,
-    /// The wall clock at the last look.
-    clock: Timestamp,
+    published: Option<Moment>,
     /// The date up to which enough peers have given their word, reached or not.
-    heard: Option<Timestamp>,
+    heard: Option<Moment>,
     /// The uptime at which that last moved on.
     pub(crate) heard_ms: u64,
     /// How far the chain had come when the witnesses were last counted, if none has spoken since.
@@ -67,12 +67,12 @@ pub(crate) struct Pulses {
 
 impl Pulses {
     /// Whether this node lacks nothing that is more than a few slots old.
-    pub(crate) fn is_fresh(&self, params: &Params, now: Timestamp) -> bool {
+    pub(crate) fn is_fresh(&self, params: &Params, now: Moment) -> bool {
         self.as_of.age_ms(now).is_some_and(|age_ms| age_ms <= window_ms(params))
     }
 
     /// Whether it has recent word of the chain, though perhaps of blocks that it lacks.
-    pub(crate) fn has_word(&self, params: &Params, now: Timestamp) -> bool {
+    pub(crate) fn has_word(&self, params: &Params, now: Moment) -> bool {
         self.heard.is_some_and(|at| now.ms_since(at) <= window_ms(params))
     }
 
@@ -93,16 +93,14 @@ impl Pulses {
     }
 
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
-        self.follow_clock(around.io.now);
         let (counts, io) = (around.is_witness(from), &around.io);
         self.counted = None;
-        if self.witnesses.hear(from, pulse, counts, io.now, io.uptime_ms) {
+        if self.witnesses.hear(from, pulse, counts, around.now.steady, io.uptime_ms) {
             self.tell(around, vec![from]);
         }
     }
 
     pub(crate) fn pass(&mut self, around: &mut Around<'_>) {
-        self.follow_clock(around.io.now);
         self.count_witnesses(around);
         let (uptime_ms, peers) = (around.io.uptime_ms, around.peers);
         if around.io.reached(self.next_ms) {
@@ -118,22 +116,8 @@ impl Pulses {
         }
     }
 
-    /// When the clock is set back, every date goes back as far, so that none gets younger.
-    fn follow_clock(&mut self, now: Timestamp) {
-        let back_ms = std::mem::replace(&mut self.clock, now).ms_since(now);
-        if back_ms == 0 {
-            return;
-        }
-        let back = |time: Timestamp| Timestamp(time.0.saturating_sub(back_ms));
-        if let AsOf::Time(time) = self.as_of {
-            self.as_of = AsOf::Time(back(time));
-        }
-        (self.published, self.heard) = (back(self.published), self.heard.map(back));
-        self.witnesses.forget_words();
-    }
-
     fn count_witnesses(&mut self, around: &mut Around<'_>) {
-        let (needed, now) = (around.witnesses_needed(), around.io.now);
+        let (needed, now) = (around.witnesses_needed(), around.now.steady);
         if needed == 0 {
             (self.as_of, self.has_news) = (AsOf::Always, true);
             return;
@@ -153,8 +137,8 @@ impl Pulses {
             return;
         };
         self.as_of = AsOf::Time(as_of);
-        if as_of.ms_since(self.published) >= PUBLISH_GAP_MS {
-            (self.published, self.has_news) = (as_of, true);
+        if self.published.is_none_or(|it| as_of.ms_since(it) >= PUBLISH_GAP_MS) {
+            (self.published, self.has_news) = (Some(as_of), true);
             around.io.act(Action::Publish(Update::Fresh));
         }
     }
@@ -162,7 +146,10 @@ impl Pulses {
     fn tell(&self, around: &mut Around<'_>, peers: Vec<Peer>) {
         for peer in peers {
             let word = self.word_for(around, peer).filter(|_| around.ready);
-            let pulse = self.witnesses.pulse(peer, around.io.now, around.io.uptime_ms, word);
+            // Producers measure each other's own clocks. A follower is told the time that they keep.
+            let wall = peer.producer().map_or(around.io.now, |_| around.now.wall);
+            let now = Now { wall, ..around.now };
+            let pulse = self.witnesses.pulse(peer, now, around.io.uptime_ms, word);
             around.io.send(vec![peer], &Message::Pulse(pulse));
         }
     }
@@ -174,7 +161,7 @@ impl Pulses {
             (Peer::Producer(_), Peer::Producer(_)) => {
                 (!around.has_old_disk).then_some(Word { reach: around.known, age_ms: 0 })
             }
-            _ => Some(Word { reach: around.ours, age_ms: self.as_of.age_ms(around.io.now)? }),
+            _ => Some(Word { reach: around.ours, age_ms: self.as_of.age_ms(around.now.steady)? }),
         }
     }
 }

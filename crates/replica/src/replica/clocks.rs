@@ -2,24 +2,34 @@
 //!
 //! A producer measures every other's clock against its own, and keeps the latest time that the
 //! clocks of a majority of all producers have reached. So a minority cannot move the chain's time
-//! while the rest are up, and can never move it forward. A block that is dated too far ahead would
-//! stop the chain until then, so every doubt is settled towards the earlier time.
+//! while the rest are up, and can never move it forward. What a block's time has closed stays closed,
+//! so every doubt is settled towards the earlier time.
+//!
+//! The chain is a clock too: the last block's time, and what has passed since. A clock that is *behind*
+//! that by more than a leader may date its block ahead is wrong, or the chain's time is, and either way
+//! no block could be made by it. If under a majority are behind, the slowest of the other clocks counts,
+//! which is no later than any that is right. Otherwise the chain's time goes on at half speed, until the
+//! clocks have caught up with it.
 
-use marrowgate_types::{Committee, ProducerId, Timestamp};
+use marrowgate_types::{Committee, Height, ProducerId, Timestamp};
 
 use super::Replica;
-use crate::{Peer, Pulse};
+use crate::{Now, Peer, Place, Pulse};
 
-/// A longer round trip tells too little, and may span a pause or a jump of the clock.
+/// A longer round trip tells too little, and may span a pause.
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
 /// Clocks that are this close agree.
 const AGREEMENT_MS: u64 = 20;
 /// A measurement is dropped at this age.
 const MAX_AGE_MS: u64 = 3_000;
-/// A node reads its clock several times a second, so a longer gap is a jump or a pause.
-const JUMP_MS: u64 = 2_000;
-/// The clocks of just half of the producers are followed only this near to the last block's time.
-const NEAR_MS: u64 = 30_000;
+/// The wall clock has jumped if it gains or loses this much on the steady one between two looks.
+const JUMP_MS: u64 = 500;
+/// How long a jump forward is doubted while no majority has been measured.
+const DOUBT_MS: u64 = 2_000;
+/// A clock is behind the chain by a slot and this, which covers the error of two measurements.
+const BEHIND_MS: u64 = MAX_ROUND_TRIP_MS;
+/// A machine's steady clock gains less than one part in this many.
+const DRIFT: u64 = 1_000;
 /// A clock that is this far out is reported, once it has been so for a while.
 const WRONG_MS: u64 = 500;
 const PATIENCE_MS: u64 = 2_000;
@@ -33,62 +43,89 @@ struct Reading {
     uptime_ms: u64,
 }
 
+/// The time in the chain's last block, and the uptime at which this node had that block.
+#[derive(Debug, Clone, Copy)]
+struct LastBlock {
+    time: Timestamp,
+    seen_ms: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct Clocks {
     me: ProducerId,
     majority: usize,
     readings: Vec<Option<Reading>>,
-    /// How far the producers' time is ahead of this node's clock.
+    /// How far the clock that is followed is ahead of this node's.
     correction_ms: i64,
-    /// This node's clock when it was last read.
-    read_at: Option<Timestamp>,
-    /// After a jump, when to believe this node's clock if no majority has been measured by then.
-    doubts_until: Option<Timestamp>,
+    /// This node's clocks when they were last read.
+    read_at: Option<Now>,
+    /// After a jump, the uptime at which to believe this node's clock if no majority has been measured.
+    doubts_until_ms: Option<u64>,
+    /// There is none at the genesis, whose time may be a start that was agreed on.
+    last_block: Option<LastBlock>,
+    /// Whether the clock that is followed is behind the chain.
+    is_behind: bool,
+    /// The uptime from which to say so again.
+    reminder_ms: u64,
     /// For each producer whose clock is wrong, the uptime at which to report it.
     reports: Vec<Option<u64>>,
 }
 
 impl Clocks {
     pub(super) fn new(committee: &Committee, me: ProducerId) -> Self {
-        let (readings, reports) = (vec![None; committee.size()], vec![None; committee.size()]);
-        let (majority, read_at, doubts_until) = (committee.majority(), None, None);
-        Self { me, majority, readings, correction_ms: 0, read_at, doubts_until, reports }
+        Self::among(committee.size(), committee.majority(), me)
     }
 
-    /// The producers' time when this node's clock shows `now`. A jump of that clock voids every
+    fn among(producers: usize, majority: usize, me: ProducerId) -> Self {
+        Self {
+            me,
+            majority,
+            readings: vec![None; producers],
+            correction_ms: 0,
+            read_at: None,
+            doubts_until_ms: None,
+            last_block: None,
+            is_behind: false,
+            reminder_ms: 0,
+            reports: vec![None; producers],
+        }
+    }
+
+    /// The producers' time when this node's clocks show `now`. A jump of its wall clock voids every
     /// measurement: a correction for a slow clock must not outlast its repair.
-    pub(super) fn time(&mut self, now: Timestamp) -> Timestamp {
+    fn time(&mut self, now: Now, uptime_ms: u64) -> Timestamp {
         let before = self.read_at.replace(now).unwrap_or(now);
-        if before.0.abs_diff(now.0) > JUMP_MS {
+        let expected = before.wall.after_ms(now.steady.ms_since(before.steady));
+        if expected.0.abs_diff(now.wall.0) > JUMP_MS {
             self.readings.fill(None);
             // Until the others have been heard, a jump forward is taken not to have happened.
-            let doubted_ms = if self.majority > 1 { now.ms_since(before) } else { 0 };
+            let doubted_ms = if self.majority > 1 { now.wall.ms_since(expected) } else { 0 };
             self.correction_ms = 0_i64.saturating_sub_unsigned(doubted_ms);
-            self.doubts_until = Some(now.after_ms(JUMP_MS));
+            self.doubts_until_ms = Some(uptime_ms + DOUBT_MS);
         }
-        if self.doubts_until.take_if(|until| *until <= now).is_some() {
+        if self.doubts_until_ms.take_if(|until_ms| *until_ms <= uptime_ms).is_some() {
             self.correction_ms = 0;
         }
-        Timestamp(now.0.saturating_add_signed(self.correction_ms))
+        let followed = Timestamp(now.wall.0.saturating_add_signed(self.correction_ms));
+        let slowed = |last: LastBlock| last.time.after_ms((uptime_ms - last.seen_ms) / 2);
+        self.last_block.filter(|_| self.is_behind).map_or(followed, |it| slowed(it).max(followed))
     }
 
-    /// How far a producer's clock is ahead of the producers' time, if that is known.
+    /// How far a producer's clock is ahead of the one that is followed, if that is known.
     pub(super) fn error_ms(&self, producer: ProducerId) -> Option<i64> {
         let ahead_ms =
             if producer == self.me { 0 } else { self.readings[producer.index()]?.ahead_ms };
         Some(ahead_ms.saturating_sub(self.correction_ms))
     }
 
-    /// Takes a peer's clock, `theirs`, which came at `now` with an `echo` of this node's.
+    /// Takes a peer's clock, `theirs`, which came at `now` at the end of a round trip.
     fn measure(
         &mut self,
         peer: ProducerId,
-        (theirs, echo): (Timestamp, Timestamp),
+        (theirs, round_trip_ms): (Timestamp, u64),
         now: Timestamp,
         uptime_ms: u64,
     ) {
-        self.time(now);
-        let round_trip_ms = now.0.abs_diff(echo.0);
         let then = Timestamp(now.0.saturating_sub(round_trip_ms / 2));
         if let Some(ahead_ms) = theirs.0.checked_signed_diff(then.0)
             && round_trip_ms <= MAX_ROUND_TRIP_MS
@@ -100,8 +137,14 @@ impl Clocks {
         }
     }
 
+    fn see_block(&mut self, time: Timestamp, uptime_ms: u64) {
+        if self.last_block.is_none_or(|last| last.time != time) {
+            self.last_block = Some(LastBlock { time, seen_ms: uptime_ms });
+        }
+    }
+
     /// Chooses the clock to follow. Without a majority's readings it keeps the last choice.
-    fn agree(&mut self, now: Timestamp, last_block: Timestamp, uptime_ms: u64) {
+    fn agree(&mut self, now: Timestamp, slot_ms: u64, uptime_ms: u64) {
         for reading in &mut self.readings {
             reading.take_if(|reading| reading.uptime_ms + MAX_AGE_MS < uptime_ms);
         }
@@ -109,15 +152,20 @@ impl Clocks {
         let mut clocks: Vec<_> = others.chain([0]).collect();
         clocks.sort_unstable();
         let Some(spare) = clocks.len().checked_sub(self.majority) else { return };
-        let since_block =
-            |ahead_ms: i64| now.0.saturating_add_signed(ahead_ms).checked_signed_diff(last_block.0);
-        // If just half of the clocks have fallen behind the chain, the other half are right.
-        let has_fallen = since_block(clocks[spare]).is_some_and(|ms| ms < -(WRONG_MS as i64));
-        let half = clocks.get(spare + 1).filter(|&&ahead_ms| {
-            let is_near = since_block(ahead_ms).is_some_and(|ms| ms.unsigned_abs() < NEAR_MS);
-            self.readings.len().is_multiple_of(2) && has_fallen && is_near
+        let chain = self.last_block.map_or(Timestamp::ZERO, |last| {
+            let passed_ms = uptime_ms - last.seen_ms;
+            last.time.after_ms(passed_ms - passed_ms / DRIFT)
         });
-        (self.correction_ms, self.doubts_until) = (*half.unwrap_or(&clocks[spare]), None);
+        let shows = |ahead_ms: i64| Timestamp(now.0.saturating_add_signed(ahead_ms));
+        let behind = clocks.partition_point(|&it| chain.ms_since(shows(it)) > slot_ms + BEHIND_MS);
+        // With more wrong clocks than a minority, the next may be wrong too. So it has to be far
+        // nearer to the chain's time than the one that it replaces.
+        let lag_ms = chain.ms_since(shows(clocks[spare]));
+        let next = clocks.get(behind).filter(|&&it| {
+            (spare + 1..self.majority).contains(&behind) && shows(it).ms_since(chain) <= lag_ms / 2
+        });
+        self.is_behind = behind > spare && next.is_none();
+        (self.correction_ms, self.doubts_until_ms) = (*next.unwrap_or(&clocks[spare]), None);
     }
 
     /// How wrong a producer's clock is, if it is time to say so.
@@ -132,16 +180,50 @@ impl Clocks {
 }
 
 impl Replica {
-    /// Measures another producer's clock by its pulse, and names whichever clock is wrong.
+    /// Sets the time that decides slots, from clocks that have just been read.
+    pub(super) fn read_time(&mut self) {
+        let clocks = self.role.producer_mut().map(|producer| &mut producer.clocks);
+        let Now { wall, steady } = self.clocks;
+        self.now = match (clocks, self.upstream_time) {
+            (Some(clocks), _) => clocks.time(self.clocks, self.uptime_ms),
+            (None, Some(told)) => wall.min(told.wall.after_ms(steady.ms_since(told.steady))),
+            (None, None) => wall,
+        };
+    }
+
+    /// Chooses that time afresh, by the latest measurements and the latest block.
+    pub(super) fn keep_time(&mut self) {
+        let Some(producer) = self.role.producer_mut() else { return };
+        let (parent, confirmed) = (producer.next_parent(), self.chain.confirmed());
+        let prepared = self.chain.tree.get(parent.hash).map(|it| it.block.time);
+        let confirmed = (confirmed.block.height > Height::ZERO).then(|| confirmed.state.time());
+        let clocks = &mut producer.clocks;
+        prepared.max(confirmed).into_iter().for_each(|it| clocks.see_block(it, self.uptime_ms));
+        clocks.agree(self.clocks.wall, self.params.block_time_ms, self.uptime_ms);
+        if clocks.is_behind && clocks.reminder_ms <= self.uptime_ms {
+            clocks.reminder_ms = self.uptime_ms + REMINDER_GAP_MS;
+            tracing::warn!(
+                "the chain's time is ahead of the producers' clocks, so blocks come at half their \
+                 rate until those have caught up: check that NTP is running on every producer"
+            );
+        }
+        self.read_time();
+    }
+
+    /// Measures another producer's clock by its pulse, and names whichever clock is wrong. A follower
+    /// notes the latest that its upstream's time can be, so that a fast clock of its own does no harm.
     pub(super) fn read_clock(&mut self, from: Peer, pulse: &Pulse) {
+        let Some(reading) = pulse.clock(self.clocks.steady) else { return };
+        if self.peers.links.get(&from).is_some_and(|link| link.gets == Place::Fed) {
+            let wall = reading.0.after_ms(reading.1).after_ms(AGREEMENT_MS);
+            self.upstream_time = Some(Now { wall, ..self.clocks });
+        }
         let (Some(producer), Some(peer)) = (self.role.producer_mut(), from.producer()) else {
             return;
         };
-        let Some(exchange) = pulse.clocks() else { return };
-        self.health.timed_trip(peer, self.now.0.abs_diff(exchange.1.0));
-        let (clocks, last_block) = (&mut producer.clocks, self.chain.confirmed().state.time());
-        clocks.measure(peer, exchange, self.now, self.uptime_ms);
-        clocks.agree(self.now, last_block, self.uptime_ms);
+        self.health.timed_trip(peer, reading.1);
+        let clocks = &mut producer.clocks;
+        clocks.measure(peer, reading, self.clocks.wall, self.uptime_ms);
         let describe = |error_ms: i64| {
             let way = if error_ms > 0 { "fast" } else { "slow" };
             format!("{} ms {way}", error_ms.unsigned_abs())
@@ -162,31 +244,34 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Moment;
 
     const HOUR_MS: i64 = 3_600_000;
     const TRUE: Timestamp = Timestamp(1_800_000_000_000);
 
     /// How wrong the time is that the first of `producers` keeps, when those that it hears have
-    /// clocks that are wrong by `errors_ms`.
-    fn kept(producers: usize, errors_ms: &[i64]) -> i64 {
-        let (readings, reports) = (vec![None; producers], vec![None; producers]);
-        let (me, majority) = (ProducerId(0), producers / 2 + 1);
-        let (read_at, doubts_until) = (None, None);
-        let mut clocks =
-            Clocks { me, majority, readings, correction_ms: 0, read_at, doubts_until, reports };
+    /// clocks that are wrong by `errors_ms`, and it has just seen a block whose time is `block_ms` off.
+    fn kept_after(block_ms: i64, producers: usize, errors_ms: &[i64]) -> i64 {
+        let mut clocks = Clocks::among(producers, producers / 2 + 1, ProducerId(0));
         let clock = |error_ms: i64| Timestamp(TRUE.0.saturating_add_signed(error_ms));
-        let now = clock(errors_ms[0]);
+        let now = Now { wall: clock(errors_ms[0]), steady: Moment(0) };
         for (id, &error_ms) in (0..).zip(errors_ms).skip(1) {
-            let exchange = (clock(error_ms - 20), Timestamp(now.0 - 40));
-            clocks.measure(ProducerId(id), exchange, now, 0);
+            clocks.measure(ProducerId(id), (clock(error_ms - 20), 40), now.wall, 0);
         }
-        clocks.agree(now, clock(-1_000), 0);
-        let kept = clocks.time(now).0.checked_signed_diff(TRUE.0).unwrap();
-        let repaired = now.after_ms(HOUR_MS as u64);
-        assert_eq!(clocks.time(repaired), now);
-        let believed = repaired.after_ms(JUMP_MS);
-        assert_eq!(clocks.time(believed), believed);
+        clocks.see_block(clock(block_ms), 0);
+        clocks.agree(now.wall, 2_000, 0);
+        let kept = clocks.time(now, 0).0.checked_signed_diff(TRUE.0).unwrap();
+        clocks.is_behind = false;
+        let repaired = Now { wall: now.wall.after_ms(HOUR_MS as u64), ..now };
+        assert_eq!(clocks.time(repaired, 0), now.wall);
+        let believed =
+            Now { wall: repaired.wall.after_ms(DOUBT_MS), steady: Moment(DOUBT_MS as i64) };
+        assert_eq!(clocks.time(believed, DOUBT_MS), believed.wall);
         kept
+    }
+
+    fn kept(producers: usize, errors_ms: &[i64]) -> i64 {
+        kept_after(-1_000, producers, errors_ms)
     }
 
     #[test]
@@ -213,8 +298,22 @@ mod tests {
 
     #[test]
     fn a_clock_that_is_behind_the_chain_does_not_follow_a_lone_fast_one() {
-        assert_eq!(kept(3, &[-5_000, HOUR_MS]), -5_000);
-        assert_eq!(kept(2, &[-5_000, HOUR_MS]), -5_000);
+        assert_eq!(kept(3, &[-5_000, HOUR_MS]), -1_000);
+        assert_eq!(kept(2, &[-5_000, HOUR_MS]), -1_000);
         assert_eq!(kept(4, &[-5_000, 0, HOUR_MS]), 0);
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_hold_a_bare_majority_back_even_after_an_outage() {
+        for block_ms in [-1_000, -35_000, -600_000] {
+            assert_eq!(kept_after(block_ms, 3, &[0, -HOUR_MS]), 0);
+            assert_eq!(kept_after(block_ms, 4, &[-HOUR_MS, 0, 0]), 0);
+            assert_eq!(kept_after(block_ms, 7, &[0, -HOUR_MS, HOUR_MS, 500]), 0);
+        }
+    }
+
+    #[test]
+    fn a_block_that_a_liar_dates_a_slot_ahead_moves_nobodys_time() {
+        assert_eq!(kept_after(2_500, 7, &[0, 0, 2_500, 2_500]), 0);
     }
 }

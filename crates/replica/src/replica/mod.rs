@@ -55,8 +55,8 @@ use crate::overlay::Feed;
 use crate::peers::Peers;
 use crate::recovery::{Recovered, recover};
 use crate::{
-    Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Peer, Pool, Tending,
-    Update, Verifier, View,
+    Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Moment, Now, Peer,
+    Pool, Tending, Update, Verifier, View,
 };
 
 /// One node.
@@ -68,10 +68,16 @@ pub struct Replica {
     disk: Arc<dyn Disk>,
     random: ChaCha8Rng,
 
-    /// The wall clock, which decides slots.
+    /// This node's own clocks at the last event.
+    clocks: Now,
+    /// On a follower, the latest that the producers' time was at some moment.
+    upstream_time: Option<Now>,
+    /// The time that decides slots and expiry: [what the producers keep](clocks).
     now: Timestamp,
-    /// A clock for time-outs. It ignores jumps of the wall clock and pauses of this node.
+    /// A clock for time-outs. It is the steady one without this node's pauses.
     uptime_ms: u64,
+    /// The uptime at which it last woke from a pause that its peers may have noticed.
+    woke_ms: Option<u64>,
     /// The uptime by which the next pass is due.
     wake_ms: u64,
     pass_due: bool,
@@ -99,8 +105,8 @@ pub struct Replica {
 impl Replica {
     /// Starts from `disk`, which may be empty, old or damaged. This blocks while it replays the
     /// blocks since the last checkpoint.
-    pub fn open(config: Config, disk: Arc<dyn Disk>, now: Timestamp) -> Result<Self, Halt> {
-        let params = config.genesis.params.clone();
+    pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
+        let (params, now) = (config.genesis.params.clone(), clocks.wall);
         let seats = Seats::new(&config.genesis);
         let committee = seats.latest().clone();
         let me = Peer::of(&committee, config.key.address());
@@ -138,8 +144,11 @@ impl Replica {
             params,
             me,
             disk,
+            clocks,
             now,
+            upstream_time: None,
             uptime_ms: 0,
+            woke_ms: None,
             wake_ms: 0,
             pass_due: true,
             halted: false,
@@ -157,13 +166,19 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Takes in an event. `now` is the wall clock, which may jump either way.
-    pub fn handle(&mut self, now: Timestamp, event: Event) {
+    /// Takes in an event.
+    pub fn handle(&mut self, now: Now, event: Event) {
         if self.halted {
             return;
         }
-        self.uptime_ms += now.ms_since(self.now).min(heartbeat_ms(&self.params));
-        self.now = now;
+        let (passed_ms, beat_ms) =
+            (now.steady.ms_since(self.clocks.steady), heartbeat_ms(&self.params));
+        self.uptime_ms += passed_ms.min(beat_ms);
+        if passed_ms > 2 * beat_ms {
+            self.woke_ms = Some(self.uptime_ms);
+        }
+        self.clocks = now;
+        self.read_time();
         self.pass_due = true;
         match event {
             Event::Tick => {}
@@ -201,10 +216,10 @@ impl Replica {
     }
 
     /// When to send [`Event::Tick`] at the latest, once [`Self::poll`] has given `None`.
-    pub fn deadline(&self) -> Timestamp {
+    pub fn deadline(&self) -> Moment {
         let wait_ms =
             if self.halted { u64::MAX } else { self.wake_ms.saturating_sub(self.uptime_ms) };
-        self.now.after_ms(wait_ms)
+        self.clocks.steady.after_ms(wait_ms)
     }
 
     /// The node as it is now.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::Replica;
 use super::clocks::Clocks;
-use crate::limits::blocks_in;
+use crate::limits::{blocks_in, heartbeat_ms};
 use crate::stages::Stages;
 use crate::tree::Tree;
 use crate::votes::{VoteFile, load_proofs, save_proofs};
@@ -145,7 +145,7 @@ impl Replica {
             self.time_vote(vote);
         }
         if let Some(producer) = self.role.producer_mut() {
-            producer.consensus.receive(producer.clocks.time(self.now), from, message);
+            producer.consensus.receive(self.now, from, message);
         }
     }
 
@@ -187,14 +187,15 @@ impl Replica {
         let is_fresh = |age_ms| age_ms <= self.params.block_time_ms + VOTE_LAG_MS;
         consensus.is_sure()
             && self.activity() == Activity::Current
-            && self.pulses.as_of.age_ms(self.now).is_some_and(is_fresh)
+            && self.pulses.as_of.age_ms(self.clocks.steady).is_some_and(is_fresh)
             && consensus.last_vote().is_some_and(recent)
     }
 
     pub(super) fn produce(&mut self) -> Result<(), Halt> {
         loop {
+            self.keep_time();
             let Some(producer) = self.role.producer_mut() else { return Ok(()) };
-            let now = producer.clocks.time(self.now);
+            let now = self.now;
             producer.time_execution(&self.chain.tree, self.uptime_ms);
             producer.consensus.set_running_ahead(self.chain.is_running_ahead());
             let actions = producer.consensus.poll(now, &self.chain.tree);
@@ -237,7 +238,7 @@ impl Replica {
             }
             Action::Validate(block) => {
                 let slot_start = Timestamp(block.time.0 - block.time.0 % self.params.block_time_ms);
-                let late_ms = producer.clocks.time(self.now).ms_since(slot_start);
+                let late_ms = self.now.ms_since(slot_start);
                 producer.stages.proposed(block.round, late_ms, self.uptime_ms);
                 producer.unexecuted = Some((block.round, block.hash()));
                 self.chain.tree.add_proposed(block);
@@ -284,7 +285,12 @@ impl Replica {
         let unconfirmed =
             self.chain.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
         let budget = Units(self.batches.capacity().0 >> failed.min(MAX_HALVINGS));
-        let batches = self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
+        let mut batches =
+            self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
+        // Nothing is sent to a producer that is quiet, so it may hold a transaction and lack its cancel.
+        if self.woke_ms.is_some_and(|at_ms| self.uptime_ms < at_ms + heartbeat_ms(&self.params)) {
+            batches.clear();
+        }
         let (height, parent) = (parent.height.next(), parent.hash);
         let block = Block {
             rules: Rules::CURRENT,

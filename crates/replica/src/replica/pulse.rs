@@ -17,6 +17,7 @@ impl Replica {
         let mut around = Around {
             has_old_disk: self.has_old_disk(),
             io: io!(self),
+            now: self.clocks,
             peers: &self.peers,
             majority: self.verifier.committee.majority(),
             ours,

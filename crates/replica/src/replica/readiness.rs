@@ -108,13 +108,13 @@ impl Replica {
 
     pub(super) fn activity(&self) -> Activity {
         let (pulses, params) = (&self.pulses, &self.params);
-        let is_fresh = pulses.is_fresh(params, self.now);
+        let is_fresh = pulses.is_fresh(params, self.clocks.steady);
         let is_cut_off = !is_fresh && pulses.hears_nothing(params, self.uptime_ms);
         match self.sync.download() {
             Some(sync) => sync.activity(self.uptime_ms),
             None if self.readiness.ready && is_fresh => Activity::Current,
             None if is_cut_off && self.has_something_to_show() => Activity::CutOff,
-            None if self.readiness.ready && !pulses.has_word(params, self.now) => {
+            None if self.readiness.ready && !pulses.has_word(params, self.clocks.steady) => {
                 Activity::Connecting
             }
             None if self.readiness.ready => Activity::CatchingUp { target: self.target_height() },

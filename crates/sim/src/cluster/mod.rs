@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use marrowgate_replica::{
-    Action, Endpoint, Event, Job, JobKind, Message, Peer, Refusal, Replica, View,
+    Action, Endpoint, Event, Job, JobKind, Message, Moment, Now, Peer, Refusal, Replica, View,
 };
 use marrowgate_types::{Committee, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
@@ -277,7 +277,8 @@ impl Cluster {
             replica.handle(clock, Event::Tick);
         }
         let actions: Vec<_> = std::iter::from_fn(|| replica.poll()).collect();
-        node.deadline_ms = self.now_ms.saturating_add(replica.deadline().ms_since(clock).max(1));
+        node.deadline_ms =
+            self.now_ms.saturating_add(replica.deadline().ms_since(clock.steady).max(1));
         let published = actions.iter().any(|action| matches!(action, Action::Publish(_)));
         let view = published.then(|| replica.view());
         actions.into_iter().try_for_each(|action| self.carry_out(at, action))?;
@@ -325,8 +326,10 @@ impl Cluster {
         self.schedule(at, run_ms, Step::Run { job, done_ms });
     }
 
-    fn clock(&self, at: usize) -> Timestamp {
-        Timestamp(self.now().0.strict_add_signed(self.nodes[at].skew_ms))
+    /// What a node's clocks show. The steady ones all count from the genesis.
+    pub fn clock(&self, at: usize) -> Now {
+        let wall = Timestamp(self.now().0.strict_add_signed(self.nodes[at].skew_ms));
+        Now { wall, steady: Moment(0).after_ms(self.now_ms) }
     }
 
     fn span(&self, at: usize) -> tracing::span::EnteredSpan {

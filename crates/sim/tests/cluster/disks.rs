@@ -101,7 +101,7 @@ fn a_disk_of_another_chain_is_refused() {
     for node in &net.nodes {
         let genesis = Arc::new(Genesis { name: "other".into(), ..Genesis::clone(&net.genesis) });
         let config = Config { genesis, ..node.config.clone() };
-        let opened = Replica::open(config, Arc::new(node.disk.snapshot()), net.now());
+        let opened = Replica::open(config, Arc::new(node.disk.snapshot()), net.clock(0));
         assert!(matches!(opened, Err(Halt::OtherChain { .. })));
     }
 }

@@ -1,8 +1,7 @@
 //! What a node believes of its own freshness, against what the other nodes really had.
 
 use marrowgate_disk::{COPY_MARK, Disk};
-use marrowgate_replica::{Activity, AsOf, Message, Relation, window_ms};
-use marrowgate_types::Timestamp;
+use marrowgate_replica::{Activity, AsOf, Message, Moment, Relation, window_ms};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -16,7 +15,7 @@ const STEP_MS: u64 = 20;
 fn through_pauses_and_splits_no_node_lacks_a_block_from_before_the_time_that_it_claims() {
     let (mut net, mut random) = (Net::new(5, 4), ChaCha8Rng::seed_from_u64(1));
     // The highest block that was confirmed anywhere, by time.
-    let mut truth: Vec<(Timestamp, u64)> = Vec::new();
+    let mut truth: Vec<(Moment, u64)> = Vec::new();
     let mut behind_and_stale = 0;
     for _ in 0..30 {
         let chosen: Vec<_> = (0..NODES).filter(|_| random.random_bool(0.3)).collect();
@@ -32,13 +31,16 @@ fn through_pauses_and_splits_no_node_lacks_a_block_from_before_the_time_that_it_
                 chosen.iter().filter(|_| pauses).for_each(|&node| net.resume(node));
             }
             net.run_ms(STEP_MS);
-            truth.push((net.now(), net.audit.confirmed_height().0));
+            truth.push((net.clock(0).steady, net.audit.confirmed_height().0));
             for view in net.views() {
                 let AsOf::Time(as_of) = view.as_of else { continue };
                 let known = truth[..truth.partition_point(|&(at, _)| at < as_of)].last();
                 let (ours, due) = (view.confirmed.block.height.0, known.map_or(0, |it| it.1));
                 // The votes that confirm a block may be on their way to those who gave their word.
-                assert!(ours + 1 >= due, "at block {ours} as of {as_of}, when {due} was confirmed");
+                assert!(
+                    ours + 1 >= due,
+                    "at block {ours} as of {as_of:?}, when {due} was confirmed"
+                );
                 let is_behind = ours + 5 < net.audit.confirmed_height().0;
                 behind_and_stale += u32::from(is_behind && view.activity == Activity::CutOff);
             }
@@ -58,7 +60,7 @@ fn a_sound_node_is_never_a_second_old_however_deep_it_follows() {
     net.run_slots(10);
     for _ in 0..500 {
         net.run_ms(STEP_MS);
-        let oldest = net.views().map(|view| view.as_of.age_ms(net.now()).unwrap()).max();
+        let oldest = net.views().map(|view| view.as_of.age_ms(net.clock(0).steady).unwrap()).max();
         assert!(oldest < Some(1_000), "{oldest:?}");
     }
 }
@@ -121,4 +123,33 @@ fn setting_the_clock_back_makes_no_node_fresher_and_costs_a_sound_one_nothing() 
         assert_eq!([3, 4].map(|node| net.view(node).activity), [Activity::CutOff; 2]);
     }
     assert_eq!(net.view(5).activity, Activity::Current);
+}
+
+#[test]
+fn a_follower_with_no_link_whose_clock_is_set_back_goes_stale_and_comes_back() {
+    let mut net = Net::new(1, 1);
+    net.nodes[1].skew_ms = 3_600_000;
+    net.run_slots(10);
+    net.kill(0);
+    net.run_ms(1_000);
+    let age_ms = |net: &Net| net.view(1).as_of.age_ms(net.clock(1).steady).unwrap();
+    let before_ms = age_ms(&net);
+    net.nodes[1].skew_ms = 0;
+    net.run_ms(10_000);
+    assert_eq!((age_ms(&net), net.view(1).activity), (before_ms + 10_000, Activity::CutOff));
+    net.start(0);
+    net.until("it is current", 10_000, |net| net.view(1).activity == Activity::Current);
+}
+
+#[test]
+fn a_pause_counts_towards_a_followers_age_though_its_clock_is_set_back_by_as_much() {
+    let mut net = Net::new(1, 1);
+    net.run_slots(10);
+    net.partition([1]);
+    net.pause(1);
+    net.run_ms(60_000);
+    net.nodes[1].skew_ms = -60_000;
+    net.resume(1);
+    net.run_ms(STEP_MS);
+    assert_ne!(net.view(1).activity, Activity::Current);
 }

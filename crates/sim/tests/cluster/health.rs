@@ -1,8 +1,9 @@
 //! A producer with a wrong clock or a slow machine delays nobody, and is named by the others.
 
 use marrowgate_replica::{Condition, Update};
+use marrowgate_types::Body;
 
-use crate::net::Net;
+use crate::net::{Net, key};
 
 const SLOT_MS: u64 = 2_000;
 
@@ -69,4 +70,54 @@ fn a_dead_producer_is_named_at_once_by_a_producer_and_after_its_turn_by_a_follow
     net.start(2);
     net.run_slots(6);
     assert_eq!([0, 2, 4].map(|at| net.view(at).margin(3)), [1, 1, 1]);
+}
+
+#[test]
+fn one_slow_clock_does_not_stop_a_bare_majority_even_after_an_outage() {
+    for (producers, outage_ms) in [(3, 0), (4, 35_000), (5, 35_000)] {
+        let (mut net, up) = (at_the_users_pace(producers, 0), producers / 2 + 1);
+        net.run_slots(4);
+        (if outage_ms > 0 { 0 } else { up }..producers).for_each(|at| net.kill(at));
+        net.run_ms(outage_ms);
+        net.nodes[1].skew_ms = -3_600_000;
+        (0..up).filter(|_| outage_ms > 0).for_each(|at| net.start(at));
+        net.run_slots(10);
+        let before = net.view(0).confirmed.block.height.0;
+        net.run_slots(20);
+        let last = net.view(0).confirmed;
+        assert!(last.block.height.0 >= before + 19, "{producers}: {}", net.describe());
+        assert!(last.state.time().0.abs_diff(net.now().0) <= 2 * SLOT_MS);
+    }
+}
+
+#[test]
+fn after_clocks_that_ran_ahead_are_set_right_blocks_go_on_and_their_time_comes_right() {
+    for producers in [1, 4] {
+        let mut net = at_the_users_pace(producers, 0);
+        for skew_ms in [120_000, 0] {
+            net.nodes.iter_mut().take(3).for_each(|node| node.skew_ms = skew_ms);
+            net.run_slots(5);
+        }
+        assert!(net.view(0).confirmed.state.time() > net.now().after_ms(60_000));
+        for _ in 0..20 {
+            let before = net.final_height(0);
+            net.until("a block is final", 4 * SLOT_MS, |net| net.final_height(0) > before);
+        }
+        net.run_ms(240_000);
+        assert!(net.view(0).confirmed.state.time() <= net.now());
+        assert!(delays(&mut net, 5).iter().all(|&delay_ms| delay_ms < 150));
+    }
+}
+
+#[test]
+fn a_node_with_a_fast_clock_takes_a_transaction_that_has_not_expired() {
+    let (mut net, to) = (at_the_users_pace(4, 1), key("payee", 0).address());
+    for at in [3, 4] {
+        net.nodes[at].skew_ms = 3_600_000;
+        net.run_slots(2);
+        let body = net.transfers(to, 1)[0].body().clone();
+        let body = Body { expires: Some(net.now().after_ms(600_000)), ..body };
+        assert_eq!(net.submit(at, vec![body.sign(&key("client", 0)).unwrap()]), [Ok(())]);
+    }
+    net.until_paid(to, 2);
 }
