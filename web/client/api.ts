@@ -26,7 +26,8 @@ export interface Problem {
     | "nonce_used"
     | "expired"
     | "call_failed"
-    | "internal";
+    | "internal"
+    | "in_doubt";
   message: string;
   retry_after_ms?: number;
 }

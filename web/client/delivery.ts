@@ -3,21 +3,17 @@
 // `Refused` is thrown only if nothing that this client sent can still make it take effect. In any
 // doubt the error is `OutcomeUnknown`.
 
-import type { Hex, Level, Problem, Transaction, TransactionInfo } from "./api.ts";
+import type { Hex, Level, Transaction, TransactionInfo } from "./api.ts";
 import { fromHex } from "./borsh.ts";
 import { BadValue, OutcomeUnknown, Refused, Unreachable, unlessNotFound } from "./errors.ts";
 import { checkRecipient } from "./recipient.ts";
+import { refusalOf } from "./refusal.ts";
 import { transactionId } from "./transaction.ts";
 import { pause, type Transport } from "./transport.ts";
 
 /** A call that waits or runs has blocks ahead of it, and many others may wait with it. */
 const LOOK_MS = { pending: 200, held: 1_000 };
 const MAX_REMEMBERED = 65_536;
-
-/** No node could ever take such a transaction, or take it any more. */
-const HOPELESS: Problem["code"][] = ["bad_signature", "wrong_chain", "bad_module", "expired"];
-/** This node did not take it this time, which says nothing of a copy that is on its way. */
-const DECLINED: Problem["code"][] = ["cannot_pay", "nonce_used", "too_large", "bad_request"];
 
 export interface WaitOptions {
   /** How firmly the chain must hold the outcome. By default, final. */
@@ -52,8 +48,9 @@ export class Delivery {
       await this.#post(id, transaction, doubts, signal);
     } catch (error) {
       const code = error instanceof Refused ? error.code : null;
-      const declined = code && DECLINED.includes(code) && doubts.count === 0;
-      if (declined || error instanceof BadValue || (code && HOPELESS.includes(code))) throw error;
+      const refusal = refusalOf(error);
+      const certain = refusal === "hopeless" || (refusal === "declined" && doubts.count === 0);
+      if (certain || error instanceof BadValue) throw error;
       if (doubts.count > 0) this.#remember(id, transaction);
       if (code !== "nonce_used") throw new OutcomeUnknown(id, error);
       if ((await this.#winner(id, transaction, signal)) !== id) throw error;

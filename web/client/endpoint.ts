@@ -24,6 +24,7 @@ const STATUSES: Record<Problem["code"], number> = {
   busy: 429,
   internal: 500,
   not_ready: 503,
+  in_doubt: 503,
 };
 
 /** What a node says of itself in the headers of every reply. */

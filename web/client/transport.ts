@@ -7,6 +7,7 @@
 import { type Endpoint, ProxyReply, type Question } from "./endpoint.ts";
 import { BadValue, messageOf, OtherChain, Refused, Unreachable } from "./errors.ts";
 import type { Nodes } from "./nodes.ts";
+import { refusalOf } from "./refusal.ts";
 
 const RETRY_MS = { first: 250, most: 2_000 };
 /** While a request is out, its node's health is checked this often. */
@@ -63,7 +64,7 @@ function encode(body: object): string {
 /** Whether to ask the same node again, only the others, or nobody. */
 function remedy(error: unknown): "again" | "elsewhere" | "none" {
   if (error instanceof Refused) {
-    if (error.code === "busy" || error.code === "not_ready") return "again";
+    if (["busy", "not_ready", "in_doubt"].includes(error.code)) return "again";
     return error.code === "history_unavailable" || error.code === "internal" ? "elsewhere" : "none";
   }
   if (error instanceof ProxyReply) {
@@ -72,12 +73,6 @@ function remedy(error: unknown): "again" | "elsewhere" | "none" {
   }
   if (error instanceof OtherChain) return "elsewhere";
   return error instanceof Unreachable ? "again" : "none";
-}
-
-/** A node may say `not_ready` or `internal` after it has taken a transaction. */
-function wasTurnedAway(error: unknown): boolean {
-  if (error instanceof ProxyReply) return error.status === 429;
-  return error instanceof Refused && error.code !== "not_ready" && error.code !== "internal";
 }
 
 function giveUp(failures: Map<Endpoint, unknown>): unknown {
@@ -173,7 +168,7 @@ export class Transport {
       try {
         return await node.ask<T>({ path, query, body, signal, silenceMs, onStanding });
       } catch (error) {
-        if (wasTurnedAway(error)) doubts.count -= 1;
+        if (refusalOf(error) !== "in doubt") doubts.count -= 1;
         if (remedy(error) !== "none") onFailure();
         const told = error instanceof Refused || error instanceof ProxyReply;
         // Clients that were turned away together should not come back together.

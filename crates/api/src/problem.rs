@@ -56,11 +56,6 @@ impl ErrorCode {
     pub fn is_temporary(self) -> bool {
         matches!(self, Self::NotReady | Self::Busy | Self::InDoubt)
     }
-
-    /// Whether a transaction that is refused so can take effect through no node, ever.
-    pub fn is_conclusive(self) -> bool {
-        matches!(self, Self::BadSignature | Self::BadModule | Self::NonceUsed | Self::Expired)
-    }
 }
 
 /// Why a request or a transaction was refused.

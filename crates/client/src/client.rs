@@ -47,7 +47,7 @@ impl Backoff {
     /// How long to pause after `error`, or the error itself if it is time to give up.
     pub(crate) fn after(&mut self, error: Error) -> Result<Duration> {
         let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        let is_halt = error.code() == Some(ErrorCode::NotReady);
+        let is_halt = matches!(error.code(), Some(ErrorCode::NotReady | ErrorCode::InDoubt));
         let patience = if is_halt { self.halt_patience } else { self.patience };
         if !error.is_temporary() || failing_for >= patience {
             return Err(error);

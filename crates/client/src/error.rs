@@ -28,7 +28,7 @@ pub enum Error {
     BadRoots(String),
     #[error(transparent)]
     Refused(#[from] Problem),
-    /// The node did not take the transaction at `index`. It may have taken the others.
+    /// The node refused the transaction at `index`, and none of those sent with it can take effect.
     #[error("the node refused transaction {id}: {problem}")]
     Rejected { index: usize, id: TxId, problem: Problem },
     /// The transaction may have taken effect, or may yet. Sending it again is harmless.
@@ -73,15 +73,11 @@ impl Error {
         }
     }
 
-    /// This error as the reason why the outcome of `id` is unknown, unless it shows that no node can
-    /// ever give that transaction effect.
+    /// This error as the reason why the outcome of `id` is unknown. A rejection has been weighed
+    /// against the copies that nodes may have, and stands.
     pub(crate) fn leaves_unknown(self, id: TxId) -> Self {
         match self {
-            Self::OutcomeUnknown { .. } => self,
-            Self::Rejected { problem: Problem { code, .. }, .. } if code.is_conclusive() => self,
-            Self::Rejected { id, problem, .. } => {
-                Self::OutcomeUnknown { id, cause: format!("the node refused a resend: {problem}") }
-            }
+            Self::OutcomeUnknown { .. } | Self::Rejected { .. } => self,
             _ => Self::OutcomeUnknown { id, cause: self.to_string() },
         }
     }

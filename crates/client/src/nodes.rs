@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::endpoint::Endpoint;
 use crate::seen::{Seen, number};
+use crate::submit::Abroad;
 
 /// Together these notice a silent node within a second.
 const PROBE_GAP: Duration = Duration::from_millis(200);
@@ -67,6 +68,7 @@ pub(crate) struct Nodes {
     pub(crate) http: reqwest::Client,
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) seen: Seen,
+    pub(crate) abroad: Mutex<Abroad>,
     crowd_http: reqwest::Client,
     /// Places for submissions and for other requests. Streams and questions of health need none.
     submissions: Semaphore,
@@ -86,6 +88,7 @@ impl Nodes {
             http,
             endpoints,
             seen: Seen::new(),
+            abroad: Mutex::default(),
             crowd_http,
             submissions: Semaphore::new(MAX_REQUESTS),
             reads: Semaphore::new(MAX_REQUESTS),

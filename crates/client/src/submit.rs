@@ -2,20 +2,39 @@
 //!
 //! A nonce lets a transaction take effect only once, so resending after a lost reply is harmless.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use borsh::BorshSerialize;
-use marrowgate_api::{ErrorCode, Verdict};
-use marrowgate_types::{Action, Transaction};
+use marrowgate_api::{ErrorCode, Problem, Verdict};
+use marrowgate_types::{Transaction, TxId};
 use tokio::time::sleep;
 
 use crate::transport::{Request, SUBMIT, Tried};
-use crate::{Client, Error, Result};
+use crate::{Client, Error, NonceUse, Refusal, Result};
 
+/// How many of the latest transactions a client remembers having sent.
+const MAX_REMEMBERED: usize = 65_536;
 /// A request is kept well below the node's limits, so that a full node wastes little on it, and
 /// below the 1 MiB that a proxy allows by default.
 const CHUNK_TRANSACTIONS: usize = 2_000;
 const CHUNK_BYTES: usize = 1_000_000;
+
+/// The latest transactions that a node may have from this client, in the order of sending.
+#[derive(Debug, Default)]
+pub(crate) struct Abroad(BTreeSet<TxId>, VecDeque<TxId>);
+
+impl Abroad {
+    /// Returns whether it was there already.
+    fn note(&mut self, id: TxId) -> bool {
+        let is_new = self.0.insert(id);
+        self.1.extend(is_new.then_some(id));
+        if self.1.len() > MAX_REMEMBERED {
+            self.1.pop_front().map(|oldest| self.0.remove(&oldest));
+        }
+        !is_new
+    }
+}
 
 /// Splits `transactions` into runs that each make one request.
 pub(crate) fn chunks(transactions: &[Transaction]) -> Vec<Range<usize>> {
@@ -55,71 +74,108 @@ impl Client {
     }
 
     /// Returns once the node has all of `transactions` on disk. It waits while the node is full or
-    /// down, and stops at the first transaction that is refused for good.
+    /// down, and stops at the first transaction that is refused for good. The error is
+    /// [`Error::OutcomeUnknown`] unless none of them can take effect.
     pub async fn submit(&self, transactions: &[Transaction]) -> Result<()> {
         for chunk in chunks(transactions) {
-            self.submit_chunk(transactions, chunk.collect()).await?;
+            self.submit_chunk(transactions, chunk.clone().collect(), chunk.start > 0).await?;
         }
         Ok(())
     }
 
-    /// Submits the transactions at these `indexes`, which must fit one request.
+    /// Submits the transactions at these `indexes`, which must fit one request. `in_doubt` says
+    /// whether a node may have any of `transactions` already.
     pub(crate) async fn submit_chunk(
         &self,
         transactions: &[Transaction],
         mut indexes: Vec<usize>,
+        mut in_doubt: bool,
     ) -> Result<()> {
         let mut backoff = self.backoff_from_now();
-        // After a lost reply the node may hold what it now seems to refuse.
-        let mut in_doubt = false;
+        // They are noted first, since the caller may drop this while a request is out.
+        for &index in &indexes {
+            in_doubt |= self.nodes.abroad.lock().note(transactions[index].id());
+        }
         loop {
             let before = indexes.len();
             let offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
             let Tried { result, left_a_node } = self.verdicts(&offered).await;
-            let Err(error) = result.and_then(|it| keep_refused(transactions, &mut indexes, it))
-            else {
+            let errors = match result {
+                Ok(verdicts) => keep_refused(transactions, &mut indexes, verdicts),
+                Err(error) => vec![error],
+            };
+            let refusals: Vec<_> = errors.iter().map(|it| Refusal::of(it.code())).collect();
+            let Some(error) = errors.into_iter().min_by_key(Error::is_temporary) else {
                 return Ok(());
             };
-            // A node may keep a call that it cannot acknowledge until a second node holds it too.
-            let is_call =
-                |&index: &usize| matches!(transactions[index].body().action, Action::Call(_));
-            let may_be_kept = matches!(error, Error::Rejected { .. })
-                && error.code() == Some(ErrorCode::NotReady)
-                && indexes.iter().any(is_call);
-            in_doubt |= left_a_node
-                || may_be_kept
-                || error.code().is_none_or(|code| {
-                    matches!(
-                        code,
-                        ErrorCode::HistoryUnavailable | ErrorCode::Internal | ErrorCode::InDoubt
-                    )
-                });
+            in_doubt |=
+                left_a_node || indexes.len() < before || refusals.contains(&Refusal::InDoubt);
             if indexes.len() < before {
                 backoff = self.backoff_from_now();
             }
-            match backoff.after(error) {
-                Ok(pause) => sleep(pause).await,
-                Err(error) if in_doubt => {
-                    return Err(error.leaves_unknown(transactions[indexes[0]].id()));
+            let error = match backoff.after(error) {
+                Ok(pause) => {
+                    sleep(pause).await;
+                    continue;
                 }
-                Err(error) => return Err(error),
+                Err(error) => error,
+            };
+            let is_certain = match transactions {
+                [one] if in_doubt && error.code() == Some(ErrorCode::NonceUsed) => {
+                    self.has_lost_its_nonce(one).await
+                }
+                // Doubt about a list may be about others than those that are refused.
+                [_, _, ..] if in_doubt => false,
+                _ => refusals.iter().all(|refusal| refusal.is_certain(in_doubt)),
+            };
+            if !is_certain {
+                let (id, cause) = (transactions[0].id(), error.to_string());
+                let others =
+                    if transactions.len() > 1 { ". So is that of its whole list" } else { "" };
+                return Err(Error::OutcomeUnknown { id, cause: cause + others });
             }
+            if !in_doubt {
+                let mut abroad = self.nodes.abroad.lock();
+                indexes.iter().for_each(|&index| _ = abroad.0.remove(&transactions[index].id()));
+            }
+            return Err(error);
         }
+    }
+
+    /// Whether another transaction has the nonce in a final block. Until then a fork may free it.
+    async fn has_lost_its_nonce(&self, transaction: &Transaction) -> bool {
+        let (sender, nonce) = (transaction.body().sender, transaction.body().nonce);
+        let rival = async || match self.nonce_use(sender, nonce).await {
+            Ok(NonceUse::By(user)) if user.id != transaction.id() => Some(user),
+            _ => None,
+        };
+        let Some(winner) = rival().await else { return false };
+        // A call that is still open is not final, though the block that took its nonce may be.
+        let reached = self.retry(|| async {
+            let is_final = winner.r#final || self.status().await?.final_height >= winner.height;
+            let early = || Problem::new(ErrorCode::NotReady, "its block is not final yet").into();
+            is_final.then_some(()).ok_or_else(early)
+        });
+        reached.await.is_ok() && rival().await.is_some_and(|again| again.id == winner.id)
     }
 }
 
-/// Leaves in `indexes` those that the node did not take, and gives the gravest refusal.
+/// Leaves in `indexes` those that the node did not acknowledge, and gives its reasons.
 fn keep_refused(
     transactions: &[Transaction],
     indexes: &mut Vec<usize>,
     verdicts: Vec<Verdict>,
-) -> Result<()> {
-    let mut refusals = Vec::new();
+) -> Vec<Error> {
+    let mut errors = Vec::new();
     for (index, verdict) in std::mem::take(indexes).into_iter().zip(verdicts) {
-        if let Verdict::Refused(problem) | Verdict::Unknown(problem) = verdict {
-            indexes.push(index);
-            refusals.push(Error::Rejected { index, id: transactions[index].id(), problem });
-        }
+        errors.push(match verdict {
+            Verdict::Accepted | Verdict::Known => continue,
+            Verdict::Refused(problem) => {
+                Error::Rejected { index, id: transactions[index].id(), problem }
+            }
+            Verdict::Unknown(problem) => Error::Refused(problem),
+        });
+        indexes.push(index);
     }
-    refusals.into_iter().min_by_key(Error::is_temporary).map_or(Ok(()), Err)
+    errors
 }

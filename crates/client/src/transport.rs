@@ -99,11 +99,9 @@ impl Client {
         let retry_after = number(headers, RETRY_AFTER.as_str()).map(Duration::from_secs);
         let body = response.bytes().await.map_err(|error| self.unreachable(node, error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
-            Ok(problem) => problem.into(),
-            Err(_) if status == StatusCode::NOT_FOUND => self.bad_reply(status),
-            Err(_) => {
-                Error::Gateway { url: self.shown(node), status: status.as_u16(), retry_after }
-            }
+            Ok(problem) if is_a_nodes(&problem, status) => problem.into(),
+            _ if status == StatusCode::NOT_FOUND => self.bad_reply(status),
+            _ => Error::Gateway { url: self.shown(node), status: status.as_u16(), retry_after },
         })
     }
 
@@ -216,4 +214,10 @@ impl Client {
         }
         self.silent(node, error)
     }
+}
+
+/// A gateway's own failure may look like a `Problem`, but a node blames no request with a 5xx.
+fn is_a_nodes(problem: &Problem, status: StatusCode) -> bool {
+    use ErrorCode::{InDoubt, Internal, NotReady};
+    status.is_server_error() == matches!(problem.code, NotReady | Internal | InDoubt)
 }

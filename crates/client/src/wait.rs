@@ -155,7 +155,7 @@ impl Client {
             match info {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),
                 Some(info) => progress(&info),
-                None if !resend.is_empty() => self.submit(resend).await?,
+                None if !resend.is_empty() => self.submit_chunk(resend, vec![0], true).await?,
                 None if unknown_looks >= UNKNOWN_LOOKS => self.require_whole_history(id).await?,
                 None => {}
             }
@@ -170,7 +170,8 @@ impl Client {
     }
 
     /// Submits any number of transactions, in order, and waits until all have ended. It returns
-    /// their outcomes in the same order. `progress` is told how many have ended so far.
+    /// their outcomes in the same order. `progress` is told how many have ended so far. The error
+    /// is [`Error::OutcomeUnknown`] unless none of them can take effect.
     pub async fn send_all(
         &self,
         transactions: &[Transaction],
@@ -184,7 +185,8 @@ impl Client {
         let (mut submitted, mut settled, mut node) = (0, 0, self.node());
         while let Some(oldest) = chunks.get(settled) {
             if let Some(chunk) = chunks.get(submitted) {
-                let submit = self.submit_chunk(transactions, chunk.clone().collect());
+                let submit =
+                    self.submit_chunk(transactions, chunk.clone().collect(), submitted > 0);
                 deadline.run(transactions[chunk.start].id(), submit).await?;
                 submitted += 1;
             }
@@ -232,7 +234,7 @@ impl Client {
         let unknown = chunk.zip(&outcomes).filter(|(_, outcome)| outcome.is_none());
         let lost: Vec<_> = unknown.map(|(index, _)| index).collect();
         if !lost.is_empty() {
-            self.submit_chunk(transactions, lost).await?;
+            self.submit_chunk(transactions, lost, true).await?;
         }
         Ok(outcomes.into_iter().flatten().filter(|outcome| outcome.has_ended_at(level)).collect())
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use marrowgate_client::Error;
 use marrowgate_client::api::{ErrorCode, Outcome, Verdict};
+use marrowgate_client::{Error, Refusal};
 use marrowgate_types::{Action, Amount, Height, Nonce, Transaction};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -98,11 +98,16 @@ impl Delivery {
             let id = transaction.id();
             let Some(in_flight) = record.in_flight.get_mut(&id) else { continue };
             in_flight.node = nodes[client.node()];
-            let (Verdict::Refused(problem) | Verdict::Unknown(problem)) = verdict else {
-                in_flight.acknowledged.get_or_insert(self.run.now());
-                acknowledged.push(transaction);
-                continue;
+            let problem = match verdict {
+                Verdict::Accepted | Verdict::Known => {
+                    in_flight.acknowledged.get_or_insert(self.run.now());
+                    acknowledged.push(transaction);
+                    continue;
+                }
+                Verdict::Refused(problem) | Verdict::Unknown(problem) => problem,
             };
+            // No proxy stands before these nodes, so being turned away leaves no doubt.
+            self.in_doubt |= Refusal::of(Some(problem.code)) == Refusal::InDoubt;
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
                 ErrorCode::Busy if self.run.scenario.load.retry_when_full || self.in_doubt => {
@@ -114,13 +119,9 @@ impl Delivery {
                     record.refused_as_full += 1;
                     record.give_up(id);
                 }
-                ErrorCode::NotReady | ErrorCode::InDoubt => {
-                    // A node may keep a call that it cannot yet acknowledge.
-                    self.in_doubt = true;
-                    again.push(transaction);
-                }
+                ErrorCode::NotReady | ErrorCode::InDoubt => again.push(transaction),
                 // An earlier attempt got through, to a block that this node does not keep.
-                ErrorCode::NonceUsed => {}
+                ErrorCode::NonceUsed | ErrorCode::HistoryUnavailable => {}
                 ErrorCode::CannotPay if self.cannot_pay < MAX_CANNOT_PAY => {
                     self.cannot_pay += 1;
                     again.push(transaction);

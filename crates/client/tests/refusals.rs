@@ -1,0 +1,105 @@
+//! A submission is reported as refused only if nothing of it can take effect.
+//!
+//! Each case of `refusals.json` gives the answers to one transaction's tries, of which the last
+//! repeats. One with no code is a proxy's. The TypeScript client is held to the same file.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use marrowgate_client::api::{ErrorCode, Problem, Verdict};
+use marrowgate_client::{Client, Error, Signer};
+use marrowgate_types::{Action, Amount, ChainId, SecretKey, Transaction, encode};
+use serde::Deserialize;
+
+#[derive(Debug, Clone, Deserialize)]
+struct Case {
+    answers: Vec<Answer>,
+    outcome: String,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+struct Answer {
+    status: u16,
+    code: Option<ErrorCode>,
+}
+
+/// A client of a server that answers submissions with `replies` in turn, and then with the last.
+async fn client_of(replies: Vec<(u16, Vec<u8>)>, patience: Duration) -> Client {
+    let tries = Arc::new(AtomicUsize::new(0));
+    let answer = move || {
+        let (status, body) = &replies[tries.fetch_add(1, Ordering::Relaxed).min(replies.len() - 1)];
+        std::future::ready((StatusCode::from_u16(*status).unwrap(), body.clone()))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let routes = axum::Router::new().route("/v1/transactions", post(answer));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    Client::new(&url).unwrap().with_patience(patience)
+}
+
+fn transfers(count: usize) -> Vec<Transaction> {
+    let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([1; 32]));
+    let action = Action::Transfer { to: signer.address(), amount: Amount(1) };
+    (0..count).map(|_| signer.sign(action.clone()).unwrap()).collect()
+}
+
+fn outcome(result: &Result<(), Error>) -> &'static str {
+    match result {
+        Ok(()) => "taken",
+        Err(Error::OutcomeUnknown { .. }) => "perhaps taken",
+        Err(_) => "not taken",
+    }
+}
+
+fn verdicts(verdicts: &[Verdict]) -> (u16, Vec<u8>) {
+    (200, encode(verdicts))
+}
+
+fn refused(code: ErrorCode) -> Verdict {
+    Verdict::Refused(Problem::new(code, "no"))
+}
+
+#[tokio::test]
+async fn each_run_of_answers_gives_the_outcome_that_both_clients_agree_on() {
+    for case in serde_json::from_str::<Vec<Case>>(include_str!("refusals.json")).unwrap() {
+        let reply = |&Answer { status, code }| match code {
+            None if status == 200 => verdicts(&[Verdict::Accepted]),
+            None => (status, b"<html>".into()),
+            Some(code) => (status, serde_json::to_vec(&Problem::new(code, "no")).unwrap()),
+        };
+        let patience = Duration::from_secs(if case.answers.len() > 1 { 60 } else { 0 });
+        let client = client_of(case.answers.iter().map(reply).collect(), patience).await;
+        assert_eq!(outcome(&client.submit(&transfers(1)).await), case.outcome, "{case:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_list_is_refused_only_if_none_of_it_was_taken() {
+    let (taken, poor) = (Verdict::Accepted, refused(ErrorCode::CannotPay));
+    let doubted = Verdict::Unknown(Problem::new(ErrorCode::InDoubt, "perhaps"));
+    let first_chunk = || verdicts(&vec![Verdict::Accepted; 2_000]);
+    for (count, replies, expected) in [
+        (2, vec![verdicts(&[poor.clone(), poor.clone()])], "not taken"),
+        (2, vec![verdicts(&[taken.clone(), poor.clone()])], "perhaps taken"),
+        (2, vec![verdicts(&[refused(ErrorCode::Expired), taken.clone()])], "perhaps taken"),
+        (2, vec![verdicts(&[taken, doubted])], "perhaps taken"),
+        (2_001, vec![first_chunk(), verdicts(&[refused(ErrorCode::Busy)])], "perhaps taken"),
+        (2_001, vec![first_chunk(), verdicts(&[poor])], "perhaps taken"),
+    ] {
+        let result = client_of(replies, Duration::ZERO).await.submit(&transfers(count)).await;
+        assert_eq!(outcome(&result), expected, "{count}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_remembers_what_it_may_have_left_at_a_node() {
+    let poor = || verdicts(&[refused(ErrorCode::CannotPay)]);
+    let client = client_of(vec![poor(), poor(), (502, Vec::new()), poor()], Duration::ZERO).await;
+    let transfer = transfers(1);
+    for expected in ["not taken", "not taken", "perhaps taken", "perhaps taken"] {
+        assert_eq!(outcome(&client.submit(&transfer).await), expected);
+    }
+}

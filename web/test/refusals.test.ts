@@ -1,0 +1,39 @@
+// The cases that the Rust client is held to as well: when a submission counts as refused.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { test } from "node:test";
+import * as mg from "../client/index.ts";
+import { gateway } from "./proxies.ts";
+
+interface Case {
+  /** The last repeats. One with no code is a proxy's. */
+  answers: { status: number; code?: string }[];
+  outcome: string;
+}
+
+const file = new URL("../../../crates/client/tests/refusals.json", import.meta.url);
+const cases: Case[] = JSON.parse(await readFile(file, "utf8"));
+
+test("each run of answers gives the outcome that both clients agree on", async (t) => {
+  const transaction = new mg.Signer("00".repeat(16), mg.Key.generate()).sign({
+    type: "cancel",
+    nonce: 1,
+  });
+  for (const { answers, outcome } of cases) {
+    let tries = 0;
+    const url = await gateway(t, async ({ method }) => {
+      if (method !== "POST") return new Response("<html>", { status: 404 });
+      const { status, code } = answers[Math.min(tries++, answers.length - 1)] ?? assert.fail();
+      if (code) return Response.json({ code, message: "no" }, { status });
+      const taken = { transactions: [{ id: mg.transactionId(transaction) }] };
+      return status === 200 ? Response.json(taken) : new Response("<html>", { status });
+    });
+    const client = new mg.Client(url, { patienceMs: answers.length > 1 ? 60_000 : 0 });
+    const found = await client.submit(transaction).then(
+      () => "taken",
+      (error) => (error instanceof mg.OutcomeUnknown ? "perhaps taken" : "not taken"),
+    );
+    assert.equal(found, outcome, JSON.stringify(answers));
+  }
+});
