@@ -3,13 +3,14 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::Context;
 use marrowgate_client::Client;
 use marrowgate_types::SecretKey;
 use serde::Serialize;
 
+use crate::send::Record;
 use crate::show;
 
 #[derive(clap::Args)]
@@ -27,9 +28,12 @@ pub(crate) struct Global {
     /// The client from which this command shows things, if that accepts stale answers.
     #[arg(skip)]
     pub(crate) may_be_stale: OnceLock<Client>,
-    /// Set once the command has printed its result.
+    /// The notes of the payments whose outcome the command is about to print.
     #[arg(skip)]
-    pub(crate) has_printed: OnceLock<()>,
+    untold: Mutex<Vec<Record>>,
+    /// Those whose outcome it has printed.
+    #[arg(skip)]
+    told: Mutex<Vec<Record>>,
     /// The key file that signs
     #[arg(long, global = true, env = "MARROWGATE_KEY", value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
@@ -73,12 +77,30 @@ impl Global {
                 show::duration(age_ms)
             ),
         };
-        match writeln!(io::stdout(), "{output}") {
+        // In one write, so that a reader who takes only the first line has still been given all.
+        let written = io::stdout().write_all(format!("{output}\n").as_bytes());
+        let mut untold = self.untold.lock().expect("no thread panics with it");
+        match written {
+            Ok(()) => self.told.lock().expect("no thread panics with it").append(&mut untold),
             // A reader such as `head` has had all that it wants.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            written => written.context("cannot write to standard output"),
-        }?;
-        self.has_printed.get_or_init(|| ());
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && untold.is_empty() => {}
+            Err(error) if untold.is_empty() => Err(error).context("cannot write to standard output")?,
+            Err(error) => Err(error).context(
+                "cannot write the payment's outcome to standard output: run the command again to see it",
+            )?,
+        }
         Ok(())
+    }
+
+    /// Has a payment's note removed as the program ends, if a result is printed before that.
+    pub(crate) fn resolve_once_told(&self, record: Record) {
+        self.untold.lock().expect("no thread panics with it").push(record);
+    }
+}
+
+/// The notes go last of all, since a command that is killed before it ends has told nobody.
+impl Drop for Global {
+    fn drop(&mut self) {
+        self.told.get_mut().into_iter().flat_map(|it| it.drain(..)).for_each(Record::resolve);
     }
 }

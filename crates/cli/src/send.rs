@@ -7,7 +7,7 @@ mod connect;
 mod payment;
 mod unresolved;
 
-use std::sync::Mutex;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -73,8 +73,8 @@ pub(crate) struct Session<'a> {
     pub(crate) params: Params,
     global: &'a Global,
     args: WaitArgs,
-    /// The payments whose outcome this command has seen.
-    resolved: Mutex<Vec<Record>>,
+    /// Set if the payment that it reports is an earlier command's.
+    sent_before: OnceLock<()>,
 }
 
 /// Reads an amount that a person typed in coins.
@@ -91,8 +91,8 @@ impl<'a> Session<'a> {
             client = client.with_patience(timeout);
         }
         let params = client.genesis().await?.params.clone();
-        let (signer, resolved) = (client.signer(key).await?, Mutex::default());
-        Ok(Self { signer, client, params, global, args: *args, resolved })
+        let (signer, sent_before) = (client.signer(key).await?, OnceLock::new());
+        Ok(Self { signer, client, params, global, args: *args, sent_before })
     }
 
     pub(crate) fn amount(&self, coins: &str) -> anyhow::Result<Amount> {
@@ -273,11 +273,18 @@ impl<'a> Session<'a> {
         &self,
         info: &TransactionInfo,
         extra: Value,
-        text: show::Fields,
+        mut text: show::Fields,
     ) -> anyhow::Result<()> {
         let mut json = serde_json::to_value(info)?;
         if let (Value::Object(fields), Value::Object(extra)) = (&mut json, extra) {
             fields.extend(extra);
+        }
+        if self.sent_before.get().is_some() {
+            json["sent_before"] = true.into();
+            text.add(
+                "sent before",
+                "this is an earlier command's payment, and no new one was made",
+            );
         }
         self.global.print(&json, text)?;
         match &info.failure {

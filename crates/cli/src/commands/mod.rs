@@ -75,13 +75,13 @@ impl Command {
             Command::Init(args) => init::run(args, global),
             Command::Genesis(args) => genesis::run(args, global),
             Command::Balance(args) => block_on(balance::run(args, global)),
-            Command::Transfer(args) => block_on(transfer::run(args, global)),
+            Command::Transfer(args) => block_on_and_leave(transfer::run(args, global)),
             Command::Producers => block_on(producers::run(global)),
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),
             Command::Contract(args) => block_on(contract::run(args, global)),
-            Command::Treasury(args) => block_on(treasury::run(args, global)),
+            Command::Treasury(args) => block_on_and_leave(treasury::run(args, global)),
         }
     }
 }
@@ -89,4 +89,13 @@ impl Command {
 /// Runs an asynchronous command. `main` starts no runtime, because a node sizes its own.
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(command)
+}
+
+/// The same for one that may pay. Its caller would take a slow exit for a payment that has not ended.
+fn block_on_and_leave(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // Dropping it would wait for a name lookup that hangs.
+    runtime.shutdown_background();
+    result
 }

@@ -6,7 +6,7 @@ use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_types::TxId;
 
 use crate::Global;
-use crate::send::{Record, connect_to_show};
+use crate::send::connect_to_show;
 use crate::show::{self, Fields};
 
 /// More confirmed blocks than this above the final one mean that finality has stalled.
@@ -23,11 +23,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let client = connect_to_show(global).await?;
     let Some(id) = args.id else { return chain(&client, global).await };
     let info = look_up(&client, id).await?;
-    global.print(&info, show::transaction(&info, client.genesis().await?.params.decimals))?;
-    if info.r#final {
-        Record::of(global, id)?.into_iter().for_each(Record::resolve);
-    }
-    Ok(())
+    global.print(&info, show::transaction(&info, client.genesis().await?.params.decimals))
 }
 
 /// The status of a transaction that the node must know.

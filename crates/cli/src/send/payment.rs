@@ -61,7 +61,7 @@ impl Session<'_> {
         let record = Record::keep(self.global, &transaction, intent)?;
         let sent = self.send_until(transaction, until).await;
         match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
-            Ok(_) => self.resolved.lock().expect("no thread panics with it").push(record),
+            Ok(_) => self.global.resolve_once_told(record),
             Err(Some(Error::OutcomeUnknown { .. })) => {}
             Err(_) => record.resolve(),
         }
@@ -81,7 +81,7 @@ impl Session<'_> {
                 continue;
             }
             let is_in_hand = self.outlasts_a_usual_wait(&record).await;
-            if record.is_resolved() {
+            if record.is_resolved()? {
                 continue;
             }
             let outcome = match is_in_hand {
@@ -101,9 +101,11 @@ impl Session<'_> {
             };
             eprintln!(
                 "nothing was sent: this payment was sent before, as transaction {id}, by a command \
-                 that did not see it end. To pay a second time, run this one again"
+                 that did not see it end. If a second payment is meant, run this one again with \
+                 --id and a new name"
             );
-            self.resolved.lock().expect("no thread panics with it").push(record);
+            self.global.resolve_once_told(record);
+            self.sent_before.get_or_init(|| ());
             return Ok(Some(made));
         }
         Ok(None)
@@ -164,19 +166,6 @@ impl Session<'_> {
                     return Ok((self.join(user.id).await?, true));
                 }
             }
-        }
-    }
-}
-
-/// A payment is resolved only once its sender has been told of it.
-impl Drop for Session<'_> {
-    fn drop(&mut self) {
-        if self.global.has_printed.get().is_some() {
-            self.resolved
-                .get_mut()
-                .into_iter()
-                .flat_map(|it| it.drain(..))
-                .for_each(Record::resolve);
         }
     }
 }

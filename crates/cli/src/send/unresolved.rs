@@ -65,10 +65,15 @@ impl Record {
 
     /// Every record on this machine.
     pub(crate) fn all(global: &Global) -> anyhow::Result<Vec<Self>> {
-        let entries = folders(global).flat_map(fs::read_dir).flatten().flatten();
-        let paths = entries.map(|entry| entry.path());
+        let mut paths = Vec::new();
+        for folder in folders(global) {
+            paths.extend(list(&folder).with_context(|| {
+                format!("cannot look for notes of unresolved payments in {folder:?}")
+            })?);
+        }
         let mut records = Vec::new();
-        for path in paths.filter(|path| path.extension().is_some_and(|it| it == "json")) {
+        for path in paths.into_iter().filter(|path| path.extension().is_some_and(|it| it == "json"))
+        {
             let unreadable = || format!("cannot read the note of an unresolved payment, {path:?}");
             let file = match File::open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -92,8 +97,9 @@ impl Record {
     }
 
     /// Whether its outcome has been seen. A command removes the file before it lets go of it.
-    pub(crate) fn is_resolved(&self) -> bool {
-        !self.path.exists()
+    pub(crate) fn is_resolved(&self) -> anyhow::Result<bool> {
+        let exists = self.path.try_exists();
+        Ok(!exists.with_context(|| format!("cannot look for the note {:?}", self.path))?)
     }
 
     pub(crate) fn age(&self) -> Duration {
@@ -101,15 +107,45 @@ impl Record {
         written.ok().and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX)
     }
 
-    /// Removes the record, once its sender has been told the outcome. If that fails, they are told
-    /// once more.
+    /// Removes the record for good, once its sender has been told the outcome. A failure is no error
+    /// of the command's, since whoever ran that again might pay twice.
     pub(crate) fn resolve(self) {
-        let _ = fs::remove_file(&self.path);
+        let folder = self.path.parent().expect("a record lies in a folder");
+        match fs::remove_file(&self.path).and_then(|()| File::open(folder)?.sync_all()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                _ = writeln!(
+                    io::stderr(),
+                    "warning: cannot remove {:?} ({error}). Delete it, or the next like payment is \
+                 taken for this one",
+                    self.path
+                )
+            }
+            _ => {}
+        }
     }
 }
 
-fn write(folder: &Path, id: TxId, text: &[u8]) -> io::Result<(PathBuf, File)> {
+/// The files in `folder`. One that this user cannot even reach holds no note of theirs.
+fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    match fs::metadata(folder) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => {
+            Ok(Vec::new())
+        }
+        _ => fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect(),
+    }
+}
+
+/// Makes `folder` so that it outlasts a power cut.
+fn create(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    create(parent)?;
     fs::create_dir_all(folder)?;
+    File::open(parent)?.sync_all()
+}
+
+fn write(folder: &Path, id: TxId, text: &[u8]) -> io::Result<(PathBuf, File)> {
+    create(&std::path::absolute(folder)?)?;
     let (mut draft, path) = (NamedTempFile::new_in(folder)?, folder.join(format!("{id}.json")));
     draft.as_file().lock()?;
     draft.write_all(text)?;

@@ -44,7 +44,10 @@ fn a_transfer_whose_outcome_is_unknown_is_not_made_again() {
 
     net.devnet.heal();
     block_on(net.client(0).wait(id, FINAL, |_| {})).unwrap();
-    assert_eq!(net.json(&pay)["id"], id.to_string());
+    // Whoever looks the payment up may not be whoever runs the command again.
+    assert_eq!(net.json(&format!("status {id}"))["final"], true);
+    let again = net.json(&pay);
+    assert_eq!((&again["id"], &again["sent_before"]), (&json!(id), &json!(true)));
     assert_eq!(net.coins(shop), 11);
     assert_ne!(net.json(&pay)["id"], id.to_string());
     assert_eq!(net.coins(shop), 21);
@@ -145,4 +148,25 @@ fn a_transfer_whose_result_could_not_be_printed_is_not_made_again() {
     Ran::of(net.command(&pay).stdout(full)).assert_error("standard output");
     net.json(&pay);
     assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+fn a_transfer_whose_caller_has_died_is_not_made_again() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let (pay, (_, nobody)) = (format!("transfer {shop} 10"), std::io::pipe().unwrap());
+    Ran::of(net.command(&pay).stdout(nobody)).assert_error("standard output");
+    assert_eq!(net.json(&pay)["sent_before"], true);
+    assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+#[cfg(unix)]
+fn nothing_is_paid_while_the_notes_of_earlier_payments_cannot_be_read() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let state = tempfile::tempdir().unwrap();
+    // A link to itself fails every look-up, whoever runs the test.
+    std::os::unix::fs::symlink("marrowgate", state.path().join("marrowgate")).unwrap();
+    let mut pay = net.command(&format!("transfer {shop} 10"));
+    Ran::of(pay.env("XDG_STATE_HOME", state.path())).assert_error("cannot look for notes");
+    assert_eq!(net.coins(shop), 0);
 }
