@@ -1,4 +1,4 @@
-//! Keeps a payment to as many live calls as it needs.
+//! Keeps a payment to as many live calls as it needs, and a revoked approval from coming back.
 //!
 //! The fund pays an id once, and an officer's cancel makes every other approval lapse, so a spare
 //! call pays nothing. But it holds its prepaid fee while it waits. An officer's *attempts* at an id
@@ -8,16 +8,23 @@
 //!
 //! Different officers share no nonce, so two may still send the last approval at once. The second
 //! must leave theirs to wait: cancelling it would lapse the first.
+//!
+//! Any other approval takes its nonce likewise, from a sequence that its proposal fixes, and a
+//! revocation takes the next of the same sequence. So a copy of the approval that some node still
+//! holds has lost its nonce by then, to a later copy or to the revocation.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 
+use borsh::BorshSerialize;
 use marrowgate_client::api::{Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse, Wait, start_of_word};
 use marrowgate_treasury_types::proposal_id;
-use marrowgate_types::{Action, Address, Hash, Nonce, TxId, encode};
+use marrowgate_types::{Action, Address, Call, Hash, Nonce, TxId, encode};
 
 use crate::{
-    Basis, Error, FundAction, Order, PaymentKind, Proposal, Reader, Treasury, without_basis,
+    Basis, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, Treasury,
+    without_basis,
 };
 
 /// What an officer who wants an order paid does next.
@@ -55,6 +62,54 @@ pub async fn next_attempt(
         }
         Latest::Live(call) => Err(Error::UnderWay { id: order.id.clone(), call: call.id }),
     }
+}
+
+/// The nonce for `officer`'s `approval` of anything but a payment. It must name its basis.
+pub async fn approval_nonce(
+    client: &Client,
+    officer: Address,
+    approval: &Call,
+) -> Result<Nonce, Error> {
+    let (Call { contract, method, input, .. }, basis) = without_basis(approval.clone());
+    let proposal = match borsh::from_slice(&input) {
+        Ok(proposal) if method == "approve" => proposal,
+        _ => proposal_id(contract, basis.map_or(0, |it| it.term), &Encoded(&input)),
+    };
+    first_unused(client, officer, sequence(&proposal)).await
+}
+
+/// The nonce with which `officer` revokes a `proposal`, which is for `order` if it is a payment.
+pub async fn revocation_nonce(
+    client: &Client,
+    treasury: Treasury,
+    officer: Address,
+    proposal: ProposalId,
+    order: Option<&Order>,
+) -> Result<Nonce, Error> {
+    let first = order.map_or(sequence(&proposal), |it| sequence(&(treasury.fund, &it.id)));
+    first_unused(client, officer, first).await
+}
+
+/// An action that is in its encoding already.
+struct Encoded<'a>(&'a [u8]);
+
+impl BorshSerialize for Encoded<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+/// The first nonce of the sequence that `subject` fixes.
+fn sequence(subject: &impl BorshSerialize) -> Nonce {
+    let Hash(digest) = Hash::of(&encode(subject));
+    start_of_word(u64::from_le_bytes(digest.as_chunks().0[0]))
+}
+
+async fn first_unused(client: &Client, officer: Address, mut nonce: Nonce) -> Result<Nonce, Error> {
+    while client.nonce_use(officer, nonce).await? != NonceUse::Unused {
+        nonce.0 += 1;
+    }
+    Ok(nonce)
 }
 
 /// How far the officers have come with an order.
@@ -145,8 +200,7 @@ async fn latest(
     officer: Address,
     id: &str,
 ) -> Result<Latest, Error> {
-    let Hash(digest) = Hash::of(&encode(&(treasury.fund, id)));
-    let mut nonce = start_of_word(u64::from_le_bytes(digest.as_chunks().0[0]));
+    let mut nonce = sequence(&(treasury.fund, id));
     loop {
         match client.nonce_use(officer, nonce).await? {
             NonceUse::Unused => return Ok(Latest::Unused(nonce)),

@@ -1,5 +1,6 @@
 //! Why work on a treasury stopped.
 
+use marrowgate_client::api::ErrorCode;
 use marrowgate_types::{Address, Oversized, TxId};
 
 use crate::BadMembers;
@@ -33,4 +34,11 @@ pub enum Error {
     NotSteward(Address),
     #[error("transaction {id} failed: {}", reason.escape_debug())]
     Failed { id: TxId, reason: String },
+}
+
+impl Error {
+    /// Whether a view ran and failed, as one does whose page outgrows a contract's memory.
+    pub fn is_failed_view(&self) -> bool {
+        matches!(self, Self::Client(error) if error.code() == Some(ErrorCode::CallFailed))
+    }
 }

@@ -11,11 +11,14 @@ use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
     BadMembers, Decision, Difference, Error, Import, ImportPlan, LoadedChunk, MAX_PIECE_BYTES,
-    Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury, on,
+    Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury,
+    approval_nonce, on,
 };
 
 /// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
 const WINDOW_CHUNKS: usize = 20_000;
+/// A released register returns 200 pieces at once, and runs out of memory at 512 KB of them.
+const PIECE_BYTES: usize = MAX_PIECE_BYTES / 2;
 
 /// A key, the node that it sends through, and how long to wait.
 #[derive(Clone, Copy)]
@@ -217,7 +220,8 @@ pub async fn import(
 ) -> Result<Decision<Summary>, Error> {
     let reader = Reader::new(&sender.client.at(Level::Confirmed), treasury);
     let begin = on(treasury.begin_import(plan), reader.basis(treasury.register).await?);
-    let begin = sender.signer.sign(Action::Call(begin))?;
+    let nonce = approval_nonce(sender.client, sender.signer.address(), &begin).await?;
+    let begin = sender.signer.sign_with(nonce, Action::Call(begin))?;
     let begun = sender.client.send(&begin, sender.wait, |_| {}).await?;
     if begun.status == TxStatus::Failed {
         return Err(sender.failure_of(begin.id()).await?);
@@ -227,7 +231,8 @@ pub async fn import(
         pending @ Decision::Pending { .. } => {
             let (edits, present) =
                 (encode(&plan.review().edits()), reader.published(plan.root()).await?);
-            let missing = edits.chunks(MAX_PIECE_BYTES).enumerate();
+            // An empty piece ends the list, whatever has been published past it.
+            let missing = edits.chunks(PIECE_BYTES).chain([&[][..]]).enumerate();
             let missing =
                 missing.filter(|&(index, piece)| present.get(index).is_none_or(|it| it != piece));
             let calls: Vec<_> = missing

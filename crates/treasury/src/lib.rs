@@ -3,7 +3,7 @@
 //! [`Treasury`] builds every operation as a plain call and does no I/O. [`Reader`] reads a treasury
 //! through a node, and [`create`] and [`import`] send the many transactions that a sheet takes.
 //! Ask [`next_attempt`] before sending a payment that may have been sent before.
-//! Bind an approval with [`on`] to what its officer saw.
+//! Bind an approval with [`on`] to what its officer saw, and sign it with its [`approval_nonce`].
 
 mod attempt;
 mod basis;
@@ -21,7 +21,7 @@ pub mod sheet;
 mod stranding;
 pub mod units;
 
-pub use attempt::{Attempt, next_attempt};
+pub use attempt::{Attempt, approval_nonce, next_attempt, revocation_nonce};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use error::Error;

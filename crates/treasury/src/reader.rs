@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
-use marrowgate_treasury_types::{MAX_PAGE, MAX_PROPOSALS_PER_PAGE};
+use marrowgate_treasury_types::MAX_PAGE;
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
@@ -100,8 +100,12 @@ impl Reader {
     }
 
     /// The pieces that an officer has published of the import with this root. They may be anything.
+    /// Pieces that are too large for the view to return count as none.
     pub async fn published(&self, root: Digest) -> Result<Vec<Vec<u8>>> {
-        self.list(self.treasury.register, "published", &root).await
+        match self.list(self.treasury.register, "published", &root).await {
+            Err(error) if error.is_failed_view() => Ok(Vec::new()),
+            pieces => pieces,
+        }
     }
 
     /// Every member, in the order of their addresses.
@@ -190,7 +194,8 @@ impl Reader {
         })
     }
 
-    pub(crate) async fn proposals_of<A: BorshDeserialize>(
+    /// Those of one contract, whose kind of action is `A`.
+    pub async fn proposals_of<A: BorshDeserialize>(
         &self,
         contract: Address,
     ) -> Result<Vec<Proposal<A>>> {
@@ -198,11 +203,10 @@ impl Reader {
         loop {
             let after = all.last().map(|proposal| proposal.id);
             let page: Vec<_> = view(&self.client, contract, "proposals", &after).await?;
-            let is_last = page.len() < MAX_PROPOSALS_PER_PAGE;
-            all.extend(page);
-            if is_last {
+            if page.is_empty() {
                 return Ok(all);
             }
+            all.extend(page);
         }
     }
 

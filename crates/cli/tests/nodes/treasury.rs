@@ -1,5 +1,6 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
+mod boards;
 mod safety;
 
 use std::fmt::Write;

@@ -3,8 +3,9 @@
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_treasury::{Attempt, Decision, Error, Order, Treasury, next_attempt, on};
-use marrowgate_types::{Action, Address, Call, Nonce, TxId};
+use marrowgate_treasury::{Attempt, Decision, Error, Order, ProposalId, Treasury};
+use marrowgate_treasury::{approval_nonce, next_attempt, on, revocation_nonce, without_basis};
+use marrowgate_types::{Action, Address, Call, Nonce, Transaction, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
 
@@ -68,8 +69,39 @@ impl Desk<'_> {
 
     /// Sends a short call that another depends on, and waits until it has ended in a confirmed block.
     pub(super) async fn confirm(&self, call: Call) -> anyhow::Result<TransactionInfo> {
-        let transaction = self.session.signer.sign(Action::Call(self.prepare(call).await?))?;
-        self.session.send_until(transaction, Until::Confirmed).await
+        self.session.send_until(self.sign(call).await?, Until::Confirmed).await
+    }
+
+    async fn sign(&self, call: Call) -> anyhow::Result<Transaction> {
+        let (Session { client, signer, .. }, call) = (&self.session, self.prepare(call).await?);
+        let is_approval = without_basis(call.clone()).1.is_some();
+        if !is_approval {
+            return Ok(signer.sign(Action::Call(call))?);
+        }
+        let nonce = approval_nonce(client, signer.address(), &call).await?;
+        Ok(signer.sign_with(nonce, Action::Call(call))?)
+    }
+
+    /// Sends `call`, which revokes `proposal`, until no late copy of an approval takes its nonce.
+    pub(super) async fn revoke(
+        &self,
+        call: Call,
+        proposal: ProposalId,
+        order: Option<&Order>,
+    ) -> anyhow::Result<TransactionInfo> {
+        let (Session { client, signer, .. }, call) = (&self.session, self.prepare(call).await?);
+        loop {
+            let nonce = revocation_nonce(client, self.treasury, signer.address(), proposal, order);
+            let transaction = signer.sign_with(nonce.await?, Action::Call(call.clone()))?;
+            let sent = self.session.send_until(transaction, self.until).await?;
+            let Some(winner) = sent.failure.as_ref().and_then(|it| it.winner) else {
+                return Ok(sent);
+            };
+            // A cancel has a nonce of its own, and was meant to stop this.
+            if client.transaction(winner).await?.is_none_or(|it| it.nonce != sent.nonce) {
+                return Ok(sent);
+            }
+        }
     }
 
     /// An approval that lapses if what it depends on changes from now on.
@@ -79,9 +111,8 @@ impl Desk<'_> {
     }
 
     async fn start(&self, call: Call) -> anyhow::Result<TxId> {
-        let transaction = self.session.signer.sign(Action::Call(self.prepare(call).await?))?;
         let until = if self.session.is_hasty() { Until::None } else { Until::Held };
-        Ok(self.session.send_until(transaction, until).await?.id)
+        self.send_or_follow(self.sign(call.clone()).await?, &call, until).await
     }
 
     /// Sends `call`, which approves `order`, unless enough calls for that are under way.
@@ -135,10 +166,20 @@ impl Desk<'_> {
         let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
         let action = Action::Call(self.prepare(call.clone()).await?);
         let transaction = self.session.signer.sign_with(nonce, action)?;
+        self.send_or_follow(transaction, &call, until).await
+    }
+
+    /// Sends a transaction that makes `call`. Returns its id, or that of a like one that took its nonce.
+    async fn send_or_follow(
+        &self,
+        transaction: Transaction,
+        call: &Call,
+        until: Until,
+    ) -> anyhow::Result<TxId> {
         let sent = self.session.send_until(transaction, until).await?;
         Ok(match sent.failure.and_then(|failure| failure.winner) {
             // An earlier attempt was still pending. If a cancel won instead, this has failed.
-            Some(winner) if self.books.is_like(winner, &call).await? => under_way(winner),
+            Some(winner) if self.books.is_like(winner, call).await? => under_way(winner),
             _ => sent.id,
         })
     }

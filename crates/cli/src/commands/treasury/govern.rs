@@ -1,15 +1,17 @@
 //! `proposals`, `approve`, `revoke`, `officers` and `move`.
 
 use anyhow::{Context, bail, ensure};
+use borsh::BorshDeserialize;
+use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{
     BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId, Recovery,
     RegisterAction, Who, proposed_import, strands,
 };
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::{Address, Call, Hash};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
-use super::desk::{SendArgs, under_way};
+use super::desk::{Desk, SendArgs, under_way};
 use super::notes::Notes;
 use super::review::{self, Consent, ROWS_SHOWN};
 use super::{ballot, pay, rescue, sheet};
@@ -17,6 +19,9 @@ use crate::{Global, show};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
+const NOT_PENDING: &str = "no such proposal is pending: it may be done, or have lapsed because the \
+    register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
+    lists those that are";
 
 #[derive(clap::Args)]
 pub(super) struct Proposals {
@@ -84,8 +89,8 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
     let books = args.read.open(global).await?;
     let mut notes = Notes::default();
     notes.add("threshold", books.reader.officers().await?.threshold);
-    let mut list = Vec::new();
-    for Pending { id, action, subject, approvers, .. } in pending(&books).await? {
+    let (mut list, (all, unlisted)) = (Vec::new(), pending(&books).await?);
+    for Pending { id, action, subject, approvers, .. } in all {
         notes.text.add("proposal", Hash(id)).add("  for", &action);
         notes.text.add_each("  approved by", &approvers);
         let mut facts = Notes::default();
@@ -106,7 +111,12 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
     }
     notes.text.add("pending", list.len());
     notes.json.insert("proposals".into(), list.into());
-    notes.print(global)
+    if !unlisted.is_empty() {
+        notes.add("unlisted", why_unlisted(&unlisted));
+    }
+    notes.print(global)?;
+    ensure!(unlisted.is_empty(), "the list is not whole: {}", why_unlisted(&unlisted));
+    Ok(())
 }
 
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
@@ -150,8 +160,29 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
-    let Pending { part, id, action, .. } = find(&desk.books, args.proposal).await?;
-    desk.send(desk.treasury.revoke(part, id), |(), notes| _ = notes.add("revoked", action)).await
+    let (id, (all, unlisted)) = (args.proposal.0, pending(&desk.books).await?);
+    let (part, action, order) = match all.into_iter().find(|pending| pending.id == id) {
+        Some(Pending { part, action, subject: Subject::Payment(order), .. }) => {
+            (part, action, Some(order))
+        }
+        Some(Pending { part, action, .. }) => (part, action, None),
+        None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string(), None),
+    };
+    let revoked = desk.revoke(desk.treasury.revoke(part, id), id, order.as_ref()).await?;
+    desk.report(&revoked, |(), notes| _ = notes.add("revoked", action))
+}
+
+/// Which of the contracts that cannot list their proposals has this officer's approval of `id`.
+async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<Part> {
+    for &part in unlisted {
+        let Call { contract, method, input, .. } = desk.treasury.revoke(part, id);
+        let caller = Some(desk.session.signer.address());
+        let request = CallRequest { caller, ..CallRequest::new(&method, input) };
+        if desk.books.client.simulate(contract, &request).await?.failure.is_none() {
+            return Ok(part);
+        }
+    }
+    bail!(NOT_PENDING)
 }
 
 pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::Result<()> {
@@ -188,14 +219,35 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
 }
 
 async fn find(books: &Books, id: Hash) -> anyhow::Result<Pending> {
-    pending(books).await?.into_iter().find(|pending| pending.id == id.0).context(
-        "no such proposal is pending: it may be done, or have lapsed because the register or the \
-         officers have changed or a payout was cancelled. `marrowgate treasury proposals` lists \
-         those that are",
+    let (all, unlisted) = pending(books).await?;
+    all.into_iter().find(|pending| pending.id == id.0).with_context(|| match &unlisted[..] {
+        [] => NOT_PENDING.into(),
+        parts => format!("this proposal cannot be shown: {}", why_unlisted(parts)),
+    })
+}
+
+fn why_unlisted(parts: &[Part]) -> String {
+    let parts = format!("{parts:?}").to_lowercase();
+    format!(
+        "the proposals of {parts} are too large to list. Approve one by running the command that \
+         proposed it. A change of officers clears them"
     )
 }
 
-async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
+/// The proposals, and the contracts whose own cannot be listed, so that junk in one blocks no other.
+async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
+    async fn of<A: BorshDeserialize>(
+        Books { reader, .. }: &Books,
+        part: Part,
+        unlisted: &mut Vec<Part>,
+    ) -> anyhow::Result<Vec<Proposal<A>>> {
+        match reader.proposals_of(reader.treasury().address_of(part)).await {
+            Err(error) if error.is_failed_view() => unlisted.push(part),
+            listed => return Ok(listed?),
+        }
+        Ok(Vec::new())
+    }
+
     fn in_words<A>(
         part: Part,
         proposals: Vec<Proposal<A>>,
@@ -207,7 +259,12 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
         })
     }
 
-    let all = books.reader.proposals().await?;
+    let mut unlisted = Vec::new();
+    let all = marrowgate_treasury::Proposals {
+        fund: of(books, Part::Fund, &mut unlisted).await?,
+        register: of(books, Part::Register, &mut unlisted).await?,
+        ballots: of(books, Part::Ballots, &mut unlisted).await?,
+    };
     let payments = in_words(Part::Fund, all.fund, |FundAction { order, .. }| {
         (pay::summarise(&order, books.params.decimals), Subject::Payment(order))
     });
@@ -240,7 +297,7 @@ async fn pending(books: &Books) -> anyhow::Result<Vec<Pending>> {
         };
         (words, Subject::Ballot)
     });
-    Ok(payments.chain(changes).chain(ballots).collect())
+    Ok((payments.chain(changes).chain(ballots).collect(), unlisted))
 }
 
 fn change_in_words(change: &Change) -> String {

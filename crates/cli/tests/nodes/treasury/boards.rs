@@ -1,0 +1,139 @@
+//! A board of several officers, with large imports, junk and late copies of approvals.
+
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use marrowgate_treasury::{Change, MAX_PIECE_BYTES};
+use marrowgate_types::{Call, Transaction};
+
+use super::*;
+
+/// Two of Ann, Bob and a third decide.
+fn board(office: &Office, members: &[Member]) -> Reader {
+    let treasury = office.create(members);
+    let [ann, bob, cat] = ["ann", "bob", "member"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} {cat} --threshold 2"));
+    block_on(Reader::open(&office.network.client(0), treasury)).unwrap()
+}
+
+fn send_as_bob(office: &Office, calls: impl Iterator<Item = Call>) {
+    let (client, key) = (office.network.client(0), office.dir().join("bob"));
+    let signer = block_on(client.signer(marrowgate_keyfile::read(&key).unwrap())).unwrap();
+    let sent: Vec<_> = calls.map(|call| signer.sign(Action::Call(call)).unwrap()).collect();
+    let outcomes = block_on(client.send_all(&sent, Wait::FINAL, drop)).unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.status == TxStatus::Succeeded));
+}
+
+fn approve(treasury: Address, proposed: &Value) -> String {
+    format!("treasury approve {treasury} {} --yes", proposed["proposal"].as_str().unwrap())
+}
+
+#[test]
+fn a_board_changes_the_shares_of_fifteen_thousand_members_whatever_one_officer_publishes() {
+    let (office, mut all) = (Office::on(Network::launch(1, 0, |_| ())), members(15_000));
+    let reader = board(&office, &all);
+    let (parts, treasury) = (reader.treasury(), reader.treasury().fund);
+    all.iter_mut().for_each(|member| member.shares = 7);
+    office.write_sheet(&all);
+    let import = format!("treasury import {treasury} sheet.csv --yes");
+    let approve = approve(treasury, &office.run("ann", &import));
+    assert_eq!(office.run("bob", &format!("{approve} --dry-run"))["total_shares_after"], "105000");
+
+    let action = block_on(reader.proposals()).unwrap().register.remove(0).action;
+    let RegisterAction::Import { root, .. } = action else { panic!("{action:?}") };
+    send_as_bob(&office, (0..700).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])));
+    office.refuses("bob", &approve, "not the ones that it loads");
+    office.run("ann", &import);
+    office.run("bob", &format!("{approve} --dry-run"));
+
+    send_as_bob(&office, (0..200).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])));
+    let done = office.run("bob", &import);
+    assert_eq!((&done["total_shares"], &done["half_loaded"]), (&json!("105000"), &json!(false)));
+}
+
+#[test]
+fn one_officers_large_proposals_keep_no_other_from_approving_a_payment_or_revoking() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let (parts, shop) = (board(&office, &members(1)).treasury(), members(2)[1].address);
+    let treasury = parts.fund;
+    let withdraw =
+        |id| office.run("ann", &format!("treasury withdraw {treasury} {shop} 1 --id {id}"));
+    let (kept, regretted) = (withdraw("kept"), withdraw("regretted"));
+    let moving = office.run("ann", &format!("treasury move {treasury} m00000 {shop}"));
+    let junk = |n| parts.amend(&vec![Change::Remove { id: format!("{n:0130}") }; 32]);
+    send_as_bob(&office, (0..100).map(junk));
+
+    for proposed in [regretted, moving] {
+        let proposal = proposed["proposal"].as_str().unwrap();
+        office.run("ann", &format!("treasury revoke {treasury} {proposal}"));
+    }
+    assert_eq!(office.run("bob", &approve(treasury, &kept))["decision"], "done");
+    assert_eq!(office.balance(shop), Amount(1_000_000));
+}
+
+#[test]
+fn a_copy_of_an_approval_that_arrives_after_its_revocation_counts_for_nothing() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let (reader, client) = (board(&office, &members(1)), office.network.client(0));
+    let (treasury, bob) = (reader.treasury().fund, office.address("bob"));
+    let handover = format!("treasury officers {treasury} {bob} --threshold 1");
+    let withdraw = format!("treasury withdraw {treasury} {bob} 1 --id w");
+    for command in [handover, withdraw] {
+        let before = office.intercept("ann", &command);
+        let proposal = office.run("ann", &command)["proposal"].take();
+        let after = office.intercept("ann", &command);
+        office.run("ann", &format!("treasury revoke {treasury} {}", proposal.as_str().unwrap()));
+        for late in [before, after] {
+            _ = block_on(client.send(&late, Wait::FINAL, |_| {}));
+        }
+        assert_eq!(
+            office.run("bob", &format!("treasury proposals {treasury}"))["proposals"],
+            json!([])
+        );
+    }
+}
+
+impl Office {
+    /// The transaction that a command signs, when a gateway keeps it from the node.
+    fn intercept(&self, key: &str, words: &str) -> Transaction {
+        let (api, (keep, kept)) = (self.network.devnet.node(0).api().to_string(), mpsc::channel());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let words = format!("{words} --key {key} --api http://{}", listener.local_addr().unwrap());
+        let node = api.trim_start_matches("http://").to_owned();
+        std::thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let (node, keep) = (TcpStream::connect(&node).unwrap(), keep.clone());
+                std::thread::spawn(move || relay(&client, &node, &keep));
+            }
+        });
+        let _running = Running(command(self.dir(), &words).stderr(Stdio::null()).spawn().unwrap());
+        let body: Vec<u8> = kept.recv_timeout(Duration::from_secs(120)).unwrap();
+        borsh::from_slice::<Vec<Transaction>>(&body).unwrap().remove(0)
+    }
+}
+
+/// Passes requests on, up to a submission, whose body it keeps.
+fn relay(client: &TcpStream, mut node: &TcpStream, keep: &Sender<Vec<u8>>) -> io::Result<()> {
+    let (mut replies, mut back) = (node.try_clone()?, client.try_clone()?);
+    std::thread::spawn(move || io::copy(&mut replies, &mut back));
+    let mut requests = BufReader::new(client);
+    loop {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            if requests.read_line(&mut head)? == 0 {
+                return node.shutdown(Shutdown::Both);
+            }
+        }
+        let length =
+            head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; length.unwrap_or(0)];
+        requests.read_exact(&mut body)?;
+        if head.starts_with("POST /v1/transactions?") {
+            _ = keep.send(body);
+        } else {
+            io::Write::write_all(&mut node, &[head.as_bytes(), &body].concat())?;
+        }
+    }
+}
