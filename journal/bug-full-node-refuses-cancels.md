@@ -9,7 +9,7 @@ without reading it.
 
 **Fix.** The shut gate holds back only what has no share of its own. Cancels, top-ups, stops and calls go on to the replica.
 
-**Test.** `verdicts::a_full_node_takes_a_cancel_and_refuses_nothing_that_it_holds`, which fails on the release before the fix.
+**Test.** `verdicts::a_full_node_takes_a_cancel_and_refuses_nothing_that_it_holds`, which failed before the fix.
 
 **Cost.** A full node decodes the requests that it refuses, which was not measured. It still checks no signature of theirs.
 

@@ -10,6 +10,6 @@ and called them `pending`, and a resend `accepted`, while its own state showed t
 **Fix.** A transaction in the pool is pending only if the state shows its nonce unused, or the history names another that used it.
 Otherwise the answer is 410, or none in a list of outcomes. A resend of what the pool holds is looked up in the same way.
 
-**Test.** `verdicts::what_became_final_in_blocks_that_a_state_sync_skipped_is_not_called_pending`, which fails on the release before the fix.
+**Test.** `verdicts::what_became_final_in_blocks_that_a_state_sync_skipped_is_not_called_pending`, which failed before the fix.
 
 **Cost.** One read of the state for each pending transaction that is asked for or sent again. It was not measured.

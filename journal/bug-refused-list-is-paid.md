@@ -16,7 +16,7 @@ call that the node had stored but no second node kept yet was called `refused`, 
   busy or behind, even if an earlier request brought it.
 
 **Tests.** `verdicts::a_list_whose_reply_has_no_room_is_refused_before_any_of_it_is_stored` and
-`verdicts::a_call_that_no_second_node_keeps_is_not_called_refused`. Both fail on the release before the fix. No test in the project makes
+`verdicts::a_call_that_no_second_node_keeps_is_not_called_refused`. Both failed before the fix. No test in the project makes
 the look-up fail.
 
 **A wrong guess.** I first called an expired transaction `in_doubt` until a final block has passed its time. A test of stale answers

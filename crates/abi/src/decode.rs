@@ -8,15 +8,27 @@ use serde_json::{Map, Value};
 
 use crate::{BadValue, Field, Type};
 
-/// Roughly the most memory that one decoded value may take.
-const MAX_JSON_BYTES: usize = 64 * 1024 * 1024;
+/// Roughly the most memory that one decoded value and its text may take.
+pub const MAX_JSON_BYTES: usize = 64 * 1024 * 1024;
 /// What a map takes before it holds anything, at most.
 const OBJECT_BYTES: usize = 640;
+
+type Grant<'a> = &'a mut dyn FnMut(usize) -> bool;
+
+/// What a name takes as a string, and again in the text, where it may need escapes.
+fn name_bytes(name: &str) -> usize {
+    2 * name.len() + 5 * name.bytes().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count()
+}
 
 impl Type {
     /// The JSON form of `bytes`, which must hold exactly one value of this type.
     pub fn decode(&self, bytes: &[u8]) -> Result<Value, BadValue> {
-        let mut decoder = Decoder { rest: bytes, room_bytes: MAX_JSON_BYTES };
+        self.decode_within(bytes, &mut |_| true)
+    }
+
+    /// The same, which also fails unless `grant` allows each further number of bytes of memory.
+    pub fn decode_within(&self, bytes: &[u8], grant: Grant<'_>) -> Result<Value, BadValue> {
+        let mut decoder = Decoder { rest: bytes, room_bytes: MAX_JSON_BYTES, grant };
         let value = decoder.value(self)?;
         match decoder.rest.len() {
             0 => Ok(value),
@@ -28,6 +40,7 @@ impl Type {
 struct Decoder<'a> {
     rest: &'a [u8],
     room_bytes: usize,
+    grant: Grant<'a>,
 }
 
 impl Decoder<'_> {
@@ -70,7 +83,7 @@ impl Decoder<'_> {
         self.room_bytes = self.room_bytes.checked_sub(bytes).ok_or_else(|| {
             BadValue::new(format_args!("as JSON it takes over {MAX_JSON_BYTES} bytes"))
         })?;
-        Ok(())
+        (self.grant)(bytes).then_some(()).ok_or_else(|| BadValue::new("it has no room as JSON"))
     }
 
     fn take<T: BorshDeserialize>(&mut self) -> Result<T, BadValue> {
@@ -86,7 +99,7 @@ impl Decoder<'_> {
         self.spend(OBJECT_BYTES)?;
         let mut object = Map::new();
         for Field { name, ty } in fields {
-            self.spend(size_of::<String>() + name.len())?;
+            self.spend(size_of::<String>() + name_bytes(name))?;
             object.insert(name.clone(), self.value(ty).map_err(|bad| bad.in_field(name))?);
         }
         Ok(object.into())
@@ -97,7 +110,7 @@ impl Decoder<'_> {
         match variants.get(usize::from(index)) {
             None => Err(BadValue::new(format_args!("there is no variant {index}"))),
             Some(Field { name, ty: Type::Unit }) => {
-                self.spend(name.len())?;
+                self.spend(name_bytes(name))?;
                 Ok(name.as_str().into())
             }
             Some(variant) => self.object(std::slice::from_ref(variant)),

@@ -11,6 +11,10 @@ use crate::{BadValue, Field, Type};
 
 type Encoded = Result<(), BadValue>;
 
+/// Fields may be left out, so two bytes of JSON can encode as thousands. No input or output is
+/// longer than this.
+const MAX_ENCODED_BYTES: usize = 1 << 20;
+
 impl Type {
     /// The borsh encoding of a JSON value of this type.
     pub fn encode(&self, json: &Value) -> Result<Vec<u8>, BadValue> {
@@ -20,6 +24,9 @@ impl Type {
     }
 
     fn write(&self, json: &Value, out: &mut Vec<u8>) -> Encoded {
+        if out.len() > MAX_ENCODED_BYTES {
+            return Err(BadValue::too_large(MAX_ENCODED_BYTES));
+        }
         match self {
             Type::Unit => json.as_null().ok_or_else(|| expected("null")),
             Type::Bool => put(json.as_bool().ok_or_else(|| expected("true or false"))?, out),

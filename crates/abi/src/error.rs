@@ -32,11 +32,22 @@ pub struct BadValue {
     /// The way to the value, innermost part first.
     path: Vec<String>,
     problem: String,
+    is_too_large: bool,
 }
 
 impl BadValue {
     pub(crate) fn new(problem: impl fmt::Display) -> Self {
-        Self { path: Vec::new(), problem: problem.to_string() }
+        Self { path: Vec::new(), problem: problem.to_string(), is_too_large: false }
+    }
+
+    pub(crate) fn too_large(limit_bytes: usize) -> Self {
+        let problem = format!("the value takes over {limit_bytes} bytes when it is encoded");
+        Self { is_too_large: true, ..Self::new(problem) }
+    }
+
+    /// Whether its encoding was given up for its size.
+    pub fn is_too_large(&self) -> bool {
+        self.is_too_large
     }
 
     pub(crate) fn in_field(mut self, name: &str) -> Self {

@@ -200,7 +200,8 @@ impl Method {
         self.output.decode(bytes)
     }
 
-    fn input_type(&self) -> Type {
+    /// The type of its input.
+    pub fn input_type(&self) -> Type {
         Type::Struct(self.inputs.clone())
     }
 }

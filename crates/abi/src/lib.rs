@@ -9,6 +9,7 @@ mod error;
 mod interface;
 mod unique;
 
+pub use decode::MAX_JSON_BYTES;
 pub use error::{BadInterface, BadValue, UnknownMethod};
 pub use interface::{Field, Interface, Kind, Method, SECTION, Type};
 pub use unique::check_unique_keys;

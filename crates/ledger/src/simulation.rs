@@ -1,10 +1,11 @@
 //! Views and simulations: calls that run on a state and change nothing.
 //!
-//! They read what has landed, so a lock does not hold them up. Their only bound is `max_units`,
-//! which whoever serves them must cap.
+//! They read what has landed, so a lock does not hold them up. Whoever serves them must cap their
+//! units, and their memory: what they write is never saved, so all of it is held until they end.
+//! The `_within` forms tell `hold` those bytes after each least step, and end with its error.
 
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Signature, Timestamp, Transaction, Units,
+    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Timestamp, Transaction, Units,
 };
 
 use crate::execution::{Ending, Execution};
@@ -13,7 +14,7 @@ use crate::host::Effects;
 use crate::prepaid::plain_fee;
 use crate::request::Request;
 use crate::world::World;
-use crate::{Event, Failure, Result, State};
+use crate::{Event, Failure, Fault, Result, State};
 
 /// What a call would do if it began in this state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,6 +45,13 @@ struct DryRun {
     blocks: u64,
 }
 
+/// Its error is a fault, or the refusal of memory.
+type Outer<T, E> = std::result::Result<T, E>;
+
+fn unbounded(_: u64) -> Result<()> {
+    Ok(())
+}
+
 impl State {
     /// Runs a method for its output, which may be far larger than a call's.
     pub fn view(
@@ -54,21 +62,44 @@ impl State {
         input: &[u8],
         max_units: Units,
     ) -> Result<std::result::Result<Vec<u8>, Failure>> {
+        self.view_within(caller, contract, method, input, max_units, unbounded)
+    }
+
+    /// [`Self::view`], for as long as `hold` grants the memory.
+    pub fn view_within<E: From<Fault>>(
+        &self,
+        caller: Address,
+        contract: Address,
+        method: &str,
+        input: &[u8],
+        max_units: Units,
+        hold: impl FnMut(u64) -> Outer<(), E>,
+    ) -> Outer<std::result::Result<Vec<u8>, Failure>, E> {
         // No block holds a view. By that a contract can refuse to run a long one as a call.
         let request =
             Request { held_at: Timestamp::ZERO, ..self.request(caller, contract, method, input) };
-        let run = self.dry_run(self.current_world()?, &request, max_units, true)?;
+        let run = self.dry_run(self.current_world()?, &request, max_units, true, hold)?;
         Ok(run.ending.map(|()| run.effects.output))
     }
 
     /// Runs a call as if it began now, whether or not its sender can pay.
     pub fn simulate(&self, sender: Address, call: &Call) -> Result<Simulation> {
-        self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call)
+        self.simulate_within(sender, call, unbounded)
+    }
+
+    /// [`Self::simulate`], for as long as `hold` grants the memory.
+    pub fn simulate_within<E: From<Fault>>(
+        &self,
+        sender: Address,
+        call: &Call,
+        hold: impl FnMut(u64) -> Outer<(), E>,
+    ) -> Outer<Simulation, E> {
+        self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call, hold)
     }
 
     /// Runs a call that this state's block held, in one piece and under that block's rules.
     pub fn rerun(&self, sender: Address, nonce: Nonce, call: &Call) -> Result<Simulation> {
-        self.simulate_on(self.world(), sender, nonce, call)
+        self.simulate_on(self.world(), sender, nonce, call, unbounded)
     }
 
     fn request<'a>(
@@ -92,17 +123,18 @@ impl State {
         }
     }
 
-    fn simulate_on(
+    fn simulate_on<E: From<Fault>>(
         &self,
         world: World,
         sender: Address,
         nonce: Nonce,
         call: &Call,
-    ) -> Result<Simulation> {
+        hold: impl FnMut(u64) -> Outer<(), E>,
+    ) -> Outer<Simulation, E> {
         let &Call { contract, ref method, ref input, value, max_units, tip } = call;
         let request = Request { nonce, value, ..self.request(sender, contract, method, input) };
         let DryRun { ending, effects, units, blocks } =
-            self.dry_run(world, &request, max_units, false)?;
+            self.dry_run(world, &request, max_units, false, hold)?;
         let params = self.params();
         let price = params.unit_price.0.saturating_add(tip.0);
         let size_fee = plain_fee(params.unit_price, self.size_units(sender, call));
@@ -126,13 +158,14 @@ impl State {
     }
 
     /// Runs the steps that a lone computation would be offered.
-    fn dry_run(
+    fn dry_run<E: From<Fault>>(
         &self,
         mut world: World,
         request: &Request<'_>,
         max_units: Units,
         is_view: bool,
-    ) -> Result<DryRun> {
+        mut hold: impl FnMut(u64) -> Outer<(), E>,
+    ) -> Outer<DryRun, E> {
         let modules = self.ledger().modules();
         let started = Execution::start(&mut world, request, |code| modules.of(code))?;
         let mut execution = match started {
@@ -143,16 +176,27 @@ impl State {
             }
         };
         execution.host.is_view = is_view;
-        let params = self.params();
-        let (mut offer, mut blocks) = (params.first_run_units(), 1);
+        execution.host.stores.meter();
+        let (params, least) = (self.params(), Params::default().step_units.to_fuel());
+        let (mut left, mut slice, mut blocks) = (params.first_run_units().to_fuel(), least, 1);
         loop {
-            if let Some(ending) = execution.run(offer.to_fuel(), max_units)? {
+            let before = execution.fuel_used();
+            if let Some(ending) = execution.run(left.min(slice), max_units)? {
                 let units = execution.fuel_used().to_units();
                 return Ok(DryRun { ending, effects: execution.host.effects, units, blocks });
             }
-            // They are counted already, and millions of them would fill the memory.
+            // Nothing needs these, and millions of them would fill the memory.
             execution.host.effects.credits = Default::default();
-            (offer, blocks) = (params.block_units, blocks + 1);
+            execution.host.lookups.marks.clear();
+            hold(execution.host.stores.held_bytes()?)?;
+            let used = execution.fuel_used() - before;
+            if left <= slice {
+                (left, blocks) = (params.block_units.to_fuel(), blocks + 1);
+            } else {
+                left -= used;
+            }
+            // Only a call's start can be too large for a least step.
+            slice = if used.0 == 0 { slice + least } else { least };
         }
     }
 }

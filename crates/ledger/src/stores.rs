@@ -127,6 +127,17 @@ impl Stores {
         self.trees[OWN_STORE as usize].update(std::mem::take(&mut self.writes))
     }
 
+    /// Begins to count what [`Self::held_bytes`] gives. Store 0 must never land after this.
+    pub(crate) fn meter(&mut self) {
+        self.trees[OWN_STORE as usize] = self.trees[OWN_STORE as usize].metered();
+    }
+
+    /// The memory that the writes and the kept snapshots hold.
+    pub(crate) fn held_bytes(&mut self) -> Result<u64> {
+        self.flush()?;
+        Ok(self.trees[OWN_STORE as usize].store().dirty_bytes())
+    }
+
     fn tree(&self, store: u32) -> Answer<&Tree> {
         Ok(self.trees.get(store as usize).ok_or(Cause::BadHandle)?)
     }

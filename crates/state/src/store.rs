@@ -58,7 +58,11 @@ pub struct Stats {
 
 /// Where trees live. A clone is another handle on the same store.
 #[derive(Clone)]
-pub struct Store(pub(crate) Arc<Shared>);
+pub struct Store(
+    pub(crate) Arc<Shared>,
+    /// Counts in place of the store's own count, for a [metered](Tree::metered) tree.
+    Option<Arc<Dirty>>,
+);
 
 pub(crate) struct Shared {
     pub(crate) options: Options,
@@ -117,7 +121,7 @@ impl Store {
     /// are still whole. A [`sync`](Self::sync) then fetches just what was lost.
     pub fn new(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         let Recovered { packs, writer, roots, is_suspect } = recover(disk, options.pack_bytes)?;
-        let store = Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             options,
             packs,
             cache: new_cache(options.cache_bytes),
@@ -128,7 +132,8 @@ impl Store {
             kept: Mutex::new(roots),
             syncs_begun: 0.into(),
             syncs_ended: 0.into(),
-        }));
+        });
+        let store = Self(shared, None);
         if is_suspect {
             store.retain(&store.whole_among(&store.roots())?);
             store.write(|writer| writer.commit(store.roots()))?;
@@ -168,7 +173,15 @@ impl Store {
     /// The memory held by chunks that are not on disk. Only a checkpoint of the trees that reach
     /// them, or dropping those trees, frees it.
     pub fn dirty_bytes(&self) -> u64 {
-        self.0.dirty.bytes()
+        self.dirty().bytes()
+    }
+
+    fn dirty(&self) -> &Dirty {
+        self.1.as_deref().unwrap_or(&self.0.dirty)
+    }
+
+    pub(crate) fn metered(&self) -> Self {
+        Self(self.0.clone(), Some(Arc::default()))
     }
 
     /// What it holds now.
@@ -187,7 +200,7 @@ impl Store {
     }
 
     pub(crate) fn make(&self, node: Node) -> Link {
-        self.0.dirty.make(node)
+        self.dirty().make(node)
     }
 
     pub(crate) fn load(&self, link: &Link, want: Want) -> Result<Node> {

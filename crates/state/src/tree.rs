@@ -38,6 +38,13 @@ impl Tree {
         &self.0.store
     }
 
+    /// The same tree, for changes that will never be saved. The [`Store::dirty_bytes`] of its
+    /// [`store`](Self::store) are those that its changes hold, and count nowhere else.
+    #[must_use]
+    pub fn metered(&self) -> Self {
+        Self::new(&self.store().metered(), self.link().clone())
+    }
+
     /// The hash of its content, linked trees and blobs included; [`Hash::ZERO`] if it is empty.
     /// It costs in proportion to what has not been hashed before, and never reads the disk.
     pub fn root(&self) -> Hash {

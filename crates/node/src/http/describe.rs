@@ -1,10 +1,13 @@
 //! The ledger's records, as the API shows them.
 
-use marrowgate_abi::{Interface, SECTION};
+use marrowgate_abi::{Interface, MAX_JSON_BYTES, Method, SECTION, Type};
 use marrowgate_api as api;
 use marrowgate_ledger::{Computation, Contract, Entry, Event, Failure, Receipt, Status, Wait};
 use marrowgate_types::TxId;
 use serde_json::Value;
+
+use super::memory::Memory;
+use super::reply::Reply;
 
 /// The changes of status among a block's receipts, as the API shows them.
 pub fn changes(receipts: &[Receipt], block_is_final: bool) -> Vec<api::Outcome> {
@@ -67,14 +70,57 @@ pub(super) fn interface(contract: &Contract) -> Option<Interface> {
     Interface::parse(contract.module.custom_section(SECTION)?).ok()
 }
 
-pub(super) fn result(interface: Option<&Interface>, method: &str, output: &[u8]) -> Option<Value> {
-    interface?.method(method).ok()?.decode_output(output).ok()
+/// Decodes the values of one reply. They share one room, and those past it are shown as bytes alone.
+pub(super) struct Values<'a> {
+    interface: Option<&'a Interface>,
+    memory: Memory,
+    room_bytes: usize,
+    used_bytes: usize,
 }
 
-pub(super) fn events(interface: Option<&Interface>, events: &[Event]) -> Vec<api::ContractEvent> {
-    let describe = |Event { name, data }: &Event| {
-        let value = interface.and_then(|interface| interface.event(name)?.decode(data).ok());
-        api::ContractEvent { name: name.clone(), data: api::Bytes(data.clone()), value }
-    };
-    events.iter().map(describe).collect()
+impl<'a> Values<'a> {
+    /// For a call's output and events. The room is 400 times the most that a receipt holds.
+    pub(super) fn of_receipt(interface: Option<&'a Interface>, memory: Memory) -> Self {
+        Self { interface, memory, room_bytes: 8 << 20, used_bytes: 0 }
+    }
+
+    /// For a view's output or a call's input.
+    pub(super) fn of_large(interface: Option<&'a Interface>, memory: Memory) -> Self {
+        Self { room_bytes: MAX_JSON_BYTES, ..Self::of_receipt(interface, memory) }
+    }
+
+    /// What other requests hold makes this one wait. It never changes its answer.
+    fn decode(&mut self, ty: Option<&Type>, bytes: &[u8]) -> Reply<Option<Value>> {
+        let mut held = Ok(());
+        let mut grant = |bytes| {
+            self.used_bytes += bytes;
+            self.used_bytes <= self.room_bytes && {
+                // Lists and the reply's text grow by doubling.
+                held = self.memory.hold(2 * self.used_bytes);
+                held.is_ok()
+            }
+        };
+        let value = ty.and_then(|ty| ty.decode_within(bytes, &mut grant).ok());
+        held.map(|()| value)
+    }
+
+    fn method(&self, name: &str) -> Option<&'a Method> {
+        self.interface?.method(name).ok()
+    }
+
+    pub(super) fn args(&mut self, method: &str, input: &[u8]) -> Reply<Option<Value>> {
+        self.decode(self.method(method).map(Method::input_type).as_ref(), input)
+    }
+
+    pub(super) fn result(&mut self, method: &str, output: &[u8]) -> Reply<Option<Value>> {
+        self.decode(self.method(method).map(|it| &it.output), output)
+    }
+
+    pub(super) fn events(&mut self, events: &[Event]) -> Reply<Vec<api::ContractEvent>> {
+        let describe = |Event { name, data }: &Event| {
+            let value = self.decode(self.interface.and_then(|it| it.event(name)), data)?;
+            Ok(api::ContractEvent { name: name.clone(), data: api::Bytes(data.clone()), value })
+        };
+        events.iter().map(describe).collect()
+    }
 }

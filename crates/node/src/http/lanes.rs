@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::memory::Workspace;
 use super::reply::{Refused, Reply};
 use crate::history::blocking;
 use crate::process::Priority;
@@ -14,6 +15,11 @@ use crate::process::Priority;
 /// The memory for all request bodies, and for all replies that clients have yet to read.
 const BODY_BYTES: usize = 32 << 20;
 const REPLY_BYTES: usize = 128 << 20;
+/// The memory that one view or simulation may work in, and all of them.
+const RUN_BYTES: usize = 256 << 20;
+const ALL_RUNS_BYTES: usize = 320 << 20;
+/// The same for other requests' JSON. It is apart, so that no free run keeps a payment out.
+const JSON_BYTES: usize = 192 << 20;
 
 pub(super) struct Lanes {
     pub(super) reads: Lane,
@@ -23,6 +29,8 @@ pub(super) struct Lanes {
     pub(super) long_runs: Lane,
     pub(super) bodies: Budget,
     pub(super) replies: Budget,
+    pub(super) run_memory: Workspace,
+    pub(super) json_memory: Workspace,
 }
 
 impl Lanes {
@@ -35,6 +43,11 @@ impl Lanes {
             long_runs: Lane::new("running long simulations", threads.div_ceil(4), 8, Kind::Idle),
             bodies: Budget::new("receiving requests", BODY_BYTES),
             replies: Budget::new("sending replies", REPLY_BYTES),
+            run_memory: Workspace::new(
+                Budget::new("running views and simulations", ALL_RUNS_BYTES),
+                RUN_BYTES,
+            ),
+            json_memory: Workspace::new(Budget::new("with JSON", JSON_BYTES), JSON_BYTES),
         }
     }
 }
@@ -86,6 +99,7 @@ impl Lane {
 }
 
 /// Bytes of memory that all connections share.
+#[derive(Clone)]
 pub(super) struct Budget {
     activity: &'static str,
     total_bytes: usize,
@@ -96,14 +110,31 @@ impl Budget {
     /// What each connection may hold outside any budget, so that small requests always pass.
     pub(super) const EXEMPT_BYTES: usize = 16 * 1024;
 
-    fn new(activity: &'static str, total_bytes: usize) -> Self {
+    pub(super) fn new(activity: &'static str, total_bytes: usize) -> Self {
         Self { activity, total_bytes, free: Arc::new(Semaphore::new(total_bytes)) }
     }
 
     /// Takes `bytes` until the result is dropped. What exceeds the whole budget takes all of it.
     pub(super) fn take(&self, bytes: usize) -> Reply<OwnedSemaphorePermit> {
         let taken = self.free.clone().try_acquire_many_owned(bytes.min(self.total_bytes) as u32);
-        taken.map_err(|_| Refused::busy(self.activity))
+        let (activity, mebibytes) = (self.activity, self.total_bytes >> 20);
+        taken.map_err(|_| {
+            Refused::busy(&format!("{activity}, which may take {mebibytes} MiB in all"))
+        })
+    }
+
+    /// Takes `bytes` more for as long as `charge` lives.
+    pub(super) fn add_to(
+        &self,
+        charge: &mut Option<OwnedSemaphorePermit>,
+        bytes: usize,
+    ) -> Reply<()> {
+        let more = self.take(bytes)?;
+        match charge {
+            Some(earlier) => earlier.merge(more),
+            None => *charge = Some(more),
+        }
+        Ok(())
     }
 }
 

@@ -16,6 +16,7 @@ mod feed;
 mod freshness;
 mod front;
 mod lanes;
+mod memory;
 mod metrics;
 mod patience;
 mod producers;

@@ -109,13 +109,21 @@ impl Payload {
         Refused::unless_within(self.bytes.len() + chunk.len(), SUBMIT_BYTES, "bytes")?;
         self.bytes.extend_from_slice(chunk);
         if self.bytes.len() > Budget::EXEMPT_BYTES {
-            let charge = budget.take(chunk.len())?;
-            match &mut self.charge {
-                Some(earlier) => earlier.merge(charge),
-                None => self.charge = Some(charge),
-            }
+            budget.add_to(&mut self.charge, chunk.len())?;
         }
         Ok(())
+    }
+
+    /// The most memory that its JSON takes as a tree of any shape, which is how a call's arguments
+    /// and a transaction's action are first parsed.
+    pub(super) fn parsed_bytes(&self) -> usize {
+        let cost = |byte: &u8| match byte {
+            b'{' => 640,
+            b'[' | b':' => 128,
+            b',' => 64,
+            _ => 1,
+        };
+        self.bytes.iter().map(cost).sum()
     }
 
     pub(super) fn json<T: DeserializeOwned>(&self) -> Reply<T> {

@@ -1,16 +1,18 @@
 //! Views and simulations: contract code that anyone can make the node run for free.
 //!
-//! It runs at the lowest priority, on a few threads, for a bounded number of units. Every run
+//! It runs at the lowest priority, on a few threads, for bounded units and memory. Every run
 //! starts in the short lane and starts again in the long one if it needs more, so that a payout's
 //! simulation or an endless loop keeps no ordinary view waiting.
 
 use std::sync::Arc;
 
-use marrowgate_abi::Interface;
+use marrowgate_abi::{BadValue, Interface};
 use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
 use marrowgate_ledger::{Cause, Failure, State};
 use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_METHOD_BYTES, Units};
 
+use super::describe::Values;
+use super::memory::Workspace;
 use super::reply::{Refused, Reply, json};
 use super::request::{At, Path, Payload, Query};
 use super::{Api, App, contracts, describe};
@@ -30,6 +32,7 @@ struct Run {
     interface: Option<Interface>,
     /// A client that sends bytes reads bytes, and decoding a large output would be wasted.
     wants_json: bool,
+    workspace: Workspace,
 }
 
 /// Runs a call with this many units. It gives `None` if they run out and the call has more.
@@ -48,11 +51,14 @@ pub(super) async fn view(
     let limit = api.settings.max_view_units;
     run(&api, contract, at, payload, limit, |run, units| {
         let Call { contract, ref method, ref input, .. } = run.call;
-        match run.state.view(run.caller, contract, method, input, units)? {
+        let viewed =
+            run.state.view_within(run.caller, contract, method, input, units, run.hold())?;
+        match viewed {
             Err(failure) if run.needs_more(&failure, units)? => Ok(None),
             Err(failure) => Err(Refused::new(ErrorCode::CallFailed, failure)),
             Ok(output) => {
-                let (height, result) = (run.state.height(), run.result(&output));
+                let mut values = Values::of_large(run.interface.as_ref(), run.workspace.share());
+                let (height, result) = (run.state.height(), run.result(&mut values, &output)?);
                 Ok(Some(json(&View { height, result, output: Bytes(output) })))
             }
         }
@@ -73,19 +79,24 @@ pub(super) async fn simulate(
     api.standing().require_current()?;
     let limit = api.settings.max_simulation_units;
     run(&api, contract, at, payload, limit, |run, max_units| {
-        let simulated = run.state.simulate(run.caller, &Call { max_units, ..run.call.clone() })?;
+        let simulated = run.state.simulate_within(
+            run.caller,
+            &Call { max_units, ..run.call.clone() },
+            run.hold(),
+        )?;
         let step = Some(simulated.blocks.saturating_sub(1));
         let (output, failure) = match simulated.result {
             Err(failure) if run.needs_more(&failure, max_units)? => return Ok(None),
             Err(failure) => (None, Some(describe::failure(&failure, step))),
             Ok(output) => (Some(output), None),
         };
+        let mut values = Values::of_receipt(run.interface.as_ref(), run.workspace.share());
         Ok(Some(json(&Simulation {
             height: run.state.height(),
-            result: output.as_deref().and_then(|output| run.result(output)),
+            result: output.as_deref().map_or(Ok(None), |it| run.result(&mut values, it))?,
             output: Bytes(output.unwrap_or_default()),
             failure,
-            events: describe::events(run.interface.as_ref(), &simulated.events),
+            events: values.events(&simulated.events)?,
             units: simulated.units,
             fee: simulated.fee,
             blocks: simulated.blocks,
@@ -107,11 +118,9 @@ async fn run(
 ) -> Reply {
     Refused::unless_within(payload.bytes.len(), REQUEST_BYTES, "bytes")?;
     let state = api.snapshot()?.tip(level).state.clone();
+    let workspace = api.lanes.run_memory.clone();
     let short = api.lanes.short_runs.run(move || {
-        marrowgate_abi::check_unique_keys(&payload.bytes).map_err(|error| {
-            Refused::bad_request(format!("the JSON body is not valid: {error}"))
-        })?;
-        let run = Arc::new(Run::prepare(state, contract, payload.json()?, limit)?);
+        let run = Arc::new(Run::prepare(state, contract, &payload, limit, workspace)?);
         Ok((attempt(&run, run.call.max_units.min(SHORT_UNITS))?, run))
     });
     match short.await? {
@@ -123,9 +132,28 @@ async fn run(
     }
 }
 
+fn bad_args(bad: BadValue) -> Refused {
+    if !bad.is_too_large() {
+        return Refused::bad_request(bad);
+    }
+    let message = format!("the arguments make over {MAX_INPUT_BYTES} bytes of input: send fewer");
+    Refused::new(ErrorCode::TooLarge, message)
+}
+
 impl Run {
-    fn prepare(state: State, contract: Address, request: CallRequest, limit: Units) -> Reply<Self> {
-        let CallRequest { method, input, args, caller, value, tip, max_units } = request;
+    fn prepare(
+        state: State,
+        contract: Address,
+        payload: &Payload,
+        limit: Units,
+        workspace: Workspace,
+    ) -> Reply<Self> {
+        let mut memory = workspace.share();
+        memory.hold(payload.parsed_bytes())?;
+        marrowgate_abi::check_unique_keys(&payload.bytes).map_err(|error| {
+            Refused::bad_request(format!("the JSON body is not valid: {error}"))
+        })?;
+        let CallRequest { method, input, args, caller, value, tip, max_units } = payload.json()?;
         Refused::unless_within(method.len(), MAX_METHOD_BYTES, "bytes of method name")?;
         let interface = describe::interface(&contracts::existing(&state, contract)?);
         let wants_json = input.is_none();
@@ -133,7 +161,7 @@ impl Run {
             (Some(input), None, _) => input.0,
             (None, args, Some(interface)) => {
                 let described = interface.method(&method).map_err(Refused::bad_request)?;
-                described.encode_input(&args.unwrap_or_default()).map_err(Refused::bad_request)?
+                described.encode_input(&args.unwrap_or_default()).map_err(bad_args)?
             }
             (None, None, None) => Vec::new(),
             (Some(_), Some(_), _) => {
@@ -149,7 +177,7 @@ impl Run {
         let asked = max_units.filter(|&units| units <= limit);
         let call = Call { contract, method, input, value, tip, max_units: asked.unwrap_or(limit) };
         let caller = caller.unwrap_or(Address([0; 32]));
-        Ok(Self { state, caller, call, capped: asked.is_none(), interface, wants_json })
+        Ok(Self { state, caller, call, capped: asked.is_none(), interface, wants_json, workspace })
     }
 
     /// Whether an attempt with `units` failed only for want of the rest. Running into the node's
@@ -166,8 +194,13 @@ impl Run {
         Ok(ran_out && units < self.call.max_units)
     }
 
-    fn result(&self, output: &[u8]) -> Option<serde_json::Value> {
-        let interface = self.interface.as_ref().filter(|_| self.wants_json);
-        describe::result(interface, &self.call.method, output)
+    /// Grants one attempt the memory for what it writes.
+    fn hold(&self) -> impl FnMut(u64) -> Reply<()> {
+        let mut memory = self.workspace.share();
+        move |bytes| memory.hold(bytes as usize)
+    }
+
+    fn result(&self, values: &mut Values<'_>, output: &[u8]) -> Reply<Option<serde_json::Value>> {
+        if self.wants_json { values.result(&self.call.method, output) } else { Ok(None) }
     }
 }

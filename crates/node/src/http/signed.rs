@@ -4,6 +4,7 @@
 use marrowgate_api::{ErrorCode, JsonTransaction, Level, SignedTransaction, schema};
 use marrowgate_types::{Action, Height, Transaction, TxId};
 
+use super::describe::Values;
 use super::reply::{Refused, Reply, json};
 use super::request::Path;
 use super::{Api, App, describe};
@@ -16,8 +17,8 @@ pub(super) async fn signed(api: App, Path(id): Path<TxId>) -> Reply {
     // The pool is asked first, so that the transaction cannot slip from it to the history unseen.
     let pooled = api.node.pool().get(id);
     api.read_from(api.current_snapshot().await?, move |api, snapshot| match pooled {
-        Some(transaction) => show(snapshot, &transaction),
-        None => show(snapshot, &logged(api, snapshot, id)?),
+        Some(transaction) => show(api, snapshot, &transaction),
+        None => show(api, snapshot, &logged(api, snapshot, id)?),
     })
     .await
 }
@@ -42,19 +43,12 @@ fn logged(api: &Api, snapshot: &Snapshot, id: TxId) -> Reply<Transaction> {
     })
 }
 
-fn show(snapshot: &Snapshot, transaction: &Transaction) -> Reply {
-    let args = match &transaction.body().action {
-        Action::Call(call) => {
-            snapshot.confirmed.state.contract(call.contract)?.and_then(|contract| {
-                describe::interface(&contract)?
-                    .method(&call.method)
-                    .ok()?
-                    .decode_input(&call.input)
-                    .ok()
-            })
-        }
-        _ => None,
-    };
+fn show(api: &Api, snapshot: &Snapshot, transaction: &Transaction) -> Reply {
+    let call = if let Action::Call(call) = &transaction.body().action { Some(call) } else { None };
+    let contract = call.map(|call| snapshot.confirmed.state.contract(call.contract)).transpose()?;
+    let interface = contract.flatten().as_ref().and_then(describe::interface);
+    let mut values = Values::of_large(interface.as_ref(), api.lanes.json_memory.share());
+    let args = call.map_or(Ok(None), |call| values.args(&call.method, &call.input))?;
     let (height, transaction) =
         (snapshot.height(Level::Confirmed), JsonTransaction::from(transaction));
     Ok(json(&SignedTransaction { height, transaction, args }))

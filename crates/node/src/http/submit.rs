@@ -97,7 +97,11 @@ pub(super) async fn submit(
     let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
         (decode(&payload, is_lone)?, payload)
     } else {
-        let decoding = move || Ok((decode(&payload, is_lone)?, payload));
+        let mut memory = api.lanes.json_memory.share();
+        let decoding = move || {
+            memory.hold(if payload.is_binary { 0 } else { payload.parsed_bytes() })?;
+            Ok((decode(&payload, is_lone)?, payload))
+        };
         Box::pin(api.lanes.signatures.run(decoding)).await?
     };
     if let Some(doubt) = &doubt {

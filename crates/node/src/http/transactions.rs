@@ -13,6 +13,7 @@ use marrowgate_api::{
 use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
 use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
 
+use super::describe::Values;
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{Path, Payload};
 use super::{Api, App, describe};
@@ -135,7 +136,7 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
         format!("{subject} is unknown at this node, whose history begins at block {first}");
     Ok(json(&match found {
         Found::Open(receipt) => open(api, snapshot, &receipt)?,
-        Found::Ended { receipt, height } => ended(snapshot, &receipt, height)?,
+        Found::Ended { receipt, height } => return ended(api, snapshot, &receipt, height),
         Found::Lost { repeat, height, winner } => {
             let message = format!("transaction {winner} used its nonce first, so it had no effect");
             let (code, winner, stack) = ("nonce_used".into(), Some(winner), Vec::new());
@@ -183,7 +184,7 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
     Ok(info)
 }
 
-fn ended(snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply<TransactionInfo> {
+fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply {
     let outcome = describe::outcome(receipt, snapshot.is_final(height));
     let step = receipt.call().and_then(|call| call.started.map(|_| call.steps));
     let mut info = TransactionInfo {
@@ -204,11 +205,15 @@ fn ended(snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply<Transa
                 let contract = snapshot.confirmed.state.contract(call.contract)?;
                 let interface = contract.as_ref().and_then(describe::interface);
                 info.output = Some(Bytes(call.output.clone()));
-                info.result = describe::result(interface.as_ref(), &call.method, &call.output);
-                info.events = describe::events(interface.as_ref(), &call.events);
+                let mut values =
+                    Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());
+                info.result = values.result(&call.method, &call.output)?;
+                info.events = values.events(&call.events)?;
+                // The values stay charged until they are text.
+                return Ok(json(&info));
             }
         }
         _ => {}
     }
-    Ok(info)
+    Ok(json(&info))
 }

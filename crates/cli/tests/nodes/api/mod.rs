@@ -8,6 +8,7 @@ mod finality;
 mod freshness;
 mod gateways;
 mod harness;
+mod memory;
 mod openapi;
 mod payments;
 mod refusals;
