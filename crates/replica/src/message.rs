@@ -157,8 +157,13 @@ pub enum Response {
     /// `batches`, whose signatures go unchecked if they are for a `certified` block.
     Batches { batches: Vec<HeldBatch>, certified: bool },
     /// A final `certificate`, and about how many `bytes` its state has. `base` is the sender's own
-    /// block at the height that was named, if its log still says.
-    Checkpoint { certificate: Arc<Certificate>, bytes: u64, base: Option<BlockHash> },
+    /// block at the height that was named, and `table` its last segment's up to there, if it knows them.
+    Checkpoint {
+        certificate: Arc<Certificate>,
+        bytes: u64,
+        base: Option<BlockHash>,
+        table: Option<Hash>,
+    },
     /// Chunks with their hashes.
     Chunks(Vec<(Hash, Vec<u8>)>),
 }

@@ -52,6 +52,12 @@ impl Numbered {
         Ok(names.iter().filter_map(|name| name.strip_prefix(self.prefix)?.parse().ok()).collect())
     }
 
+    /// Puts a file out of use, under a name that only an operator deletes.
+    pub(crate) fn set_aside(&self, number: u64) -> Result<(), LogError> {
+        let name = self.name(number);
+        self.disk.rename(&name, &format!("aside-{name}")).map_err(LogError::io(&name))
+    }
+
     pub(crate) fn remove(&self, number: u64) -> Result<(), LogError> {
         let name = self.name(number);
         self.disk.remove(&name).map_err(LogError::io(&name))

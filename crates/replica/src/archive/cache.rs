@@ -59,6 +59,10 @@ impl Cache {
         keep(stripes, item, bytes, USUAL_STRIPES + *block_stripes);
     }
 
+    pub(super) fn clear(&self) {
+        *self.0.lock() = Contents::default();
+    }
+
     pub(super) fn make_room_for_block(&self, stripes: usize) {
         self.0.lock().block_stripes = stripes;
     }

@@ -206,12 +206,16 @@ impl Shelf {
     /// Puts the files of the segments from `first` on out of use for good. They may be all that is
     /// left of their blocks, so only an operator deletes them.
     pub(super) fn set_aside_from(&self, first: u64) -> Result<(), LogError> {
-        let files = self.catalog.lock().files.split_off(&(first, Part::Whole));
+        let mut catalog = self.catalog.lock();
+        let files = catalog.files.split_off(&(first, Part::Whole));
+        catalog.changed.extend(files.iter().map(|&(segment, _)| segment));
+        drop(catalog);
+        self.cache.clear();
         if !files.is_empty() {
             let files = files.len();
             tracing::warn!(
                 files,
-                "history beyond this node's last final block is set aside as `aside-*`"
+                "history that may be of another branch is set aside as `aside-*`"
             );
         }
         files.into_iter().try_for_each(|(segment, part)| {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::Disk;
-use marrowgate_types::Height;
+use marrowgate_types::{Hash, Height, encode};
 use parking_lot::Mutex;
 
 use super::code::{STRIPE_BYTES, Seal};
@@ -73,6 +73,13 @@ impl BlockStore {
     /// running node may have that, and a chain that is restored from copies may go on differently.
     pub(crate) fn doubt_above(&self, finalized: Height) -> Result<(), LogError> {
         self.shelf.set_aside_from(self.shelf.segment_of(finalized.next()))
+    }
+
+    /// The hash of this node's own table of the last segment that ends at `height` or before. Nodes
+    /// that agree on it agree on all segments up to that one.
+    pub(crate) fn last_table(&self, height: Height) -> Option<Hash> {
+        let segment = (height.0 / self.shelf.segment_blocks).checked_sub(1)?;
+        self.shelf.own_seal(segment).map(|(seal, _)| Hash::of(&encode(&seal.table)))
     }
 
     /// The recent blocks alone.

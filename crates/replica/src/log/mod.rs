@@ -9,6 +9,7 @@
 //!
 //! The log is a window of recent blocks. What is older is kept behind it, by the archive.
 
+mod hashes;
 mod index;
 mod listing;
 pub(crate) mod packing;
@@ -25,10 +26,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, DiskError, Format, Position};
 use marrowgate_ledger::Outcome;
 use marrowgate_types::{
-    Block, BlockRef, Certificate, ChainId, Hash, Height, Round, Timestamp, Transaction,
+    Block, BlockHash, BlockRef, Certificate, ChainId, Hash, Height, Round, Timestamp, Transaction,
 };
 use parking_lot::{Mutex, RwLock};
 
+use self::hashes::Hashes;
 pub(crate) use self::index::Entry;
 use self::index::Index;
 use self::listing::{Listing, Mark};
@@ -147,6 +149,7 @@ struct Shared {
     chain: ChainId,
     segments: Segments,
     listings: Numbered,
+    hashes: Hashes,
     /// Taken before the other locks, and held throughout a change of file.
     files: Mutex<BTreeMap<u64, Extent>>,
     writer: Mutex<Writer>,
@@ -186,10 +189,20 @@ impl BlockLog {
         }
         let mut orphans = listings.list()?.into_iter().filter(|it| !files.contains_key(it));
         orphans.try_for_each(|orphan| listings.remove(orphan))?;
+        let hashes = Hashes::new(named("hashes-"));
         let writer = Mutex::new(Writer::new(segments.resume(at_least)?));
         let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
         Ok((
-            Self(Arc::new(Shared { chain, segments, listings, files, writer, index, newest })),
+            Self(Arc::new(Shared {
+                chain,
+                segments,
+                listings,
+                hashes,
+                files,
+                writer,
+                index,
+                newest,
+            })),
             bodies,
         ))
     }
@@ -225,6 +238,13 @@ impl BlockLog {
     /// The confirmed block at `height` and its time.
     pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, LogError> {
         Ok(self.entry(height)?.map(|entry| (entry.block, entry.time)))
+    }
+
+    /// The hash of the confirmed block at `height`, if the log has or ever had it or its child.
+    pub(crate) fn hash(&self, height: Height) -> Option<BlockHash> {
+        let child = || self.header(Height(height.0.checked_add(1)?)).ok()?;
+        let own = self.0.index.read().get(height).map(|entry| entry.block.hash);
+        own.or_else(|| Some(child()?.block.parent)).or_else(|| self.0.hashes.get(height))
     }
 
     pub(crate) fn header(&self, height: Height) -> Result<Option<Header>, LogError> {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use marrowgate_types::Height;
 
+use super::index::Index;
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Entry, LogError};
 
@@ -78,11 +79,35 @@ impl BlockLog {
             if std::mem::replace(&mut after_unarchived, stays) || stays {
                 continue;
             }
+            heights.iter().for_each(|heights| self.keep_hashes(heights));
             self.0.files.lock().remove(&segment);
             heights.iter().for_each(|it| self.0.index.write().forget_in(segment, it.clone()));
             self.0.segments.files.remove(segment)?;
             self.0.listings.remove(segment)?;
         }
         Ok(outside)
+    }
+
+    /// Saves the hashes of the final blocks at `heights`, and that of their parent, which the log
+    /// lacks after a state sync.
+    fn keep_hashes(&self, heights: &RangeInclusive<Height>) {
+        let known = (heights.start().0..=heights.end().0.min(self.finalized().0)).map(Height);
+        let known: Vec<_> = known.filter_map(|height| self.entry(height).ok()?).collect();
+        let first = known.first().and_then(|first| self.header(first.block.height).ok()?);
+        let parent = first.map(|it| (Height(it.block.height.0 - 1), it.block.parent));
+        let own = known.iter().map(|entry| (entry.block.height, entry.block.hash));
+        self.0.hashes.keep(parent.into_iter().chain(own));
+    }
+
+    /// Puts every block so far out of use, and deletes none.
+    pub(crate) fn set_aside(&self) -> Result<(), LogError> {
+        self.roll()?;
+        let mut files = self.0.files.lock();
+        *self.0.index.write() = Index::default();
+        self.0.hashes.set_aside()?;
+        std::mem::take(&mut *files).into_keys().rev().try_for_each(|segment| {
+            self.0.segments.files.set_aside(segment)?;
+            self.0.listings.remove(segment)
+        })
     }
 }

@@ -5,32 +5,54 @@
 //! - with the ancestors of a final block, as they are fetched;
 //! - with a state that the node would jump to. A jump keeps the node's final blocks as history, and
 //!   they may belong to a branch that was lost when the producers were restored. So it waits until
-//!   the peer that offers the state, or else the archive, shows that they do not.
+//!   the peer that offers the state, or else the archive, shows that they do not. If nobody can
+//!   tell, it goes ahead and sets those blocks aside, so that a majority can always come together.
 
 use std::sync::Arc;
 
 use marrowgate_consensus::Message::Proofs;
-use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
+use marrowgate_types::{BlockHash, BlockRef, Certificate, Hash, Height, Phase};
 
 use super::Replica;
 use crate::catch_up::Target;
-use crate::log::intact;
 use crate::{Halt, Header, JobKind, Message, Peer, Request, Update};
 
 /// How long a producer that has found a conflict still serves its side of it to the others.
 const LINGER_MS: u64 = 3_000;
 /// The most earlier blocks that are looked up at once.
 const MAX_LOOKUPS: usize = 256;
-/// A jump that is held up for this long is reported, and again as often.
+/// A jump waits for proof for this long, and through this many offers. One that a peer disputes is
+/// then reported, and again as often.
 const DOUBT_MS: u64 = 20_000;
+const DOUBTED_OFFERS: u32 = 20;
+
+/// What is known of a final block that holds up a jump.
+struct Doubt {
+    hash: BlockHash,
+    /// The uptime at which the wait ends.
+    due_ms: u64,
+    offers: u32,
+    /// Whether a peer has said that its chain is another.
+    is_disputed: bool,
+    /// The complete segments up to here are a peer's too.
+    shared: Height,
+}
 
 #[derive(Default)]
 pub(super) struct Conflict {
     lookups: usize,
-    /// The final block that holds up a jump, and the uptime at which to say so.
-    doubted: Option<(BlockHash, u64)>,
+    doubt: Option<Doubt>,
+    /// While a jump without proof is under way, the height up to which segments may stay.
+    unproven: Option<Height>,
     /// The conflict that was found, and the uptime at which to stop for it.
     found: Option<(Halt, u64)>,
+}
+
+impl Conflict {
+    /// If the jump that ends now had no proof, the height up to which complete segments may stay.
+    pub(super) fn take_unproven(&mut self) -> Option<Height> {
+        self.unproven.take()
+    }
 }
 
 impl Replica {
@@ -55,10 +77,12 @@ impl Replica {
         } else if order.is_lt() && self.conflict.lookups < MAX_LOOKUPS {
             self.conflict.lookups += 1;
             let log = self.chain.log.clone();
-            let look_up = move || Ok(intact(log.reference(theirs.height))?.flatten());
+            let look_up = move || Ok(log.hash(theirs.height));
             self.run(JobKind::Serve, look_up, move |replica, logged| {
                 replica.conflict.lookups -= 1;
-                logged.inspect(|&(ours, _)| _ = replica.agrees(ours, theirs.hash));
+                if logged.is_some_and(|ours| ours != theirs.hash) {
+                    replica.conflicts(theirs.height, theirs.hash);
+                }
             });
         }
     }
@@ -85,15 +109,21 @@ impl Replica {
         logged.and_then(|it| log.reference(it).ok()?).map_or(held, |(block, _)| block)
     }
 
-    /// Aims at a state that `peer` offers, if its chain goes on from this node's last final block.
-    /// `base` is what the peer has at that height. A peer's word is enough to go ahead, since a lie
-    /// could only hide a conflict that takes many liars to make. Only a proof stops the node.
-    pub(super) fn vet_offer(&mut self, peer: Peer, target: Target, base: Option<BlockHash>) {
+    /// Aims at a state that `peer` offers, if its chain goes on from this node's last final block, or
+    /// nobody can tell. `base` and `table` are what the peer has at that height. A peer's word is enough
+    /// to go ahead, since a lie could only hide a conflict that takes many liars to make, and enough to
+    /// wait. Only a proof stops the node.
+    pub(super) fn vet_offer(
+        &mut self,
+        peer: Peer,
+        target: Target,
+        base: Option<BlockHash>,
+        table: Option<Hash>,
+    ) {
         let ours = self.last_final();
         if ours.height == Height::ZERO || base == Some(ours.hash) {
-            return self.aim_at(target);
+            return self.aim_with_proof(target);
         }
-        self.report_doubt(ours);
         if base.is_some() {
             self.ask(peer, Request::Confirmed { from: ours.height.next() });
         }
@@ -102,34 +132,62 @@ impl Replica {
         }
         self.conflict.lookups += 1;
         let store = self.block_store();
-        let look_up = move || Ok(store.archived(ours.height.next()).map(|it| it.block.parent));
-        self.run(JobKind::Recall, look_up, move |replica, parent| {
+        let look_up = move || {
+            let parent = store.archived(ours.height.next()).map(|it| it.block.parent);
+            Ok((parent, store.last_table(ours.height).zip(table)))
+        };
+        self.run(JobKind::Recall, look_up, move |replica, (parent, tables)| {
             replica.conflict.lookups -= 1;
             match parent.map(|theirs| replica.agrees(ours, theirs)) {
-                Ok(true) if base.is_none() && replica.last_final() == ours => {
-                    replica.aim_at(target)
-                }
+                _ if replica.last_final() != ours => {}
+                Ok(true) if base.is_none() => replica.aim_with_proof(target),
                 Ok(_) => {}
-                // The next offer finds it nearer.
-                Err(needs) => replica.archive.recall(needs, replica.uptime_ms),
+                Err(needs) => {
+                    // The next offer finds it nearer.
+                    replica.archive.recall(needs, replica.uptime_ms);
+                    let same_table = tables.map(|(ours, theirs)| ours == theirs);
+                    replica.doubt(ours, target, base.is_some(), same_table);
+                }
             }
         });
     }
 
-    fn report_doubt(&mut self, ours: BlockRef) {
-        let later = (ours.hash, self.uptime_ms + DOUBT_MS);
-        match self.conflict.doubted {
-            Some((hash, due_ms)) if hash == ours.hash && self.uptime_ms < due_ms => return,
-            Some((hash, _)) if hash == ours.hash => tracing::error!(
-                "this node stays at final block {} ({hash}), since neither its peers nor the \
-                 archive can show that their chain goes on from it. Start a node that has the next \
-                 block. If there is none, move this node's data folder aside and restart it: it \
-                 then follows its peers, whatever they have made of its final blocks",
-                ours.height
-            ),
-            _ => {}
+    fn aim_with_proof(&mut self, target: Target) {
+        (self.conflict.doubt, self.conflict.unproven) = (None, None);
+        self.aim_at(target);
+    }
+
+    /// Counts an offer that came without proof, and takes it once it is clear that none will come.
+    fn doubt(&mut self, ours: BlockRef, target: Target, differs: bool, same_table: Option<bool>) {
+        let (height, hash, due_ms) = (ours.height, ours.hash, self.uptime_ms + DOUBT_MS);
+        self.conflict.doubt.take_if(|doubt| doubt.hash != hash);
+        let fresh = Doubt { hash, due_ms, offers: 0, is_disputed: false, shared: Height::ZERO };
+        let doubt = self.conflict.doubt.get_or_insert(fresh);
+        doubt.offers += 1;
+        doubt.is_disputed |= differs || same_table == Some(false);
+        if same_table == Some(true) {
+            doubt.shared = height;
         }
-        self.conflict.doubted = Some(later);
+        if self.uptime_ms < doubt.due_ms || doubt.offers < DOUBTED_OFFERS {
+            return;
+        }
+        if doubt.is_disputed {
+            doubt.due_ms = due_ms;
+            tracing::error!(
+                "this node stays at final block {height} ({hash}), since a peer says that its chain \
+                 does not go on from it, and none shows that it does. If the producers were restored \
+                 from copies, move this node's data folder aside and restart it: it then follows them"
+            );
+        } else if target.certificate.block.height > height {
+            if self.conflict.unproven.replace(doubt.shared).is_none() {
+                tracing::warn!(
+                    "nobody can show whether the chain goes on from this node's final block {height} \
+                     ({hash}). It jumps to a later final state, and sets its own blocks aside as \
+                     `aside-*`"
+                );
+            }
+            self.aim_at(target);
+        }
     }
 
     /// Whether `theirs`, which is proven final at the height of `ours`, is that block. If it is

@@ -76,9 +76,8 @@ fn ancestors(
 /// The hash of the confirmed block at `height`, if this node holds it or its child. Others cannot
 /// read a segment that has no seal yet, so this node's word may be all that they can get.
 fn held_hash(blocks: &BlockStore, height: Height) -> Option<BlockHash> {
-    let (log, child) = (blocks.log(), Height(height.0.checked_add(1)?));
-    let own = log.reference(height).ok().flatten().map(|(block, _)| block.hash);
-    own.or_else(|| Some(log.header(child).ok()??.block.parent))
+    let child = Height(height.0.checked_add(1)?);
+    (blocks.log().hash(height))
         .or_else(|| Some(blocks.archived(height).ok()?.reference.hash))
         .or_else(|| Some(blocks.archived(child).ok()?.block.parent))
 }
@@ -203,7 +202,8 @@ impl Replica {
             offer.map_or(Response::Nothing, |(certificate, bytes)| {
                 let root = certificate.block.state_root;
                 let bytes = *bytes.get_or_init(|| store.estimate_bytes(root).unwrap_or(0));
-                Response::Checkpoint { certificate, bytes, base: held_hash(&blocks, base) }
+                let (table, base) = (blocks.last_table(base), held_hash(&blocks, base));
+                Response::Checkpoint { certificate, bytes, base, table }
             })
         });
     }

@@ -164,10 +164,10 @@ impl Replica {
 
     pub(super) fn sync_reply(&mut self, from: Peer, id: u64, response: Response) {
         let chunks = match response {
-            Response::Checkpoint { certificate, bytes, base } => {
+            Response::Checkpoint { certificate, bytes, base, table } => {
                 self.certify(&certificate);
                 if self.is_wanted(certificate.block) {
-                    self.vet_offer(from, Target { certificate, bytes }, base);
+                    self.vet_offer(from, Target { certificate, bytes }, base, table);
                 }
                 return;
             }
@@ -227,9 +227,14 @@ impl Replica {
         let (disk, ledger, log) =
             (self.disk.clone(), self.chain.ledger.clone(), self.chain.log.clone());
         let mut manifest = self.chain.manifest().clone();
+        let (blocks, unproven) = (self.block_store(), self.conflict.take_unproven());
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
+            if let Some(shared) = unproven {
+                log.set_aside()?;
+                blocks.doubt_above(shared)?;
+            }
             let tip = Tip { block, state: ledger.open_state(block.state_root)?, certificate };
             log.skip(log_final, block.height)?;
             let (certificate, segment) = (tip.certificate.clone(), log.last_segment());

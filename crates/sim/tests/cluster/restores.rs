@@ -1,8 +1,9 @@
 //! What a producer shows of itself while it is behind, and two histories that meet.
 
+use marrowgate_disk::Disk;
 use marrowgate_replica::{Halt, Message, Response};
 use marrowgate_sim::Checker;
-use marrowgate_types::BlockHash;
+use marrowgate_types::{BlockHash, Height};
 
 use crate::ALICE;
 use crate::net::Net;
@@ -73,8 +74,13 @@ fn jumps_only_once_it_can_check(keep_blocks: u64, tamper: fn(Message) -> Option<
 }
 
 #[test]
-fn a_node_never_jumps_while_nobody_can_show_that_the_chain_goes_on_from_its_final_block() {
-    jumps_only_once_it_can_check(1, |it| Some(it).filter(|it| !matches!(it, Message::Archive(_))));
+fn a_node_never_jumps_while_a_peer_says_that_the_chain_does_not_go_on_from_its_final_block() {
+    jumps_only_once_it_can_check(1, |mut message| {
+        if let Message::Reply { response: Response::Checkpoint { base, .. }, .. } = &mut message {
+            *base = Some(BlockHash([7; 32]));
+        }
+        Some(message).filter(|it| !matches!(it, Message::Archive(_)))
+    });
 }
 
 #[test]
@@ -89,4 +95,53 @@ fn a_state_on_another_branch_is_declined_though_blocks_of_this_one_are_at_hand()
         }
         Some(message)
     });
+}
+
+fn with_short_windows(producers: usize, followers: usize) -> Net {
+    Net::set_up(producers, followers, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
+    })
+}
+
+/// Of seven producers two are away for long, and come back when only two others are left, who have too few
+/// pieces of the old blocks and have lost their files that start with `lost`. Gives the block that the first left at.
+fn rejoin(lost: &str) -> (Net, Height) {
+    let mut net = with_short_windows(7, 0);
+    net.run_slots(10);
+    net.mid_slot();
+    let last = Height(net.final_height(5));
+    [5, 6].into_iter().for_each(|node| net.kill(node));
+    net.run_slots(700);
+    net.mid_slot();
+    (2..5).for_each(|node| net.kill(node));
+    for node in 0..2 {
+        net.files(node, lost).iter().for_each(|name| net.nodes[node].disk.remove(name).unwrap());
+    }
+    net.tamper =
+        Some(Box::new(|_, _, it| Some(it).filter(|it| !matches!(it, Message::Archive(_)))));
+    let before = net.confirmed_height(0);
+    [5, 6].into_iter().for_each(|node| net.start(node));
+    net.until("blocks come", 60_000, |net| net.confirmed_height(5) > before + 10);
+    (net, last)
+}
+
+#[test]
+fn any_one_peer_can_show_that_the_chain_goes_on_from_a_block_that_it_has_deleted() {
+    let (net, _) = rejoin("nothing");
+    assert_eq!(net.files(5, "aside-"), [""; 0]);
+}
+
+#[test]
+fn where_nobody_can_show_that_a_node_jumps_and_sets_aside_what_no_peer_shares() {
+    let (mut net, last) = rejoin("hashes-");
+    assert!(!net.files(5, "aside-blocks-").is_empty());
+    assert!(!net.replica(5).block_store().holds(last));
+    assert!(!net.files(5, "piece-000000000").is_empty(), "it has the same table as its peers");
+    net.tamper = None;
+    net.crash(5);
+    (2..6).for_each(|node| net.start(node));
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 1);
+    net.until("it has its share", 600_000, |net| net.view(5).counters.lacking_segments == 0);
 }
