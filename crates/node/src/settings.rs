@@ -81,15 +81,22 @@ impl Default for PeerSettings {
 }
 
 /// The `[process]` section.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProcessSettings {
     /// The threads that check batches, and those that serve clients.
     pub threads: Option<NonZeroUsize>,
     /// Whether a producer checks every signature itself, instead of taking the word of enough others
-    /// for large batches. It is off because it doubles the largest cost of a busy producer. Turn it on
-    /// to rely on nobody, with cores to spare. See `journal/signatures.md`.
+    /// for large batches. Sharing the checks halves the largest cost of a busy producer among many. It is
+    /// off because 22 liars of 60 can then forge a transaction, where it takes 31. Set this to false only
+    /// if the producers' cores limit the rate, and their members accept that. See `journal/signatures.md`.
     pub check_every_signature: bool,
+}
+
+impl Default for ProcessSettings {
+    fn default() -> Self {
+        Self { threads: None, check_every_signature: true }
+    }
 }
 
 impl ProcessSettings {
