@@ -197,6 +197,12 @@ impl Consensus {
         self.sent_votes().next()
     }
 
+    /// The round of the last block that it has voted to finalize, or has heard at its start that another
+    /// has. That block may be final elsewhere, though no certificate shows it.
+    pub fn hard_lock(&self) -> Round {
+        round_of(&self.record.hard_lock)
+    }
+
     /// The block that the next proposal will probably extend, as of the last poll.
     pub fn next_parent(&self) -> BlockRef {
         self.favourite.unwrap_or_else(|| self.tip())

@@ -5,6 +5,10 @@
 //! majority lacks nothing that was confirmed before the oldest of them. A follower has only its
 //! upstream's word, which carries the age of the upstream's own knowledge.
 //!
+//! A final block is not so known: its certificate may have reached one node alone. But a majority has
+//! voted to finalize it, so a word also names the last such vote. That gives a second date, for the final
+//! state alone, which stands still while the fate of such a vote is unknown.
+//!
 //! A word is dated by an echo of this node's own clock, and never by when it arrives: after a pause
 //! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the
 //! [steady](Moment) one.
@@ -78,6 +82,8 @@ impl Reach {
 pub(crate) struct Word {
     pub(crate) reach: Reach,
     pub(crate) age_ms: u64,
+    /// No block of a later round was final, that long ago.
+    pub(crate) finality: Option<(Round, u64)>,
 }
 
 /// What two linked nodes exchange to date their knowledge.
@@ -98,6 +104,28 @@ impl Pulse {
     }
 }
 
+/// Dated claims of how far the chain had come, oldest first.
+#[derive(Debug, Default)]
+struct Trail {
+    /// The date of the last whose blocks this node has.
+    reached: Option<Moment>,
+    unreached: VecDeque<(Moment, Reach)>,
+}
+
+impl Trail {
+    fn add(&mut self, date: Moment, reach: Reach) {
+        let is_full = self.unreached.len() == MAX_UNREACHED;
+        self.unreached.pop_back_if(|(_, last)| is_full || *last == reach);
+        self.unreached.push_back((date, reach));
+    }
+
+    fn advance(&mut self, ours: Reach) {
+        if let Some(last) = self.unreached.iter().rposition(|(_, it)| ours.covers(*it)) {
+            self.reached = self.unreached.drain(..=last).next_back().map(|(at, _)| at);
+        }
+    }
+}
+
 /// What one peer has said.
 #[derive(Debug, Default)]
 struct Witness {
@@ -105,9 +133,8 @@ struct Witness {
     stamp: Option<(Moment, u64)>,
     /// The date of its last word.
     heard: Option<Moment>,
-    /// The date of its last word whose blocks this node has.
-    reached: Option<Moment>,
-    unreached: VecDeque<(Moment, Reach)>,
+    blocks: Trail,
+    finality: Trail,
 }
 
 /// The dates up to which enough peers have given their word.
@@ -115,6 +142,7 @@ struct Witness {
 pub(crate) struct Dates {
     pub(crate) heard: Option<Moment>,
     pub(crate) reached: Option<Moment>,
+    pub(crate) finality: Option<Moment>,
 }
 
 /// The words of a node's peers.
@@ -146,9 +174,11 @@ impl Witnesses {
         if let (Some(echo), Some(word), true) = (echo, pulse.word, counts) {
             let date = echo.min(now).before_ms(word.age_ms);
             witness.heard = Some(date);
-            let is_full = witness.unreached.len() == MAX_UNREACHED;
-            witness.unreached.pop_back_if(|(_, reach)| is_full || *reach == word.reach);
-            witness.unreached.push_back((date, word.reach));
+            witness.blocks.add(date, word.reach);
+            if let Some((finalized, age_ms)) = word.finality {
+                let reach = Reach { finalized, ..word.reach };
+                witness.finality.add(echo.min(now).before_ms(age_ms), reach);
+            }
         }
         is_new || pulse.echo.is_none()
     }
@@ -161,16 +191,19 @@ impl Witnesses {
     /// The dates that `needed` peers vouch for, when this node has come as far as `ours`.
     pub(crate) fn dates(&mut self, ours: Reach, needed: usize) -> Dates {
         for witness in self.0.values_mut() {
-            if let Some(last) = witness.unreached.iter().rposition(|(_, it)| ours.covers(*it)) {
-                witness.reached = witness.unreached.drain(..=last).next_back().map(|(at, _)| at);
-            }
+            witness.blocks.advance(ours);
+            witness.finality.advance(ours);
         }
         let vouched = |date: fn(&Witness) -> Option<Moment>| {
             let mut dates: Vec<_> = self.0.values().filter_map(date).collect();
             let place = dates.len().checked_sub(needed)?;
             Some(*dates.select_nth_unstable(place).1)
         };
-        Dates { heard: vouched(|it| it.heard), reached: vouched(|it| it.reached) }
+        Dates {
+            heard: vouched(|it| it.heard),
+            reached: vouched(|it| it.blocks.reached),
+            finality: vouched(|it| it.finality.reached),
+        }
     }
 }
 
@@ -196,7 +229,7 @@ mod tests {
         let (peer, mut theirs) = (Peer::Producer(ProducerId(peer)), Witnesses::default());
         let (ask, clock) = (ours.pulse(peer, at(asked), 0, None), asked + 3_600_000);
         assert!(theirs.hear(ME, ask, true, Moment(clock), 7));
-        let word = Some(Word { reach: reach(round), age_ms: 0 });
+        let word = Some(Word { reach: reach(round), age_ms: 0, finality: None });
         let answer = theirs.pulse(ME, at(clock + 100), 107, word);
         ours.hear(peer, answer, true, Moment(read), 0);
     }
@@ -213,7 +246,7 @@ mod tests {
         let mut ours = Witnesses::default();
         (1..=20).for_each(|round| exchange(&mut ours, 1, round * 1_000, round as u64, 30_000));
         let heard = Some(Moment(20_100));
-        assert_eq!(ours.dates(reach(0), 1), Dates { heard, reached: None });
+        assert_eq!(ours.dates(reach(0), 1), Dates { heard, reached: None, finality: None });
         assert_eq!(ours.dates(reach(3), 1).reached, Some(Moment(3_100)));
         let unsaved = Reach { confirmed: Round(20), finalized: Round(4) };
         assert_eq!(ours.dates(unsaved, 1).reached, Some(Moment(4_100)));

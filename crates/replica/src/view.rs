@@ -29,6 +29,8 @@ pub struct View {
     pub activity: Activity,
     /// When it last knew that it lacked nothing.
     pub as_of: AsOf,
+    /// When it last knew, beside that, that no later block was final anywhere.
+    pub final_as_of: AsOf,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
     /// Whether its votes are reaching the latest blocks, and count in full.

@@ -218,3 +218,44 @@ fn a_producer_counts_the_turns_that_passed_while_it_was_paused() {
     until_voting(&network, 3);
     until("the count", || (missed() >= before + 5).then_some(()));
 }
+
+/// A follower runs on while its producer goes back to a copy from before the follower's window.
+fn follower_outlives_a_restore(keeps_hashes: bool) -> Network {
+    let mut network = Network::launch(1, 1, |plan| {
+        (plan.settings.chain.checkpoint_blocks, plan.settings.chain.keep_blocks) = (4, Some(1));
+    });
+    network.devnet.node(0).save().unwrap();
+    network.pay_through(1, Wait::FINAL);
+    let (copied, nodes) = (network.heights(1).1, network.devnet.nodes());
+    until("a long first history", || (network.heights(1).1.0 > copied.0 + 80).then_some(()));
+    nodes[0].kill().unwrap();
+    let is_stale = || block_on(network.client(1).status()).unwrap().stale;
+    until("the follower's doubt", || is_stale().then_some(()));
+    if !keeps_hashes {
+        shell(&nodes[1], "rm data/chain/hashes-*");
+    }
+    nodes[0].roll_back().unwrap();
+    nodes[0].start_trusting_disk().unwrap();
+    network
+}
+
+#[test]
+fn a_running_follower_stops_when_its_producer_makes_other_blocks_than_those_that_it_has_deleted() {
+    let network = follower_outlives_a_restore(true);
+    let (follower, last) = (network.devnet.node(1), network.heights(0).1);
+    assert_eq!(until("the exit", || follower.exit_status()).code(), Some(NEEDS_OPERATOR));
+    assert!(follower.log_tail().contains("conflicts with"), "{}", follower.log_tail());
+    assert!(network.heights(0).1.0 < last.0 + 70, "it must not take the chain to reach its window");
+}
+
+#[test]
+fn a_follower_that_cannot_compare_is_not_current_by_the_word_of_a_shorter_chain() {
+    let network = follower_outlives_a_restore(false);
+    let first = network.heights(0).1;
+    until("a second history", || {
+        // It stops as soon as it can compare.
+        let Ok(status) = block_on(network.client(1).status()) else { return Some(()) };
+        assert!(status.stale, "{status:?}");
+        (network.heights(0).1.0 > first.0 + 50).then_some(())
+    });
+}

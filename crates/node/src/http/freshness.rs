@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
 use super::reply::{Refused, Reply};
-use super::request::Query;
+use super::request::{At, Query};
 use super::{Api, App};
 use crate::history::Snapshot;
 use crate::process::moment;
@@ -44,6 +44,9 @@ pub(super) struct Standing {
     as_of: AsOf,
     /// Whether a request has waited in vain for later word than that.
     is_quiet: bool,
+    final_as_of: AsOf,
+    /// Whether a read of the final state finds the node current in all but its finality.
+    doubts_finality: bool,
     /// The time in the last confirmed block, and when this node confirmed it.
     block_time: Timestamp,
     confirmed_at: Moment,
@@ -60,8 +63,20 @@ impl Standing {
             final_height: view.finalized.block.height,
             as_of: AsOf::Never,
             is_quiet: false,
+            final_as_of: AsOf::Never,
+            doubts_finality: false,
             block_time: view.confirmed.state.time(),
             confirmed_at: moment(),
+        }
+    }
+
+    /// The standing for a read of the state at `level`.
+    fn at(self, level: Level) -> Self {
+        match level {
+            Level::Confirmed => self,
+            Level::Final => {
+                Self { as_of: self.final_as_of, doubts_finality: self.is_current(moment()), ..self }
+            }
         }
     }
 
@@ -94,6 +109,11 @@ impl Standing {
             Activity::Connecting => {
                 "the node has yet to hear how far the chain has come, and may be behind".into()
             }
+            Activity::Current if self.doubts_finality => format!(
+                "a block after {} may be final at a producer that is out of reach, and too few are \
+                 connected to tell: only the confirmed state (`at=confirmed`) is known",
+                self.final_height
+            ),
             Activity::Current if self.serves => format!("the node is {seconds} s behind"),
             Activity::Current => "the node is indexing its blocks".into(),
             behind => format!("the node is behind, and is {behind}"),
@@ -159,7 +179,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         for view in awaited.take().into_iter().chain([view.clone()]) {
             if snapshot.as_ref().is_some_and(|snapshot| has_indexed(snapshot, &view)) {
                 standing.is_quiet &= standing.as_of == view.as_of;
-                standing.as_of = view.as_of;
+                (standing.as_of, standing.final_as_of) = (view.as_of, view.final_as_of);
             } else if snapshot.is_some() {
                 awaited.get_or_insert(view);
             }
@@ -200,7 +220,22 @@ pub(super) async fn guard(
     request: Request,
     next: Next,
 ) -> Reply {
-    let standing = await_demand(&api, demand).await?;
+    hold_to(&api, (demand, Level::Confirmed), request, next).await
+}
+
+/// Wraps those that describe the latest state of a level.
+pub(super) async fn guard_state(
+    api: App,
+    Query(demand): Query<Demand>,
+    Query(At { at }): Query<At>,
+    request: Request,
+    next: Next,
+) -> Reply {
+    hold_to(&api, (demand, at), request, next).await
+}
+
+async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next) -> Reply {
+    let standing = await_demand(api, asked).await?;
     let health = standing.health();
     let mut response = next.run(request).await;
     label_age(health, response.headers_mut());
@@ -215,18 +250,18 @@ pub(super) async fn guard(
 
 /// Waits for as long as the node comes closer to meeting `demand`. If word of the chain has just
 /// ceased, what the node has is the latest that it can know, until that is stale.
-async fn await_demand(api: &Api, demand: Demand) -> Reply<Standing> {
+async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<Standing> {
     let (came, mut watch) = (moment(), api.standing.subscribe());
     let gap = Duration::from_millis(word_gap_ms(&api.genesis.genesis.params));
     let deadline = Instant::now() + PATIENCE;
+    let meets = |it: Standing| it.require(demand, came).map(|()| it);
     loop {
         let standing = *watch.borrow_and_update();
-        let met = standing.require(demand, came).map(|()| standing);
+        let met = meets(standing.at(level));
         if met.is_ok() || !standing.serves || standing.is_cut_off() || Instant::now() >= deadline {
             return met;
         }
-        let news =
-            watch.wait_for(|it| it.as_of != standing.as_of || it.require(demand, came).is_ok());
+        let news = watch.wait_for(|it| it.as_of != standing.as_of || meets(it.at(level)).is_ok());
         if timeout(gap, news).await.is_err() {
             api.standing.send_modify(|it| it.is_quiet |= it.as_of == standing.as_of);
         }

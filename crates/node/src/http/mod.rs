@@ -200,23 +200,25 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(blocks::outcomes))
         .routes(routes!(blocks::raw))
         .routes(routes!(events::events))
-        .routes(routes!(accounts::account))
         .routes(routes!(accounts::next_nonce))
         .routes(routes!(accounts::open_calls))
-        .routes(routes!(accounts::proof))
-        .routes(routes!(statement::history))
-        .routes(routes!(accounts::balances))
         .routes(routes!(transactions::by_id))
         .routes(routes!(signed::signed))
         .routes(routes!(transactions::by_nonce))
         .routes(routes!(transactions::outcomes))
+        .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard));
+    let states = OpenApiRouter::new()
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::proof))
+        .routes(routes!(statement::history))
+        .routes(routes!(accounts::balances))
         .routes(routes!(contracts::computations))
         .routes(routes!(contracts::lines))
         .routes(routes!(contracts::contract))
         .routes(routes!(contracts::code))
         .routes(routes!(runs::view))
         .routes(routes!(runs::simulate))
-        .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard));
+        .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard_state));
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(status::status))
         .routes(routes!(status::health))
@@ -224,7 +226,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(producers::producers))
         .routes(routes!(submit::submit))
         .routes(routes!(metrics::metrics))
-        .merge(freshness::document(reads))
+        .merge(freshness::document(reads.merge(states)))
         .split_for_parts();
     let no_route = || async {
         let remedy = "there is no such route, or it takes another method: see /openapi.json";

@@ -1,8 +1,8 @@
 //! Exchanging pulses: whom a node tells what and when, and what it concludes.
 
-use marrowgate_types::Params;
+use marrowgate_types::{Params, Round};
 
-use super::{AsOf, Moment, Now, Pulse, Reach, Witnesses, Word, window_ms};
+use super::{AsOf, Moment, Now, Pulse, Reach, Trail, Witnesses, Word, window_ms};
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
@@ -25,6 +25,8 @@ pub(crate) struct Around<'a> {
     pub(crate) ours: Reach,
     /// The blocks that it knows of, run or not.
     pub(crate) known: Reach,
+    /// The last round in which it has voted to finalize.
+    pub(crate) voted: Round,
     pub(crate) ready: bool,
     /// Whether it may have forgotten blocks that it helped to confirm.
     pub(crate) has_old_disk: bool,
@@ -51,7 +53,11 @@ impl Around<'_> {
 pub(crate) struct Pulses {
     witnesses: Witnesses,
     pub(crate) as_of: AsOf,
-    published: Option<Moment>,
+    /// The same for final blocks, of which a node may have seen only votes.
+    pub(crate) final_as_of: AsOf,
+    own_votes: Trail,
+    /// Both dates as the last view had them.
+    published: [Option<Moment>; 2],
     /// The date up to which enough peers have given their word, reached or not.
     heard: Option<Moment>,
     /// The uptime at which that last moved on.
@@ -93,7 +99,9 @@ impl Pulses {
     }
 
     pub(crate) fn hear(&mut self, around: &mut Around<'_>, from: Peer, pulse: Pulse) {
-        let (counts, io) = (around.is_witness(from), &around.io);
+        // A chain that has yet to reach this node's final block may be another, begun from old disks.
+        let is_level = pulse.word.is_some_and(|it| it.reach.confirmed >= around.ours.finalized);
+        let (counts, io) = (around.is_witness(from) && is_level, &around.io);
         self.counted = None;
         if self.witnesses.hear(from, pulse, counts, around.now.steady, io.uptime_ms) {
             self.tell(around, vec![from]);
@@ -119,10 +127,9 @@ impl Pulses {
     fn count_witnesses(&mut self, around: &mut Around<'_>) {
         let (needed, now) = (around.witnesses_needed(), around.now.steady);
         if needed == 0 {
-            (self.as_of, self.has_news) = (AsOf::Always, true);
+            (self.as_of, self.final_as_of, self.has_news) = (AsOf::Always, AsOf::Always, true);
             return;
         }
-        let earlier = if let AsOf::Time(time) = self.as_of { Some(time) } else { None };
         if self.counted.replace(around.ours) == Some(around.ours) {
             return;
         }
@@ -133,12 +140,21 @@ impl Pulses {
                 self.heard_ms = around.io.uptime_ms;
             }
         }
-        let Some(as_of) = dates.reached.filter(|&it| earlier < Some(it)) else {
-            return;
-        };
-        self.as_of = AsOf::Time(as_of);
-        if self.published.is_none_or(|it| as_of.ms_since(it) >= PUBLISH_GAP_MS) {
-            (self.published, self.has_news) = (Some(as_of), true);
+        self.own_votes.add(now, Reach { confirmed: Round::ZERO, finalized: around.voted });
+        self.own_votes.advance(around.ours);
+        let dates = [dates.reached, dates.finality.min(self.own_votes.reached)];
+        let kept = [&mut self.as_of, &mut self.final_as_of].into_iter().zip(&mut self.published);
+        let mut is_news = false;
+        for ((as_of, published), date) in kept.zip(dates) {
+            let earlier = if let AsOf::Time(time) = *as_of { Some(time) } else { None };
+            let Some(date) = date.filter(|&it| earlier < Some(it)) else { continue };
+            *as_of = AsOf::Time(date);
+            if published.is_none_or(|it| date.ms_since(it) >= PUBLISH_GAP_MS) {
+                (*published, is_news) = (Some(date), true);
+            }
+        }
+        if is_news {
+            self.has_news = true;
             around.io.act(Action::Publish(Update::Fresh));
         }
     }
@@ -159,9 +175,14 @@ impl Pulses {
     fn word_for(&self, around: &Around<'_>, peer: Peer) -> Option<Word> {
         match (around.io.me, peer) {
             (Peer::Producer(_), Peer::Producer(_)) => {
-                (!around.has_old_disk).then_some(Word { reach: around.known, age_ms: 0 })
+                let finality = Some((around.known.finalized.max(around.voted), 0));
+                (!around.has_old_disk).then_some(Word { reach: around.known, age_ms: 0, finality })
             }
-            _ => Some(Word { reach: around.ours, age_ms: self.as_of.age_ms(around.now.steady)? }),
+            _ => {
+                let (reach, now) = (around.ours, around.now.steady);
+                let finality = self.final_as_of.age_ms(now).map(|age_ms| (reach.finalized, age_ms));
+                Some(Word { reach, age_ms: self.as_of.age_ms(now)?, finality })
+            }
         }
     }
 }

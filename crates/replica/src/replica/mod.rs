@@ -231,6 +231,7 @@ impl Replica {
             ready: self.readiness.ready,
             activity: self.activity(),
             as_of: self.pulses.as_of,
+            final_as_of: self.pulses.final_as_of,
             producer: self.me.producer(),
             voting: self.is_voting(),
             committee: self.verifier.committee.clone(),

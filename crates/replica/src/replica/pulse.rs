@@ -1,5 +1,7 @@
 //! Where the [pulses](crate::freshness) meet the rest of the node.
 
+use marrowgate_types::Round;
+
 use super::Replica;
 pub(super) use crate::freshness::Pulses;
 use crate::freshness::{Around, Reach};
@@ -14,6 +16,7 @@ impl Replica {
             confirmed: self.target().map_or(ours.confirmed, |it| it.round.max(ours.confirmed)),
             finalized: best_final.map_or(ours.finalized, |round| round.max(ours.finalized)),
         };
+        let voted = self.role.producer().map_or(Round::ZERO, |it| it.consensus.hard_lock());
         let mut around = Around {
             has_old_disk: self.has_old_disk(),
             io: io!(self),
@@ -22,6 +25,7 @@ impl Replica {
             majority: self.verifier.committee.majority(),
             ours,
             known,
+            voted,
             ready: self.readiness.ready,
         };
         work(&mut self.pulses, &mut around);

@@ -1,7 +1,9 @@
 //! What a node believes of its own freshness, against what the other nodes really had.
 
+use marrowgate_consensus::Message::Vote;
 use marrowgate_disk::{COPY_MARK, Disk};
 use marrowgate_replica::{Activity, AsOf, Message, Moment, Relation, window_ms};
+use marrowgate_types::Phase;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -152,4 +154,32 @@ fn a_pause_counts_towards_a_followers_age_though_its_clock_is_set_back_by_as_muc
     net.resume(1);
     net.run_ms(STEP_MS);
     assert_ne!(net.view(1).activity, Activity::Current);
+}
+
+#[test]
+fn nobody_claims_the_final_state_while_a_block_may_be_final_at_one_producer_alone() {
+    let mut net = Net::new(5, 2);
+    net.run_slots(5);
+    net.kill(4);
+    net.run_slots(5);
+    net.mid_slot();
+    let mut is_mute = false;
+    net.tamper = Some(Box::new(move |from, _, message| {
+        let finalizes =
+            matches!(&message, Message::Consensus(Vote(it)) if it.phase == Phase::Finalize);
+        is_mute |= from == 0 && finalizes;
+        (from != 0 || !is_mute).then_some(message)
+    }));
+    net.until("it alone has a final block", 5_000, |net| net.final_height(0) > net.final_height(1));
+    let then = net.clock(0).steady;
+    net.run_slots(30);
+    for view in [1, 2, 3, 5, 6].map(|node| net.view(node)) {
+        assert_eq!(view.activity, Activity::Current);
+        assert!(view.finalized.block.height.0 < net.final_height(0));
+        assert!(matches!(view.final_as_of, AsOf::Time(at) if at <= then), "{:?}", view.final_as_of);
+    }
+    net.tamper = None;
+    net.until("all know the final state", 20_000, |net| {
+        net.views().all(|it| it.final_as_of.age_ms(net.clock(0).steady).unwrap() < 1_000)
+    });
 }
