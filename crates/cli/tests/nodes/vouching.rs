@@ -39,7 +39,10 @@ fn spared(network: &Network, node: usize) -> u64 {
 
 #[test]
 fn producers_spare_each_other_checks_and_go_on_when_a_third_fall_silent() {
-    let network = Network::start(&Plan::new(PRODUCERS, 0, Params::default()));
+    let mut plan = Plan::new(PRODUCERS, 0, Params::default());
+    assert!(plan.settings.process.check_every_signature, "sharing must be asked for");
+    plan.settings.process.check_every_signature = false;
+    let network = Network::start(&plan);
     until("a check that was spared", || {
         pay_through_each(&network, PRODUCERS);
         (0..PRODUCERS).any(|node| spared(&network, node) > 0).then_some(())
