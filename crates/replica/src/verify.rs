@@ -108,7 +108,7 @@ impl Verifier {
             Message::Tending(Tending::Holds(names)) => {
                 require(names.len() <= MAX_HOLDS, "too many batches are named")?
             }
-            Message::Placed { referrals, .. } => {
+            Message::Placed { referrals, .. } | Message::Tending(Tending::Leads(referrals)) => {
                 require(referrals.len() <= MAX_REFERRALS, "there are too many referrals")?;
                 short(referrals)?;
             }

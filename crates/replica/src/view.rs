@@ -31,6 +31,8 @@ pub struct View {
     pub as_of: AsOf,
     /// When it last knew, beside that, that no later block was final anywhere.
     pub final_as_of: AsOf,
+    /// Whether it is a follower that has for a while met only nodes that are full.
+    pub lacks_place: bool,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
     /// Whether its votes are reaching the latest blocks, and count in full.

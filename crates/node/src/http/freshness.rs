@@ -25,6 +25,7 @@ use super::request::{At, Query};
 use super::{Api, App};
 use crate::history::Snapshot;
 use crate::process::moment;
+use crate::runtime::NO_PLACE;
 
 /// How long a request waits for the node to meet its demand.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ pub(super) struct Standing {
     window_ms: u64,
     activity: Activity,
     hindrance: Option<Hindrance>,
+    lacks_place: bool,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
     height: Height,
@@ -58,6 +60,7 @@ impl Standing {
             window_ms: window_ms(params),
             activity: view.activity,
             hindrance: view.hindrance,
+            lacks_place: view.lacks_place,
             serves: false,
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
@@ -124,6 +127,7 @@ impl Standing {
     fn with_hindrance(&self, cause: String) -> String {
         match self.hindrance {
             Some(hindrance) => format!("{cause}; {hindrance}"),
+            None if self.lacks_place => format!("{cause}; {NO_PLACE}"),
             None => cause,
         }
     }
@@ -194,6 +198,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         api.standing.send_replace(Standing {
             activity: view.activity,
             hindrance: view.hindrance,
+            lacks_place: view.lacks_place,
             serves: snapshot.is_some(),
             height: confirmed.block.height,
             final_height: finalized.block.height,

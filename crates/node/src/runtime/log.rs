@@ -10,6 +10,11 @@ const PATIENT_SLOTS: u32 = 5;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const REMINDER_GAP: Duration = Duration::from_secs(30);
 
+/// What a follower without a place says.
+pub(crate) const NO_PLACE: &str = "every node that this follower can reach is full, so it has no place \
+    in the tree: raise `chain.max_followers` on the producers, or give some followers an address in \
+    `peers.advertise`, so that they feed others";
+
 /// Watches the views go by.
 pub(super) struct Narrator {
     patience: Duration,
@@ -79,7 +84,9 @@ impl Narrator {
         let mesh = view.peers.iter().filter(|peer| peer.relation == Relation::Mesh).count();
         // A follower does not know how many producers are up.
         let producers = view.producer.map(|_| mesh + 1);
-        if !view.ready {
+        if view.lacks_place {
+            tracing::warn!(confirmed, "{NO_PLACE}");
+        } else if !view.ready {
             tracing::warn!(confirmed, peers, "not ready: {}", view.activity);
         } else if block_wait >= self.patience {
             let needed = view.committee.majority();

@@ -47,6 +47,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::driver::Input;
 use self::driver::{Driver, Links, Tickets};
 use self::jobs::Workers;
+pub(crate) use self::log::NO_PLACE;
 use self::log::Narrator;
 use self::metrics::Gauges;
 use self::vouching::Vouching;

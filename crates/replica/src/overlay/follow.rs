@@ -32,6 +32,8 @@ const ANSWER_MS: u64 = 200;
 /// this near. So a liar wastes little of its time or its disk.
 const MAX_PROPOSALS: u8 = 2;
 const NEAR_ROUNDS: u64 = 64;
+/// A follower that meets only full nodes for this long has no place.
+const PLACELESS_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -47,6 +49,8 @@ pub(crate) struct Follower {
     /// What it lacked, and how many spares it had, at the last look.
     need: Need,
     spares: usize,
+    /// While it has no upstream, when a node that has blocks first refused it, and when one last did.
+    refused_ms: Option<(u64, u64)>,
     /// The round of the last parent whose proposed children it has run, and their number.
     proposals: (Round, u8),
     /// Whether the upstream has sent the certificates that it held when it took this node on.
@@ -64,6 +68,16 @@ enum State {
 impl Follower {
     pub(crate) fn is_asking(&self, peer: Peer) -> bool {
         matches!(self.state, State::Asking(asked, _) if asked == peer)
+    }
+
+    pub(crate) fn lacks_place(&self, uptime_ms: u64) -> bool {
+        self.refused_ms.is_some_and(|(first, last)| {
+            first + PLACELESS_MS <= last && uptime_ms < last + PLACELESS_MS
+        })
+    }
+
+    pub(crate) fn take_leads(&mut self, around: &Around<'_>, leads: &[Endpoint]) {
+        self.leads.add_seeds(around, leads);
     }
 
     /// The feed can overtake the answer that grants it, since they use different lanes.
@@ -264,6 +278,12 @@ impl Follower {
         // A full node that has blocks is a step of the walk, and no sign of trouble.
         if taken || has_blocks && self.need == Need::Upstream {
             self.backoff = Backoff::default();
+        }
+        let now_ms = around.io.uptime_ms;
+        if taken {
+            self.refused_ms = None;
+        } else if has_blocks && self.need == Need::Upstream {
+            self.refused_ms = Some((self.refused_ms.map_or(now_ms, |(first, _)| first), now_ms));
         }
         if taken {
             return self.take(around, peer, place);

@@ -26,7 +26,7 @@ pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
-use crate::{Action, Config, Peer};
+use crate::{Action, Config, Endpoint, Peer};
 
 /// What the two ends of a link in the tree say besides asking for places and granting them.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -40,6 +40,8 @@ pub enum Tending {
     /// Down a feed, after its batches: a block that is being voted on. Nothing proves that, so it is only
     /// run, to be ready when its certificate comes.
     Proposed(Arc<Block>),
+    /// Down a feed: where the sender has newly reached nodes that have blocks, as when one has moved.
+    Leads(Vec<Endpoint>),
 }
 
 /// The rest of the node, as far as the tree's parts may see it.

@@ -13,6 +13,9 @@ use crate::{Message, Peer, Place, Settings, Status};
 /// A follower that feeds any feeds this many, and so do the producers between them. With one, the
 /// tree would be a line whose only free place is under its last node, which might be a liar.
 const LEAST_FAN_OUT: usize = 2;
+/// Followers that cannot be dialled make no room for others, so a few producers feed this many
+/// between them, though none more than a follower would.
+const LEAF_PLACES: usize = 16;
 /// A follower has at least this many places for spares, since each follower looks for several.
 const SPARE_PLACES: usize = 8;
 /// The most other producers that a referral names.
@@ -78,8 +81,12 @@ fn make_room(
     if path.is_empty() || path.len() >= MAX_DEPTH || path.contains(&peer) {
         return false;
     }
-    let most = fan_out(&around.config.settings, around.io.me, around.io.producers);
+    let (settings, producers) = (&around.config.settings, around.io.producers);
     let (fed, peers) = (around.peers.downstream(), &around.peers);
+    let can_feed = |peer| peers.links[&peer].status.endpoint.is_some();
+    let for_leaves = LEAF_PLACES.div_ceil(producers).min(settings.max_followers.into());
+    let most =
+        fan_out(settings, around.io.me, producers).max(if can_feed(peer) { 0 } else { for_leaves });
     let placed = peers.matching(|_, link| link.gives != Place::None).len();
     let is_relay = around.io.me.producer().is_none() && most > 0;
     let spares = if is_relay { most.max(SPARE_PLACES) } else { most };
@@ -88,7 +95,6 @@ fn make_room(
         return true;
     }
     // Followers that cannot be dialled must not fill the tree's upper levels and stop its growth.
-    let can_feed = |peer| peers.links[&peer].status.endpoint.is_some();
     let leaf = fed.into_iter().find(|&other| !can_feed(other));
     let Some(leaf) = leaf.filter(|_| asked == Place::Fed && can_feed(peer)) else { return false };
     around.peers.links.entry(leaf).and_modify(|link| link.gives = Place::None);

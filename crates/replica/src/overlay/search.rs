@@ -14,8 +14,8 @@ use crate::{Endpoint, Place};
 
 /// The most endpoints that are remembered for trying.
 const MAX_LEADS: usize = 64;
-/// A follower with fewer seeds than this makes up the number from its upstream's referrals.
-const LEAST_SEEDS: usize = 4;
+/// Beside its own seeds, which may all move, a follower keeps this many that its upstreams have named.
+const MORE_SEEDS: usize = 4;
 /// Referrals can go round in a circle of full nodes, so the seeds get another turn after this many.
 const WALK_STEPS: u32 = 16;
 /// The next lead is tried when a dial or a request for a place has taken this long.
@@ -127,14 +127,13 @@ impl Leads {
         self.endpoints.truncate(MAX_LEADS);
     }
 
-    /// Takes the names that a new upstream gave.
+    /// Takes the names that an upstream gave.
     pub(super) fn add_seeds(&mut self, around: &Around<'_>, referrals: &[Endpoint]) {
         let (seeds, own) = (&around.config.seeds, around.config.advertise.as_ref());
-        let (lacking, older) =
-            (LEAST_SEEDS.saturating_sub(seeds.len()), std::mem::take(&mut self.more_seeds));
+        let older = std::mem::take(&mut self.more_seeds);
         for endpoint in referrals.iter().chain(&older) {
             let known = seeds.contains(endpoint) || self.more_seeds.contains(endpoint);
-            if !known && self.more_seeds.len() < lacking && Some(endpoint) != own {
+            if !known && self.more_seeds.len() < MORE_SEEDS && Some(endpoint) != own {
                 self.more_seeds.push(endpoint.clone());
             }
         }

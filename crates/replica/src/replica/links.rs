@@ -3,9 +3,9 @@
 use marrowgate_types::Address;
 
 use super::Replica;
-use crate::limits::heartbeat_ms;
+use crate::limits::{MAX_REFERRALS, heartbeat_ms};
 use crate::peers::Link;
-use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status};
+use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status, Tending};
 
 /// A link that is silent for this long is closed. Consensus notices a silent producer by itself, and
 /// a follower leaves a silent upstream much sooner.
@@ -22,6 +22,8 @@ pub(super) struct Heartbeat {
     next_ms: u64,
     /// The path that was last sent.
     path: Vec<Peer>,
+    /// Where the nodes that this one gets blocks from could be dialled then.
+    leads: Vec<Endpoint>,
 }
 
 impl Replica {
@@ -115,7 +117,15 @@ impl Replica {
         if !self.reached(self.heartbeat.next_ms) && path == self.heartbeat.path {
             return;
         }
-        self.heartbeat = Heartbeat { next_ms: self.uptime_ms + heartbeat_ms(&self.params), path };
+        let leads =
+            self.peers.endpoints(|peer, it| peer.producer().is_some() || it.gets != Place::None);
+        let new = leads.iter().filter(|lead| !self.heartbeat.leads.contains(lead));
+        let new: Vec<_> = new.take(MAX_REFERRALS).cloned().collect();
+        if !new.is_empty() {
+            self.send(self.peers.downstream(), &Message::Tending(Tending::Leads(new)));
+        }
+        let next_ms = self.uptime_ms + heartbeat_ms(&self.params);
+        self.heartbeat = Heartbeat { next_ms, path, leads };
         let now_ms = self.uptime_ms;
         self.peers.links.values_mut().for_each(|link| link.joins = 0);
         self.peers.shunned.retain(|_, until_ms| *until_ms > now_ms);

@@ -232,6 +232,7 @@ impl Replica {
             activity: self.activity(),
             as_of: self.pulses.as_of,
             final_as_of: self.pulses.final_as_of,
+            lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.uptime_ms)),
             producer: self.me.producer(),
             voting: self.is_voting(),
             committee: self.verifier.committee.clone(),
@@ -348,7 +349,8 @@ impl Replica {
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
             Message::Tending(Tending::Holds(names)) => link.holds = Some(names),
             Message::Tending(Tending::Proposed(block)) if from_upstream => self.foresee(block),
-            Message::Tending(Tending::Beat | Tending::Proposed(_)) => {}
+            Message::Tending(Tending::Leads(leads)) if from_upstream => self.take_leads(&leads),
+            Message::Tending(Tending::Beat | Tending::Proposed(_) | Tending::Leads(_)) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
             Message::Ask { id, request } => self.serve(from, id, request),
             Message::Reply { id, response } => self.reply(from, id, response),

@@ -95,6 +95,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn take_leads(&mut self, leads: &[Endpoint]) {
+        self.with_follower(|follower, _, around| follower.take_leads(around, leads));
+    }
+
     pub(super) fn join(&mut self, peer: Peer, asked: Place, can_wait: bool) {
         let status = self.status();
         self.with_overlay(|_, feed, tree, around| {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Message, Place, Relation, Response, Tending};
+use marrowgate_replica::{Message, Place, Relation, Response, Settings, Tending};
 use marrowgate_sim::{Lie, Processor};
 use marrowgate_types::{BatchHash, Block, Timestamp};
 
@@ -392,4 +392,37 @@ fn followers_that_cannot_be_dialled_make_way_for_one_that_can() {
     net.start(6);
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn a_follower_with_many_seeds_learns_of_producers_that_turn_up_elsewhere() {
+    let mut net = Net::new(7, 1);
+    (4..8).for_each(|node| net.kill(node));
+    net.nodes[7].config.seeds = ["0", "gone:1", "gone:2", "gone:3"].map(String::from).into();
+    net.tamper = Some(Box::new(|from, to, it| {
+        (from.max(to) != 7 || !(1..4).contains(&from.min(to))).then_some(it)
+    }));
+    net.start(7);
+    net.until("it is fed", 60_000, |net| net.view(7).ready);
+    net.run_slots(5);
+    (4..7).for_each(|node| net.start(node));
+    net.run_slots(20);
+    net.kill(0);
+    net.pay(1, ALICE, 1);
+    net.until_paid(ALICE, 1);
+}
+
+#[test]
+fn four_producers_feed_twelve_followers_that_cannot_be_dialled_and_the_next_knows_what_it_lacks() {
+    let mut net = Net::with(4, 13, |_, it| it.max_followers = Settings::default().max_followers);
+    (4..17).for_each(|node| net.kill(node));
+    for node in 4..17 {
+        net.nodes[node].config.advertise = None;
+        net.start(node);
+    }
+    net.run_ms(60_000);
+    let unfed: Vec<_> =
+        (4..17).filter(|&node| related(&net, node, Relation::Upstream).is_empty()).collect();
+    assert_eq!(unfed.len(), 1);
+    assert!((4..17).all(|node| net.view(node).lacks_place == (node == unfed[0])));
 }
