@@ -19,7 +19,11 @@ async fn a_confirmed_transaction_is_not_final_until_a_final_quorum_is_back() {
     assert_eq!((info.status, info.r#final), (TxStatus::Succeeded, false));
 
     let (height, confirmed) = (info.ended_height.unwrap(), net.client.at(Level::Confirmed));
-    assert_eq!(net.client.account(to).await.unwrap().balance, Amount(0));
+    match net.client(0).with_patience(Duration::from_secs(5)).account(to).await {
+        Ok(account) => assert_eq!(account.balance, Amount(0)),
+        // The two may have died with the last votes on a block.
+        Err(error) => assert!(error.to_string().contains("may be final"), "{error}"),
+    }
     assert_eq!(confirmed.account(to).await.unwrap().balance, Amount(5));
     assert_eq!(net.client.block(height).await.unwrap_err().code(), Some(ErrorCode::NotFound));
     assert!(!confirmed.block(height).await.unwrap().r#final);
