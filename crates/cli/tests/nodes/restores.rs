@@ -245,7 +245,7 @@ fn a_running_follower_stops_when_its_producer_makes_other_blocks_than_those_that
     let (follower, last) = (network.devnet.node(1), network.heights(0).1);
     assert_eq!(until("the exit", || follower.exit_status()).code(), Some(NEEDS_OPERATOR));
     assert!(follower.log_tail().contains("conflicts with"), "{}", follower.log_tail());
-    assert!(network.heights(0).1.0 < last.0 + 70, "it must not take the chain to reach its window");
+    assert!(network.heights(0).1.0 < last.0 + 50, "it must not take the chain to reach its window");
 }
 
 #[test]

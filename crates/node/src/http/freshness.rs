@@ -88,6 +88,11 @@ impl Standing {
         self.serves && self.activity == Activity::Current && is_fresh
     }
 
+    /// Whether the snapshot has all that was confirmed by `then`.
+    pub(super) fn knows_all_as_of(&self, then: Moment) -> bool {
+        self.as_of.age_ms(then) == Some(0)
+    }
+
     fn is_cut_off(&self) -> bool {
         self.serves && self.activity == Activity::CutOff
     }

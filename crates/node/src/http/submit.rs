@@ -7,6 +7,7 @@
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
 //! takes no call either: a vote, for one, could wait here past its deadline.
 
+mod funds;
 mod gate;
 mod gather;
 mod verdict;
@@ -192,7 +193,12 @@ async fn hand_over(
     doubt: Option<Problem>,
 ) -> Vec<Verdict> {
     let stubs: Vec<_> = transactions.iter().map(|it| Stub::of(api, it)).collect();
-    let answers = stubs.into_iter().zip(gather::take(api, transactions).await);
+    let before = funds::Before::now(api);
+    let mut answers = gather::take(api, transactions).await;
+    if doubt.is_none() {
+        before.reconsider(api, stubs.iter().map(|stub| stub.sender), &mut answers).await;
+    }
+    let answers = stubs.into_iter().zip(answers);
     let verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
     // Calls may be refused for their own share, while there is room for everything else.
     let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {

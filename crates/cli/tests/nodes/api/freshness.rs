@@ -155,3 +155,18 @@ async fn a_large_nonce_survives_json_and_every_reply_names_its_height() {
     let refused = http_client().get(format!("{}/v1/blocks/x", net.client.url())).send().await;
     assert!(refused.unwrap().headers().contains_key(header::HEIGHT));
 }
+
+#[tokio::test]
+async fn a_follower_that_lacks_the_latest_block_does_not_call_a_funded_key_poor() {
+    let (net, to) = (Network::start(&Plan { relays: true, ..plan(1, 1) }), user(1).address());
+    let spends = Body { sender: to, ..net.body(0, pay(user(2).address(), 1)) };
+    let spends = as_json(&spends.sign(&user(1)).unwrap());
+    until(async || {
+        (net.http_at(1, "/v1/transactions", spends.clone()).await.0 == 422).then_some(())
+    })
+    .await;
+    net.devnet.partition(&[&[0], &[1]]);
+    net.send(pay(to, 1_000_000)).await;
+    let (code, reply) = net.http_at(1, "/v1/transactions", spends).await;
+    assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
+}

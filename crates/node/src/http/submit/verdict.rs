@@ -26,7 +26,7 @@ const RETRY_AFTER_MS: u64 = 100;
 #[derive(Clone, Copy)]
 pub(super) struct Stub {
     id: TxId,
-    sender: Address,
+    pub(super) sender: Address,
     nonce: Nonce,
     expires: Option<Timestamp>,
     pub(super) is_call: bool,
