@@ -52,6 +52,9 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     // A node that has lost one thread must not go on with the rest.
     std::panic::set_hook(Box::new(|panic| {
+        if marrowgate_node::is_panic_contained() {
+            return tracing::error!("a request met a bug, which is worth reporting: {panic}");
+        }
         let thread = std::thread::current();
         tracing::error!(
             thread = thread.name(),

@@ -19,6 +19,7 @@ mod tests;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_ledger::{Fault, Receipt};
@@ -93,12 +94,31 @@ pub(crate) type Latest = Option<Arc<Snapshot>>;
 #[derive(Default)]
 pub(crate) struct History {
     latest: watch::Sender<Latest>,
+    /// The highest final block that a client has been told of.
+    told: AtomicU64,
     spoiled: Notify,
 }
 
 impl History {
     pub(crate) fn latest(&self) -> Latest {
         self.latest.borrow().clone()
+    }
+
+    /// The latest snapshot and its final height, or else the `replicas`. No later snapshot has a
+    /// lower one.
+    pub(crate) fn with_final_height(&self, replicas: impl FnOnce() -> Height) -> (Latest, Height) {
+        let latest = self.latest.borrow();
+        let height = latest.as_ref().map_or_else(replicas, |it| it.finalized.block.height);
+        self.told.fetch_max(height.0, Ordering::Relaxed);
+        (latest.clone(), height)
+    }
+
+    /// One that is too old is passed over, since the view that clients were told of is on its way.
+    fn publish(&self, snapshot: Arc<Snapshot>) {
+        self.latest.send_if_modified(|latest| {
+            let is_new = snapshot.finalized.block.height.0 >= self.told.load(Ordering::Relaxed);
+            is_new.then(|| *latest = Some(snapshot)).is_some()
+        });
     }
 
     pub(crate) fn watch(&self) -> watch::Receiver<Latest> {
@@ -154,7 +174,7 @@ impl History {
             .await;
             match progress? {
                 Progress::Behind => continue,
-                Progress::Reached(snapshot) => drop(self.latest.send_replace(Some(snapshot))),
+                Progress::Reached(snapshot) => self.publish(snapshot),
                 Progress::Idle => {}
             }
             if indexer.is_closing_gaps {

@@ -371,3 +371,35 @@ fn a_block_that_cannot_be_read_is_a_gap_until_it_is_mended() {
         matches!(snapshot.find(paid.id()), Err(HistoryError::Fetching(height)) if height == to)
     );
 }
+
+#[test]
+fn a_pinned_state_outlasts_its_block_in_the_log() {
+    let (mut world, pins) = (World::new(0), Pins::default());
+    world.busy_block();
+    pins.hold(Level::Confirmed, &world.tip().state);
+    for blocks in [20, 1_000] {
+        (0..blocks).for_each(|_| world.block(&[]));
+        world.last_final = world.chain.len() - 1;
+        let snapshot = world.snapshot().unwrap();
+        world.log.0.lock().0.retain(|height, _| height.0 > 10);
+        let found = pins.find(&snapshot, Level::Confirmed, Height(2)).unwrap();
+        assert_eq!(found.map(|state| state.root()), Some(world.chain[2].0.block.state_root));
+    }
+}
+
+#[test]
+fn no_snapshot_takes_back_a_final_height_that_was_told_without_one() {
+    let (mut world, history) = (World::new(0), History::default());
+    let begun_earlier = world.snapshot().unwrap();
+    world.busy_block();
+    world.last_final = 2;
+    let told = || {
+        let (snapshot, height) = history.with_final_height(|| Height(2));
+        (snapshot.is_some(), height)
+    };
+    assert_eq!(told(), (false, Height(2)));
+    history.publish(begun_earlier);
+    assert_eq!(told(), (false, Height(2)));
+    history.publish(world.snapshot().unwrap());
+    assert_eq!(told(), (true, Height(2)));
+}

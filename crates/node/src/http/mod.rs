@@ -50,6 +50,7 @@ use utoipa_axum::routes;
 
 use self::freshness::Standing;
 use self::lanes::Lanes;
+pub use self::lanes::is_panic_contained;
 use self::reply::{Refused, Reply};
 use crate::ApiSettings;
 use crate::checker::Checker;
@@ -187,7 +188,7 @@ pub(crate) async fn serve(
         () = connections::serve(listener, front, api.settings.max_connections, stop) => Ok(()),
         never = freshness::track(&api) => never,
         never = api.accounts.follow(api.node.genesis(), api.node.blocks()) => never,
-        never = api.pins.expire() => never,
+        never = api.pins.tend(&api.history) => never,
         never = activity::record(&api) => never,
     }
 }

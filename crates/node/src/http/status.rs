@@ -9,7 +9,9 @@ use super::reply::{Reply, json};
 /// Whether the node is ready, and how far its chain goes.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub(super) async fn status(api: App) -> Reply {
-    let (view, snapshot) = (api.node.view(), api.history.latest());
+    let (snapshot, final_height) =
+        api.history.with_final_height(|| api.node.view().finalized.block.height);
+    let view = api.node.view();
     let tip = |level| {
         let tip = snapshot.as_ref()?.tip(level);
         Some(BlockSummary::new(tip.block, tip.state.time()))
@@ -29,7 +31,7 @@ pub(super) async fn status(api: App) -> Reply {
         version: env!("CARGO_PKG_VERSION").into(),
         producer: view.producer,
         confirmed_height: height,
-        final_height: r#final.map_or(view.finalized.block.height, |block| block.height),
+        final_height,
         confirmed,
         r#final,
         first_height: snapshot
