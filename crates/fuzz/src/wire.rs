@@ -58,7 +58,12 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         Message::Placed { place: Place::Fed, referrals: vec!["b:2".into()] },
         Message::Ask {
             id: 1,
-            request: Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1 },
+            request: Request::Chunks {
+                root: Hash::ZERO,
+                hashes: vec![Hash::ZERO],
+                bytes: 1,
+                below: true,
+            },
         },
         reply(Response::Blocks(vec![header])),
         reply(Response::Chunks(vec![(Hash::ZERO, vec![1, 2])])),

@@ -24,8 +24,10 @@ pub enum Queue {
     Pieces,
     /// Recomputes an old state, which a fork switch or a late final certificate waits for.
     Restore,
-    /// Reads for peers.
+    /// Reads blocks for peers.
     Read,
+    /// Reads state for peers, which no one's blocks wait for.
+    ReadState,
     /// Writes state.
     Checkpoint,
     /// Long work that nothing waits for.
@@ -36,7 +38,7 @@ pub enum Queue {
 
 impl Queue {
     /// Every queue, the most urgent first.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Votes,
         Self::Execute,
         Self::Log,
@@ -44,6 +46,7 @@ impl Queue {
         Self::Pieces,
         Self::Restore,
         Self::Read,
+        Self::ReadState,
         Self::Checkpoint,
         Self::Prune,
         Self::Archive,
@@ -73,8 +76,10 @@ pub enum JobKind {
     Settle,
     /// Joins a batch from its pieces, and checks its signatures.
     Join,
-    /// Reads blocks, batches or chunks.
+    /// Reads blocks or batches.
     Serve,
+    /// Reads chunks of state, or estimates their size.
+    ServeState,
     /// Writes state.
     Checkpoint,
     /// Frees old state.
@@ -102,6 +107,7 @@ impl JobKind {
             Self::Settle => "settle",
             Self::Join => "join",
             Self::Serve => "serve",
+            Self::ServeState => "serve_state",
             Self::Checkpoint => "checkpoint",
             Self::Prune => "prune",
             Self::Import => "import",
@@ -118,6 +124,7 @@ impl JobKind {
             Self::Admit | Self::Settle => Queue::Inbox,
             Self::Join => Queue::Pieces,
             Self::Serve | Self::Recall => Queue::Read,
+            Self::ServeState => Queue::ReadState,
             Self::Archive => Queue::Archive,
             Self::Checkpoint | Self::Import | Self::SaveProofs => Queue::Checkpoint,
             Self::Prune => Queue::Prune,

@@ -142,8 +142,8 @@ pub enum Request {
     /// asker's last final block.
     Checkpoint { base: Height },
     /// The chunks with these `hashes`, of the state with this `root`, until they reach so many `bytes`.
-    /// Asking keeps that state on disk.
-    Chunks { root: Hash, hashes: Vec<Hash>, bytes: u64 },
+    /// Asking keeps that state on disk. With `below`, the rest of the room is for chunks below them.
+    Chunks { root: Hash, hashes: Vec<Hash>, bytes: u64, below: bool },
 }
 
 /// As much of what was asked for as the sender has and one message holds.

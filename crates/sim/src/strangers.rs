@@ -62,8 +62,11 @@ impl Run {
     }
 
     fn salvo(&mut self, stranger: Stranger) -> Vec<(Address, Action)> {
-        let newest =
-            self.cluster.views().map(|view| view.confirmed.state).max_by_key(|it| it.height());
+        // Reading a state that a fault has damaged is its node's business.
+        let nodes = self.cluster.nodes.iter().enumerate();
+        let sound = nodes.filter(|&(at, _)| !self.cluster.audit.is_damaged(at));
+        let states = sound.filter_map(|(_, it)| Some(it.replica.as_ref()?.view().confirmed.state));
+        let newest = states.max_by_key(|it| it.height());
         let live = newest.map(|state| state.computations().expect("memory does not fail"));
         let (random, setup) = (&mut self.cluster.random, &self.cluster.setup);
         let (workers, treasury) = ((0..setup.workers).map(Setup::worker), Setup::treasury());

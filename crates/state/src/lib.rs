@@ -37,6 +37,7 @@ mod pin;
 mod proof;
 mod prune;
 mod reader;
+mod serve;
 mod skim;
 mod store;
 mod sync;

@@ -8,10 +8,13 @@
 //! - A subtree is *whole* only once this sync has seen every chunk of it match its hash. That is
 //!   remembered in the index, so nothing is walked twice when the root moves.
 //! - The walk is depth first, so it holds about [`MAX_IN_FLIGHT`] paths however large the state is.
+//! - It holds no path below [`DEEP`]. A deep chunk passes for whole as soon as its children are
+//!   needed, which is true by the time that nothing is. So a turn to another root before then
+//!   forgets what was whole.
 
 use std::{fmt, sync::atomic::Ordering::SeqCst};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use marrowgate_types::Hash;
 
 use crate::{
@@ -30,8 +33,9 @@ pub const MAX_IN_FLIGHT: usize = 8192;
 /// How much of the local disk one call checks.
 const CHECK_BYTES: usize = 16 << 20;
 
-/// The most paths from the root that an estimate follows.
-const SAMPLED_PATHS: usize = 4096;
+/// A chunk further than this from the root is *deep*. The accounts of ten million lie 8 down, but
+/// snapshots that hold snapshots go on for millions.
+const DEEP: u32 = 64;
 
 /// What became of some chunks that a peer sent.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -49,6 +53,8 @@ struct Need {
     stage: Stage,
     /// The chunks that wait for it, once for each link.
     parents: Vec<Hash>,
+    /// On the first path by which it was reached.
+    depth: u32,
 }
 
 enum Stage {
@@ -73,6 +79,10 @@ pub struct StateSync {
     in_flight: usize,
     fetched_bytes: u64,
     held_bytes: u64,
+    /// Whether a deep chunk has passed for whole.
+    has_presumed: bool,
+    /// Whether the last that were handed out include a deep one.
+    is_deep: bool,
 }
 
 impl Store {
@@ -83,29 +93,20 @@ impl Store {
         let (needs, queue) = Default::default();
         let store = self.clone();
         let (in_flight, fetched_bytes, held_bytes) = (0, 0, 0);
-        let mut sync =
-            StateSync { store, root, needs, queue, in_flight, fetched_bytes, held_bytes };
+        let (has_presumed, is_deep) = (false, false);
+        let mut sync = StateSync {
+            store,
+            root,
+            needs,
+            queue,
+            in_flight,
+            fetched_bytes,
+            held_bytes,
+            has_presumed,
+            is_deep,
+        };
         sync.retarget(root);
         sync
-    }
-
-    /// About how many bytes a sync of `root` would fetch, from a sample of its paths.
-    pub fn estimate_bytes(&self, root: Hash) -> Result<u64> {
-        // Each chunk that is read stands for `alike` others, and has `paths` to share out below it.
-        let (mut ahead, mut total) = (vec![(root, 1u64, SAMPLED_PATHS)], 0u64);
-        while let Some((hash, alike, paths)) = ahead.pop() {
-            let Some(bytes) = self.chunk(hash)? else { continue };
-            total = total.saturating_add(alike.saturating_mul(bytes.len() as u64));
-            let chunk = Chunk::split(&bytes).ok_or(StateError::Malformed(hash))?;
-            let children: Vec<_> = chunk.children().collect();
-            let (all, taken) = (children.len(), children.len().min(paths));
-            for share in 0..taken {
-                let group = &children[share * all / taken..(share + 1) * all / taken];
-                let child = group[usize::from(hash.0[0]) % group.len()];
-                ahead.push((child, alike.saturating_mul(group.len() as u64), paths / taken));
-            }
-        }
-        Ok(total)
     }
 
     /// Those of `roots` that a sync would need nothing for.
@@ -147,13 +148,22 @@ impl StateSync {
         self.held_bytes
     }
 
+    /// Whether it has come so far down that a round trip for each level could take days. Peers
+    /// should then send [what lies below](Store::chunks_and_below) the chunks that are asked for.
+    pub fn is_deep(&self) -> bool {
+        self.is_deep
+    }
+
     /// Turns to another root. All that was fetched is kept, and all that is in flight is forgotten.
     pub fn retarget(&mut self, root: Hash) {
         (self.root, self.in_flight, self.held_bytes) = (root, 0, 0);
+        if std::mem::take(&mut self.has_presumed) && !self.is_done() {
+            self.store.0.packs.index.clear(WHOLE);
+        }
         self.needs.clear();
         self.queue.clear();
         if root != Hash::ZERO {
-            self.need(root);
+            self.need(root, 0);
         }
     }
 
@@ -171,7 +181,7 @@ impl StateSync {
             && checked_bytes < CHECK_BYTES
             && let Some(&hash) = self.queue.last()
         {
-            let Some(Need { stage: stage @ (Stage::Unchecked | Stage::Retried), .. }) =
+            let Some(Need { stage: stage @ (Stage::Unchecked | Stage::Retried), depth, .. }) =
                 self.needs.get_mut(&hash)
             else {
                 self.queue.pop();
@@ -183,6 +193,7 @@ impl StateSync {
             } else {
                 *stage = Stage::InFlight;
                 self.in_flight += 1;
+                self.is_deep = *depth > DEEP || self.is_deep && !wanted.is_empty();
                 wanted.push(hash);
             }
         }
@@ -190,20 +201,24 @@ impl StateSync {
     }
 
     /// Takes chunks from a peer, each with the hash that it was asked for by. A wrong one stays in
-    /// flight until it is [retried](Self::retry).
+    /// flight until it is [retried](Self::retry). Any may be followed by chunks that lie below it.
     pub fn accept(&mut self, chunks: &[(Hash, Vec<u8>)]) -> Result<Accepted> {
         let good: Vec<_> = chunks.iter().filter(|(hash, chunk)| Hash::of(chunk) == *hash).collect();
-        let mut written = Vec::new();
+        let (mut written, mut seen, mut below) = (Vec::new(), HashSet::new(), HashSet::new());
+        let takes_below = self.is_deep || self.has_presumed;
         self.store.write(|writer| {
-            for (hash, chunk) in good.iter().filter(|(hash, _)| self.lacks(hash)) {
-                Chunk::split(chunk).ok_or(StateError::Malformed(*hash))?;
-                written.push((*hash, writer.put(*hash, chunk)?, chunk));
+            for (hash, chunk) in good.iter().filter(|(hash, _)| seen.insert(*hash)) {
+                if self.lacks(hash) || below.contains(hash) {
+                    let parts = Chunk::split(chunk).ok_or(StateError::Malformed(*hash))?;
+                    below.extend(takes_below.then(|| parts.children()).into_iter().flatten());
+                    written.push((*hash, writer.put(*hash, chunk)?, chunk));
+                }
             }
             writer.flush()
         })?;
         let mut stored = 0;
         for (hash, entry, chunk) in written {
-            if self.lacks(&hash) {
+            if self.needs.get(&hash).is_some_and(|it| !matches!(it.stage, Stage::Stored { .. })) {
                 stored += 1;
                 self.fetched_bytes += chunk.len() as u64;
                 self.stored(hash, entry, chunk)?;
@@ -238,10 +253,10 @@ impl StateSync {
             .is_some_and(|need| matches!(need.stage, Stage::InFlight | Stage::Retried))
     }
 
-    fn need(&mut self, hash: Hash) -> &mut Need {
+    fn need(&mut self, hash: Hash, depth: u32) -> &mut Need {
         self.needs.entry(hash).or_insert_with(|| {
             self.queue.push(hash);
-            Need { stage: Stage::Unchecked, parents: Vec::new() }
+            Need { stage: Stage::Unchecked, parents: Vec::new(), depth }
         })
     }
 
@@ -249,15 +264,22 @@ impl StateSync {
     fn stored(&mut self, hash: Hash, entry: Entry, chunk: &[u8]) -> Result<()> {
         self.held_bytes += chunk.len() as u64;
         let chunk = Chunk::split(chunk).ok_or(StateError::Malformed(hash))?;
-        let mut children_left = 0;
+        let (depth, mut children_left) = (self.needs[&hash].depth, 0);
         if entry.flags & WHOLE == 0 {
             for child in chunk.children().rev() {
-                self.need(child).parents.push(hash);
-                children_left += 1;
+                let need = self.need(child, depth.saturating_add(1));
+                if depth <= DEEP {
+                    need.parents.push(hash);
+                    children_left += 1;
+                }
+            }
+            if depth > DEEP {
+                self.store.0.packs.index.set(entry, WHOLE);
+                self.has_presumed = true;
             }
         }
         let stored = Stage::Stored { entry, children_left };
-        if let Stage::InFlight = std::mem::replace(&mut self.need(hash).stage, stored) {
+        if let Stage::InFlight = std::mem::replace(&mut self.need(hash, depth).stage, stored) {
             self.in_flight -= 1;
         }
         if children_left == 0 {

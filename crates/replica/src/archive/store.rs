@@ -46,9 +46,18 @@ pub struct BlockStore {
     pub(super) shelf: Arc<Shelf>,
     window: Window,
     /// The first block and the first file of the log that were needed at the last checkpoint.
-    base: Arc<Mutex<Option<(Height, u64)>>>,
+    base: Arc<Mutex<Option<Base>>>,
     /// The last block that was outside the window at the start.
     outside: Arc<OnceLock<Height>>,
+}
+
+/// What the log must keep, whatever its window.
+#[derive(Debug, Clone, Copy)]
+struct Base {
+    height: Height,
+    file: u64,
+    /// The earliest state that a peer is fetching.
+    leased: Option<Height>,
 }
 
 impl BlockStore {
@@ -196,15 +205,19 @@ impl BlockStore {
     }
 
     /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
-    /// The blocks after a `leased` state stay. It writes nothing, so it works on a full disk.
+    /// The blocks after a `leased` state stay for a while longer, if there is room. It writes nothing,
+    /// so it works on a full disk.
     pub(crate) fn make_room(
         &self,
         manifest: &Manifest,
         leased: Option<Height>,
     ) -> Result<(), LogError> {
         let shelf = &self.shelf;
-        *self.base.lock() = manifest.finals.first().map(|oldest| {
-            (leased.unwrap_or(oldest.block.height).min(oldest.block.height), oldest.segment)
+        let leased = leased.filter(|_| !self.is_tight());
+        *self.base.lock() = manifest.finals.first().map(|oldest| Base {
+            height: oldest.block.height,
+            file: oldest.segment,
+            leased,
         });
         self.trim_log()?;
         shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
@@ -215,8 +228,8 @@ impl BlockStore {
     /// Deletes what the log need not keep. Doing so after each seal keeps a long log of disk format 1
     /// from needing room for itself and all its segments at once.
     pub(super) fn trim_log(&self) -> Result<(), LogError> {
-        let Some((height, file)) = *self.base.lock() else { return Ok(()) };
-        let outside = self.log.trim(self.window, height, file, |heights| {
+        let Some(Base { height, file, leased }) = *self.base.lock() else { return Ok(()) };
+        let outside = self.log.trim(self.window, height, file, leased, |heights| {
             let [first, last] =
                 [*heights.start(), *heights.end()].map(|it| self.shelf.segment_of(it));
             (first..=last).all(|segment| self.is_behind_log(segment))

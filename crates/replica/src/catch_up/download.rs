@@ -30,6 +30,10 @@ pub(crate) struct Download {
     /// Whether the last job found nothing more to hand out until chunks arrive.
     exhausted: bool,
     pipes: Pipes<Hash>,
+    /// Whether the sync has come so far down that it asks for what lies below the wanted chunks.
+    is_deep: bool,
+    /// The request that does so. There is one at a time, since two might bring the same chunks.
+    descent: Option<u64>,
     /// For the next job: each peer's chunks, and hashes to hand out again unless they have come.
     arrived: Vec<(Peer, Chunks)>,
     unanswered: Vec<Hash>,
@@ -82,6 +86,8 @@ impl Download {
             wanted: Vec::new(),
             exhausted: false,
             pipes: Pipes::default(),
+            is_deep: false,
+            descent: None,
             arrived: Vec::new(),
             unanswered: Vec::new(),
             refusers: BTreeSet::new(),
@@ -129,13 +135,17 @@ impl Download {
     /// Asks `peer` for as much as its pipe has room for. `send` gives the request's id.
     pub(crate) fn ask(&mut self, peer: Peer, now_ms: u64, mut send: impl FnMut(Request) -> u64) {
         loop {
-            let count = self.pipes.room(peer, now_ms).min(self.wanted.len()).min(MAX_CHUNKS_ASKED);
+            let room = self.pipes.room(peer, now_ms);
+            let count = room.min(self.wanted.len()).min(MAX_CHUNKS_ASKED);
             if count == 0 {
                 return;
             }
             let hashes = self.wanted.split_off(self.wanted.len() - count);
-            let (root, bytes) = (self.block().state_root, self.pipes.most_bytes(count));
-            let id = send(Request::Chunks { root, hashes: hashes.clone(), bytes });
+            let below = self.is_deep && self.descent.is_none_or(|id| !self.pipes.awaits(id));
+            let bytes = self.pipes.most_bytes(if below { room } else { count });
+            let root = self.block().state_root;
+            let id = send(Request::Chunks { root, hashes: hashes.clone(), bytes, below });
+            self.descent = below.then_some(id).or(self.descent);
             self.pipes.asked(peer, id, hashes, now_ms);
         }
     }
@@ -180,6 +190,7 @@ impl Download {
         if state.root() == self.block().state_root {
             self.exhausted = wanted.is_empty() && state.in_flight() > 0;
             self.wanted.append(&mut wanted);
+            self.is_deep = state.is_deep();
             if state.held_bytes() != self.held_bytes {
                 self.refusers.clear();
                 self.progress_ms = now_ms;

@@ -17,6 +17,8 @@ const MAX_LEASES: usize = 3;
 const IDLE_MS: u64 = 60_000;
 /// A lease of this age gives way to anyone, so that strangers cannot hold them all for ever.
 const SURE_MS: u64 = 3_600_000;
+/// No lease lasts longer. A peer that is not done by then turns to a later state, and keeps its chunks.
+const LONGEST_MS: u64 = 24 * SURE_MS;
 
 #[derive(Debug)]
 pub(crate) struct Lease {
@@ -70,6 +72,10 @@ impl Leases {
         Some(lease)
     }
 
+    pub(crate) fn held_by(&self, peer: Peer) -> Option<&Lease> {
+        self.0.iter().find(|lease| lease.holders.contains_key(&peer))
+    }
+
     /// The root of the latest state that is leased.
     pub(crate) fn newest(&self) -> Option<Hash> {
         let blocks = self.0.iter().map(|lease| lease.certificate.block);
@@ -84,7 +90,7 @@ impl Leases {
     pub(crate) fn expire(&mut self, now_ms: u64) {
         self.0.retain_mut(|lease| {
             lease.holders.retain(|_, asked_ms| now_ms < *asked_ms + IDLE_MS);
-            !lease.holders.is_empty()
+            !lease.holders.is_empty() && now_ms < lease.since_ms + LONGEST_MS
         });
     }
 }

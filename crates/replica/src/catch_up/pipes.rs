@@ -166,6 +166,11 @@ impl<T> Pipes<T> {
         items
     }
 
+    /// Whether the request `id` is still out.
+    pub(crate) fn awaits(&self, id: u64) -> bool {
+        self.pipes.values().flat_map(|pipe| &pipe.asked).any(|asked| asked.id == id)
+    }
+
     /// All that is on the way.
     pub(crate) fn items(&self) -> impl Iterator<Item = &T> {
         self.pipes.values().flat_map(|pipe| &pipe.asked).flat_map(|asked| &asked.items)

@@ -11,12 +11,25 @@ use super::{BlockLog, Entry, LogError};
 
 /// Against a window of bytes, a block counts as at least this. That bounds the index's memory.
 const LEAST_BLOCK_BYTES: u64 = 16 << 10;
+/// However small the window, it is widened by at least this many blocks for a peer's state sync.
+const LEAST_LEASED_BLOCKS: u64 = 512;
 
 /// How much of the log is kept when nothing else needs it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Window {
     Bytes(u64),
     Blocks(u64),
+}
+
+impl Window {
+    /// As far back as blocks are kept for peers that are fetching a state.
+    fn widened(self) -> Self {
+        let twice = |most: u64, least: u64| most.saturating_add(most.max(least));
+        match self {
+            Self::Bytes(most) => Self::Bytes(twice(most, LEAST_LEASED_BLOCKS * LEAST_BLOCK_BYTES)),
+            Self::Blocks(most) => Self::Blocks(twice(most, LEAST_LEASED_BLOCKS)),
+        }
+    }
 }
 
 /// What one complete file of the log holds.
@@ -52,12 +65,14 @@ fn bodies(listing: &Listing) -> u64 {
 
 impl BlockLog {
     /// Deletes the files before `needed` whose blocks are outside the window, below `checkpoint`,
-    /// and `archived`. Gives the last height that is outside the window, deleted or not.
+    /// and `archived`. From `leased` on the window is wider. Gives the last height that is outside
+    /// it, deleted or not.
     pub(crate) fn trim(
         &self,
         window: Window,
         checkpoint: Height,
         needed: u64,
+        leased: Option<Height>,
         archived: impl Fn(RangeInclusive<Height>) -> bool,
     ) -> Result<Height, LogError> {
         let (head, files) = (*self.heights().end(), self.0.files.lock().clone());
@@ -66,7 +81,8 @@ impl BlockLog {
         for (&segment, Extent { bytes, heights }) in files.range(..needed) {
             later_bytes -= bytes;
             let top = heights.as_ref().map_or(Height::ZERO, |heights| *heights.end());
-            let in_window = match window {
+            let is_leased = leased.is_some_and(|leased| top >= leased);
+            let in_window = match if is_leased { window.widened() } else { window } {
                 Window::Bytes(most) => later_bytes < most,
                 Window::Blocks(most) => top.0.saturating_add(most) > head.0,
             };

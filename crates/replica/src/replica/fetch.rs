@@ -111,7 +111,7 @@ impl Replica {
     }
 
     fn wants(&self) -> Vec<Want> {
-        if self.sync.is_under_way() {
+        if self.sync.shuts_out_blocks(self.uptime_ms) {
             return Vec::new();
         }
         let confirmed = self.chain.confirmed().block.height;
@@ -195,7 +195,9 @@ impl Replica {
         if let Response::Blocks(headers) = &response {
             self.compare_headers(headers);
         }
-        if self.sync.is_under_way() || matches!(response, Response::Checkpoint { .. }) {
+        if self.sync.shuts_out_blocks(self.uptime_ms)
+            || matches!(response, Response::Checkpoint { .. })
+        {
             return self.sync_reply(from, id, response);
         }
         let batches =

@@ -1,10 +1,11 @@
 //! Answering the requests of peers that lack something.
 //!
-//! A reply is one message, so a request costs a bounded read. Nothing here can stop the node: what
-//! cannot be read is left out, and the peer asks another.
+//! A reply is one message, so a request costs a bounded read. Blocks that cannot be read are left out,
+//! and the peer asks another. Damaged state stops the node, whose next start repairs it.
 //!
-//! Followers take turns, one read at a time and within a rate that they share. So however many ask
-//! for however much, a producer's request waits for one read, and a follower's for one of each other.
+//! Blocks and state are read on threads of their own, so no one's blocks wait for anyone's state.
+//! Followers take turns at each, one read at a time and within a rate that they share. So however many
+//! ask for however much, a producer's request waits for one read, and a follower's for one of each other.
 
 use std::iter::successors;
 
@@ -17,8 +18,8 @@ use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
 use crate::pace::chain_bytes_per_s;
 use crate::segments::Location;
 use crate::{
-    Action, Allowance, BlockLog, BlockStore, Header, HeldBatch, JobKind, Message, Peer, Place,
-    Request, Response,
+    Action, Allowance, BlockLog, BlockStore, Halt, Header, HeldBatch, JobKind, Message, Peer,
+    Place, Request, Response,
 };
 
 /// A reply aims at this many blocks.
@@ -31,11 +32,31 @@ const LEAST_BYTES_PER_S: u64 = 32 << 20;
 /// The service of peers' requests. The turns are the followers'.
 #[derive(Default)]
 pub(super) struct Service {
+    /// By [`Matter`].
+    turns: [Turns; 2],
+    replies: Allowance,
+    pub(super) leases: Leases,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Turns {
     reading: bool,
     /// Who had the last turn.
     last: Option<Peer>,
-    replies: Allowance,
-    pub(super) leases: Leases,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Matter {
+    Blocks,
+    State,
+}
+
+impl Matter {
+    fn of(request: &Request) -> Self {
+        let is_state = matches!(request, Request::Checkpoint { .. } | Request::Chunks { .. });
+        if is_state { Self::State } else { Self::Blocks }
+    }
 }
 
 fn size_bytes(header: &Header) -> usize {
@@ -93,14 +114,10 @@ fn logged_batches(
     Some(fill_message(batches, HeldBatch::size_bytes))
 }
 
-fn chunks(store: &Store, hashes: Vec<Hash>, mut room_bytes: u64) -> Vec<(Hash, Vec<u8>)> {
-    let chunks = hashes.into_iter().filter_map(|hash| Some((hash, store.chunk(hash).ok()??)));
-    let chunks = chunks.take_while(|(_, bytes)| {
-        let has_room = room_bytes > 0;
-        room_bytes = room_bytes.saturating_sub(bytes.len() as u64);
-        has_room
-    });
-    fill_message(chunks, |(_, bytes)| bytes.len())
+fn chunks(store: &Store, hashes: &[Hash], bytes: u64, below: bool) -> Result<Response, Halt> {
+    let read = if below { Store::chunks_and_below } else { Store::chunks };
+    let chunks = read(store, hashes, bytes.min(FULL_MESSAGE_BYTES as u64) as usize)?;
+    Ok(Response::Chunks(fill_message(chunks, |(_, bytes)| bytes.len())))
 }
 
 impl Replica {
@@ -118,23 +135,30 @@ impl Replica {
 
     pub(super) fn serve_followers(&mut self) {
         self.service.leases.expire(self.uptime_ms);
-        let waiting = self.peers.matching(|_, link| !link.requests.is_empty());
-        let next = waiting.iter().find(|&&peer| Some(peer) > self.service.last);
+        [Matter::Blocks, Matter::State].into_iter().for_each(|matter| self.give_turn(matter));
+    }
+
+    fn give_turn(&mut self, matter: Matter) {
+        let is_it = |(_, request): &(u64, Request)| Matter::of(request) == matter;
+        let Turns { reading, last } = self.service.turns[matter as usize];
+        let waiting = self.peers.matching(|_, link| link.requests.iter().any(is_it));
+        let next = waiting.iter().find(|&&peer| Some(peer) > last);
         let Some(&peer) = next.or(waiting.first()) else { return };
-        if !self.service.reading
+        if !reading
             && self.reached(self.service.replies.due_ms())
             && let Some(link) = self.peers.links.get_mut(&peer)
-            && let Some((id, request)) = link.requests.pop_front()
+            && let Some(at) = link.requests.iter().position(is_it)
+            && let Some((id, request)) = link.requests.remove(at)
         {
-            (self.service.reading, self.service.last) = (true, Some(peer));
+            self.service.turns[matter as usize] = Turns { reading: true, last: Some(peer) };
             self.answer(peer, id, request);
         }
     }
 
-    fn served_follower(&mut self, bytes: usize) {
+    fn served_follower(&mut self, matter: Matter, bytes: usize) {
         let feeds = chain_bytes_per_s(&self.params).saturating_mul(self.fan_out() as u64);
         self.service.replies.spend(self.uptime_ms, bytes as u64, feeds.max(LEAST_BYTES_PER_S));
-        self.service.reading = false;
+        self.service.turns[matter as usize].reading = false;
     }
 
     fn answer(&mut self, peer: Peer, id: u64, request: Request) {
@@ -175,12 +199,12 @@ impl Replica {
                 });
             }
             Request::Checkpoint { base } => self.offer_state(peer, id, base),
-            Request::Chunks { root, hashes, bytes } => {
+            Request::Chunks { root, hashes, bytes, below } => {
                 let store = self.chain.ledger.store().clone();
                 let held = self.lease(peer, root).is_some() || store.open(root).is_some();
-                self.read_for(peer, id, move || match held {
-                    true => Response::Chunks(chunks(&store, hashes, bytes)),
-                    false => Response::Nothing,
+                self.reply_with(Matter::State, peer, id, move || match held {
+                    true => chunks(&store, &hashes, bytes, below),
+                    false => Ok(Response::Nothing),
                 });
             }
         }
@@ -193,27 +217,45 @@ impl Replica {
 
     /// Names the last final checkpoint, or the last state that is leased if no more can be.
     fn offer_state(&mut self, peer: Peer, id: u64, base: Height) {
-        let last = self.chain.manifest().finals.last().map(|it| it.block.state_root);
-        let offer = [last, self.service.leases.newest()].into_iter().flatten().find_map(|root| {
-            self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
+        let last = self.chain.manifest().finals.last().and_then(|it| it.certificate.clone());
+        // A peer that has restarted asks too, and then goes on with the state that it was fetching.
+        let its_own = self.service.leases.held_by(peer).map(|lease| lease.bytes.clone());
+        let offer = last.clone().zip(its_own).or_else(|| {
+            let roots = [last.map(|it| it.block.state_root), self.service.leases.newest()];
+            roots.into_iter().flatten().find_map(|root| {
+                self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
+            })
         });
         let (store, blocks) = (self.chain.ledger.store().clone(), self.block_store());
-        self.read_for(peer, id, move || {
-            offer.map_or(Response::Nothing, |(certificate, bytes)| {
-                let root = certificate.block.state_root;
-                let bytes = *bytes.get_or_init(|| store.estimate_bytes(root).unwrap_or(0));
-                let (table, base) = (blocks.last_table(base), held_hash(&blocks, base));
-                Response::Checkpoint { certificate, bytes, base, table }
-            })
+        self.reply_with(Matter::State, peer, id, move || {
+            let Some((certificate, estimate)) = offer else { return Ok(Response::Nothing) };
+            let bytes = match estimate.get() {
+                Some(&bytes) => bytes,
+                None => store.estimate_bytes(certificate.block.state_root)?,
+            };
+            _ = estimate.set(bytes);
+            let (table, base) = (blocks.last_table(base), held_hash(&blocks, base));
+            Ok(Response::Checkpoint { certificate, bytes, base, table })
         });
     }
 
     fn read_for(&mut self, peer: Peer, id: u64, read: impl FnOnce() -> Response + Send + 'static) {
+        self.reply_with(Matter::Blocks, peer, id, || Ok(read()));
+    }
+
+    fn reply_with(
+        &mut self,
+        matter: Matter,
+        peer: Peer,
+        id: u64,
+        read: impl FnOnce() -> Result<Response, Halt> + Send + 'static,
+    ) {
         self.peers.links.entry(peer).and_modify(|link| link.reads += 1);
-        let work = move || Ok(Message::Reply { id, response: read() }.packet());
-        self.run(JobKind::Serve, work, move |replica, packet| {
+        let work = move || Ok(Message::Reply { id, response: read()? }.packet());
+        let kind = if matter == Matter::State { JobKind::ServeState } else { JobKind::Serve };
+        self.run(kind, work, move |replica, packet| {
             if peer.producer().is_none() {
-                replica.served_follower(packet.bytes.len());
+                replica.served_follower(matter, packet.bytes.len());
             }
             if let Some(link) = replica.peers.links.get_mut(&peer) {
                 link.reads = link.reads.saturating_sub(1);

@@ -14,6 +14,8 @@ use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip, Update};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
+/// How long an empty node waits for the offer of one before it turns to blocks.
+const OFFER_PATIENCE_MS: u64 = 3_000;
 /// An empty node has no history to keep whole, so it syncs once the chain is this long, unless its
 /// operator has raised the usual gap.
 const EMPTY_GAP_BLOCKS: u64 = 64;
@@ -27,6 +29,11 @@ const UNOFFERED_FAILURES: u64 = 12;
 pub(super) enum Sync {
     #[default]
     Idle,
+    /// It is empty and has asked for a state. Blocks would overtake the offer, so until then it
+    /// takes none.
+    Awaiting {
+        until_ms: u64,
+    },
     Fetching(Box<Download>),
     /// It has fetched one, and has not been ready since. The chain was then `behind_blocks` further.
     Jumped {
@@ -37,6 +44,10 @@ pub(super) enum Sync {
 impl Sync {
     pub(super) fn is_under_way(&self) -> bool {
         self.download().is_some()
+    }
+
+    pub(super) fn shuts_out_blocks(&self, now_ms: u64) -> bool {
+        self.is_under_way() || matches!(*self, Self::Awaiting { until_ms } if now_ms < until_ms)
     }
 
     pub(super) fn download(&self) -> Option<&Download> {
@@ -50,7 +61,8 @@ impl Sync {
 
 impl Replica {
     pub(super) fn sync_state(&mut self) {
-        if self.readiness.ready && matches!(self.sync, Sync::Jumped { .. }) {
+        if self.readiness.ready && matches!(self.sync, Sync::Awaiting { .. } | Sync::Jumped { .. })
+        {
             self.sync = Sync::Idle;
         }
         self.ask_for_target();
@@ -72,7 +84,7 @@ impl Replica {
         // The chain moves on while a state is fetched, so only what has been lost since then counts.
         // Otherwise a second jump could be followed by a third.
         let excused = match self.sync {
-            Sync::Idle => 0,
+            Sync::Idle | Sync::Awaiting { .. } => 0,
             Sync::Jumped { behind_blocks } => behind_blocks,
             Sync::Fetching(_) => return false,
         };
@@ -131,6 +143,11 @@ impl Replica {
         let chosen = offers.choose_weighted(&mut self.random, |peers| peers.len().pow(3)).ok();
         if let Some(&peer) = chosen.and_then(|peers| peers.choose(&mut self.random)) {
             self.fetcher.target_due_ms = self.uptime_ms + ASK_GAP_MS;
+            if self.chain.confirmed().block.height == Height::ZERO
+                && matches!(self.sync, Sync::Idle)
+            {
+                self.sync = Sync::Awaiting { until_ms: self.uptime_ms + OFFER_PATIENCE_MS };
+            }
             self.ask(peer, Request::Checkpoint { base: self.last_final().height });
         }
     }

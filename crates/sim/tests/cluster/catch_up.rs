@@ -1,5 +1,6 @@
 //! Nodes that are far behind.
 
+mod serving;
 mod thin;
 
 use std::cell::{Cell, RefCell};

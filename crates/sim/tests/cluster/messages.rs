@@ -105,7 +105,7 @@ fn the_encoding_of_messages_is_pinned() {
         Request::Ancestors { hash, height, above: Height(3) },
         Request::Batches { hash, height, positions: vec![1, 4], certified: true },
         Request::Checkpoint { base: height },
-        Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1 },
+        Request::Chunks { root: Hash::ZERO, hashes: vec![Hash::ZERO], bytes: 1, below: true },
     ];
     let responses = [
         Response::Nothing,
@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "5681526c7cc1967ad962169a13d3d1f1747a8b288fa4dce430661e086237ddcd"
+        "ad06b3c5fd936cd6ec09f336170c2c29cce5a041a2748b89e47c677b7a80f451"
     );
 }

@@ -1,6 +1,7 @@
 //! What the store promises, tested through its public interface against plain maps.
 
 mod crash;
+mod deep;
 mod golden;
 mod interleaved;
 mod memory;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use marrowgate_replica::{Activity, Message, Response};
+use marrowgate_replica::{Activity, Message, Response, Update};
 use marrowgate_sim::Line;
 use marrowgate_types::{Action, Address, Amount, Call, Units};
 
@@ -109,6 +109,29 @@ fn a_restart_goes_on_with_the_state_that_it_was_fetching() {
     net.start(3);
     net.until("it is ready", 30_000, |net| net.view(3).ready);
     assert!(fetched.get() < HEAPS * HEAP_BYTES * 12 / 10, "{} bytes", fetched.get());
+}
+
+#[test]
+fn a_restart_does_not_make_its_only_source_drop_that_state() {
+    let mut net = Net::with(1, 1, |_, settings| settings.checkpoint_blocks = 8);
+    open_accounts(&mut net, 0..10_000);
+    net.run_slots(80);
+    net.nodes[1].line = thin(150);
+    wipe(&mut net, 1);
+    let target = |net: &Net| match net.view(1).activity {
+        Activity::SyncingState { target, .. } => Some(target),
+        _ => None,
+    };
+    net.run_ms(12_000);
+    let first = target(&net).unwrap();
+    net.kill(1);
+    net.start(1);
+    net.until("it is ready", 120_000, |net| net.view(1).ready);
+    let synced = net.updates(1).iter().rev().find_map(|update| match update {
+        Update::Synced(tip) => Some(tip.block.height),
+        _ => None,
+    });
+    assert_eq!(synced, Some(first));
 }
 
 #[test]
