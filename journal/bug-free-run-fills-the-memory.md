@@ -16,11 +16,13 @@ could not have freed their chunks.
 **Tests.** `memory::a_run_is_refused_by_the_memory_that_it_holds_and_not_by_what_it_has_written`, which failed before the fix, and
 `each_request_and_all_together_are_bounded_and_small_ones_always_pass`. The cases that showed it peaked at 291 and 312 MB.
 
-A dry run of a dividend to 400,000 members raised the node's peak memory by 7 MB.
+A dry run of a dividend to 400,000 members raised the node's peak memory by 7 MB. A run that only makes payments stayed at 33 MB through all its
+40 million units. No dry run was tried with 10 million members.
 
 **A first idea that would not do** was to check once a block's worth of units. By the prices, 10,000 units can make over 400 MB.
 
-**Cost.** Writes are put into the tree every 250 units, not at the end. The time was not measured. A call that writes more than 256 MiB
+**Cost.** Writes are put into the tree every 250 units, not at the end. A simulation of 400,000 scattered writes takes 1.8 to 2.2 s, against
+0.6 to 0.65 s before (three runs each, dev profile, a shared machine). It gives the same units and blocks. A call that writes more than 256 MiB
 cannot be simulated, and needs `--max-units`.
 
 **Left.** A run can pass its grant by what 250 units make, about 11 MB by the prices. An audit's rerun of a call has no bound on memory.
