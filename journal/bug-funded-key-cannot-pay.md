@@ -13,10 +13,6 @@ gained what it lacked (`http/submit/funds.rs`).
 
 **Cost.** A request with a transaction that cannot pay is answered up to half a second later.
 
-**Left.** The other two faults, whose scripts still show them:
-
-- A node that has just been cut off waives `max_age_ms` until its window ends. Taking the waiver out of `http/freshness.rs` cleared that script, and
-  failed seven tests of real nodes: three of payments and four of racing officers. Each cuts a node off, and has a command send through it in the
-  next three seconds. They need another way to keep a transaction pending first, so the change was taken back.
-- A follower whose volume is rolled back in place, and which reaches nobody, serves its old state marked as stale. Nothing on its disk tells it from a
-  follower that has only restarted in a halt.
+**Left.** A follower whose volume is rolled back in place, and which reaches nobody, serves its old state marked as stale, and that script still
+shows it. Nothing on its disk tells it from a follower that has only restarted in a halt. The third fault is in
+[bug-cut-off-node-answers-as-current.md](bug-cut-off-node-answers-as-current.md).

@@ -30,8 +30,8 @@ pub struct Demand {
     #[serde(default)]
     #[param(value_type = Option<u64>)]
     pub min_final_height: Height,
-    /// The node must not be stale. While word of the chain reaches it, it must also have all that
-    /// was confirmed this long before the request came.
+    /// The node must not be stale, and must have all that was confirmed this long
+    /// before the request came.
     pub max_age_ms: Option<u64>,
 }
 

@@ -24,7 +24,6 @@ use marrowgate_types::{Params, Round, Timestamp};
 pub(crate) use self::pulses::{Around, Pulses};
 pub use self::time::{Moment, Now};
 use crate::Peer;
-use crate::limits::heartbeat_ms;
 
 /// The most words of one peer that are kept until their blocks are reached.
 const MAX_UNREACHED: usize = 8;
@@ -34,11 +33,6 @@ const DRIFT_MS: u64 = 50;
 /// Knowledge that is older than this is stale.
 pub fn window_ms(params: &Params) -> u64 {
     params.block_time_ms.saturating_mul(3).max(3_000)
-}
-
-/// A node that is in touch with the chain gets newer word at least this often.
-pub fn word_gap_ms(params: &Params) -> u64 {
-    2 * heartbeat_ms(params)
 }
 
 /// When a node last knew for certain that it lacked nothing.

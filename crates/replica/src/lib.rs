@@ -58,7 +58,7 @@ pub use archive::{BlockStore, Holding, Item, Lookup, Need, Seal, Supply, Talk};
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};
-pub use freshness::{AsOf, Moment, Now, Pulse, window_ms, word_gap_ms};
+pub use freshness::{AsOf, Moment, Now, Pulse, window_ms};
 pub use held::HeldBatch;
 pub use inbox::Pool;
 pub use job::{Done, Job, JobKind, Queue};

@@ -7,6 +7,7 @@ mod backup;
 mod devnet_command;
 mod faults;
 mod key;
+mod lenient;
 mod liars;
 mod old_data;
 mod operators;

@@ -82,6 +82,8 @@ pub(crate) struct Network {
     recipient: Address,
     paid: Amount,
     pub(crate) dir: TempDir,
+    /// A node that commands reach through a [lenient](crate::lenient) front, and its URL.
+    lenient: Option<(usize, String)>,
 }
 
 impl Network {
@@ -111,11 +113,24 @@ impl Network {
             recipient,
             paid: Amount::ZERO,
             dir,
+            lenient: None,
         }
     }
 
+    /// Lets commands and new clients read from `node` in the moments after it has been cut off.
+    pub(crate) fn lenient_at(mut self, node: usize) -> Self {
+        self.lenient = Some((node, crate::lenient::front(self.devnet.node(node).api())));
+        self
+    }
+
+    /// Where commands reach `node`.
+    pub(crate) fn api(&self, node: usize) -> &str {
+        let front = self.lenient.as_ref().filter(|(at, _)| *at == node);
+        front.map_or(self.devnet.node(node).api(), |(_, url)| url)
+    }
+
     pub(crate) fn client(&self, node: usize) -> Client {
-        client(self.devnet.node(node).api())
+        client(self.api(node))
     }
 
     pub(crate) fn sign(&self, action: Action) -> Transaction {

@@ -42,7 +42,7 @@ impl Office {
     }
 
     fn words(&self, key: &str, words: &str) -> String {
-        format!("{words} --key {key} --api {}", self.network.devnet.node(0).api())
+        format!("{words} --key {key} --api {}", self.network.api(0))
     }
 
     fn run(&self, key: &str, words: &str) -> Value {
@@ -223,9 +223,12 @@ fn a_treasurer_pays_a_dividend_once_and_exports_it_after_the_register_has_change
 
 /// An office whose budget is so small that a payout to its treasury outlasts the test.
 fn slow_office(producers: usize) -> (Office, Address) {
-    let office = Office::on(Network::launch(producers, 0, |plan| {
-        plan.params = Params { block_units: Units(250), max_live: 1, ..plan.params };
-    }));
+    let office = Office::on(
+        Network::launch(producers, 0, |plan| {
+            plan.params = Params { block_units: Units(250), max_live: 1, ..plan.params };
+        })
+        .lenient_at(0),
+    );
     let treasury = office.create(&members(20_000));
     (office, treasury)
 }

@@ -14,9 +14,9 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
-use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, View, window_ms, word_gap_ms};
+use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, View, window_ms};
 use marrowgate_types::{Height, Timestamp};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -44,8 +44,6 @@ pub(super) struct Standing {
     final_height: Height,
     /// Of the snapshot, which may be older than the view.
     as_of: AsOf,
-    /// Whether a request has waited in vain for later word than that.
-    is_quiet: bool,
     final_as_of: AsOf,
     /// Whether a read of the final state finds the node current in all but its finality.
     doubts_finality: bool,
@@ -65,7 +63,6 @@ impl Standing {
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
             as_of: AsOf::Never,
-            is_quiet: false,
             final_as_of: AsOf::Never,
             doubts_finality: false,
             block_time: view.confirmed.state.time(),
@@ -160,9 +157,7 @@ impl Standing {
         } else if self.final_height < demand.min_final_height {
             let (ours, asked) = (self.final_height, demand.min_final_height);
             format!("the node is behind: its last final block is {ours}, not {asked}")
-        } else if !self.is_quiet
-            && demand.max_age_ms.is_some_and(|most| self.as_of.age_ms(came) > Some(most))
-        {
+        } else if demand.max_age_ms.is_some_and(|most| self.as_of.age_ms(came) > Some(most)) {
             "the node may be behind: it awaits word of the latest blocks".into()
         } else {
             return Ok(());
@@ -187,7 +182,6 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
         let mut standing = *api.standing.borrow();
         for view in awaited.take().into_iter().chain([view.clone()]) {
             if snapshot.as_ref().is_some_and(|snapshot| has_indexed(snapshot, &view)) {
-                standing.is_quiet &= standing.as_of == view.as_of;
                 (standing.as_of, standing.final_as_of) = (view.as_of, view.final_as_of);
             } else if snapshot.is_some() {
                 awaited.get_or_insert(view);
@@ -258,22 +252,16 @@ async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next
     mark_stale(response, health.age_ms).await
 }
 
-/// Waits for as long as the node comes closer to meeting `demand`. If word of the chain has just
-/// ceased, what the node has is the latest that it can know, until that is stale.
+/// Waits a moment for a node that may soon meet `demand`.
 async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<Standing> {
-    let (came, mut watch) = (moment(), api.standing.subscribe());
-    let gap = Duration::from_millis(word_gap_ms(&api.genesis.genesis.params));
-    let deadline = Instant::now() + PATIENCE;
-    let meets = |it: Standing| it.require(demand, came).map(|()| it);
+    let (came, deadline, mut watch) =
+        (moment(), Instant::now() + PATIENCE, api.standing.subscribe());
     loop {
-        let standing = *watch.borrow_and_update();
-        let met = meets(standing.at(level));
-        if met.is_ok() || !standing.serves || standing.is_cut_off() || Instant::now() >= deadline {
+        let standing = watch.borrow_and_update().at(level);
+        let met = standing.require(demand, came).map(|()| standing);
+        let is_settled = met.is_ok() || !standing.serves || standing.is_cut_off();
+        if is_settled || !matches!(timeout_at(deadline, watch.changed()).await, Ok(Ok(()))) {
             return met;
-        }
-        let news = watch.wait_for(|it| it.as_of != standing.as_of || meets(it.at(level)).is_ok());
-        if timeout(gap, news).await.is_err() {
-            api.standing.send_modify(|it| it.is_quiet |= it.as_of == standing.as_of);
         }
     }
 }

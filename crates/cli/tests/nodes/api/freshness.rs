@@ -170,3 +170,13 @@ async fn a_follower_that_lacks_the_latest_block_does_not_call_a_funded_key_poor(
     let (code, reply) = net.http_at(1, "/v1/transactions", spends).await;
     assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
 }
+
+#[tokio::test]
+async fn a_node_that_has_just_been_cut_off_does_not_waive_a_demand() {
+    let (net, to) = (Network::start(&Plan { relays: true, ..plan(1, 1) }), user(1).address());
+    net.client(1).account(to).await.unwrap();
+    net.devnet.partition(&[&[0], &[1]]);
+    net.send(pay(to, 5)).await;
+    let (code, reply) = net.http_at(1, &format!("/v1/accounts/{to}?max_age_ms=0"), None).await;
+    assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
+}

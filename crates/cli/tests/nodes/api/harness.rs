@@ -98,7 +98,7 @@ impl Network {
 
     /// The value of `--api` that names these nodes.
     pub(crate) fn apis(&self, nodes: &[usize]) -> String {
-        nodes.iter().map(|&node| self.devnet.node(node).api()).collect::<Vec<_>>().join(",")
+        nodes.iter().map(|&node| self.api(node)).collect::<Vec<_>>().join(",")
     }
 
     /// Waits until `node` serves reads as stale.

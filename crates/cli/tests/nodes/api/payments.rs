@@ -25,7 +25,7 @@ fn word_after<'a>(ran: &'a Ran, words: &str) -> &'a str {
 
 /// A producer, and a follower that has just been cut off from it.
 fn cut_off_follower() -> Network {
-    let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
+    let net = Network::start(&Plan { relays: true, ..plan(1, 1) }).lenient_at(1);
     net.devnet.partition(&[&[0], &[1]]);
     net
 }
@@ -114,7 +114,8 @@ fn a_named_transfer_pays_once_from_any_machine() {
 
 #[test]
 fn a_named_transfer_that_was_cancelled_can_be_made_once_more() {
-    let (net, shop) = (Network::start(&Plan { relays: true, ..plan(1, 1) }), user(1).address());
+    let net = Network::start(&Plan { relays: true, ..plan(1, 1) }).lenient_at(1);
+    let shop = user(1).address();
     let pay = format!("transfer {shop} 10 --id rent");
     let through_follower = net.command(&format!("{pay} --timeout 2s --api {}", net.apis(&[1])));
     net.devnet.partition(&[&[0], &[1]]);
