@@ -59,12 +59,18 @@ pub(crate) struct Trap {
     point: CrashPoint,
     views: watch::Receiver<Arc<View>>,
     block_written: AtomicBool,
+    finish_log: Option<fn()>,
 }
 
 impl Trap {
-    pub(crate) fn set(point: CrashPoint, views: watch::Receiver<Arc<View>>) -> Arc<Self> {
+    pub(crate) fn set(
+        point: CrashPoint,
+        views: watch::Receiver<Arc<View>>,
+        finish_log: Option<fn()>,
+    ) -> Arc<Self> {
         let ledger = views.borrow().confirmed.state.ledger().clone();
-        let trap = Arc::new(Self { point, views, block_written: AtomicBool::new(false) });
+        let trap =
+            Arc::new(Self { point, views, block_written: AtomicBool::new(false), finish_log });
         if point == CrashPoint::InStep {
             let trap = trap.clone();
             ledger.watch_steps(move |computation, step| {
@@ -103,6 +109,7 @@ impl Trap {
     fn crash(&self) -> ! {
         let height = self.views.borrow().confirmed.block.height.0;
         tracing::error!(point = self.point.name(), height, "{CRASH_NOTICE}");
+        self.finish_log.inspect(|finish| finish());
         let _ = kill_process(getpid(), Signal::KILL);
         std::process::abort()
     }

@@ -1,5 +1,7 @@
 //! `marrowgate node`.
 
+mod log;
+
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
@@ -42,8 +44,9 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     // Whatever the filter, the reason for stopping is logged.
     let filter = EnvFilter::try_new(format!("{},{}=error", args.log, module_path!()))
         .context("--log is not a list of TARGET=LEVEL")?;
-    // The log may be on the disk that is full, and failing to report that must not be fatal too.
-    let logs = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
+    let writer = log::start()?;
+    let logs =
+        tracing_subscriber::fmt().with_writer(move || writer.clone()).log_internal_errors(false);
     let logs = logs.with_env_filter(filter).with_target(false);
     if global.json {
         logs.json().flatten_event(true).init();
@@ -60,13 +63,18 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             thread = thread.name(),
             "stopping on a bug, which is worth reporting: {panic}"
         );
+        log::finish();
         std::process::exit(PANICKED);
     }));
     crate::memory::keep_while_busy()?;
     let Args { trust_disk, stop_with_stdin, crash_at, .. } = args;
-    let options = Options { trust_disk, stop_with_stdin, crash_at };
-    let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else { return Ok(()) };
+    let options = Options { trust_disk, stop_with_stdin, crash_at, finish_log: Some(log::finish) };
+    let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else {
+        log::finish();
+        return Ok(());
+    };
     let status = if error.needs_operator() { NEEDS_OPERATOR } else { FAILED };
     tracing::error!("stopping: {:#}", anyhow::Error::new(error));
+    log::finish();
     std::process::exit(status)
 }

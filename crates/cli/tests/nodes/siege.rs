@@ -227,3 +227,18 @@ fn strangers_on_the_peer_port_leave_a_node_its_files() {
     network.pay_through(0, Wait::FINAL);
     node.stop();
 }
+
+#[test]
+fn a_node_whose_log_is_not_read_makes_blocks_and_stops_when_told() {
+    let mut network = Network::launch(1, 0, |_| ());
+    network.devnet.node(0).kill().unwrap();
+    let (_unread, mut log) = std::os::unix::net::UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut log, &[b'.'; 512]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--home"]).arg(network.devnet.node(0).home());
+    let node = Running(command.stderr(std::os::fd::OwnedFd::from(log)).spawn().unwrap());
+    network.pay_through(0, Wait::FINAL);
+    node.stop();
+}

@@ -81,6 +81,8 @@ pub struct Options {
     pub stop_with_stdin: bool,
     /// Crash at this moment. Only a node of a devnet agrees to.
     pub crash_at: Option<CrashPoint>,
+    /// Waits until the log has been written, which comes before such a crash.
+    pub finish_log: Option<fn()>,
 }
 
 /// Why a node did not start, or did not go on.
@@ -317,7 +319,10 @@ impl Parts<'_> {
             data: self.home.data(),
             views: views.clone(),
         }));
-        let trap = self.options.crash_at.map(|point| Trap::set(point, views.clone()));
+        let trap = self
+            .options
+            .crash_at
+            .map(|point| Trap::set(point, views.clone(), self.options.finish_log));
         let sync_time = vitals::SyncTime::default();
         let workers = Workers::start(&input_sender, &batch_checker, trap, &sync_time, ours)?;
         if is_producer {
