@@ -1,27 +1,28 @@
-"""A link that a case can slow or cut without root."""
+"""Links that a case can slow or cut without root."""
 
 import queue
 import socket
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
 from harness.loopback import serve
 from harness.net import Net
 
+Held = queue.Queue[tuple[float, bytes] | None]
 
-class Laggard:
-    """A producer, and a follower whose only link to it can be `cut`, or slowed by `delay` seconds."""
 
-    def __init__(self, settings: Sequence[str] = (), follower: Sequence[str] = (), **options: Any) -> None:
-        self.delay, self.cut, self.port = 0.0, False, serve(self.relay)
-        self.net = Net(settings=[f"peers.advertise=127.0.0.1:{self.port}", *settings], **options)
-        assert self.net.ready(self.net.join(self.port, *follower)) == "ready"
+class Relay:
+    """Listens at `port` for the port that `target` gives. It can be `cut`, or `delay` replies by seconds."""
 
-    def relay(self, follower: socket.socket) -> None:
-        def deliver(held: queue.Queue[tuple[float, bytes] | None], sink: socket.socket) -> None:
+    def __init__(self, target: Callable[[], int], delay: float = 0) -> None:
+        self.target, self.delay, self.cut = target, delay, False
+        self.port = serve(self.relay)
+
+    def relay(self, client: socket.socket) -> None:
+        def deliver(held: Held, sink: socket.socket) -> None:
             with suppress(OSError):
                 for due, data in iter(held.get, None):
                     time.sleep(max(0, due - time.time()))
@@ -29,17 +30,24 @@ class Laggard:
                 sink.shutdown(socket.SHUT_RDWR)
 
         def pipe(source: socket.socket, sink: socket.socket, slow: bool) -> None:
-            held: queue.Queue[tuple[float, bytes] | None] = queue.Queue()
+            held: Held = queue.Queue()
             threading.Thread(target=deliver, args=(held, sink), daemon=True).start()
             with suppress(OSError):
                 while (data := source.recv(1 << 16)) and not self.cut:
                     held.put((time.time() + self.delay * slow, data))
             held.put(None)
 
-        with (
-            suppress(OSError),
-            follower,
-            socket.create_connection(("127.0.0.1", self.net.port + 1)) as producer,
-        ):
-            threading.Thread(target=pipe, args=(producer, follower, True), daemon=True).start()
-            pipe(follower, producer, False)
+        with suppress(OSError), client, socket.create_connection(("127.0.0.1", self.target())) as server:
+            threading.Thread(target=pipe, args=(server, client, True), daemon=True).start()
+            pipe(client, server, False)
+
+
+class Laggard(Relay):
+    """A producer, and a follower whose only link to it is this relay."""
+
+    net: Net
+
+    def __init__(self, settings: Sequence[str] = (), follower: Sequence[str] = (), **options: Any) -> None:
+        super().__init__(lambda: self.net.port + 1)
+        self.net = Net(settings=[f"peers.advertise=127.0.0.1:{self.port}", *settings], **options)
+        assert self.net.ready(self.net.join(self.port, *follower)) == "ready"

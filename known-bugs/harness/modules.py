@@ -16,6 +16,12 @@ HOST = {
     "snapshot_keep": (3, 0),
     "is_contract": (1, 1),
     "origin": (1, 0),
+    "hash": (3, 0),
+    "snapshot_open": (2, 1),
+    "iter_open": (5, 1),
+    "iter_next": (3, 1),
+    "iter_close": (1, 0),
+    "transfer": (2, 0),
 }
 SPIN = '(func (export "main") (loop br 0)) (func (export "nop"))'
 
@@ -33,8 +39,8 @@ def module(body: str, interface: object = None) -> bytes:
     )
     (WORK / "m.wat").write_text(f"(module {imports} {body})")
     sh("wat2wasm", WORK / "m.wat", "-o", WORK / "m.wasm")
-    section = b"\x14marrowgate.interface" + json.dumps(interface, separators=(",", ":")).encode()
-    return (WORK / "m.wasm").read_bytes() + (b"\0" + leb(len(section)) + section if interface else b"")
+    described = section("marrowgate.interface", json.dumps(interface, separators=(",", ":")).encode())
+    return (WORK / "m.wasm").read_bytes() + (described if interface else b"")
 
 
 def locked_contract(net: Net) -> tuple[str, str]:
@@ -44,3 +50,22 @@ def locked_contract(net: Net) -> tuple[str, str]:
     id = net.json(*words)["id"]
     wait_for(lambda: net.get(f"/v1/accounts/{contract}").get("locked"))
     return contract, id
+
+
+def section(name: str, data: bytes) -> bytes:
+    body = leb(len(name)) + name.encode() + data
+    return b"\0" + leb(len(body)) + body
+
+
+# Stores, beside each nibble of the key of 256 zeros, its 15 siblings. That key then lies under 512 branches.
+DEEPEN = """(func $build (export "build") (local $at i32) (local $n i32)
+  (loop $bytes
+    (local.set $n (i32.const 1))
+    (loop $nibbles
+      (i32.store8 (local.get $at) (local.get $n))
+      (call $storage_set (i32.const 0) (i32.add (local.get $at) (i32.const 1)) (i32.const 0) (i32.const 0))
+      (i32.store8 (local.get $at) (i32.shl (local.get $n) (i32.const 4)))
+      (call $storage_set (i32.const 0) (i32.add (local.get $at) (i32.const 1)) (i32.const 0) (i32.const 0))
+      (br_if $nibbles (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 16))))
+    (i32.store8 (local.get $at) (i32.const 0))
+    (br_if $bytes (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 1))) (i32.const 256)))))"""

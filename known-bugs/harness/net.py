@@ -148,6 +148,9 @@ class Net:
                 return int(found[1]) >> 10
         return 0
 
+    def disk_megabytes(self, i: int = 0) -> int:
+        return int(capture(r"(?m)^(\d+)", subprocess.getoutput(f"du -sm {self.home(i)}")))
+
     def whole_log(self, i: int) -> str:
         return (self.dir / f"node{i}.log").read_text()
 

@@ -6,6 +6,7 @@ The first run times out in a halt. The note that guards against a rerun is on th
 
 import os
 import signal
+import time
 
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, verdict, wait_for
@@ -15,6 +16,7 @@ from harness.signing import COIN
 net, payee = Net(2), someone("payee")
 words = ("transfer", payee, 10, *["--id", "rent"] * CONTROL)
 net.signal(signal.SIGSTOP, 1)
+time.sleep(5)  # A command sends only once its node knows of the halt.
 first = net.run(*words, "--timeout", "5s")
 assert first.returncode != 0
 net.signal(signal.SIGCONT, 1)

@@ -6,7 +6,7 @@ were.
 """
 
 from harness.addresses import someone
-from harness.case import CONTROL, say, verdict
+from harness.case import CONTROL, say, verdict, wait_for
 from harness.disks import roll_back, snapshot
 from harness.net import Net
 
@@ -25,6 +25,8 @@ for i, files in enumerate(snapshots):
     net.start(i)
 if not net.reach(height, seconds=60):
     verdict(False, "the producers that were rolled back wait")
+assert net.ready(0) == "ready"
+wait_for(lambda: net.block(height)[0] == 200)
 after = net.block(height)[1]["hash"]
 say(f"final block {height} was {before}, and is {after}; the payee has {net.balance(payee)}")
 verdict(after != before, "a final block was replaced", "the final block stands")

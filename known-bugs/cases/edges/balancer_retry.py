@@ -15,8 +15,9 @@ import time
 from contextlib import suppress
 
 from harness.addresses import someone
-from harness.case import CONTROL, WORK, say, spawn, verdict
-from harness.loopback import free_ports, http, serve
+from harness.balancer import balancer
+from harness.case import CONTROL, WORK, say, verdict
+from harness.loopback import http, serve
 from harness.net import Net
 
 net, payee, armed = Net(1, 1, block_time="2s"), someone("payee"), threading.Event()
@@ -24,14 +25,14 @@ net.json("transfer", someone("one coin"), 1)
 unit = net.balance(someone("one coin"))
 
 
-def relay(balancer: socket.socket) -> None:
-    with suppress(OSError), balancer, socket.create_connection(("127.0.0.1", net.port)) as node:
-        request = balancer.recv(1 << 16)
+def relay(proxy: socket.socket) -> None:
+    with suppress(OSError), proxy, socket.create_connection(("127.0.0.1", net.port)) as node:
+        request = proxy.recv(1 << 16)
         node.sendall(request)
 
         def forward() -> None:
             with suppress(OSError):
-                while data := balancer.recv(1 << 16):
+                while data := proxy.recv(1 << 16):
                     node.sendall(data)
 
         threading.Thread(target=forward, daemon=True).start()
@@ -44,23 +45,13 @@ def relay(balancer: socket.socket) -> None:
                     time.sleep(0.02)
                 say("the producer stored the transfer, and crashed before its reply left")
                 break
-            balancer.sendall(data)
-        balancer.shutdown(socket.SHUT_RDWR)
+            proxy.sendall(data)
+        proxy.shutdown(socket.SHUT_RDWR)
 
 
-port, repeats = free_ports(1), "" if CONTROL else "non_idempotent"
-paths = "".join(
-    f"{it}_temp_path {WORK}/{it}; " for it in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-)
-(WORK / "nginx.conf").write_text(f"""daemon off; master_process off; pid {WORK}/nginx.pid; events {{}}
-http {{ access_log off; {paths}
-  upstream both {{ server 127.0.0.1:{serve(relay)}; server 127.0.0.1:{net.port + 2} backup; }}
-  server {{ listen 127.0.0.1:{port};
-    location / {{ proxy_pass http://both; proxy_buffering off;
-      proxy_next_upstream error timeout {repeats}; }} }} }}""")
-spawn("nginx", "-e", WORK / "error.log", "-c", WORK / "nginx.conf")
-time.sleep(1)
-api = f"http://127.0.0.1:{port}"
+repeats = "" if CONTROL else "non_idempotent"
+servers = [f"127.0.0.1:{serve(relay)}", f"127.0.0.1:{net.port + 2} backup"]
+api = balancer(servers, f"proxy_buffering off; proxy_next_upstream error timeout {repeats};")
 armed.set()
 first = net.run("transfer", payee, 100, api=api)
 say("notes left:", len(list((WORK / "state").rglob("*.json"))))

@@ -16,28 +16,13 @@ import time
 from collections.abc import Callable
 
 from harness.case import CONTROL, say, verdict
-from harness.modules import module
+from harness.modules import DEEPEN, module
 from harness.net import Net
 from harness.signing import Account, call
 
 PRODUCERS, CAP = (1, 2 << 30) if "--one" in sys.argv else (4, 1 << 30)
 CODE = module(f"""(memory 1)
-  (func (export "build") (local $at i32) (local $n i32)
-    ;; beside each nibble of the key of 256 zeros, its 15 siblings
-    (loop $bytes
-      (local.set $n (i32.const 1))
-      (loop $nibbles
-        (i32.store8 (local.get $at) (local.get $n))
-        (call $storage_set (i32.const 0) (i32.add (local.get $at) (i32.const 1))
-          (i32.const 0) (i32.const 0))
-        (i32.store8 (local.get $at) (i32.shl (local.get $n) (i32.const 4)))
-        (call $storage_set (i32.const 0) (i32.add (local.get $at) (i32.const 1))
-          (i32.const 0) (i32.const 0))
-        (br_if $nibbles
-          (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 16))))
-      (i32.store8 (local.get $at) (i32.const 0))
-      (br_if $bytes
-        (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 1))) (i32.const 256)))))
+  {DEEPEN}
   (func (export "write") (local $i i32)
     (call $origin (i32.const 1028))
     (loop $again

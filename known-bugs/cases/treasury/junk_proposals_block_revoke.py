@@ -35,7 +35,8 @@ def amend(i: int) -> None:
 
 with ThreadPoolExecutor(4) as pool:
     list(pool.map(amend, range(10 if CONTROL else 100)))
-say("proposals: exit", net.attempt("treasury", "proposals", treasury).returncode)
+listing = net.attempt("treasury", "proposals", treasury)
+say("proposals: exit", listing.returncode, listing.stderr[-300:])
 revoked = net.run("treasury", "revoke", treasury, proposal, key=a).returncode == 0
 say(
     "B runs the withdrawal:",
@@ -43,4 +44,5 @@ say(
     "and the shop has",
     net.balance(shop) / 1e6,
 )
-verdict(not revoked, "A could not revoke, and the withdrawal was paid", "A's approval was taken back")
+is_listed = listing.returncode == 0
+verdict(not (is_listed and revoked), f"proposals can be listed: {is_listed}; A could revoke: {revoked}")

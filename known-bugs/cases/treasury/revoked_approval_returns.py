@@ -23,7 +23,9 @@ handover = ("treasury", "officers", treasury, b_address, "--threshold", 1)
 time.sleep(2)
 link.cut = True
 if not CONTROL:
-    net.run(*handover, "--timeout", "2s", key=a, api=net.api(1))
+    time.sleep(5)
+    held = net.run(*handover, "--timeout", "2s", key=a, api=net.api(1))
+    assert "is unknown" in held.stderr, "the follower must hold the approval"
 net.kill(1)
 link.cut = False
 proposal = net.json(*handover, key=a)["proposal"]

@@ -1,0 +1,11 @@
+# F23: fast clocks halt the chain
+
+The project's own records admitted it.
+
+**How it shows.** Most clocks are an hour ahead for 3 s, and there is no block for an hour. So too if the genesis was assembled on a fast clock, and nothing says why.
+
+**Cause, as far as known.** `crates/cli/src/commands/genesis.rs` takes the genesis's time from the machine that assembles it.
+
+**Test.** `known-bugs/cases/admitted/clocks_set_right_halt.py`, `known-bugs/cases/edges/genesis_from_a_fast_clock.py`, which `known-bugs/run F23` runs. The first part is fixed by the change for F60, and its case is a regression test. What follows is about the genesis.
+
+It is open, as there has been no time to try a fix.

@@ -1,0 +1,33 @@
+"""A transfer that a follower acknowledged never reaches a block, because a newcomer took the follower's place
+while it was cut off.
+
+One producer and three followers that advertise no address, which is the default. One is cut off, and takes a
+transfer, as it may. A new follower is started meanwhile. The cut is mended, and the old one never gets a
+place again. --control starts no new one.
+"""
+
+import re
+import time
+
+from harness.addresses import someone
+from harness.case import CONTROL, say, until, verdict
+from harness.cluster import Cluster
+
+net = Cluster(1, 4, "500ms", start=False)
+for i in range(1, 5):
+    file = net.home(i) / "settings.toml"
+    file.write_text(re.sub(r"(?m)^advertise = .*$", "", file.read_text()))
+    net.set(i, "seeds", f'["{net.host(0)}:7401"]')
+for i in range(4):
+    net.start(i)
+assert all(net.ready(i) == "ready" for i in range(4))
+net.isolate(3)
+time.sleep(9)
+id = net.json("transfer", someone("shop"), 5, "--wait", "none", api=net.api(3))["id"]
+if not CONTROL:
+    net.start(4)
+    assert net.ready(4) == "ready"
+net.cut([])
+landed = until(lambda: net.balance(someone("shop")), 90)
+say([net.state(i) for i in range(4)], net.log(3, 2))
+verdict(not landed, "90 s after the repair no block holds the acknowledged transfer", "it landed")
