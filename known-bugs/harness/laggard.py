@@ -19,6 +19,7 @@ class Relay:
 
     def __init__(self, target: Callable[[], int], delay: float = 0) -> None:
         self.target, self.delay, self.cut = target, delay, False
+        self.watch: Callable[[bytes], None] = lambda _: None
         self.port = serve(self.relay)
 
     def relay(self, client: socket.socket) -> None:
@@ -34,6 +35,7 @@ class Relay:
             threading.Thread(target=deliver, args=(held, sink), daemon=True).start()
             with suppress(OSError):
                 while (data := source.recv(1 << 16)) and not self.cut:
+                    self.watch(data)
                     held.put((time.time() + self.delay * slow, data))
             held.put(None)
 
@@ -51,3 +53,13 @@ class Laggard(Relay):
         super().__init__(lambda: self.net.port + 1)
         self.net = Net(settings=[f"peers.advertise=127.0.0.1:{self.port}", *settings], **options)
         assert self.net.ready(self.net.join(self.port, *follower)) == "ready"
+
+    def api_that_cuts(self) -> str:
+        """The follower's API, behind a relay that cuts its link just before it gets a transaction."""
+
+        def watch(data: bytes) -> None:
+            self.cut |= data.startswith(b"POST /v1/transactions")
+
+        front = Relay(lambda: self.net.port + 2)
+        front.watch = watch
+        return f"http://127.0.0.1:{front.port}"

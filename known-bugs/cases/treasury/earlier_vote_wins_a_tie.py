@@ -37,9 +37,7 @@ vote = ("treasury", "ballot", "vote", treasury, "--id", "agm")
 set_clock(0, 0 if CONTROL else 3600)
 sh(*with_clock(0), *net.command(*vote, "abstain", key=key))
 time.sleep(2)
-link.cut = True
-time.sleep(5)
-held = net.run(*vote, "yes", "--timeout", "2s", key=key, api=net.api(1))
+held = net.run(*vote, "yes", "--timeout", "4s", key=key, api=link.api_that_cuts())
 assert "is unknown" in held.stderr, "the follower must hold the vote"
 net.kill(1)
 link.cut = False

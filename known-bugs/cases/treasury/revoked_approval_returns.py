@@ -21,10 +21,8 @@ officers = net.board(treasury, 3, 2)
 a, (b, b_address) = officers[0][0], officers[1]
 handover = ("treasury", "officers", treasury, b_address, "--threshold", 1)
 time.sleep(2)
-link.cut = True
 if not CONTROL:
-    time.sleep(5)
-    held = net.run(*handover, "--timeout", "2s", key=a, api=net.api(1))
+    held = net.run(*handover, "--timeout", "4s", key=a, api=link.api_that_cuts())
     assert "is unknown" in held.stderr, "the follower must hold the approval"
 net.kill(1)
 link.cut = False
