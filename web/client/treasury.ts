@@ -5,7 +5,8 @@
 import type { Address, Amount } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
-import { Refused } from "./errors.ts";
+import { castMs } from "./dating.ts";
+import { Refused, WouldFail } from "./errors.ts";
 
 export type Who = { Id: string } | { Address: Address };
 
@@ -62,6 +63,16 @@ export interface Standing {
   choice: number | null;
 }
 
+export interface PreparedVote extends PreparedCall {
+  /** The date of the member's vote that stands, if any does. */
+  lastMs: string | null;
+}
+
+const VOTED_MEANWHILE = {
+  code: "voted_meanwhile",
+  message: "you may have voted elsewhere meanwhile. To replace that vote, vote again",
+};
+
 /** Joins the pages of a view whose argument `skip` counts items. */
 async function all<T>(contract: Contract, method: string, args: object = {}): Promise<T[]> {
   const items: T[] = [];
@@ -74,6 +85,7 @@ async function all<T>(contract: Contract, method: string, args: object = {}): Pr
 
 export class Treasury {
   private constructor(
+    private readonly client: Client,
     readonly fund: Contract,
     readonly register: Contract,
     readonly ballotBox: Contract,
@@ -93,7 +105,7 @@ export class Treasury {
     const [register, ballotBox] = await Promise.all(
       parts.map((part) => (part ? client.contract(part) : null)),
     );
-    return register && ballotBox ? new Treasury(fund, register, ballotBox) : null;
+    return register && ballotBox ? new Treasury(client, fund, register, ballotBox) : null;
   }
 
   get address(): Address {
@@ -157,23 +169,39 @@ export class Treasury {
 
   /**
    * A vote to sign, for the choice with this index. It replaces the member's earlier one, and
-   * carries its date, so that it replaces no later one however late it arrives.
+   * carries the date of this call, so that it replaces no later one however late it arrives. `nowMs`
+   * is the device's clock, which the chain's time bounds.
    */
   async prepareVote(
     voter: Address,
     ballot: string,
     choice: number,
     nowMs = Date.now(),
-  ): Promise<PreparedCall> {
-    const who = { Address: voter };
-    const last = await this.ballotBox
+  ): Promise<PreparedVote> {
+    const [who, asked] = [{ Address: voter }, performance.now()];
+    const last = this.ballotBox
       .view<string | null>("last_cast_ms", { ballot, who })
       .catch((error) => {
         // The simulation fails likewise, and `WouldFail` says why.
         if (error instanceof Refused && error.code === "call_failed") return null;
         throw error;
       });
-    const cast_ms = BigInt(last ?? 0) < nowMs ? nowMs : BigInt(last ?? 0) + 1n;
-    return this.ballotBox.prepare(voter, "cast", { ballot, choice, cast_ms });
+    const [lastMs, status, { params }] = await Promise.all([
+      last,
+      this.client.status(),
+      this.client.genesis(),
+    ]);
+    const cast_ms = castMs({
+      asked_ms: nowMs,
+      chain_ms: status.confirmed?.time ?? nowMs,
+      slot_ms: params.block_time_ms,
+      last_ms: lastMs ?? 0,
+      elapsed_ms: Math.round(performance.now() - asked),
+    });
+    if (cast_ms === null) throw new WouldFail(VOTED_MEANWHILE);
+    return {
+      ...(await this.ballotBox.prepare(voter, "cast", { ballot, choice, cast_ms })),
+      lastMs,
+    };
   }
 }

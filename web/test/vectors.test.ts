@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { inspect } from "node:util";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { castMs, type Dating } from "../client/dating.ts";
 import * as mg from "../client/index.ts";
 import { ROOT } from "./devnet.ts";
 
@@ -129,4 +130,10 @@ test("signers that share a key make distinct transactions of one action", () => 
   const nonces = new Set(Array.from({ length: 50 }, () => Number(sign().nonce)));
   assert.equal(nonces.size, 50);
   assert.ok([...nonces].every((nonce) => nonce % 256 === 0 && nonce >= 2 ** 32 && nonce < 2 ** 52));
+});
+
+test("each vote gets the date that both clients agree on", () => {
+  const file = new URL("../../../crates/treasury/tests/vote_dates.json", import.meta.url);
+  const cases: (Dating & { cast_ms: number | null })[] = JSON.parse(readFileSync(file, "utf8"));
+  for (const it of cases) assert.equal(castMs(it), it.cast_ms && BigInt(it.cast_ms));
 });

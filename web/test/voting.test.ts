@@ -143,6 +143,54 @@ test("a vote that arrives after a later one does not replace it, whatever the cl
   assert.equal(await counted("twice"), 1);
 });
 
+/** Keeps back what the page asks about the date of its member's vote, until the function is called. */
+async function stall({ page }: Visit): Promise<() => void> {
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  await page.route(/\/view\?/, async (route) => {
+    if (route.request().postData()?.includes("last_cast_ms")) await released;
+    await route.continue().catch(() => {});
+  });
+  return release;
+}
+
+async function pressStalled(tab: Visit, choice: string): Promise<() => void> {
+  await tab.page.getByLabel(choice, { exact: true }).check();
+  await tab.see("Fee: at most");
+  const release = await stall(tab);
+  await tab.press(/^Sign and/);
+  return release;
+}
+
+const hasSigned = ({ sent }: Visit) => sent.some((request) => request.includes("signature"));
+
+test("a press that a stalled connection held up replaces no later vote", async (t) => {
+  await ballot("open", "stalled", "Sure?");
+  const [phone, laptop] = [await asAnn(t, "stalled"), await asAnn(t, "stalled")];
+  const release = await pressStalled(phone, "yes");
+  await vote(laptop, "no");
+  await laptop.see("Your vote for no is final");
+  const signing = await phone.page.getByText("Signing your vote for yes").count();
+  release();
+  await phone.see(/Your vote was not signed|Your vote for yes is final/);
+  assert.deepEqual([await counted("stalled"), hasSigned(phone), signing], [1, false, 1]);
+});
+
+test("nothing is signed once the member has left the ballot's page", async (t) => {
+  await ballot("open", "left", "Sure?");
+  const tab = await asAnn(t, "left");
+  const release = await pressStalled(tab, "yes");
+  await tab.open("key");
+  await tab.see("Forget this key");
+  const simulated = tab.page.waitForResponse(/\/simulate\?/);
+  release();
+  await simulated;
+  await setTimeout(2_000);
+  assert.ok(!hasSigned(tab));
+});
+
 test("a deadline that fell in a halt is shown moved, and the ballot takes votes", async (t) => {
   const closes = new Date(Date.now() + 25_000);
   await ballot("open", "halt", "Still?", "--closes", closes.toISOString());

@@ -147,7 +147,7 @@ impl Treasury {
     }
 
     /// A member's vote for the choice with this index, which no vote with an earlier `cast_ms` can
-    /// replace. That should be the present time, and past [`Reader::last_cast_ms`](crate::Reader).
+    /// replace. [`Dating`](crate::Dating) gives that.
     pub fn cast(&self, ballot: &str, choice: u8, cast_ms: u64) -> Call {
         call(self.ballots, "cast", &(ballot, choice, cast_ms), units::VOTE)
     }

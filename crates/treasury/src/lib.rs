@@ -8,6 +8,7 @@
 mod attempt;
 mod basis;
 mod calls;
+mod dating;
 mod error;
 mod export;
 mod import;
@@ -24,6 +25,7 @@ pub mod units;
 pub use attempt::{Attempt, approval_nonce, next_attempt, revocation_nonce};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
+pub use dating::Dating;
 pub use error::Error;
 pub use export::Dividend;
 pub use import::{

@@ -3,7 +3,7 @@
 // Three things are kept apart, and each names its choice: what is selected, what was signed, and
 // what the ballot has counted.
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import {
   type Address,
   type Ballot,
@@ -19,9 +19,7 @@ import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./bas
 import { Deliberate } from "./deliberate.tsx";
 import { Place } from "./progress.tsx";
 
-/** The latest block that the page knows of is about this old at most. */
-const CLOCK_SLOTS = 2;
-
+const VOTED_MEANWHILE = "your vote was changed elsewhere meanwhile. To replace it, vote again";
 const MAY_BE_WAITING =
   "No vote of yours has been counted yet. If you voted from another device, that vote may be among those that wait in line.";
 
@@ -91,24 +89,33 @@ function Outcome({ ballot, attempt }: { ballot: Ballot; attempt: Attempt }) {
 interface CastProps extends Props {
   subject: string;
   sending: boolean;
+  /** Whether the vote that stands may be one that this browser has only just signed. */
+  sentHere: boolean;
   /** The choice that was last signed or counted. */
   cast: number | null;
   /** Told why nothing was signed. This form goes at the deadline, and the reason must stay. */
   onTrouble: (reason: string | null) => void;
 }
 
-function Cast({ treasury, ballot, voter, subject, sending, cast, onTrouble }: CastProps) {
+function Cast({ treasury, ballot, voter, subject, sending, sentHere, cast, onTrouble }: CastProps) {
   const [signing, setSigning] = useState(false);
   const busy = sending || signing;
   const [choice, setChoice] = useState<number | null>(null);
-  const { genesis, moving, status } = useChain();
+  const { genesis, moving } = useChain();
+  const shown = useRef(true);
+  useEffect(
+    () => () => {
+      shown.current = false;
+    },
+    [],
+  );
   const quote = useLoad(
     async () => {
       if (choice === null) return null;
-      const { action } = await treasury.prepareVote(voter, ballot.id, choice);
-      return { action, balance: (await confirmed.account(voter)).balance };
+      const { action, lastMs } = await treasury.prepareVote(voter, ballot.id, choice);
+      return { action, lastMs, balance: (await confirmed.account(voter)).balance };
     },
-    [choice],
+    [choice, Number(sentHere)],
     SLOW,
   );
   const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price);
@@ -118,13 +125,9 @@ function Cast({ treasury, ballot, voter, subject, sending, cast, onTrouble }: Ca
     onTrouble(null);
     setSigning(true);
     try {
-      // A vote is dated as it is signed. The chain's time bounds a device's clock that is wrong.
-      const chainMs = status.confirmed?.time ?? 0;
-      const nowMs = Math.min(
-        Math.max(Date.now(), chainMs),
-        chainMs + CLOCK_SLOTS * genesis.params.block_time_ms,
-      );
-      const { action } = await treasury.prepareVote(voter, ballot.id, choice, nowMs);
+      const { action, lastMs } = await treasury.prepareVote(voter, ballot.id, choice);
+      if (!shown.current) throw new Error("the form was closed before the node answered");
+      if (lastMs !== quote.value.lastMs && !sentHere) throw new Error(VOTED_MEANWHILE);
       const { max_units } = quote.value.action;
       await signAndSend(voter, { ...action, max_units }, { subject, choice });
       setChoice(null);
@@ -158,7 +161,12 @@ function Cast({ treasury, ballot, voter, subject, sending, cast, onTrouble }: Ca
           </span>
         )}
       </div>
-      {choice !== null && choice !== cast && (
+      {signing && choice !== null && (
+        <Notice tone="plain">
+          Signing your vote for <Choice ballot={ballot} index={choice} />…
+        </Notice>
+      )}
+      {!signing && choice !== null && choice !== cast && (
         <Notice tone="warn">
           You have selected <Choice ballot={ballot} index={choice} />, and have not signed it.
         </Notice>
@@ -228,6 +236,7 @@ export function Vote(props: Props) {
           {...props}
           subject={subject}
           sending={attempts.some((it) => it.sending)}
+          sentHere={!settled}
           onTrouble={setTrouble}
           cast={cast}
         />

@@ -1,9 +1,9 @@
 //! `ballot`: open, vote, close, tally and show.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use marrowgate_treasury::{Ballot, Question, Reader, Tally, Who};
+use marrowgate_treasury::{Ballot, Dating, Question, Reader, Tally, Who};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -83,15 +83,26 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             desk.decide(desk.treasury.open_ballot(&id, &question), describe).await
         }
         Command::Vote { target: Target { send, id }, choice } => {
+            let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
             let desk = send.open(global).await?;
             let choices = find(&desk.books.reader, &id).await?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
-            // The last vote may have come from a machine whose clock is ahead.
             let voter = Who::Address(desk.session.signer.address());
             let last_ms = desk.books.reader.last_cast_ms(&id, &voter).await?.unwrap_or(0);
-            let cast_ms = in_ms(SystemTime::now())?.max(last_ms.saturating_add(1));
+            let latest = desk.books.client.status().await?.confirmed;
+            let dating = Dating {
+                asked_ms,
+                chain_ms: latest.context("nothing was sent: the node has no block")?.time.0,
+                slot_ms: desk.books.params.block_time_ms,
+                last_ms,
+                elapsed_ms: asked.elapsed().as_millis().try_into()?,
+            };
+            let cast_ms = dating.cast_ms().context(
+                "nothing was sent: the node was slow, and you may have voted elsewhere meanwhile. \
+                 To replace that vote, run this again",
+            )?;
             desk.send(desk.treasury.cast(&id, index.try_into()?, cast_ms), voted).await
         }
         Command::Close(Target { send, id }) => {

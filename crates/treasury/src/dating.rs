@@ -1,0 +1,54 @@
+//! The date that a vote carries, which decides which of a member's votes stands.
+//!
+//! It is that of the moment at which the member asked, however long the node then took to answer.
+//! `tests/vote_dates.json` holds the TypeScript client to the same rule.
+
+/// The latest block is about this old at most.
+const CLOCK_SLOTS: u64 = 2;
+/// A vote that is read within this time of the asking was cast before it.
+const PROMPT_MS: u64 = 2_000;
+
+/// What is known once a member has asked to vote.
+#[derive(Debug, Clone, Copy)]
+pub struct Dating {
+    /// The device's clock, which may be wrong, at the asking.
+    pub asked_ms: u64,
+    /// The time of the latest block, read after the asking.
+    pub chain_ms: u64,
+    /// The length of a slot.
+    pub slot_ms: u64,
+    /// The date of the member's vote that stands, or 0, read after the asking too.
+    pub last_ms: u64,
+    /// The time from the asking until both were read.
+    pub elapsed_ms: u64,
+}
+
+impl Dating {
+    /// The date, or nothing if the vote that stands may have been cast since the asking.
+    pub fn cast_ms(self) -> Option<u64> {
+        let earliest = self.chain_ms.saturating_sub(self.elapsed_ms);
+        let date = self.asked_ms.clamp(earliest, earliest + CLOCK_SLOTS * self.slot_ms);
+        if date > self.last_ms {
+            return Some(date);
+        }
+        (self.elapsed_ms <= PROMPT_MS).then(|| self.last_ms.saturating_add(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_vote_gets_the_date_that_both_clients_agree_on() {
+        let cases: Vec<serde_json::Value> =
+            serde_json::from_str(include_str!("../tests/vote_dates.json")).unwrap();
+        for case in cases {
+            let [asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms] =
+                ["asked_ms", "chain_ms", "slot_ms", "last_ms", "elapsed_ms"]
+                    .map(|name| case[name].as_u64().unwrap());
+            let dating = Dating { asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms };
+            assert_eq!(dating.cast_ms(), case["cast_ms"].as_u64(), "{case}");
+        }
+    }
+}
