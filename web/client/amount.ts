@@ -19,6 +19,7 @@ export function parseCoins(text: string, decimals: number): Amount {
 
 /** Writes an amount in coins with every decimal, such as `12.500000`. */
 export function formatCoins(amount: Amount | bigint, decimals: number): string {
+  if (BigInt(amount) < 0n) return `-${formatCoins(-BigInt(amount), decimals)}`;
   const digits = amount.toString().padStart(decimals + 1, "0");
   return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
 }

@@ -3,7 +3,7 @@
 // `Refused` is thrown only if nothing that this client sent can still make it take effect. In any
 // doubt the error is `OutcomeUnknown`.
 
-import type { Hex, Level, Transaction, TransactionInfo } from "./api.ts";
+import type { Hex, Level, Status, Transaction, TransactionInfo } from "./api.ts";
 import { fromHex } from "./borsh.ts";
 import { BadValue, OutcomeUnknown, Refused, Unreachable, unlessNotFound } from "./errors.ts";
 import { checkRecipient } from "./recipient.ts";
@@ -72,6 +72,9 @@ export class Delivery {
         const ended = info?.status === "succeeded" || info?.status === "failed";
         if (info && ended && (info.final || level === "confirmed")) return info;
         if (info) onProgress?.(info);
+        else if (!resend && performance.now() - lastKnown > this.#http.policy.patienceMs) {
+          await this.#requireWholeHistory(signal);
+        }
       } catch (error) {
         throw new OutcomeUnknown(id, error);
       }
@@ -81,6 +84,14 @@ export class Delivery {
         (error) => Promise.reject(new OutcomeUnknown(id, error)),
       );
     }
+  }
+
+  async #requireWholeHistory(signal?: AbortSignal): Promise<void> {
+    const status = await this.#http.request<Status>("/v1/status", { timeless: true, signal });
+    if (status.first_height <= 1) return;
+    throw new Error(
+      `it may have ended before block ${status.first_height}, which only other nodes know`,
+    );
   }
 
   /** Behind a balancer one node may decline what another holds, so that alone ends no wait. */

@@ -70,6 +70,9 @@ export interface PreparedVote extends PreparedCall {
 
 const VOTED_MEANWHILE = {
   code: "voted_meanwhile",
+  winner: null,
+  step: null,
+  stack: [],
   message: "you may have voted elsewhere meanwhile. To replace that vote, vote again",
 };
 

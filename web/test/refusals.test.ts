@@ -37,3 +37,14 @@ test("each run of answers gives the outcome that both clients agree on", async (
     assert.equal(found, outcome, JSON.stringify(answers));
   }
 });
+
+test("a wait ends if the node's history may begin after the transaction", async (t) => {
+  const url = await gateway(t, async (request) =>
+    request.url?.startsWith("/v1/status")
+      ? Response.json({ first_height: 200 })
+      : Response.json({ code: "not_found", message: "no" }, { status: 404 }),
+  );
+  const signal = AbortSignal.timeout(30_000);
+  const waiting = new mg.Client(url, { patienceMs: 0 }).wait("00".repeat(32), { signal });
+  await assert.rejects(waiting, { name: "OutcomeUnknown", message: /before block 200/ });
+});

@@ -137,3 +137,8 @@ test("each vote gets the date that both clients agree on", () => {
   const cases: (Dating & { cast_ms: number | null })[] = JSON.parse(readFileSync(file, "utf8"));
   for (const it of cases) assert.equal(castMs(it), it.cast_ms && BigInt(it.cast_ms));
 });
+
+test("a negative amount, as in an account's history, keeps its sign in front", () => {
+  const coins = ["-55", "-1500000"].map((amount) => mg.formatCoins(amount, 6));
+  assert.deepEqual(coins, ["-0.000055", "-1.500000"]);
+});

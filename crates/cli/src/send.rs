@@ -168,7 +168,11 @@ impl<'a> Session<'a> {
                 Err(error).context(format!("{address} has too few coins ({coins}) to pay {beside}"))
             }
             Err(error @ Error::OutcomeUnknown { .. }) => {
-                let nonce = transaction.body().nonce;
+                // Cancelling a cancel would let its target through.
+                let nonce = match transaction.body().action {
+                    Action::Cancel { nonce } => nonce,
+                    _ => transaction.body().nonce,
+                };
                 eprintln!("to make sure of it through any node: marrowgate cancel --nonce {nonce}");
                 Err(error.into())
             }

@@ -40,15 +40,25 @@ pub(crate) struct Backoff {
     patience: Duration,
     halt_patience: Duration,
     failing_since: Option<Instant>,
+    /// When a node last said that the chain stands still.
+    halted_at: Option<Instant>,
     pause: Duration,
 }
 
 impl Backoff {
     /// How long to pause after `error`, or the error itself if it is time to give up.
     pub(crate) fn after(&mut self, error: Error) -> Result<Duration> {
-        let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        let is_halt = matches!(error.code(), Some(ErrorCode::NotReady | ErrorCode::InDoubt));
-        let patience = if is_halt { self.halt_patience } else { self.patience };
+        let now = Instant::now();
+        let since = *self.failing_since.get_or_insert(now);
+        let (patience, since) = match error.code() {
+            Some(ErrorCode::NotReady | ErrorCode::InDoubt) => {
+                self.halted_at = Some(now).filter(|_| self.halt_patience > self.patience);
+                (self.halt_patience, since)
+            }
+            // The halt that a wait has sat out does not count against a node that then restarts.
+            _ => (self.patience, self.halted_at.unwrap_or(since)),
+        };
+        let failing_for = now - since;
         if !error.is_temporary() || failing_for >= patience {
             return Err(error);
         }
@@ -153,7 +163,13 @@ impl Client {
 
     pub(crate) fn backoff(&self) -> Backoff {
         let Self { patience, halt_patience, .. } = *self;
-        Backoff { patience, halt_patience, failing_since: None, pause: FIRST_PAUSE }
+        Backoff {
+            patience,
+            halt_patience,
+            failing_since: None,
+            halted_at: None,
+            pause: FIRST_PAUSE,
+        }
     }
 
     /// The same for one request, whose first try counts too: a paused node fails it only slowly.
@@ -172,5 +188,21 @@ impl Client {
                 Err(error) => sleep(backoff.after(error)?).await,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_api::Problem;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_that_has_sat_out_a_halt_still_sits_out_a_restart() {
+        let client = Client::new("http://127.0.0.1:1").unwrap();
+        let mut backoff = Client { halt_patience: Duration::MAX, ..client.clone() }.backoff();
+        backoff.failing_since = Instant::now().checked_sub(PATIENCE);
+        assert!(backoff.after(Problem::new(ErrorCode::NotReady, "no majority").into()).is_ok());
+        assert!(backoff.after(client.silent(0, "connection refused")).is_ok());
     }
 }

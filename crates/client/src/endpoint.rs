@@ -17,9 +17,16 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// Reads addresses with commas between.
+    /// Reads addresses with commas between. A comma that no scheme follows is part of a secret.
     pub(crate) fn list(urls: &str) -> Result<Vec<Self>> {
-        urls.split(',').map(|url| Self::parse(url.trim())).collect()
+        let begins_url = |at: &usize| {
+            let rest = urls[at + 1..].trim_start().to_ascii_lowercase();
+            rest.starts_with("http://") || rest.starts_with("https://")
+        };
+        let ends = urls.match_indices(',').map(|(at, _)| at).filter(begins_url).chain([urls.len()]);
+        let mut start = 0;
+        ends.map(|end| Self::parse(urls[std::mem::replace(&mut start, end + 1)..end].trim()))
+            .collect()
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -69,6 +76,9 @@ mod tests {
         assert_eq!(joined.as_str(), "https://till:hush@a.example/hush/v1/lines?key=hush&at=final");
         assert_eq!(nodes[1].join("/metrics").as_str(), "http://b:1/metrics");
         assert_eq!(format!("{nodes:?}"), "[https://a.example, http://b:1]");
+        let commas = Endpoint::list("http://till:a,b@c/?key=d,e,http://f:1").unwrap();
+        assert_eq!(commas[0].join("/metrics").as_str(), "http://till:a,b@c/metrics?key=d,e");
+        assert_eq!(format!("{commas:?}"), "[http://c, http://f:1]");
         for bad in ["ftp://till:hush@a", "till:hush@a:1", "a:1/?key=hush", "http://a:1,"] {
             let error = Endpoint::list(bad).unwrap_err().to_string();
             assert!(error.contains("not a node's address") && !error.contains("hush"), "{error}");

@@ -23,6 +23,8 @@ pub(crate) const SUBMIT: &str = "/v1/transactions";
 /// What these routes answer is never stale, though their node may be.
 const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", SUBMIT, "/metrics"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a node that runs a view or a simulation is asked whether it is still there.
+const LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// What to ask of a node.
 pub(crate) struct Request<'a> {
@@ -168,7 +170,19 @@ impl Client {
     ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("the API's types have only text keys");
         let request = Request { route, media_type: JSON, body: Some(body.into()), timeout };
-        self.decode_json(&self.fetch(request).await?)
+        // Its answer may take minutes, so only another request can show that the node has gone.
+        let gone = async {
+            loop {
+                tokio::time::sleep(LOOK_GAP).await;
+                if let Err(error @ Error::Unreachable { .. }) = self.status().await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            reply = self.fetch(request) => self.decode_json(&reply?),
+            error = gone => Err(error),
+        }
     }
 
     pub(crate) async fn post_binary<T: BorshDeserialize>(

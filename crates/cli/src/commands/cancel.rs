@@ -42,6 +42,9 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
             eprintln!("nonce {nonce} was cancelled before");
             return report(&session, nonce, &session.join(user.id).await?);
         }
+        Ok(NonceUse::By(user)) if was_cancelled(&user) => {
+            return report_earlier(&session, nonce, &user, global).await;
+        }
         Ok(NonceUse::By(user)) => refuse_if_ended(nonce, &user)?,
         Ok(NonceUse::Forgotten) => bail!(
             "it is too late to cancel: nonce {nonce} was used before this node's history begins"
@@ -79,6 +82,25 @@ async fn nonce_of(
     // A cancel names a nonce of its own sender, so another key would cancel something else.
     ensure!(owner == sender, "only its sender can cancel a transaction: use the key of {owner}");
     Ok(nonce)
+}
+
+fn was_cancelled(call: &TransactionInfo) -> bool {
+    call.failure.as_ref().is_some_and(|failure| failure.code == "cancelled")
+}
+
+/// Prints a call that an earlier cancel has ended. Its failure is what this command was asked for.
+async fn report_earlier(
+    session: &Session<'_>,
+    nonce: Nonce,
+    call: &TransactionInfo,
+    global: &Global,
+) -> anyhow::Result<()> {
+    eprintln!("nonce {nonce} was cancelled before");
+    let call = session.join(call.id).await?;
+    ensure!(was_cancelled(&call), "nothing was cancelled: {}", show::standing(&call));
+    let mut json = serde_json::to_value(&call)?;
+    json["cancelled"] = true.into();
+    global.print(&json, show::transaction(&call, session.params.decimals))
 }
 
 fn refuse_if_ended(nonce: Nonce, user: &TransactionInfo) -> anyhow::Result<()> {

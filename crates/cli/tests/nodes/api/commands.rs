@@ -103,5 +103,5 @@ async fn a_waiting_call_says_why_and_goes_through_when_the_lock_is_cancelled() {
     assert_eq!(net.json(&count)["result"], "3");
     assert_eq!(net.json(&format!("status {first}"))["result"], "1");
     assert_eq!(net.json(&format!("status {lock}"))["failure"]["code"], "cancelled");
-    net.run(&format!("cancel {lock}")).assert_error("too late");
+    assert_eq!(net.json(&format!("cancel {lock}"))["cancelled"], true);
 }

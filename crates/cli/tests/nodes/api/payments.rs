@@ -171,3 +171,10 @@ fn nothing_is_paid_while_the_notes_of_earlier_payments_cannot_be_read() {
     Ran::of(pay.env("XDG_STATE_HOME", state.path())).assert_error("cannot look for notes");
     assert_eq!(net.coins(shop), 0);
 }
+
+#[test]
+fn a_cancel_whose_outcome_is_unknown_advises_the_same_cancel_and_not_its_own() {
+    let net = cut_off_follower();
+    let cancel = net.run(&format!("cancel --nonce 7 --timeout 2s --api {}", net.apis(&[1])));
+    assert_eq!(word_after(&cancel, "cancel --nonce"), "7");
+}

@@ -1,0 +1,16 @@
+# F79: a cancel advises its own cancel, and a repeated one says "too late" (the commands' part)
+
+**Found by** independent, model-run tests of the API and of edge cases.
+
+**How it showed.** Following the advice of a `cancel` that had timed out let the payment through. Running it
+again failed, though the first had cancelled the call.
+
+**Cause.** The advice named the nonce of whatever was sent. Any call that had ended counted as too late.
+
+**Fix.** A cancel's advice names its target. A call that ended as `cancelled` is reported, with success.
+
+**Test.** `a_cancel_whose_outcome_is_unknown_advises_the_same_cancel_and_not_its_own` in
+`crates/cli/tests/nodes/api/payments.rs` failed with the released commands. So did the last line of a test in
+`commands.rs`, which had demanded "too late" and demands success.
+
+**Cost, and what is left.** A cancel of a cancel in one block is the ledger's matter.
