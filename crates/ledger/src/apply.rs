@@ -2,12 +2,18 @@
 //!
 //! This is the one place that chooses the rules.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use marrowgate_types::{Address, Continuation, Rules, Timestamp, Transaction};
 
-use crate::block::Block;
-use crate::{BadModule, Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2};
+use crate::block::{Block, Rulebook};
+use crate::world::World;
+use crate::{
+    BadModule, Fault, Ledger, Outcome, Receipt, Result, State, rules1, rules2, rules3, upgrade,
+};
+
+pub(crate) const BAD_RULES: Fault = Fault::Corrupt("version of the rules");
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
 /// and any transactions.
@@ -63,10 +69,31 @@ impl std::fmt::Debug for Begun {
     }
 }
 
+fn rulebook(rules: Rules) -> Result<&'static Rulebook> {
+    let all = [&rules1::RULEBOOK, &rules2::RULEBOOK, &rules3::RULEBOOK];
+    all.into_iter().find(|it| it.rules == rules).ok_or(BAD_RULES)
+}
+
+impl State {
+    /// A copy of its world as a block that names `rules` finds it.
+    pub(crate) fn world_under(&self, rules: Rules) -> Result<World> {
+        let mut world = self.world();
+        match self.rules().cmp(&rules) {
+            Ordering::Less => {
+                upgrade::make_move(&mut world, rulebook(rules)?, self.ledger().modules())?;
+            }
+            Ordering::Equal => {}
+            Ordering::Greater => return Err(BAD_RULES),
+        }
+        Ok(world)
+    }
+}
+
 impl Ledger {
     /// Says why a deployment of this module would fail.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
-        rules2::accept(self.modules(), code, Address([0; 32]), Address([0; 32])).map(drop)
+        (rules3::RULEBOOK.accept)(self.modules(), code, Address([0; 32]), Address([0; 32]))
+            .map(drop)
     }
 
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
@@ -77,11 +104,11 @@ impl Ledger {
 
     /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.
     pub fn begin_under(&self, rules: Rules, parent: &State) -> Result<Begun> {
-        let (rulebook, world) = match (parent.rules(), rules) {
-            (Rules::FIRST, Rules::FIRST) => (&rules1::RULEBOOK, parent.world()),
-            (_, Rules::CURRENT) => (&rules2::RULEBOOK, parent.current_world()?),
-            _ => return Err(Fault::Corrupt("version of the rules")),
+        let world = match rules {
+            Rules::CURRENT => parent.current_world()?,
+            earlier => parent.world_under(earlier)?,
         };
+        let rulebook = rulebook(rules)?;
         let mut block = Block::after(self, world, rulebook)?;
         (rulebook.ahead)(&mut block)?;
         Begun::new(block, Vec::new())

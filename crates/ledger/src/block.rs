@@ -5,7 +5,7 @@
 //! offer of effort of its own, so none can crowd out another.
 
 use marrowgate_types::{
-    Address, Amount, Continuation, Fuel, Params, Timestamp, Transaction, Units,
+    Address, Amount, Continuation, Fuel, Hash, Params, Rules, Timestamp, Transaction, Units,
 };
 
 use crate::contracts::{BadModule, HeldCode, Modules};
@@ -25,12 +25,17 @@ const NEW_FROZEN_PAGES: usize = 16_384;
 /// as far as effort lasts. More would delay those transactions.
 pub(crate) const OWED_RELEASES: u64 = 4_096;
 
-/// The code that a deployment stores, the contract's standing, and the types that it declares.
-pub(crate) type Accepted<'a> =
-    std::result::Result<(&'a [u8], Option<Standing>, Option<Vec<u8>>), BadModule>;
+/// A new contract's standing, and the types that it declares.
+pub(crate) type Accepted = std::result::Result<(Option<Standing>, Option<Vec<u8>>), BadModule>;
 
 /// What differs between versions of the rules.
 pub(crate) struct Rulebook {
+    pub(crate) rules: Rules,
+    /// The module that runs in place of a released one, in a contract that exists or is deployed.
+    pub(crate) successor: fn(Hash) -> Option<&'static [u8]>,
+    /// Mends what a replaced module, known by its hash, has stored in a contract. That is done in the
+    /// move, and again when a call that was frozen across it lands its own copy of the storage.
+    pub(crate) mend: fn(&mut World, Address, Hash) -> Result<()>,
     /// What work counts as.
     pub(crate) rates: &'static Rates,
     /// The most that a block folds, beside what the last one staged.
@@ -44,7 +49,7 @@ pub(crate) struct Rulebook {
     /// All that follows once the block's time and transactions are known.
     pub(crate) finish: fn(&mut Block, Vec<&Transaction>) -> Result<()>,
     /// Judges a module, given the contract's address and its deployer.
-    pub(crate) accept: for<'a> fn(&Modules, &'a [u8], Address, Address) -> Accepted<'a>,
+    pub(crate) accept: fn(&Modules, &[u8], Address, Address) -> Accepted,
     /// Runs or parks a call that a block holds for the first time.
     pub(crate) hold: fn(&mut Block, Prepaid, &[u8]) -> Result<()>,
     /// Gives a contract's line its turn anew, once its lock has lifted or a call in it has changed.

@@ -15,7 +15,7 @@ use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
-use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status, upgrade};
+use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
 
 impl Block {
     /// Puts a call at the back of a lane. If its line is new, that has `turn`.
@@ -56,7 +56,7 @@ impl Block {
         execution.spend(&mut self.effort, for_size);
         let Some(ending) = ending else { return Ok(Some(execution)) };
         progress.fuel = progress.fuel.max(execution.fuel_used());
-        self.end(call, Entry::Included, progress, execution.host, ending).map(|()| None)
+        self.end(call, Entry::Included, progress, execution, ending).map(|()| None)
     }
 
     /// Gives a long call a place, and locks its contract.
@@ -157,15 +157,16 @@ impl Block {
         call: &Prepaid,
         entry: Entry,
         progress: Progress,
-        Host { mut effects, stores, outlook, .. }: Host,
+        Execution { host: Host { mut effects, stores, .. }, code_hash, .. }: Execution,
         ending: Ending,
     ) -> Result<()> {
         if let Err(failure) = ending {
             return self.fail(call, entry, progress, effects.layer, failure);
         }
-        stores.land(&mut self.world.contract_mut(call.contract)?.storage)?;
-        if outlook.is_none() {
-            upgrade::mend_storage(&mut self.world, call.contract)?;
+        let row = self.world.contract_mut(call.contract)?;
+        stores.land(&mut row.storage)?;
+        if code_hash != row.code.hash {
+            (self.rulebook.mend)(&mut self.world, call.contract, code_hash)?;
         }
         let accounts = &mut self.world.accounts;
         if let Some(watcher) = self.ledger.landing_watcher() {

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use borsh::io::{Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Blob, Store, Tree, Value};
 use marrowgate_types::{Address, Fuel, Hash, MAX_CODE_BYTES, Params};
 use marrowgate_vm::{Import, Limits, LoadError, Module};
@@ -64,12 +66,12 @@ pub(crate) struct ContractRow {
     pub(crate) storage: Tree,
     /// Every row has one from rules 2 on.
     pub(crate) standing: Option<Standing>,
-    /// The code that `code` replaced, for a call that had pinned it.
-    pub(crate) former: Option<Code>,
+    /// The code that moves have replaced, oldest first, for a call that had begun on it.
+    pub(crate) former: Vec<Code>,
 }
 
 impl ContractRow {
-    /// The code that a call has pinned.
+    /// The code on which a call has begun.
     pub(crate) fn pinned(&self, hash: Hash) -> Result<&Code> {
         let mut known = [&self.code].into_iter().chain(&self.former);
         known.find(|code| code.hash == hash).ok_or(Fault::Corrupt("code hash"))
@@ -80,10 +82,28 @@ impl ContractRow {
     }
 }
 
+/// The hash and size of each former code. Their count takes one byte, so that a list of up to one
+/// has the bytes of the `Option` that rules 2 stored.
+struct Replaced(Vec<(Hash, u64)>);
+
+impl BorshSerialize for Replaced {
+    fn serialize<W: Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
+        u8::try_from(self.0.len()).expect("each version adds at most one").serialize(writer)?;
+        self.0.iter().try_for_each(|code| code.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Replaced {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> borsh::io::Result<Self> {
+        let codes = (0..u8::deserialize_reader(reader)?).map(|_| <_>::deserialize_reader(reader));
+        codes.collect::<borsh::io::Result<_>>().map(Self)
+    }
+}
+
 impl Row for ContractRow {
     fn to_value(&self) -> Value {
         let Self { deployer, reads, code, storage, standing, former } = self;
-        let replaced = former.as_ref().map(|former| (former.hash, former.bytes));
+        let replaced = Replaced(former.iter().map(|former| (former.hash, former.bytes)).collect());
         let added = standing.as_ref().map(|standing| (standing, replaced));
         let value = Value::new(encode_grown(&(deployer, code.hash, code.bytes, reads), added));
         let value = value.with_blob(&code.blob).with_tree(storage);
@@ -92,11 +112,11 @@ impl Row for ContractRow {
 
     fn from_value(value: &Value) -> Result<Self> {
         let ((deployer, hash, bytes, reads), added) = decode_grown(&value.bytes)?;
-        let (standing, replaced): (_, Option<Option<_>>) = added.unzip();
-        let former = match replaced.flatten() {
-            Some((hash, bytes)) => Some(Code { hash, bytes, blob: value.blob(2)? }),
-            None => None,
-        };
+        let (standing, replaced): (_, Option<Replaced>) = added.unzip();
+        let former = replaced.into_iter().flat_map(|it| it.0).zip(2..);
+        let former = former
+            .map(|((hash, bytes), link)| Ok(Code { hash, bytes, blob: value.blob(link)? }))
+            .collect::<Result<_>>()?;
         let (code, storage) = (Code { hash, bytes, blob: value.blob(0)? }, value.tree(1)?);
         Ok(Self { deployer, reads, code, storage, standing, former })
     }

@@ -35,7 +35,7 @@ const START: &[u8] = b"start";
 const MACHINE: &[u8] = b"machine";
 const EFFECTS: &[u8] = b"effects";
 const STORES: &[u8] = b"stores";
-/// Only a call that started under rules 2 has one.
+/// Only a call that started under rules 2 or later has one.
 const OUTLOOK: &[u8] = b"outlook";
 
 /// How a call ended.
@@ -44,7 +44,7 @@ pub(crate) type Ending = std::result::Result<(), Failure>;
 pub(crate) struct Execution {
     machine: Machine,
     pages: SavedPages,
-    code_hash: Hash,
+    pub(crate) code_hash: Hash,
     pub(crate) host: Host,
 }
 
@@ -73,8 +73,7 @@ impl Execution {
         let Some(row) = world.contracts.get(contract.0)?.cloned() else {
             return Ok(Err(Cause::NoSuchContract { address: contract }));
         };
-        let code = row.pinned(request.code_hash.unwrap_or(row.code.hash))?;
-        let (code_hash, module) = (code.hash, module_of(code)?);
+        let (code_hash, module) = (row.code.hash, module_of(&row.code)?);
         let method = module.export(request.method);
         let Some(method) = method.filter(|method| method.params() + method.results() == 0) else {
             return Ok(Err(Cause::NoSuchMethod));

@@ -38,6 +38,7 @@ mod row_index;
 mod rows;
 mod rules1;
 mod rules2;
+mod rules3;
 pub mod sandbox;
 mod schedule;
 mod simulation;

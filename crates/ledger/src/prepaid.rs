@@ -35,8 +35,9 @@ pub(crate) struct Progress {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pins {
     pub(crate) unit_price: Amount,
-    /// The rules whose prices of fuel it pays. Those of rules 1 and 2 are the same.
+    /// The rules whose prices of fuel it pays. Those of rules 1 to 3 are the same.
     pub(crate) prices: Rules,
+    /// Its contract's code then. If a move replaces that while the call waits, it runs the new.
     pub(crate) code_hash: Hash,
     /// Its contract's cancelled computations.
     pub(crate) cancels: u64,
@@ -104,21 +105,9 @@ impl Prepaid {
 
     pub(crate) fn request<'a>(&'a self, input: &'a [u8]) -> Request<'a> {
         let &Self { sender: caller, nonce, contract, value, held, held_at, pins, .. } = self;
-        let code_hash = pins.map(|pins| pins.code_hash);
         let cancels_when_held = Some(pins.map_or(0, |pins| pins.cancels));
         let method = &self.method;
-        Request {
-            caller,
-            nonce,
-            contract,
-            method,
-            input,
-            value,
-            held,
-            held_at,
-            code_hash,
-            cancels_when_held,
-        }
+        Request { caller, nonce, contract, method, input, value, held, held_at, cancels_when_held }
     }
 
     fn unit_price(&self, genesis: &Genesis) -> Amount {

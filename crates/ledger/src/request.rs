@@ -1,6 +1,6 @@
 //! What a caller asks of a contract, whether a block holds the call or it is only tried.
 
-use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp};
+use marrowgate_types::{Address, Amount, Height, Nonce, Timestamp};
 
 pub(crate) struct Request<'a> {
     pub(crate) caller: Address,
@@ -11,8 +11,6 @@ pub(crate) struct Request<'a> {
     pub(crate) value: Amount,
     pub(crate) held: Height,
     pub(crate) held_at: Timestamp,
-    /// The code that it has pinned. Otherwise it runs the contract's present code.
-    pub(crate) code_hash: Option<Hash>,
     /// The contract's cancelled computations when a block first held it, if one has.
     pub(crate) cancels_when_held: Option<u64>,
 }

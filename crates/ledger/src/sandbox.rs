@@ -76,7 +76,12 @@ impl Sandbox {
 
     /// Makes the next blocks under the current rules.
     pub fn upgrade(&mut self) {
-        self.rules = Rules::CURRENT;
+        self.go_on_under(Rules::CURRENT);
+    }
+
+    /// Makes the next blocks under `rules`, which are no earlier than those of the last.
+    pub fn go_on_under(&mut self, rules: Rules) {
+        self.rules = rules;
     }
 
     /// A chain whose state is in `store`.

@@ -118,7 +118,6 @@ impl State {
             value: Amount::ZERO,
             held: self.height(),
             held_at: self.time(),
-            code_hash: None,
             cancels_when_held: None,
         }
     }

@@ -9,7 +9,7 @@ use marrowgate_vm::Module;
 use crate::accounts::NonceUse;
 use crate::stores::Space;
 use crate::world::World;
-use crate::{Board, Fault, Halt, Ledger, Limit, Result, upgrade};
+use crate::{Board, Fault, Halt, Ledger, Limit, Result};
 
 /// The state after one block. It never changes, and a clone shares it.
 #[derive(Clone)]
@@ -102,8 +102,7 @@ impl State {
         if let Some(upgraded) = self.0.upgraded.get() {
             return Ok(upgraded.clone());
         }
-        let mut world = self.world();
-        upgrade::to_current(&mut world, self.ledger().modules())?;
+        let world = self.world_under(Rules::CURRENT)?;
         Ok(self.0.upgraded.get_or_init(|| world).clone())
     }
 

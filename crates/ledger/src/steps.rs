@@ -116,7 +116,7 @@ impl Block {
         &mut self,
         live: Live,
         progress: Progress,
-        execution: Execution,
+        mut execution: Execution,
         ending: Option<Ending>,
     ) -> Result<Option<Hash>> {
         let Some(ending) = ending else {
@@ -125,10 +125,9 @@ impl Block {
                 .map(Some);
         };
         self.unlock(&live)?;
-        let mut host = execution.host;
         if ending.is_ok() {
-            self.stage_credits(&mut host.effects)?;
+            self.stage_credits(&mut execution.host.effects)?;
         }
-        self.end(&live.call, Entry::Updated, progress, host, ending).map(|()| None)
+        self.end(&live.call, Entry::Updated, progress, execution, ending).map(|()| None)
     }
 }

@@ -4,7 +4,7 @@
 //! as far as its sender can, whatever else becomes of it.
 
 use marrowgate_state::Value;
-use marrowgate_types::{Action, Address, Amount, Genesis, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Genesis, Hash, Nonce, Transaction, Units};
 
 use crate::accounts::{NonceUse, share_word};
 use crate::authority::Verdict;
@@ -213,7 +213,8 @@ impl Block {
                 return Ok(Err(Cause::NoSuchContract { address }));
             }
         }
-        let Ok((code, standing, types)) =
+        let code = (self.rulebook.successor)(Hash::of(code)).unwrap_or(code);
+        let Ok((standing, types)) =
             (self.rulebook.accept)(self.ledger.modules(), code, contract, deployer)
         else {
             return Ok(Err(Cause::BadModule));
@@ -226,7 +227,7 @@ impl Block {
         if let Some(types) = types {
             storage.insert(&Space::Data.key(TYPES_KEY), Value::new(types))?;
         }
-        let row = ContractRow { deployer, reads, code, storage, standing, former: None };
+        let row = ContractRow { deployer, reads, code, storage, standing, former: Vec::new() };
         self.world.contracts.set(contract.0, Some(row));
         Ok(Ok(()))
     }

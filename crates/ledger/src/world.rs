@@ -9,6 +9,7 @@ use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp, TxId};
 
 use crate::accounts::Accounts;
+use crate::apply::BAD_RULES;
 use crate::charter::Charter;
 use crate::contracts::ContractRow;
 use crate::facts::Facts;
@@ -92,8 +93,11 @@ impl World {
     pub(crate) fn open(genesis: &Genesis, root: &Tree) -> Result<Self> {
         let entry = root.get(ROOT_KEY)?.ok_or(Fault::Corrupt("root"))?;
         let (header, charter): (_, Option<Charter>) = decode_grown(&entry.bytes)?;
-        if charter.as_ref().is_some_and(|charter| charter.rules != Rules::CURRENT) {
-            return Err(Fault::Corrupt("version of the rules"));
+        if charter
+            .as_ref()
+            .is_some_and(|charter| !(Rules::SECOND..=Rules::CURRENT).contains(&charter.rules))
+        {
+            return Err(BAD_RULES);
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
         Self::assemble(header, charter, |link| match link {

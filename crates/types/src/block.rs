@@ -27,8 +27,10 @@ pub struct Rules(u16);
 impl Rules {
     /// The rules of the first release, which only replay its blocks.
     pub const FIRST: Self = Self(1);
+    /// Those of the second release, likewise.
+    pub const SECOND: Self = Self(2);
     /// The rules of every block that this program proposes.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 
     /// The version's number.
     pub fn number(self) -> u16 {
@@ -121,8 +123,8 @@ impl BorshDeserialize for Block {
         let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
         let (rules, extensions, round) = match u64::deserialize_reader(reader)? {
             NAMES_RULES => match BorshDeserialize::deserialize_reader(reader)? {
-                named @ (Rules::CURRENT, 0..=MAX_EXTENSIONS, _) => named,
-                (Rules::CURRENT, ..) => {
+                named @ (Rules::SECOND | Rules::CURRENT, 0..=MAX_EXTENSIONS, _) => named,
+                (Rules::SECOND | Rules::CURRENT, ..) => {
                     return Err(invalid("the block names too many extensions".into()));
                 }
                 (other, ..) => {

@@ -1,4 +1,4 @@
-//! Rules 1, as far as they differ from the current ones. They only replay stored blocks.
+//! Rules 1, as far as they differ from rules 2. They only replay stored blocks.
 //!
 //! Nothing in this folder may change a result: the roots of released chains depend on it.
 
@@ -6,7 +6,7 @@ mod release;
 
 use std::cmp::Reverse;
 
-use marrowgate_types::{Action, Address, Params, Transaction};
+use marrowgate_types::{Action, Address, Params, Rules, Transaction};
 
 use crate::Result;
 use crate::block::{Accepted, Block, Rulebook};
@@ -14,10 +14,18 @@ use crate::contracts::Modules;
 use crate::effort::{Effort, Rates};
 use crate::host::IMPORTS;
 use crate::schedule::Live;
+use crate::upgrade::Released;
 use crate::world::World;
 
 /// The host's functions up to `hash`.
 const FIRST_IMPORTS: usize = 16;
+
+/// The treasury of the first release.
+pub(crate) const TREASURY: Released = Released([
+    "5db5999a3fe2144c91431b313b5bdd7171caecc14271c181768a1e2b906454db",
+    "9b3df2d4b0a7261960deb4ca287f57e99462bccceaf811121b3d1bf20e7f28e2",
+    "f9dd9ed74f34482b6c6c1139d7ab1f3a736283de41524da9e4df1d5669728d11",
+]);
 
 static RATES: Rates = Rates {
     instruction: 9,
@@ -32,6 +40,9 @@ static RATES: Rates = Rates {
 };
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
+    rules: Rules::FIRST,
+    successor: |_| None,
+    mend: |_, _, _| Ok(()),
     rates: &RATES,
     most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
@@ -88,6 +99,6 @@ fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> 
     release::release(block, block.owed_releases)
 }
 
-fn accept<'a>(modules: &Modules, code: &'a [u8], _: Address, _: Address) -> Accepted<'a> {
-    modules.load(code, &IMPORTS[..FIRST_IMPORTS]).map(|_| (code, None, None))
+fn accept(modules: &Modules, code: &[u8], _: Address, _: Address) -> Accepted {
+    modules.load(code, &IMPORTS[..FIRST_IMPORTS]).map(|_| (None, None))
 }

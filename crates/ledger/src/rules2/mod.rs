@@ -1,25 +1,33 @@
-//! The current rules, as far as they differ from earlier ones.
+//! Rules 2, as far as they differ from rules 1. The current rules keep all that they do not replace.
+//!
+//! Nothing in this folder may change a result under rules 2: the roots of released chains depend on it.
 
+mod approvals;
 pub(crate) mod places;
 pub(crate) mod queues;
 pub(crate) mod rates;
 mod release;
 pub(crate) mod shares;
+mod treasury;
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::{Action, Address, Hash, Params, Transaction};
+use marrowgate_types::{Action, Address, Params, Rules, Transaction};
 
+use crate::Result;
 use crate::block::{Accepted, Block, Rulebook};
 use crate::contracts::{BadModule, Modules};
 use crate::facts::Halt;
 use crate::host::IMPORTS;
 use crate::terms::{Standing, declared_types};
-use crate::{Result, upgrade};
 
 pub(crate) use shares::extend;
+pub(crate) use treasury::TREASURY;
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
+    rules: Rules::SECOND,
+    successor: treasury::successor,
+    mend: treasury::mend,
     rates: &rates::RATES,
     most_folded: shares::most_folded,
     first_run: Params::first_run_units,
@@ -64,15 +72,8 @@ fn put_cancels_first(transactions: &mut Vec<&Transaction>) {
     transactions.extend(ranked.into_iter().map(|(_, transaction)| transaction));
 }
 
-/// A released treasury module is deployed as the one that follows it.
-pub(crate) fn accept<'a>(
-    modules: &Modules,
-    code: &'a [u8],
-    contract: Address,
-    deployer: Address,
-) -> Accepted<'a> {
-    let code = upgrade::successor(Hash::of(code)).unwrap_or(code);
+fn accept(modules: &Modules, code: &[u8], contract: Address, deployer: Address) -> Accepted {
     let module = modules.load(code, &IMPORTS)?;
     let standing = Standing::new(contract, modules.board_of(&module)?, Some(deployer));
-    Ok((code, Some(standing), declared_types(&module).map_err(BadModule::Section)?))
+    Ok((Some(standing), declared_types(&module).map_err(BadModule::Section)?))
 }

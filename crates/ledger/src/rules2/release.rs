@@ -4,7 +4,7 @@
 //! with the same effort: the oldest call, which bounds every wait by what came before it; the
 //! least effort had, which keeps a short line from waiting for a long one; and the highest tip.
 
-use marrowgate_types::{Address, Amount, Hash, Rules, Units};
+use marrowgate_types::{Address, Amount, Hash, Units};
 
 use super::places::{finds_place, has_open_place, is_kept_free};
 use super::queues::refile;
@@ -49,7 +49,7 @@ pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     let has_room = block.effort.left() > (ROOM * most).min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
-    let (prices, began_on_board) = (Rules::CURRENT, false);
+    let (prices, began_on_board) = (world.charter.rules, false);
     call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {

@@ -1,4 +1,4 @@
-//! A chain of the first rules moves to the current ones inside a block, and loses nothing.
+//! A chain of earlier rules moves to the current ones inside a block, and loses nothing.
 
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
@@ -15,9 +15,27 @@ fn the_first_rules_schedule_a_crowd_as_their_release_did() {
     assert_eq!(story(Sandbox::under_first_rules(crowded())), include_str!("crowd-1.txt"));
 }
 
+fn under(rules: Rules, params: Params) -> Sandbox {
+    let mut chain = Sandbox::under_first_rules(params);
+    chain.go_on_under(rules);
+    chain
+}
+
+/// And the second release this one.
+#[test]
+fn rules_2_schedule_a_crowd_as_their_release_did() {
+    let mut chain = under(Rules::SECOND, crowded());
+    chain.extensions = 1;
+    assert_eq!(story(chain), include_str!("crowd-2.txt"));
+}
+
 #[test]
 fn every_open_call_ends_whichever_block_the_move_falls_in() {
-    let mut old = Sandbox::under_first_rules(crowded());
+    [Rules::FIRST, Rules::SECOND].into_iter().for_each(move_in_every_block);
+}
+
+fn move_in_every_block(from: Rules) {
+    let mut old = under(from, crowded());
     let contracts = puppets(&mut old, 9, 1 << 40);
     for _ in 0..15 {
         queue_traffic(&mut old, &contracts);
@@ -26,7 +44,7 @@ fn every_open_call_ends_whichever_block_the_move_falls_in() {
         let open: Vec<_> = chain.state().open_calls().map(|it| it.unwrap().id).collect();
         chain.upgrade();
         chain.block();
-        assert_eq!((old.state().rules(), chain.state().rules()), (Rules::FIRST, Rules::CURRENT));
+        assert_eq!((old.state().rules(), chain.state().rules()), (from, Rules::CURRENT));
         assert_eq!(chain.state().params(), &crowded());
         for id in open {
             assert_eq!(chain.wait(id).status, Status::Succeeded);
@@ -43,9 +61,12 @@ fn a_call_that_is_frozen_across_the_move_ends_as_it_would_have() {
     let payout = script().context().set(b"key", b"value").pay_many(9_000, 3).on(contract);
     let id = send(&mut old, alice(), tipped(payout, 2));
     (0..3).for_each(|_| _ = old.block());
-    let mut moved = old.clone();
+    let (mut moved, mut twice) = (old.clone(), old.clone());
     moved.upgrade();
-    assert_eq!(moved.wait(id), old.wait(id));
+    twice.go_on_under(Rules::SECOND);
+    assert!(twice.block().receipts.is_empty());
+    twice.upgrade();
+    assert_eq!([moved.wait(id), twice.wait(id)], [old.wait(id), old.wait(id)]);
     for address in [alice(), contract, member(0), member(8_999)] {
         assert_eq!(moved.balance(address), old.balance(address));
     }
@@ -87,6 +108,8 @@ fn the_rules_never_fall_and_the_first_know_no_later_import_or_action() {
     chain.upgrade();
     let id = chain.send(alice(), deploy);
     assert_eq!(chain.wait(id).status, Status::Succeeded);
-    assert!(chain.state().ledger().begin_under(Rules::FIRST, chain.state()).is_err());
+    for earlier in [Rules::FIRST, Rules::SECOND] {
+        assert!(chain.state().ledger().begin_under(earlier, chain.state()).is_err());
+    }
     assert_eq!(chain.state().contract(contract).unwrap().unwrap().authority, None);
 }

@@ -1,0 +1,35 @@
+//! The current rules, as far as they differ from rules 2.
+//!
+//! The modules here are part of them: other bytes would give stored blocks other roots. So they are
+//! copies, which `contracts/build` does not write.
+
+use marrowgate_types::{Hash, Rules};
+
+use crate::block::Rulebook;
+use crate::{rules1, rules2};
+
+pub(crate) static RULEBOOK: Rulebook =
+    Rulebook { rules: Rules::CURRENT, successor, ..rules2::RULEBOOK };
+
+const MODULES: [&[u8]; 3] =
+    [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];
+
+fn successor(code_hash: Hash) -> Option<&'static [u8]> {
+    let part = rules1::TREASURY.part(code_hash).or_else(|| rules2::TREASURY.part(code_hash))?;
+    Some(MODULES[part as usize])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_modules_of_rules_3_are_the_pinned_ones() {
+        assert_eq!(
+            Hash::of(&MODULES.concat()).to_string(),
+            "e21542780ab7eb9bfe2e6c89e10890c7bb706ad072d3fcc668a30b15c4193dc4",
+            "These modules are part of rules 3. If a release has had those rules, put the old files \
+             back, and bring in new ones with the move to a new version. Otherwise pin this hash."
+        );
+    }
+}
