@@ -18,9 +18,13 @@ const SLOW_TO_CHECK: Processor = Processor { cores: 2, signature_ns: 100_000, un
 /// Offers so many transfers a second, spread over all. Gives those that were confirmed in a second,
 /// and the longest time between two blocks, once the producers have had ten seconds to learn.
 fn offer(processors: [Processor; 4], per_s: u64) -> (usize, u64) {
+    offer_with_seed(processors, per_s, 0)
+}
+
+fn offer_with_seed(processors: [Processor; 4], per_s: u64, seed: u64) -> (usize, u64) {
     let params =
         Params { block_time_ms: SLOT_MS, ordinary_units: Units(50_000_000), ..Params::default() };
-    let mut cluster = Cluster::new(Setup { params, workers: 0, ..Setup::new(4, 0) }, 0).unwrap();
+    let mut cluster = Cluster::new(Setup { params, workers: 0, ..Setup::new(4, 0) }, seed).unwrap();
     cluster.nodes.iter_mut().zip(processors).for_each(|(node, it)| node.processor = it);
     let (chain, [sender, to]) =
         (cluster.committee().chain(), [0, 1].map(|at| key("user", at).address()));
@@ -74,6 +78,15 @@ fn blocks_stay_on_time_and_the_rate_near_its_peak_when_execution_is_the_limit() 
 fn the_same_when_signatures_are_the_limit() {
     let [(peak, _), (rate, gap_ms)] = [17_000, 50_000].map(|it| offer([SLOW_TO_CHECK; 4], it));
     assert!(peak >= 15_000 && rate >= peak * 9 / 10 && gap_ms < SLOT_MS * 2);
+}
+
+/// A leader who names batches that still await the others' checks loses its round in some runs only.
+#[test]
+fn and_so_with_other_seeds() {
+    for seed in 1..=4 {
+        let (rate, gap_ms) = offer_with_seed([SLOW_TO_CHECK; 4], 50_000, seed);
+        assert!(rate >= 17_000 * 9 / 10 && gap_ms < SLOT_MS * 2, "seed {seed}");
+    }
 }
 
 #[test]

@@ -61,7 +61,7 @@ pub(crate) struct Batches {
     confirmed: VecDeque<BTreeSet<BatchHash>>,
     /// Authors whose batches were missing in a failed round, with the height of their release.
     withholding: BTreeMap<ProducerId, Height>,
-    /// Own batches that have yet to reach the others, and that the next block leaves out.
+    /// Batches that may have yet to reach the others, and that the next block leaves out.
     held_back: BTreeSet<BatchHash>,
     checked: Checked,
 }
@@ -109,6 +109,16 @@ impl Batches {
 
     pub(crate) fn hold_back(&mut self, hashes: BTreeSet<BatchHash>) {
         self.held_back = hashes;
+    }
+
+    /// The other authors' batches that have come since the last block was confirmed, but for cancels.
+    pub(crate) fn newest_of_others(&self) -> impl Iterator<Item = BatchHash> {
+        let is_new = |Entry { batch, since, .. }: &Entry| {
+            Some(batch.author()) != self.me
+                && batch.kind() != BatchKind::Urgent
+                && *since == self.height
+        };
+        self.entries.iter().filter(move |(_, entry)| is_new(entry)).map(|(&hash, _)| hash)
     }
 
     /// The batches that this store has lately held or seen confirmed.

@@ -202,9 +202,12 @@ impl Outbox {
     pub(super) fn seal_for_block(&mut self, around: &mut Around<'_>) {
         self.seal(around, true);
         let held_up = self.queues.iter().any(|queue| queue.held_up_ms.is_some());
-        let is_behind = held_up || self.window.is_slow(around.io.uptime_ms);
-        let in_flight = self.window.in_flight().filter(|_| is_behind);
-        around.batches.hold_back(in_flight.map(BatchHash).collect());
+        let is_slow = self.window.is_slow(around.io.uptime_ms);
+        let own = self.window.in_flight().filter(|_| held_up || is_slow).map(BatchHash);
+        // Receipts follow the signature checks, so the others' batches are probably queued there too.
+        let are_queued = is_slow && self.window.in_flight().next().is_some();
+        let others = around.batches.newest_of_others().filter(|_| are_queued);
+        around.batches.hold_back(own.chain(others).collect());
     }
 
     /// Seals every full batch that may be sent, and with `all` the rest too.
