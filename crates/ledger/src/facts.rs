@@ -50,6 +50,10 @@ impl Facts {
         self.0.update(all.into_iter().map(|it| (encode(&(CONTRACT, it)), Some(Value::default()))))
     }
 
+    pub(crate) fn remove_contracts(&mut self, all: &[Address]) -> Result<()> {
+        self.0.update(all.iter().map(|it| (encode(&(CONTRACT, it)), None)))
+    }
+
     pub(crate) fn is_contract(&self, address: Address) -> Result<bool> {
         Ok(self.0.get(&encode(&(CONTRACT, address)))?.is_some())
     }

@@ -23,6 +23,7 @@ mod facts;
 mod failure;
 mod fault;
 mod forecast;
+mod hindsight;
 mod host;
 mod layers;
 mod ledger;

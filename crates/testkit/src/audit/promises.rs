@@ -61,9 +61,16 @@ impl Promises {
         }
         check_nonces(&new, before, after, &mut found)?;
         contracts.extend(self.lines.contracts());
+        let moved = (before.rules() < after.rules()).then(|| before.moved_to(after.rules()));
+        let moved = moved.transpose()?;
         for &contract in &contracts {
             self.check_books(contract, after, &mut found)?;
             if !landed.contains(&contract) {
+                // A move may mend the storage of a contract whose module it replaces, and no other.
+                let before = match &moved {
+                    Some(moved) if before.has_other_code_in(moved, contract)? => moved,
+                    _ => before,
+                };
                 check_untouched(contract, before, after, &mut found)?;
             }
         }

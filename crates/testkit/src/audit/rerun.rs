@@ -1,8 +1,9 @@
 //! Checks P6: when a computation ends, its call is run again without ever being frozen.
 //!
 //! There are states only between blocks. The one after a call's first block shows what the call
-//! saw, unless that block also changed the contract's balance, its storage or one that it reads, or
-//! the call had waited and so saw an earlier time of arrival. Those calls are not run again.
+//! saw, once the block's later deployments are taken back. A call is not run again if that block also
+//! changed the contract's balance, its storage or one that it reads, or went on to cancel a call to it,
+//! or if the call had waited and so saw an earlier time of arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +36,7 @@ impl Reruns {
         after: &State,
         found: &mut Findings,
     ) -> Result<()> {
-        for receipt in &outcome.receipts {
+        for (at, receipt) in outcome.receipts.iter().enumerate() {
             if let (Kind::TopUp { .. }, Status::Succeeded) = (&receipt.kind, &receipt.status) {
                 self.top_up(receipt, transactions);
             }
@@ -43,9 +44,11 @@ impl Reruns {
             if receipt.status == Status::Running && details.held == after.height() {
                 let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
                 if let Some(sent) = sent
+                    && !is_followed_by_a_cancel(receipt.id, details.contract, &outcome.receipts)
                     && is_undisturbed(details.contract, before, landed, after)?
                 {
-                    self.live.insert(receipt.id, (after.clone(), sent.body().clone()));
+                    let seen = without_later(after, &outcome.receipts[at..])?;
+                    self.live.insert(receipt.id, (seen, sent.body().clone()));
                 }
             } else if receipt.entry == Entry::Updated && receipt.ended() {
                 self.conclude(receipt, found)?;
@@ -84,6 +87,24 @@ impl Reruns {
         found.require(same, Check::P6, format_args!("{} ends otherwise in one piece", receipt.id));
         Ok(())
     }
+}
+
+/// Whether a call to `contract` was cancelled after the block had taken the call `id`. Its origin then
+/// holds a count of cancels that no state has.
+fn is_followed_by_a_cancel(id: TxId, contract: Address, receipts: &[Receipt]) -> bool {
+    receipts.iter().skip_while(|it| it.id != id).any(|it| {
+        it.failure().is_some_and(|it| it.cause.is_interruption())
+            && it.call().is_some_and(|call| call.contract == contract)
+    })
+}
+
+/// The state after a block, less the contracts that its `later` receipts deployed.
+fn without_later(after: &State, later: &[Receipt]) -> Result<State> {
+    let deployed = Vec::from_iter(later.iter().filter_map(|it| match (&it.kind, &it.status) {
+        (Kind::Deploy { contract }, Status::Succeeded) => Some(*contract),
+        _ => None,
+    }));
+    if deployed.is_empty() { Ok(after.clone()) } else { after.without(&deployed) }
 }
 
 fn is_undisturbed(

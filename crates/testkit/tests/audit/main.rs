@@ -1,5 +1,6 @@
 //! The audit passes a sound chain, and each of its checks fires on a planted bug.
 
+mod alarms;
 mod blocks;
 mod dividends;
 mod promises;

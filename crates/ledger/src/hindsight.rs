@@ -1,0 +1,27 @@
+//! States that lie inside a block. An audit needs them, and a chain has states only between blocks.
+
+use marrowgate_types::{Address, Rules};
+
+use crate::{Result, State};
+
+impl State {
+    /// This state as a child that names `rules` finds it, before anything runs in that.
+    pub fn moved_to(&self, rules: Rules) -> Result<Self> {
+        Self::seal(self.ledger(), self.world_under(rules)?)
+    }
+
+    /// This state as a call saw it, after which its block `deployed` these contracts.
+    pub fn without(&self, deployed: &[Address]) -> Result<Self> {
+        let mut world = self.world();
+        world.facts.remove_contracts(deployed)?;
+        Self::seal(self.ledger(), world)
+    }
+
+    /// Whether a call to the contract runs other code in `other`, under each state's own rules.
+    pub fn has_other_code_in(&self, other: &Self, contract: Address) -> Result<bool> {
+        let hash = |state: &Self| -> Result<_> {
+            Ok(state.world().contracts.get(contract.0)?.map(|row| row.code.hash))
+        };
+        Ok(hash(self)? != hash(other)?)
+    }
+}

@@ -1,0 +1,128 @@
+//! Sound chains that look wrong at first sight, each beside the fault that it resembles.
+
+use std::convert::Infallible;
+
+use marrowgate_ledger::sandbox::{self, FAUCET, SUPPLY, Sandbox};
+use marrowgate_ledger::{Kind, Outcome, State};
+use marrowgate_testkit::audit::{Check, Promises};
+use marrowgate_treasury::{ImportPlan, Member, Officers, Treasury};
+use marrowgate_types::{Action, Address, Amount, Nonce, Params};
+
+/// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
+const WITNESS: &str = r#"(module
+  (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
+  (import "marrowgate" "output" (func $output (param i32 i32)))
+  (import "marrowgate" "origin" (func $origin (param i32)))
+  (import "marrowgate" "is_contract" (func $is_contract (param i32) (result i32)))
+  (memory (export "memory") 1)
+  (func (export "run") (local $left i32)
+    (drop (call $input (i32.const 0) (i32.const 32)))
+    (local.set $left (i32.const 3000000))
+    (loop $again (br_if $again (local.tee $left (i32.sub (local.get $left) (i32.const 1)))))
+    (i32.store (i32.const 32) (call $is_contract (i32.const 0)))
+    (call $origin (i32.const 36))
+    (call $output (i32.const 32) (i32.const 36))))"#;
+
+struct Audited {
+    sandbox: Sandbox,
+    promises: Promises,
+}
+
+impl Audited {
+    fn of(sandbox: Sandbox) -> Self {
+        Self { sandbox, promises: Promises::new(SUPPLY) }
+    }
+
+    fn block(
+        &mut self,
+        actions: Vec<Action>,
+        plant: impl FnOnce(&mut Outcome, &mut State),
+    ) -> Vec<Check> {
+        let before = self.sandbox.state().clone();
+        let sent =
+            Vec::from_iter(actions.into_iter().map(|it| self.sandbox.transaction(FAUCET, it)));
+        sent.iter().for_each(|it| _ = self.sandbox.submit(it.clone()));
+        let (mut outcome, mut after) = (self.sandbox.block().clone(), self.sandbox.state().clone());
+        plant(&mut outcome, &mut after);
+        let found = self.promises.check(&before, &Vec::from_iter(&sent), &outcome, &after);
+        found.unwrap().into_iter().map(|violation| violation.check).collect()
+    }
+}
+
+fn deploy_witness() -> Action {
+    Action::Deploy { code: wat::parse_str(WITNESS).unwrap(), reads: Vec::new() }
+}
+
+/// A chain with a witness, and a call that asks it about the contract that the next nonce would deploy.
+fn witness() -> (Audited, Action) {
+    let mut audited = Audited::of(Sandbox::new());
+    audited.block(vec![deploy_witness()], |_, _| ());
+    let [contract, next] = [0, 2].map(|nonce| Address::of_contract(FAUCET, Nonce(nonce)));
+    (audited, Action::Call(sandbox::call(contract, "run", next.0.into())))
+}
+
+/// What is found until a computation has ended, if `plant` changes its output.
+fn until_the_end(audited: &mut Audited, plant: fn(&mut [u8])) -> Vec<Check> {
+    let mut found = Vec::new();
+    while audited.promises.computations().0 == 0 {
+        found.extend(audited.block(vec![], |outcome, _| {
+            if let Some(Kind::Call(call)) = outcome.receipts.first_mut().map(|it| &mut it.kind) {
+                plant(&mut call.output);
+            }
+        }));
+    }
+    found
+}
+
+#[test]
+fn a_call_does_not_see_a_later_deployment_of_its_block_and_is_caught_if_it_does() {
+    let plants: [fn(&mut [u8]); 2] = [|_| (), |output| output[0] = 1];
+    let found = plants.map(|plant| {
+        let (mut audited, call) = witness();
+        assert_eq!(audited.block(vec![call, deploy_witness()], |_, _| ()), []);
+        until_the_end(&mut audited, plant)
+    });
+    assert_eq!(found, [vec![], vec![Check::P6]]);
+}
+
+#[test]
+fn a_call_may_wait_through_a_cancel_and_start_in_one_block() {
+    let (mut audited, call) = witness();
+    assert_eq!(audited.block(vec![call.clone()], |_, _| ()), []);
+    assert_eq!(audited.block(vec![call, Action::Cancel { nonce: Nonce(1) }], |_, _| ()), []);
+    assert_eq!(audited.sandbox.state().computations().unwrap().len(), 1);
+    assert_eq!(until_the_end(&mut audited, |_| ()), []);
+}
+
+#[test]
+fn a_move_may_mend_a_treasury_and_do_nothing_else_to_it() {
+    let mut sandbox = Sandbox::under_first_rules(Params::default());
+    let mut released = [
+        &include_bytes!("../../../treasury/tests/sandbox/released/register.wasm")[..],
+        include_bytes!("../../../treasury/tests/sandbox/released/fund.wasm"),
+        include_bytes!("../../../treasury/tests/sandbox/released/ballots.wasm"),
+    ]
+    .into_iter();
+    let Ok(treasury) = Treasury::deploy(|action| {
+        let Action::Deploy { reads, .. } = action else { unreachable!() };
+        Ok::<_, Infallible>(sandbox.deploy(FAUCET, released.next().unwrap(), &reads))
+    });
+    let member = |n| Member { id: format!("m{n}"), address: Sandbox::user(n), shares: 1 };
+    let plan = ImportPlan::first(&Vec::from_iter((0..40).map(member))).unwrap();
+    let calls = treasury.init(&Officers::sole(FAUCET)).into_iter();
+    for call in calls.chain([treasury.begin_import(&plan)]).chain(treasury.chunks(&plan)) {
+        assert_eq!(sandbox.call(FAUCET, call).failure(), None);
+    }
+    sandbox.fund(treasury.fund, Amount(1 << 60));
+
+    // The move notes its time in the register, to which a call then fails.
+    let failing = Action::Call(sandbox::call(treasury.register, "missing", vec![]));
+    sandbox.upgrade();
+    let mut fork = sandbox.clone();
+    assert_eq!(Audited::of(sandbox.clone()).block(vec![failing.clone()], |_, _| ()), []);
+
+    fork.send(FAUCET, Action::Call(treasury.set_officers(&Officers::sole(Sandbox::user(0)))));
+    fork.block();
+    let found = Audited::of(sandbox).block(vec![failing], |_, after| *after = fork.state().clone());
+    assert_eq!(found, [Check::P2]);
+}
