@@ -30,7 +30,8 @@ impl Begun {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
-        let can_extend = block.unfinished.is_some() || block.world.lines.has_ready()?;
+        let has_work = block.unfinished.is_some() || block.world.lines.has_ready()?;
+        let can_extend = has_work && rules2::has_room_to_extend(&block);
         Ok(Self { block, receipts, can_extend })
     }
 

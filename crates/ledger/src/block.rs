@@ -90,6 +90,8 @@ pub(crate) struct Block {
     pub(crate) effort: Effort,
     /// The effort that the lines have had ahead of the slot.
     pub(crate) lines_had: u64,
+    /// What the bytes that were made ahead of the slot count as.
+    pub(crate) ahead_on_bytes: u64,
     /// How many calls may be released after the new transactions.
     pub(crate) owed_releases: u64,
     pub(crate) code: HeldCode,
@@ -123,6 +125,7 @@ impl Block {
             pages_to_freeze: NEW_FROZEN_PAGES,
             effort: Effort::new(rulebook.rates, 0),
             lines_had: 0,
+            ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,
             code: HeldCode::default(),
         })

@@ -52,7 +52,7 @@ impl Block {
                     .map(|()| None);
             }
         };
-        let ending = execution.run(self.first_step, call.max_units)?;
+        let ending = execution.run_in_block(self.first_step, call.max_units, &mut self.effort)?;
         execution.spend(&mut self.effort, for_size);
         let Some(ending) = ending else { return Ok(Some(execution)) };
         progress.fuel = progress.fuel.max(execution.fuel_used());

@@ -5,11 +5,14 @@
 //! and is in no fee. A call for which none is left waits in its contract's line, which changes no
 //! result, because a call begins when it runs. No first run is cut short, so a part of a block can
 //! go past its offer by one.
+//!
+//! From rules 3 on it bounds a block's memory too: a run counts as no less than the bytes that it makes.
 
 use hashbrown::HashSet;
 use marrowgate_types::{Fuel, Transaction, Units};
 use marrowgate_vm::Spent;
 
+use crate::footprint::Footprint;
 use crate::lookups::{Lookups, Mark};
 
 /// The nanoseconds that each kind of work counts as. They are part of the rules: changing one
@@ -33,6 +36,8 @@ pub(crate) struct Rates {
     pub(crate) loading: u64,
     /// For each page that is frozen.
     pub(crate) page: u64,
+    /// For each byte of storage that a run or a slice makes, if that is more than all its other work.
+    pub(crate) byte: u64,
 }
 
 /// A count of effort, and the offer to the part of the block that is running.
@@ -47,12 +52,17 @@ pub(crate) struct Effort {
     loading: u64,
     /// The keys that have been counted. The effort bounds their number.
     seen: HashSet<Mark>,
+    /// Unless bytes count as nothing. A call has it while it runs.
+    pub(crate) footprint: Option<Footprint>,
+    /// What the bytes so far count as.
+    on_bytes: u64,
 }
 
 impl Effort {
     /// A count that begins at `spent`, with nothing on offer.
     pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
-        Self { rates, spent, until: 0, offered: 0, loading: 0, seen: HashSet::new() }
+        let (seen, footprint) = (HashSet::new(), (rates.byte > 0).then(Footprint::default));
+        Self { rates, spent, until: 0, offered: 0, loading: 0, seen, footprint, on_bytes: 0 }
     }
 
     pub(crate) fn spent(&self) -> u64 {
@@ -61,6 +71,10 @@ impl Effort {
 
     pub(crate) fn loading(&self) -> u64 {
         self.loading
+    }
+
+    pub(crate) fn on_bytes(&self) -> u64 {
+        self.on_bytes
     }
 
     /// Offers this much to the next part of the block.
@@ -90,12 +104,21 @@ impl Effort {
         self.spent += nanoseconds;
     }
 
+    /// Counts the time of a run or a slice, or else the bytes that it has made, and says whether
+    /// it was the bytes.
+    fn spend_time_or_bytes(&mut self, nanoseconds: u64) -> bool {
+        let on_bytes = self.rates.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
+        self.on_bytes += on_bytes;
+        self.spend(nanoseconds.max(on_bytes));
+        on_bytes > nanoseconds
+    }
+
     pub(crate) fn spend_on_run(&mut self, spent: Spent, for_size: Fuel, lookups: &Lookups) {
         let (rates, for_size) = (self.rates, for_size.min(spent.start));
         let start = rates.size * for_size.0 + rates.start * (spent.start - for_size).0;
         let repeated = lookups.marks.iter().filter(|&&mark| !self.seen.insert(mark)).count() as u64;
         let lookups = rates.lookup * (lookups.count - repeated) + rates.repeated_lookup * repeated;
-        self.spend(
+        self.spend_time_or_bytes(
             start + lookups + rates.host * spent.host.0 + rates.instruction * spent.instructions.0,
         );
     }
@@ -106,12 +129,12 @@ impl Effort {
         &mut self,
         Spent { host, instructions, .. }: Spent,
         marks: &[Mark],
-    ) {
+    ) -> bool {
         let (rates, new) =
             (self.rates, marks.iter().filter(|&&mark| self.seen.insert(mark)).count());
-        self.spend(
+        self.spend_time_or_bytes(
             rates.instruction * instructions.0 + rates.start * host.0 + rates.lookup * new as u64,
-        );
+        )
     }
 
     pub(crate) fn spend_on_handling(&mut self, transactions: &[&Transaction]) {
@@ -119,7 +142,9 @@ impl Effort {
         self.spend(self.rates.handling * units.0);
     }
 
+    /// A frozen call holds on to the storage that it reads.
     pub(crate) fn spend_on_freezing(&mut self, pages: usize) {
+        self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.spend(self.rates.page * pages as u64);
     }
 

@@ -102,6 +102,7 @@ impl Execution {
             stores: Stores::new(trees),
             is_view: false,
             lookups: Lookups::default(),
+            footprint: None,
         };
         Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
     }
@@ -131,6 +132,7 @@ impl Execution {
             stores,
             is_view: false,
             lookups: Lookups::default(),
+            footprint: None,
         };
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
     }
@@ -164,16 +166,28 @@ impl Execution {
         effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
     }
 
-    /// Counts the effort of the slice of a step that it has just run.
-    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) {
-        effort.spend_on_slice(
-            self.machine.last_step(),
-            &std::mem::take(&mut self.host.lookups.marks),
-        );
+    /// Counts the effort of the slice of a step that it has just run, and says whether its bytes
+    /// decided that.
+    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) -> bool {
+        effort
+            .spend_on_slice(self.machine.last_step(), &std::mem::take(&mut self.host.lookups.marks))
     }
 
     pub(crate) fn fuel_used(&self) -> Fuel {
         self.machine.fuel_used()
+    }
+
+    /// [`Self::run`], with the bytes that it makes counted towards `effort`.
+    pub(crate) fn run_in_block(
+        &mut self,
+        offer: Fuel,
+        max_units: Units,
+        effort: &mut Effort,
+    ) -> Result<Option<Ending>> {
+        self.host.footprint = effort.footprint.take();
+        let ending = self.run(offer, max_units);
+        effort.footprint = self.host.footprint.take();
+        ending
     }
 
     /// Runs one step of at most `offer`, and says how the call ended if it did.

@@ -11,6 +11,7 @@ use marrowgate_vm::{Guest, Import, Interrupt};
 use crate::answer::Answer;
 use crate::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
 use crate::facts::Facts;
+use crate::footprint::Footprint;
 use crate::layers::Credits;
 use crate::lookups::{Lookups, Mark};
 use crate::stores::{OWN_STORE, Space, Stores};
@@ -78,6 +79,8 @@ pub(crate) struct Host {
     pub(crate) is_view: bool,
     /// Since the start or the thaw.
     pub(crate) lookups: Lookups,
+    /// The block's, while it runs in one that counts bytes.
+    pub(crate) footprint: Option<Footprint>,
 }
 
 /// Lists each import once, for both the loader and the dispatch.
@@ -160,6 +163,14 @@ impl Host {
 
     fn mark(&mut self, store: u32, space: Space, key: &[u8]) -> Mark {
         self.lookups.mark(self.context.contract, store, space as u8, key)
+    }
+
+    /// Counts the bytes of a write that has been paid for.
+    fn count_write(&mut self, space: Space, key: &[u8], value_bytes: usize) -> Answer<()> {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.count(self.context.contract, self.stores.path_to(space, key)?, value_bytes);
+        }
+        Ok(())
     }
 
     fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
@@ -261,6 +272,7 @@ impl Host {
         let depth =
             WRITE_PER_BRANCH.times(self.stores.excess_depth(OWN_STORE, Space::Data, &key)?);
         guest.charge(depth.saturating_sub(costs::WRITE.of_bytes(value.len())))?;
+        self.count_write(Space::Data, &key, value.len())?;
         self.stores.write(&key, Some(value));
         Ok(0)
     }
@@ -269,6 +281,7 @@ impl Host {
         let key = self.take_key(guest, key, len, costs::WRITE)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
         guest.charge(WRITE_PER_BRANCH.times(depth))?;
+        self.count_write(Space::Data, &key, 0)?;
         self.stores.write(&key, None);
         Ok(0)
     }
@@ -307,6 +320,8 @@ impl Host {
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
         guest.charge(WRITE_PER_BRANCH.times(depth))?;
         self.stores.keep_snapshot(store, &key)?;
+        self.footprint.iter_mut().for_each(Footprint::hold_versions);
+        self.count_write(Space::Snapshots, &key, 0)?;
         Ok(0)
     }
 

@@ -22,6 +22,7 @@ mod execution;
 mod facts;
 mod failure;
 mod fault;
+mod footprint;
 mod forecast;
 mod hindsight;
 mod host;

@@ -88,19 +88,10 @@ impl Block {
         let mut execution = Execution::thaw(&live.frozen, |hash| {
             self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
         })?;
-        let least = self.world.charter.params.step_units.to_fuel();
-        let slice = SLICE.to_fuel().min(self.effort.sure_fuel()).max(least);
-        // This reads and writes nothing but the execution and the effort.
-        let (ending, is_cut_short) = loop {
-            let left = offer - (execution.fuel_used() - live.progress.fuel);
-            let is_last = !is_timed || left <= slice;
-            let ending = execution.run(if is_last { left } else { slice }, live.call.max_units)?;
-            if is_timed {
-                execution.spend_on_slice(&mut self.effort);
-            }
-            if ending.is_some() || is_last || !self.effort.is_on_offer() {
-                break (ending.clone(), ending.is_none() && !is_last);
-            }
+        let (ending, is_cut_short) = if is_timed {
+            self.run_timed(&mut execution, offer, live.call.max_units)?
+        } else {
+            (execution.run(offer, live.call.max_units)?, false)
         };
         self.ledger.in_step(live.call.id, step);
         let progress = Progress { steps: step, fuel: execution.fuel_used(), ..live.progress };
@@ -110,6 +101,37 @@ impl Block {
             taken,
             is_cut_short,
         })
+    }
+
+    /// Runs a step until its offer or the effort is spent, and says whether the effort cut it short.
+    /// This reads and writes nothing but the execution and the effort.
+    fn run_timed(
+        &mut self,
+        execution: &mut Execution,
+        offer: Fuel,
+        max_units: Units,
+    ) -> Result<(Option<Ending>, bool)> {
+        let least = self.world.charter.params.step_units.to_fuel();
+        let slice = SLICE.to_fuel().min(self.effort.sure_fuel()).max(least);
+        // A call pays for no depth that it has made itself, so a slice could make 100 MB.
+        let piece = if self.effort.footprint.is_some() { least } else { slice };
+        let (start, mut slice_end) = (execution.fuel_used(), slice);
+        loop {
+            let taken = execution.fuel_used() - start;
+            let (left, left_of_slice) = (offer - taken, slice_end - taken);
+            let fuel = piece.min(left).min(left_of_slice);
+            let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
+            let by_bytes = execution.spend_on_slice(&mut self.effort);
+            if ending.is_some() || fuel == left {
+                return Ok((ending, false));
+            }
+            if (fuel == left_of_slice || by_bytes) && !self.effort.is_on_offer() {
+                return Ok((None, true));
+            }
+            if fuel == left_of_slice {
+                slice_end = execution.fuel_used() - start + slice;
+            }
+        }
     }
 
     fn commit_step(

@@ -172,6 +172,12 @@ impl Stores {
         Ok(self.sought(store, true)?.1 | (is_twice && self.sought(store, false)?.1))
     }
 
+    /// The path that a write to store 0 copies. Writes that are not flushed yet have not changed it.
+    pub(crate) fn path_to(&mut self, space: Space, key: &[u8]) -> Answer<&Reader> {
+        self.set_key(space, key);
+        Ok(self.sought(OWN_STORE, false)?.0)
+    }
+
     /// The branches above a key that its price does not cover.
     pub(crate) fn excess_depth(&mut self, store: u32, space: Space, key: &[u8]) -> Answer<u64> {
         self.set_key(space, key);

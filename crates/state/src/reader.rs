@@ -33,6 +33,20 @@ impl Reader {
         sought.map(|()| has_loaded)
     }
 
+    /// The key that was sought.
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// The size of each chunk on the path to that key which is on the path to none of `others`: the
+    /// bytes of a branch's body and links, or a bucket's weight. They depend on the content alone.
+    pub fn sizes_apart_from<'a>(
+        &self,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> impl Iterator<Item = u64> {
+        self.finder.sizes_apart_from(&self.key, others)
+    }
+
     /// The bytes of the value at the key that was sought.
     pub fn bytes(&self) -> Option<&[u8]> {
         self.finder.entry(&self.key).map(|entry| entry.bytes)

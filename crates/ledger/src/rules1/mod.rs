@@ -37,6 +37,7 @@ static RATES: Rates = Rates {
     handling: 100,
     loading: 100,
     page: 10_000,
+    byte: 0,
 };
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {

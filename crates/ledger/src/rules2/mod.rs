@@ -21,7 +21,7 @@ use crate::facts::Halt;
 use crate::host::IMPORTS;
 use crate::terms::{Standing, declared_types};
 
-pub(crate) use shares::extend;
+pub(crate) use shares::{extend, has_room_to_extend};
 pub(crate) use treasury::TREASURY;
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {

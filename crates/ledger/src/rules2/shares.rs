@@ -52,7 +52,7 @@ pub(super) fn most_folded(params: &Params) -> u64 {
 /// Gives out `size` of effort, and says how much more was taken: guaranteed steps run whatever they
 /// take, and must not shut the lines out.
 fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) -> Result<u64> {
-    block.effort = Effort::new(&RATES, 0);
+    block.effort = Effort::new(block.rulebook.rates, 0);
     block.effort.offer(if block.world.lines.has_ready()? { size / 2 } else { size });
     steps(block)?;
     let began = block.effort.spent();
@@ -63,14 +63,21 @@ fn helping(block: &mut Block, size: u64, steps: fn(&mut Block) -> Result<()>) ->
     block.effort.offer(lines.saturating_sub(block.effort.spent() - began).max(lines / 2));
     release(block, u64::MAX)?;
     block.lines_had += block.effort.spent() - began;
+    block.ahead_on_bytes += block.effort.on_bytes();
     Ok(block.effort.spent().saturating_sub(size))
 }
 
 pub(super) fn ahead(block: &mut Block) -> Result<()> {
     let size = Shares::of(&block.world.charter.params).ahead;
     let overrun = helping(block, size, |block| block.run_continuations(true))?;
-    block.effort = Effort::new(&RATES, overrun);
+    block.effort = Effort::new(block.rulebook.rates, overrun);
     Ok(())
+}
+
+/// Extensions use time that effort has overstated, but no memory is overstated. So they end once the
+/// helpings' bytes count as a whole slot.
+pub(crate) fn has_room_to_extend(block: &Block) -> bool {
+    block.ahead_on_bytes < 10 * Shares::of(&block.world.charter.params).ahead / 4
 }
 
 /// Goes on with a step that was cut short, and releases more calls.

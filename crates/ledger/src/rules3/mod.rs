@@ -6,10 +6,14 @@
 use marrowgate_types::{Hash, Rules};
 
 use crate::block::Rulebook;
+use crate::effort::Rates;
 use crate::{rules1, rules2};
 
+/// A slot of 2 s then makes 62 MB, which is a quarter of what an ordinary disk writes meanwhile.
+static RATES: Rates = Rates { byte: 32, ..rules2::rates::RATES };
+
 pub(crate) static RULEBOOK: Rulebook =
-    Rulebook { rules: Rules::CURRENT, successor, ..rules2::RULEBOOK };
+    Rulebook { rules: Rules::CURRENT, successor, rates: &RATES, ..rules2::RULEBOOK };
 
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];

@@ -12,6 +12,7 @@ mod fairness;
 mod golden;
 mod host;
 mod landing;
+mod memory;
 mod outlook;
 mod payments;
 mod promises;

@@ -92,6 +92,20 @@ impl Finder {
         bucket::entries(bucket).find(|entry| entry.key.last() == key.last() && entry.key == key)
     }
 
+    /// The sizes of the chunks on the path, which leads to `key`, that no path to `others` has.
+    pub(crate) fn sizes_apart_from<'a>(
+        &self,
+        key: &[u8],
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> impl Iterator<Item = u64> {
+        let shared = others.map(|other| shared_nibbles(key, other)).max();
+        let first = self.path.partition_point(|(chosen_by, _)| Some(*chosen_by) <= shared);
+        self.path[first..].iter().map(|(_, node)| match node.kind {
+            Kind::Branch => (node.body.len() + 32 * node.links().len()) as u64,
+            _ => totals(node).weight,
+        })
+    }
+
     /// The branches on the path.
     pub(crate) fn depth(&self) -> usize {
         self.path.len() - usize::from(self.last().kind == Kind::Bucket)

@@ -1,0 +1,46 @@
+//! The bytes of contracts' storage that a part of a block makes. No fee depends on them.
+//!
+//! A write copies every chunk on the path to its key. A later write to the same chunk replaces that
+//! copy, unless something holds on to the version between them. So a chunk counts once, and again
+//! after each snapshot that is kept and each call that is frozen. All this follows from the keys and
+//! the trees' content, and not from what a node has in memory.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use marrowgate_state::Reader;
+use marrowgate_types::Address;
+
+/// What a chunk counts beside its content, and an entry too, since it may split a bucket.
+const OVERHEAD_BYTES: u64 = 256;
+
+#[derive(Clone, Default)]
+pub(crate) struct Footprint {
+    /// The keys whose paths have been counted. The count bounds their number.
+    written: BTreeSet<(Address, Vec<u8>)>,
+    bytes: u64,
+}
+
+impl Footprint {
+    /// Counts a write to the key at which `path` stands, in the storage of `contract`.
+    pub(crate) fn count(&mut self, contract: Address, path: &Reader, value_bytes: usize) {
+        let entry = (contract, path.key().to_vec());
+        let before = self.written.range(..=&entry).next_back();
+        let after = self.written.range((Excluded(&entry), Unbounded)).next();
+        let neighbours = before.into_iter().chain(after).filter(|(other, _)| *other == contract);
+        let copies = path.sizes_apart_from(neighbours.map(|(_, key)| &key[..]));
+        let sizes = copies.chain([(entry.1.len() + value_bytes) as u64]);
+        self.bytes += sizes.map(|size| OVERHEAD_BYTES + size).sum::<u64>();
+        self.written.insert(entry);
+    }
+
+    /// Notes that something may hold on to any contract's storage as it is now.
+    pub(crate) fn hold_versions(&mut self) {
+        self.written.clear();
+    }
+
+    /// What has been counted since this was last asked.
+    pub(crate) fn take_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.bytes)
+    }
+}

@@ -1,0 +1,161 @@
+//! A block makes a bounded number of bytes, and that bound changes no call's result or fee.
+
+use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_ledger::{Receipt, Status};
+use marrowgate_types::{Address, Call, MAX_EXTENSIONS, Params, Rules, TxId, Units};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use crate::puppet::*;
+
+/// What docs/ledger.md states for this slot: 12 MB for each 200 ms, and the runs that end a share.
+const MOST_BYTES: u64 = 12_000_000 + 4 * 2_000_000;
+
+/// A puppet in whose storage [`DEEP_KEY`] lies deep, if `is_deep`.
+fn chain_under(rules: Rules, is_deep: bool) -> (Sandbox, Address) {
+    let mut chain = Sandbox::under_first_rules(Params { block_time_ms: 200, ..Params::default() });
+    chain.go_on_under(rules);
+    chain.extensions = MAX_EXTENSIONS;
+    let contract = puppets(&mut chain, 1, 1 << 40)[0];
+    if is_deep {
+        chain.call(alice(), script().deepen().on(contract));
+    }
+    (chain, contract)
+}
+
+/// Changes the deep key `rounds` times, and keeps each version.
+fn hoard(script: Script, mark: u32, rounds: usize) -> Script {
+    let write = script.set(&DEEP_KEY, &[[0; 4], mark.to_le_bytes()].concat()).counting(2);
+    write.keep(0, b"").in_turn(2, rounds)
+}
+
+/// Makes blocks until the calls have ended, and gives the most memory that one of them added.
+fn most_made(chain: &mut Sandbox, calls: &[TxId]) -> u64 {
+    let mut most = 0;
+    while !calls.iter().all(|&id| chain.receipt(id).is_some_and(Receipt::ended)) {
+        let parent = chain.state().clone();
+        let before = parent.ledger().store().dirty_bytes();
+        chain.block();
+        most = most.max(parent.ledger().store().dirty_bytes().saturating_sub(before));
+    }
+    most
+}
+
+fn send_all(chain: &mut Sandbox, calls: impl IntoIterator<Item = Call>) -> Vec<TxId> {
+    calls.into_iter().map(|call| send(chain, bob(), call)).collect()
+}
+
+fn short_calls(contract: Address) -> impl Iterator<Item = Call> {
+    (0..60).map(move |mark| hoard(script(), mark, 8).on(contract))
+}
+
+#[test]
+fn short_calls_that_keep_deep_versions_wait_and_cost_what_they_did() {
+    let [(made, fees), (made_before, fees_before)] = [Rules::CURRENT, Rules::SECOND].map(|rules| {
+        let (mut chain, contract) = chain_under(rules, true);
+        let calls = send_all(&mut chain, short_calls(contract));
+        let made = most_made(&mut chain, &calls);
+        let receipts = calls.iter().map(|&id| chain.wait(id));
+        (made, receipts.map(|it| (it.status, it.fee)).collect::<Vec<_>>())
+    });
+    assert!(made < MOST_BYTES && made_before > 2 * MOST_BYTES, "{made} and {made_before}");
+    assert_eq!(fees, fees_before);
+    assert!(fees.iter().all(|(status, _)| *status == Status::Succeeded));
+}
+
+#[test]
+fn so_do_those_that_waited_behind_a_lock_before_the_move() {
+    for rules in [Rules::FIRST, Rules::SECOND] {
+        let (mut chain, contract) = chain_under(rules, true);
+        send(&mut chain, alice(), script().idle(30_000).on(contract));
+        let calls = send_all(&mut chain, short_calls(contract));
+        chain.block();
+        chain.upgrade();
+        let made = most_made(&mut chain, &calls);
+        assert!(made < MOST_BYTES, "{made}");
+        assert!(calls.iter().all(|&id| chain.wait(id).status == Status::Succeeded));
+    }
+}
+
+#[test]
+fn a_long_call_that_makes_its_own_tree_deep_is_cut_and_steps_in_every_block() {
+    let (mut chain, contract) = chain_under(Rules::SECOND, false);
+    let call = tipped(hoard(script().deepen(), 0, 500).on(contract), 1);
+    let whole = chain.state().simulate(bob(), &call).unwrap();
+    let id = send(&mut chain, bob(), call);
+    chain.block();
+    chain.upgrade();
+    let made = most_made(&mut chain, &[id]);
+    assert!(made < MOST_BYTES, "{made}");
+    let receipt = chain.wait(id);
+    let details = receipt.call().unwrap();
+    assert_eq!((Ok(&details.output), receipt.fee), (whole.result.as_ref(), whole.fee));
+    assert_eq!(details.steps, chain.state().height().0 - details.held.0);
+}
+
+/// The dearest writes that need no depth: each is to a full bucket of its own.
+#[test]
+fn writes_that_keep_nothing_count_too() {
+    let (mut chain, contract) = chain_under(Rules::CURRENT, false);
+    let keys = 12_000u32;
+    let fill = script().set(&[0; 5], &[7; 3_900]).times(keys).counting(0);
+    chain.call(alice(), tipped(fill.on(contract), 1));
+    let calls = (0..keys).step_by(100).map(|first| {
+        let key = [&first.to_le_bytes()[..], &[1]].concat();
+        script().set(&key, b"").times(100).counting(0).on(contract)
+    });
+    let calls = send_all(&mut chain, calls);
+    let made = most_made(&mut chain, &calls);
+    assert!(made < MOST_BYTES, "{made}");
+}
+
+/// Otherwise every call would count the top of its contract's tree, and far fewer would run.
+#[test]
+fn a_chunk_that_is_written_again_and_again_counts_once() {
+    let (mut chain, contract) = chain_under(Rules::CURRENT, true);
+    let write = |mark: u32| script().set(&DEEP_KEY, &mark.to_le_bytes()).on(contract);
+    let calls = send_all(&mut chain, (0..40).map(|mark| capped(write(mark), 300)));
+    chain.block();
+    assert!(calls.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
+}
+
+fn generated(contract: Address, mark: u32, orders: &[(u8, u16)]) -> Call {
+    let obey = |script: Script, &(kind, size): &(u8, u16)| {
+        let key = &DEEP_KEY[..usize::from(size) % 257];
+        match kind {
+            2 => script.set(key, &vec![mark as u8; usize::from(size % 3_000)]),
+            3 => script.set_many(u32::from(size % 400), &mark.to_le_bytes()),
+            4 => script.remove(&[&key[..key.len().min(255)], &[0x10]].concat()),
+            5 => script.keep(0, key),
+            6 => script.set(key, &mark.to_le_bytes()).next(0).in_turn(2, 5),
+            7 => script.event(b"event", key),
+            8 => script.pay_many(u32::from(size % 400), 1),
+            _ => hoard(script, mark, 1 + usize::from(size % 6)),
+        }
+    };
+    Call {
+        max_units: Units(50_000),
+        ..orders.iter().fold(script().open(0, &[], &[]), obey).on(contract)
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 12,
+        rng_seed: RngSeed::Fixed(40),
+        ..ProptestConfig::default()
+    })]
+    #[test]
+    fn no_mix_of_writes_snapshots_iterators_events_and_payments_passes_the_bound(
+        scripts in vec((vec((2..30u8, any::<u16>()), 1..3), 0..2u128), 100..200),
+    ) {
+        let (mut chain, contract) = chain_under(Rules::CURRENT, true);
+        let calls = scripts.iter().zip(0..);
+        let calls = calls.map(|((orders, tip), mark)| tipped(generated(contract, mark, orders), *tip));
+        let calls = send_all(&mut chain, calls);
+        let made = most_made(&mut chain, &calls);
+        prop_assert!(made < MOST_BYTES, "{made}");
+        prop_assert!(calls.iter().all(|&id| chain.wait(id).status == Status::Succeeded));
+    }
+}
