@@ -1,11 +1,13 @@
 # F115: version names no release
 
-An independent, model-run test found it.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it shows.** `--version` says 0.1.0 for both releases, so an operator cannot tell which binary a machine has.
+**How it showed.** `--version` said 0.1.0 for the releases of both format 1 and format 2, so an operator could not tell which binary a machine had.
 
-**Cause, as far as known.** The version in `Cargo.toml` was never raised.
+**Cause.** The workspace's version was never raised.
 
-**Test.** `known-bugs/cases/operations/version_names_no_release.py`, which `known-bugs/run F115` runs.
+**Fix.** This release is 0.3.0, and the changelog has a section for each. The release of format 2 is called 0.2.0 there, though its binary will always say 0.1.0.
 
-It is open, as there has been no time to try a fix.
+**Test.** `known-bugs/cases/operations/version_names_no_release.py`.
+
+**Cost.** A crate's version enters its symbols' hashes, so the contracts' modules have other bytes. That will hold for every later version: raising it needs `contracts/build`, and must leave the copies in the ledger's folders of rules alone.

@@ -31,7 +31,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "e21542780ab7eb9bfe2e6c89e10890c7bb706ad072d3fcc668a30b15c4193dc4",
+            "a40add7eb2e9c8d04579153453322c2ce1522baefaeb909de7e9f7b714fa2f12",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );
