@@ -1,11 +1,14 @@
-# F53: backup skips a file
+# F53: `backup` skipped a file that gave an error
 
-An independent, model-run test of edge cases found it.
+**Found by** an independent, model-run test of edge cases.
 
-**How it shows.** `backup` leaves out a file that gives an error, and exits 0.
+**How it showed.** With `stat` failing on a file of blocks, `backup` exited 0. The restored node lacked blocks that had been final.
 
-**Cause, as far as known.** `is_file` hides errors in `crates/node/src/backup.rs`.
+**Cause.** `Path::is_file`, `is_dir` and `exists` answer "no" to any error. The lists of files were read with `.ok()` too.
 
-**Test.** `known-bugs/cases/edges/backup_skips_file.py`, which `known-bugs/run F53` runs.
+**Fix.** Only a name that has gone since its folder was listed is left out. Any other error, and a link that leads nowhere, fails the backup, which stays marked as unfinished.
+Clippy refuses those three methods in every crate.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_backup_fails_on_a_file_or_folder_that_cannot_be_examined`, and `known-bugs/run F53`.
+
+**Cost.** A disk with a file that cannot be read gives no complete backup. Take it from another node.

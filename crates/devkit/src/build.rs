@@ -105,7 +105,9 @@ pub fn this_module() -> &'static [u8] {
 }
 
 fn compile(dir: &Path, purpose: Purpose) -> Result<PathBuf, BuildError> {
-    if !dir.join("Cargo.toml").is_file() {
+    // Where that cannot be told, Cargo says why.
+    let is_absent = |path: &Path| matches!(path.try_exists(), Ok(false));
+    if is_absent(&dir.join("Cargo.toml")) {
         return Err(BuildError::NoProject(dir.into()));
     }
     let run = |program, words: &[&str]| {
@@ -116,7 +118,7 @@ fn compile(dir: &Path, purpose: Purpose) -> Result<PathBuf, BuildError> {
         let text = String::from_utf8_lossy(&output.stdout).into_owned();
         output.status.success().then_some(text).ok_or(BuildError::Compiler)
     };
-    if !Path::new(run("rustc", &["--print", "target-libdir"])?.trim()).is_dir() {
+    if is_absent(Path::new(run("rustc", &["--print", "target-libdir"])?.trim())) {
         return Err(BuildError::NoTarget);
     }
     let profile = match purpose {

@@ -20,7 +20,7 @@ pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use number::{push_number, take_number};
-pub use path::{create_folder, if_found, replace_file, sync_name};
+pub use path::{create_folder, if_found, is_folder, is_vacant, replace_file, sync_name};
 pub use record::{
     Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record,
     save_record_with,

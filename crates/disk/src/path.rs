@@ -23,6 +23,21 @@ pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Whether `path` leads to a folder.
+pub fn is_folder(path: &Path) -> io::Result<bool> {
+    Ok(if_found(fs::metadata(path))?.is_some_and(|found| found.is_dir()))
+}
+
+/// Whether `path` is absent or an empty folder.
+pub fn is_vacant(path: &Path) -> io::Result<bool> {
+    match fs::read_dir(path) {
+        Ok(mut entries) => Ok(entries.next().transpose()?.is_none()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
 /// Creates a folder and its parents, where they are missing.
 pub fn create_folder(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;

@@ -7,10 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind::NotFound, Read};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use marrowgate_disk::{COPY_MARK, PACED_SYNC_BYTES, create_folder, replace_file, sync_name};
+use marrowgate_disk::{
+    COPY_MARK, PACED_SYNC_BYTES, create_folder, if_found, is_folder, is_vacant, replace_file,
+    sync_name,
+};
 
 use crate::{Home, raise_open_file_limit};
 
@@ -43,6 +46,8 @@ pub enum BackupError {
     Restless(PathBuf),
     #[error("cannot use {path}, so the backup is incomplete")]
     Io { path: PathBuf, source: io::Error },
+    #[error("cannot copy {from} to {to}, so the backup is incomplete")]
+    Copy { from: PathBuf, to: PathBuf, source: io::Error },
 }
 
 /// What a backup holds.
@@ -64,14 +69,17 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
 pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
     raise_open_file_limit();
     let data = home.data();
-    if !data.join("chain").is_dir() || data.join(UNFINISHED_MARK).exists() {
+    if !is_folder(&data.join("chain")).map_err(at(&data))?
+        || data.join(UNFINISHED_MARK).try_exists().map_err(at(&data))?
+    {
         return Err(BackupError::NoData(home.path().into()));
     }
-    if folder.exists() && !folder.read_dir().is_ok_and(|mut files| files.next().is_none()) {
+    if !is_vacant(folder).map_err(at(folder))? {
         return Err(BackupError::Occupied(folder.into()));
     }
     let absolute = std::path::absolute(folder).map_err(at(folder))?;
-    let existing = absolute.ancestors().find_map(|path| path.canonicalize().ok());
+    let existing = absolute.ancestors().find_map(|path| if_found(path.canonicalize()).transpose());
+    let existing = existing.transpose().map_err(at(folder))?;
     if existing.unwrap_or_default().starts_with(data.canonicalize().map_err(at(&data))?) {
         return Err(BackupError::Inside(folder.into()));
     }
@@ -91,23 +99,23 @@ pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
 
 impl Backup {
     fn folder(&mut self, from: &Path, to: &Path) -> Result<()> {
-        if !from.is_dir() {
+        if !is_folder(from).map_err(at(from))? {
             return Ok(());
         }
         create_folder(to).map_err(at(to))?;
         if let Some(votes) = open(&from.join(VOTES))? {
-            self.file(votes, &to.join(VOTES))?;
+            self.file(votes, from, to, VOTES)?;
         }
         let (held, mut others) = open_recent(from)?;
         let mut seen: BTreeSet<_> = others.iter().cloned().collect();
         for (name, file) in held {
-            self.file(file, &to.join(name))?;
+            self.file(file, from, to, &name)?;
         }
         while !others.is_empty() {
             for name in others {
                 open(&from.join(&name))?
                     .into_iter()
-                    .try_for_each(|it| self.file(it, &to.join(&name)))?;
+                    .try_for_each(|it| self.file(it, from, to, &name))?;
             }
             others = names(from)?;
             others.retain(|it| !is_listed(it) && !is_of(it, &LOG) && seen.insert(it.clone()));
@@ -116,11 +124,12 @@ impl Backup {
     }
 
     /// Copies as much as the file holds by now.
-    fn file(&mut self, from: File, to: &Path) -> Result<()> {
+    fn file(&mut self, file: File, from: &Path, to: &Path, name: &str) -> Result<()> {
+        let (from, to) = (from.join(name), to.join(name));
         let mut copy = || {
-            let (mut left, mut copy) = (from.metadata()?.len(), File::create(to)?);
+            let (mut left, mut copy) = (file.metadata()?.len(), File::create(&to)?);
             loop {
-                let copied = io::copy(&mut (&from).take(left.min(PACED_SYNC_BYTES)), &mut copy)?;
+                let copied = io::copy(&mut (&file).take(left.min(PACED_SYNC_BYTES)), &mut copy)?;
                 copy.sync_all()?;
                 (left, self.bytes) = (left - copied, self.bytes + copied);
                 if left == 0 || copied == 0 {
@@ -128,26 +137,34 @@ impl Backup {
                 }
             }
         };
-        copy().map_err(at(to))?;
+        copy().map_err(|source| BackupError::Copy { from, to, source })?;
         self.files += 1;
         Ok(())
     }
 }
 
 fn open(path: &Path) -> Result<Option<File>> {
-    match File::open(path) {
-        Err(error) if error.kind() == NotFound => Ok(None),
-        opened => opened.map(Some).map_err(at(path)),
-    }
+    if_found(File::open(path)).map_err(at(path))
 }
 
 /// The folder's complete files, but for the vote record.
 fn names(folder: &Path) -> Result<Vec<String>> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let files = entries.map_err(at(folder))?.into_iter().filter(|entry| entry.path().is_file());
-    let names = files.filter_map(|entry| entry.file_name().into_string().ok());
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder).map_err(at(folder))? {
+        let entry = entry.map_err(at(folder))?;
+        let path = entry.path();
+        let is_file = match fs::metadata(&path) {
+            Ok(found) => found.is_file(),
+            // The node has deleted it since. A link that leads nowhere is still there.
+            Err(_) if matches!(if_found(path.symlink_metadata()), Ok(None)) => false,
+            Err(error) => return Err(at(&path)(error)),
+        };
+        // A node's own files have names in ASCII.
+        names.extend(entry.file_name().into_string().ok().filter(|_| is_file));
+    }
     let is_partial = |name: &str| [".unfinished", ".partial"].iter().any(|it| name.ends_with(it));
-    Ok(names.filter(|name| name != VOTES && !is_partial(name)).collect())
+    names.retain(|name| name != VOTES && !is_partial(name));
+    Ok(names)
 }
 
 fn is_of(name: &str, prefixes: &[&str]) -> bool {
@@ -160,16 +177,17 @@ fn is_listed(name: &str) -> bool {
 
 /// Opens the folder's lists, all that they name and the end of the log, and names the other files.
 fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<String>)> {
-    let lists = || LISTS.map(|name| fs::read(folder.join(name)).ok());
+    let read = |path: PathBuf| if_found(fs::read(&path)).map_err(at(&path));
+    let lists = || LISTS.iter().map(|name| read(folder.join(name))).collect::<Result<Vec<_>>>();
     for _ in 0..ATTEMPTS {
-        let (before, mut others, mut files) = (lists(), names(folder)?, BTreeMap::new());
+        let (before, mut others, mut files) = (lists()?, names(folder)?, BTreeMap::new());
         others.sort_unstable();
         let log = others.iter().filter(|name| name.starts_with(LOG[0]));
         let last: BTreeSet<_> = log.rev().take(LAST_LOG_FILES).cloned().collect();
         for name in others.extract_if(.., |name| is_listed(name) || last.contains(name)) {
             files.extend(open(&folder.join(&name))?.map(|file| (name, file)));
         }
-        if lists() == before {
+        if lists()? == before {
             return Ok((files, others));
         }
     }

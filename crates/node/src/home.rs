@@ -373,7 +373,7 @@ mod tests {
         fs::write(home.data().join("FORMAT"), "1\n").unwrap();
         // A folder in the way fails the first write, as a full disk would.
         fs::create_dir(home.upgraded_mark()).unwrap();
-        assert!(home.is_upgraded().is_err() && !home.history_data().exists());
+        assert!(home.is_upgraded().is_err() && !exists(&home.history_data()).unwrap());
         fs::remove_dir(home.upgraded_mark()).unwrap();
         assert!(home.is_upgraded().unwrap());
     }

@@ -91,7 +91,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let mut stop = Box::pin(stop_signal()?);
     let program = std::env::current_exe()?;
-    let devnet = if Devnet::exists(&args.dir) {
+    let devnet = if Devnet::exists(&args.dir)? {
         let devnet = Devnet::open(&program, &args.dir, args.base_port)?;
         args.check_against(&devnet)?;
         devnet

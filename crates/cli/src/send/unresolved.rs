@@ -136,16 +136,8 @@ fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
-/// Makes `folder` so that it outlasts a power cut.
-fn create(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    create(parent)?;
-    fs::create_dir_all(folder)?;
-    File::open(parent)?.sync_all()
-}
-
 fn write(folder: &Path, id: TxId, text: &[u8]) -> io::Result<(PathBuf, File)> {
-    create(&std::path::absolute(folder)?)?;
+    marrowgate_disk::create_folder(folder)?;
     let (mut draft, path) = (NamedTempFile::new_in(folder)?, folder.join(format!("{id}.json")));
     draft.as_file().lock()?;
     draft.write_all(text)?;

@@ -1,12 +1,17 @@
 //! `marrowgate backup`, and restoring what it makes.
 
 use std::fs;
+use std::path::Path;
 
 use marrowgate_client::Wait;
 
 use marrowgate_types::Height;
 
 use crate::support::{Network, block_on, json, refusal, until};
+
+fn has(folder: &Path, name: &str) -> bool {
+    folder.join(name).try_exists().unwrap()
+}
 
 #[test]
 fn a_backup_of_a_running_producer_is_whole_and_marked_and_restores() {
@@ -17,8 +22,8 @@ fn a_backup_of_a_running_producer_is_whole_and_marked_and_restores() {
         let (finalized, copy) = (network.heights(3).1, dir.join(format!("copy{round}")));
         let made = json(&dir, &format!("backup --home node3 copy{round}"));
         assert!(made["bytes"].as_u64().unwrap() > 0);
-        assert!(copy.join("chain/COPY").exists());
-        assert!(!copy.join("BACKUP-UNFINISHED").exists() && !copy.join("key.json").exists());
+        assert!(has(&copy, "chain/COPY"));
+        assert!(!has(&copy, "BACKUP-UNFINISHED") && !has(&copy, "key.json"));
         network.pay_through(0, Wait::FINAL);
 
         let node = network.devnet.node(3);
@@ -45,7 +50,28 @@ fn a_backup_never_overwrites_and_never_copies_itself() {
     assert!(refusal(dir, "backup --home node0 copy").contains("not an empty folder"));
     assert!(refusal(dir, "backup --home node0 node0/data/a/b").contains("inside the data"));
     assert!(refusal(dir, "backup --home nowhere other").contains("has no data"));
-    assert!(!dir.join("other").exists() && !dir.join("node0/data/a").exists());
+    assert!(!has(dir, "other") && !has(dir, "node0/data/a"));
+}
+
+#[test]
+fn a_backup_fails_on_a_file_or_folder_that_cannot_be_examined() {
+    let home = tempfile::tempdir().unwrap();
+    let dir = home.path();
+    fs::create_dir_all(dir.join("data/chain")).unwrap();
+    // A link to itself gives an error to every user, and one to a missing volume hides its file.
+    let faults = [
+        ("chain/blocks-0000000000", "blocks-0000000000"),
+        ("chain/blocks-0000000001", "unmounted"),
+        ("history", "history"),
+    ];
+    for (round, (name, target)) in faults.into_iter().enumerate() {
+        let link = dir.join("data").join(name);
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        let said = refusal(dir, &format!("backup --home . copy{round}"));
+        assert!(said.contains(name) && said.contains("incomplete"), "{said}");
+        assert!(has(dir, &format!("copy{round}/BACKUP-UNFINISHED")));
+        fs::remove_file(link).unwrap();
+    }
 }
 
 #[test]

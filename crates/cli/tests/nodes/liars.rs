@@ -30,7 +30,7 @@ fn a_double_vote_sent_to_one_producer_is_shown_by_all_and_outlasts_their_restart
     });
     for node in &network.devnet.nodes()[..3] {
         let saved = node.home().join("data/chain/double-votes");
-        until("the proof on disk", || saved.exists().then_some(()));
+        until("the proof on disk", || saved.try_exists().unwrap().then_some(()));
     }
 
     network.devnet.nodes().iter().for_each(|node| node.kill().unwrap());

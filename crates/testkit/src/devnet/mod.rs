@@ -48,8 +48,8 @@ pub struct Devnet {
 
 impl Devnet {
     /// Whether `dir` holds a devnet that [`Self::open`] can continue.
-    pub fn exists(dir: &Path) -> bool {
-        dir.join(GENESIS_FILE).exists()
+    pub fn exists(dir: &Path) -> Result<bool> {
+        dir.join(GENESIS_FILE).try_exists().map_err(at(dir))
     }
 
     /// Writes a new chain in `dir`, and starts nothing. `program` is the `marrowgate` binary.
@@ -76,8 +76,13 @@ impl Devnet {
     pub fn open(program: &Path, dir: &Path, base_port: Option<u16>) -> Result<Self> {
         let (dir, lock) = lock(dir)?;
         let producers = read_genesis(&dir.join(GENESIS_FILE))?.producers.len();
-        let homes = (0..).map(|index| homes::home(&dir, index));
-        let homes: Vec<Home> = homes.take_while(|home| home.path().exists()).collect();
+        let mut homes: Vec<Home> = Vec::new();
+        for home in (0..).map(|index| homes::home(&dir, index)) {
+            if !home.path().try_exists().map_err(at(home.path()))? {
+                break;
+            }
+            homes.push(home);
+        }
         let mut settings = Vec::new();
         for home in &homes {
             // A node that was brought back by hand may still be running.

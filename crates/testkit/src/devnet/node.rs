@@ -284,7 +284,7 @@ fn remove_additions(folder: &Path, earlier: &Path) -> io::Result<()> {
         let earlier = earlier.join(entry.file_name());
         if entry.file_type()?.is_dir() {
             remove_additions(&entry.path(), &earlier)?;
-        } else if !earlier.exists() {
+        } else if !earlier.try_exists()? {
             fs::remove_file(entry.path())?;
         }
     }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use include_dir::{Dir, DirEntry, include_dir};
+use marrowgate_disk::is_vacant;
 use serde_json::json;
 
 use crate::Global;
@@ -43,7 +44,7 @@ pub(super) fn new(New { dir }: New, global: &Global) -> anyhow::Result<()> {
         "the folder's name must begin with a letter, have only a-z, A-Z, 0-9, `-` and `_`, and not \
          begin with `marrowgate`",
     )?;
-    let is_free = !dir.exists() || dir.read_dir().is_ok_and(|mut files| files.next().is_none());
+    let is_free = is_vacant(&dir).with_context(|| format!("cannot read {}", dir.display()))?;
     ensure!(is_free, "{} exists already: choose another name", dir.display());
     write_project(&dir, name).with_context(|| format!("cannot write to {}", dir.display()))?;
     let next = format!(

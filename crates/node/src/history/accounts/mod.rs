@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_disk::{DiskError, FsDisk};
+use marrowgate_disk::{DiskError, FsDisk, if_found};
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
@@ -44,7 +44,7 @@ impl Accounts {
     pub(crate) fn new(folder: PathBuf, wanted: bool) -> Self {
         let (latest, spoiled) = Default::default();
         let accounts = Self { folder, latest, wanted: Notify::new(), spoiled };
-        if wanted || accounts.folder.exists() {
+        if wanted || accounts.folder.try_exists().unwrap_or(true) {
             accounts.wanted.notify_one();
         }
         accounts
@@ -127,8 +127,8 @@ impl Accounts {
 
 fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Books, HistoryError> {
     let name = folder.display().to_string();
-    if afresh && folder.exists() {
-        std::fs::remove_dir_all(folder).map_err(DiskError::io(&name))?;
+    if afresh {
+        if_found(std::fs::remove_dir_all(folder)).map_err(DiskError::io(&name))?;
     }
     let disk = |part| FsDisk::new(folder.join(part)).map(Arc::new).map_err(DiskError::io(&name));
     Books::open(disk("state")?, disk("index")?, genesis)
