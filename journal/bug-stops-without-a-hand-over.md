@@ -2,10 +2,13 @@
 
 An independent, model-run test of edge cases found it.
 
-**How it shows.** SIGTERM during the replay exits 0 with no hand-over and no warning. SIGHUP kills a node likewise.
+**How it showed.** SIGTERM during the replay exited with 0, with no hand-over and no warning. SIGHUP killed a node likewise.
 
-**Cause, as far as known.** `crates/node/src/runtime/mod.rs` does not hand over during the replay, and `process.rs` does not handle SIGHUP.
+**Cause.** The replay was simply abandoned. A node that had only just started had no link yet, so its hand-over would have failed at once too. Only SIGTERM and SIGINT were handled.
 
-**Test.** `known-bugs/cases/edges/stop_during_replay.py`, `known-bugs/cases/edges/hangup_kills_node.py`, which `known-bugs/run F56` runs.
+**Fix.** The replay gets 15 s to end, and the hand-over of a node that has just started waits for a first peer. Either failure is logged. SIGQUIT stops a node as
+SIGTERM does. SIGHUP, SIGUSR1 and SIGUSR2 are ignored: stopping for the first would have undone `nohup`, and log rotation sends all three.
 
-It is open, as there has been no time to try a fix.
+**Tests.** `a_node_that_is_stopped_as_it_starts_waits_for_a_peer_to_hand_over_to` in `crates/sim/tests/cluster/admission.rs`, `crates/cli/tests/nodes/signals.rs`, and `known-bugs/run F56`.
+
+**Cost.** A stop during a start can take 15 s longer. A node in the foreground outlives its terminal.

@@ -84,14 +84,24 @@ pub(crate) fn clocks() -> Now {
     Now { wall: now(), steady: moment() }
 }
 
-/// Takes over SIGTERM and SIGINT at once, and returns a future that ends at the first of them.
+/// Takes over SIGTERM, SIGINT and SIGQUIT at once, and returns a future that ends at the first of them.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut quit = signal(SignalKind::quit())?;
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            _ = quit.recv() => {}
         }
     })
+}
+
+/// Keeps the process alive through the signals of a closed terminal and of log rotation. Stopping for
+/// them would undo `nohup`.
+pub(crate) fn ignore_hangups() -> io::Result<()> {
+    let kinds = [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()];
+    // A handler stays in place when its stream is dropped.
+    kinds.into_iter().try_for_each(|kind| signal(kind).map(drop))
 }

@@ -15,6 +15,7 @@ mod operators;
 mod program;
 mod restores;
 mod siege;
+mod signals;
 mod statements;
 mod support;
 mod treasury;

@@ -56,7 +56,7 @@ use crate::crash::Trap;
 use crate::handle::Handle;
 use crate::history::Accounts;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
-use crate::process::{Priority, clocks, pool};
+use crate::process::{Priority, clocks, ignore_hangups, pool};
 use crate::transport::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use crate::{CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, http};
 use crate::{now, raise_open_file_limit, stop_signal};
@@ -71,6 +71,10 @@ const CLIENT_GATHER: Gather = Gather::InCompany(Duration::from_millis(20));
 const API_GRACE: Duration = Duration::from_secs(3);
 /// How long other nodes then get to take the transactions that this one holds.
 const PARTING_TIME: Duration = Duration::from_secs(6);
+/// How long a node that is still replaying its log gets to finish, since only then can it hand over.
+const REPLAY_GRACE: Duration = Duration::from_secs(15);
+const NOT_HANDED_OVER: &str =
+    "no other node took this one's pending transactions: some may wait for its return";
 
 /// What the command line can ask of a node besides its settings.
 #[derive(Debug, Clone, Copy, Default)]
@@ -131,8 +135,18 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
         let replica = spawn_blocking(move || {
             Replica::open(chosen, opening.open_disk()?, clocks()).map_err(NodeError::Halt)
         });
-        let Some(replica) = stop.run_until_cancelled(replica).await else { return Ok(()) };
-        let replica = replica.map_err(io::Error::from)??;
+        let overdue = async {
+            stop.cancelled().await;
+            tracing::info!("stopping after the replay, to hand over any pending transactions");
+            tokio::time::sleep(REPLAY_GRACE).await;
+        };
+        let replica = tokio::select! {
+            replica = replica => replica.map_err(io::Error::from)??,
+            () = overdue => {
+                tracing::warn!("{NOT_HANDED_OVER}");
+                return Ok(());
+            }
+        };
         home.note_start();
         serve(Parts { home, options, config, settings }, replica, stop).await
     });
@@ -141,6 +155,7 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
 }
 
 fn stop_token(options: Options) -> io::Result<CancellationToken> {
+    ignore_hangups()?;
     let stop = CancellationToken::new();
     let (signal, on_signal) = (stop_signal()?, stop.clone());
     tokio::spawn(async move {
@@ -251,9 +266,7 @@ async fn serve(
         return Err(NodeError::Halt(halted.await.map_err(io::Error::other)?));
     }
     if tokio::time::timeout(PARTING_TIME, handle.hand_over()).await != Ok(true) {
-        tracing::warn!(
-            "no other node took this one's pending transactions: some may wait for its return"
-        );
+        tracing::warn!("{NOT_HANDED_OVER}");
     }
     tracing::info!("stopped");
     Ok(())

@@ -136,6 +136,24 @@ impl Journal {
     /// The unread records of one segment, or `None` if all have been read.
     pub(super) fn read_back(&mut self) -> Result<Option<Vec<Stored>>, LogError> {
         let Some((from, to)) = self.unread else { return Ok(None) };
+        let found = self.read(from, to)?;
+        self.unread = Self::after((from, to));
+        Ok(Some(found))
+    }
+
+    /// The records that are yet to be read back, from one location to another.
+    pub(super) fn unread(&self) -> Option<(Location, Location)> {
+        self.unread
+    }
+
+    /// What is left of a range after its first segment.
+    pub(super) fn after((from, to): (Location, Location)) -> Option<(Location, Location)> {
+        let next = Location::start_of(from.segment + 1);
+        (next < to).then_some((next, to))
+    }
+
+    /// The records of the first segment of a range.
+    pub(super) fn read(&self, from: Location, to: Location) -> Result<Vec<Stored>, LogError> {
         let mut found = Vec::new();
         let (segment, mut unbroken) = (from.segment, true);
         let genuine = |it: &Arc<Transaction>| it.body().chain == self.chain && it.claim().holds();
@@ -161,9 +179,7 @@ impl Journal {
                 );
             }
         })?;
-        let next = Location::start_of(from.segment + 1);
-        self.unread = (next < to).then_some((next, to));
-        Ok(Some(found))
+        Ok(found)
     }
 
     /// Notes that after `block` no record before `first_pending` holds a pending transaction. The

@@ -61,6 +61,12 @@ pub(crate) struct Inbox {
     /// one lets so many blocks pass.
     turn: u64,
     unpaid_left: Units,
+    /// Whether the pool holds every acknowledged transaction that may still take effect.
+    is_complete: bool,
+}
+
+fn is_nonce_used(price: &Result<Amount, Refusal>) -> bool {
+    matches!(price, Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })))
 }
 
 impl Inbox {
@@ -82,6 +88,7 @@ impl Inbox {
             standby: BTreeMap::new(),
             turn: me.producer().map_or(committee.size(), |id| id.index()) as u64,
             unpaid_left: Units::ZERO,
+            is_complete: false,
         })
     }
 
@@ -137,6 +144,7 @@ impl Inbox {
     /// Puts back what the blocks above `height` held, because they no longer count.
     pub(crate) fn rewind(&mut self, height: Height) {
         self.journal.rewind(height);
+        self.is_complete = false;
     }
 
     /// Drops from the pool what a newly confirmed block holds.
@@ -174,8 +182,27 @@ impl Inbox {
                 }
             }
         }
+        if !std::mem::replace(&mut self.is_complete, true) {
+            self.take_back_live(state, &mut report)?;
+        }
         self.send_due(state.height(), &mut report);
         Ok(self.finish(report))
+    }
+
+    /// Takes back what was acknowledged and has its nonce still, though the pool is full: the node would
+    /// otherwise deny it, and name that nonce as free. It was all in the pool before, or in undone blocks.
+    fn take_back_live(&mut self, state: &State, report: &mut Report) -> Result<(), Halt> {
+        for (from, to) in std::iter::successors(self.journal.unread(), |&it| Journal::after(it)) {
+            let admission = &mut Admission::new(state);
+            for (record, held, transactions) in self.journal.read(from, to)? {
+                for transaction in transactions.iter().filter(|_| held == Held::Acknowledged) {
+                    if !is_nonce_used(&self.price(transaction, admission, state.time())?) {
+                        self.take_back(transaction, (record, held), admission, report)?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Sends on what has stood by for long enough.
@@ -206,7 +233,7 @@ impl Inbox {
     ) -> Result<(), Halt> {
         let (id, state) = (transaction.id(), admission.state().clone());
         let price = self.price(transaction, admission, state.time())?;
-        let nonce_used = matches!(price, Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })));
+        let nonce_used = is_nonce_used(&price);
         if held == Held::Kept && nonce_used {
             let mut pool = self.pool.lock();
             if pool.get(id).is_some_and(|pending| {

@@ -30,6 +30,8 @@ const ANSWER_MS: u64 = 4_000;
 const MAX_ASKED_BYTES: usize = 2 << 20;
 /// A follower takes what its link drains in this time, and waits this much longer for its upstream.
 const QUEUE_MS: u64 = 2_000;
+/// A node that has started may take this long to find a first peer.
+const LINKING_MS: u64 = 6_000;
 /// No more nodes than this are asked to keep the same transactions.
 const MAX_TRIES: usize = 5;
 
@@ -191,8 +193,11 @@ impl Request {
         let in_turn = keepers.iter().cycle().skip(first % keepers.len().max(1)).take(keepers.len());
         let mut unasked = in_turn.filter(|keeper| !self.asked.contains(keeper));
         let Some(&keeper) = unasked.next().filter(|_| self.asked.len() < MAX_TRIES) else {
-            return self.refusals < self.asked.len()
-                && self.asked.iter().any(|it| keepers.contains(it));
+            // A node that has only just started has not had the time to link to anyone.
+            let is_early = self.asked.is_empty() && !around.io.reached(LINKING_MS) && !around.ready;
+            return is_early
+                || self.refusals < self.asked.len()
+                    && self.asked.iter().any(|it| keepers.contains(it));
         };
         let (blocks, forwarded) = (terms.blocks, terms.forwards && self.asked.is_empty());
         // Behind a follower's queue the answer is late, and a second copy would only add to that.

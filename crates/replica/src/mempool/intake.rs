@@ -15,7 +15,7 @@ use crate::io::Io;
 use crate::limits::resend_weight;
 use crate::log::intact;
 use crate::segments::Location;
-use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal};
+use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal, Update};
 
 /// The most that may await admission. What arrives beyond it is refused at once.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -34,6 +34,9 @@ pub(super) struct Intake {
     /// When the next admission may begin.
     next_ms: u64,
     undoing: Undoing,
+    /// The jobs under way that read transactions back after a start or the undoing of blocks, or `None`
+    /// before the first.
+    reading_back: Option<usize>,
     pub(super) load: Load,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
@@ -53,7 +56,19 @@ impl Intake {
     pub(super) fn new(inbox: Inbox) -> Self {
         let (pool, inbox) = (inbox.pool(), Arc::new(Mutex::new(inbox)));
         let (queued, queued_bytes, admitting, next_ms, undoing, load, oldest) = Default::default();
-        Self { inbox, pool, queued, queued_bytes, admitting, next_ms, undoing, load, oldest }
+        let reading_back = None;
+        Self {
+            inbox,
+            pool,
+            queued,
+            queued_bytes,
+            admitting,
+            next_ms,
+            undoing,
+            reading_back,
+            load,
+            oldest,
+        }
     }
 }
 
@@ -178,7 +193,20 @@ impl Mempool {
             blocks.iter().try_for_each(|block| inbox.settle(block))?;
             inbox.tidy(&state, finalized, resend)
         };
-        around.run(JobKind::Settle, settle, Self::act_on);
+        let reads_back = fork.is_some() || self.intake.reading_back.is_none();
+        *self.intake.reading_back.get_or_insert(0) += usize::from(reads_back);
+        around.run(JobKind::Settle, settle, move |mempool, around, report| {
+            if reads_back {
+                mempool.intake.reading_back.iter_mut().for_each(|jobs| *jobs -= 1);
+                around.io.act(Action::Publish(Update::Fresh));
+            }
+            mempool.act_on(around, report);
+        });
+    }
+
+    /// Whether the pool holds all that this node has acknowledged and that may still take effect.
+    pub(crate) fn knows_its_inbox(&self) -> bool {
+        self.intake.reading_back == Some(0)
     }
 
     fn act_on(&mut self, around: &mut Around<'_>, report: Report) {

@@ -2,7 +2,7 @@
 //!
 //! A node first needs fresh word of how far the chain has come: a producer from the answers to its
 //! challenge, and a follower from its upstream. It is ready once it has reached the confirmed and
-//! final blocks that it knew of then, and is close to the latest. It stays ready until it learns
+//! final blocks that it knew of then, is close to the latest, and has read its inbox back. It stays ready until it learns
 //! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
 
 mod mark;
@@ -74,6 +74,7 @@ impl Replica {
             self.readiness.goal.is_some_and(|goal| {
                 reached(confirmed.block, goal.confirmed) && reached(finalized.block, goal.finalized)
             }) && behind <= blocks_in(&self.params, 500, 1)
+                && self.mempool.knows_its_inbox()
         };
         if ready != self.readiness.ready {
             tracing::info!(ready, height = %confirmed.block.height, "readiness has changed");
@@ -112,7 +113,9 @@ impl Replica {
         let is_cut_off = !is_fresh && pulses.hears_nothing(params, self.uptime_ms);
         match self.sync.download() {
             Some(sync) => sync.activity(self.uptime_ms),
-            None if self.readiness.ready && is_fresh => Activity::Current,
+            None if self.readiness.ready && is_fresh && self.mempool.knows_its_inbox() => {
+                Activity::Current
+            }
             None if is_cut_off && self.has_something_to_show() => Activity::CutOff,
             None if self.readiness.ready && !pulses.has_word(params, self.clocks.steady) => {
                 Activity::Connecting

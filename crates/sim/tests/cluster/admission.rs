@@ -170,3 +170,37 @@ fn the_pool_names_a_nonce_above_those_that_are_pending_or_being_cancelled() {
     net.run_slots(1);
     assert_eq!(next_nonce(&net), Nonce::ZERO);
 }
+
+#[test]
+fn a_restarted_node_is_ready_only_once_it_knows_all_that_it_acknowledged() {
+    // The second pool is too small for the first file of the inbox.
+    for pool_bytes in [128 << 20, 1 << 20] {
+        let mut net = Net::with(1, 0, |params, _| params.block_time_ms = 20_000);
+        net.run_ms(500);
+        for _ in 0..6 {
+            net.pay(0, ALICE, 5_000);
+        }
+        net.kill(0);
+        (net.nodes[0].job_ms, net.nodes[0].config.settings.pool_bytes) = (500, pool_bytes);
+        net.start(0);
+        assert!(net.run_until(10_000, |net| net.view(0).ready).unwrap());
+        assert_eq!(net.replica(0).pool().next_nonce(key("client", 0).address()), Nonce(30_000));
+    }
+}
+
+#[test]
+fn a_node_that_is_stopped_as_it_starts_waits_for_a_peer_to_hand_over_to() {
+    for at in [3, 4] {
+        let mut net = Net::new(4, 1);
+        net.partition([at]);
+        net.pay(at, ALICE, 5);
+        net.kill(at);
+        net.partition([]);
+        net.start(at);
+        let ticket = net.hand_over(at);
+        net.until("it has an answer", 6_000, |net| net.answer(ticket).is_some());
+        assert_eq!(net.answer(ticket).unwrap(), [Ok(())]);
+        net.kill(at);
+        net.until_paid(ALICE, 5);
+    }
+}
