@@ -1,4 +1,4 @@
-# F96: an earlier vote replaces the latest one (the command's part)
+# F96: an earlier vote replaces the latest one
 
 **Found by** an independent, model-run test of the treasury, sheets and ballots.
 
@@ -13,5 +13,6 @@ of the chain's time.
 **Test.** `crates/treasury/tests/vote_dates.json` holds both to it. The rule is new code, so that test had
 nothing to fail on; the test that found the bug passes.
 
-**Cost, and what is left.** After a vote that a released command dated ahead, two later ones can still tie.
-Only the contract can settle that.
+**In the contract.** Two votes can still have one date, and nothing then tells which was signed later. The second to arrive is
+refused if it is another choice: a member who has just sent it sees that and votes again, and a forgotten one changes
+nothing. `a_vote_does_not_replace_another_choice_with_the_same_time` in `crates/treasury/tests/sandbox/late.rs` shows it.

@@ -1,4 +1,4 @@
-# F97: one officer's large proposals block the others (the commands' part)
+# F97: one officer's large proposals block the others
 
 **Found by** an independent, model-run test of the treasury, sheets and ballots.
 
@@ -14,5 +14,5 @@ one is empty, so a contract may cut them by size.
 **Test.** `one_officers_large_proposals_keep_no_other_from_approving_a_payment_or_revoking` in
 `crates/cli/tests/nodes/treasury/boards.rs` failed with the released commands.
 
-**Cost, and what is left.** With a released module, the proposals of the contract that holds the junk cannot
-be listed, and are approved by running the command that proposed them.
+**In the contracts.** `proposals` and `published` end a page at 200 KB. `the_largest_proposals_and_pieces_are_all_listed` in
+`crates/treasury/tests/sandbox/late.rs` shows it.

@@ -10,7 +10,7 @@ were read, so the register stayed half loaded and no dividend could be paid.
 
 **Fix.** The client publishes pieces of 2,000 bytes, so that a page of a released register fits. Pieces that
 the view cannot return count as not published: they stop no load, and the proposer's rerun overwrites them and
-ends the list with an empty piece.
+ends the list with an empty piece. From rules 3 on the view also ends a page at 200 KB.
 
 **Test.** `a_board_changes_the_shares_of_fifteen_thousand_members_whatever_one_officer_publishes` in
 `crates/cli/tests/nodes/treasury/boards.rs` failed with the released commands.

@@ -1,4 +1,4 @@
-# F94: a revoked approval comes back (the commands' part)
+# F94: a revoked approval comes back
 
 **Found by** an independent, model-run test of the treasury, sheets and ballots.
 
@@ -14,5 +14,11 @@ the next one, trying again if a late approval wins it.
 `crates/cli/tests/nodes/treasury/boards.rs` failed with the released commands. It holds back one copy from
 before the approval and one from after it.
 
-**Cost, and what is left.** One more read for each approval. This does nothing for an approval that another
-program signed with a nonce of its own: that takes the contracts.
+**In the contracts.** Nonces do nothing for an approval that another program signed. So each contract also counts its
+revocations, and records the count with the proposal and the officer. An approval names the count that its officer saw, and
+is refused if it is lower. The count takes the unused upper half of the basis's `cancels`, so the clients of 0.2.0 pass it
+on unawares. `no_copy_of_a_revoked_approval_counts_and_a_new_one_does` in `crates/treasury/tests/sandbox/late.rs` shows it for
+every contract, and the model's stories hold late copies.
+
+**Cost, and what is left.** A few more reads for each approval. One with no basis, as 0.1.0 sends it, cannot renew a revoked
+one. Revocations before rules 3 left no trace.

@@ -1,11 +1,16 @@
-# F104: stale approval opens a ballot
+# F104: a stale approval opens a ballot
 
-An independent, model-run test of what the project's own records admitted found it.
+**Found by** an independent, model-run test of what the project's own records admitted.
 
-**How it shows.** An approval to open a ballot outlives an import.
+**How it showed.** An approval to open a ballot outlived an import that 0.1.0 made, and one more officer opened the ballot
+on the new register.
 
-**Cause, as far as known.** `contracts/treasury-core/src/approvals.rs` does not lapse an opening that 0.1.0 recorded.
+**Cause.** 0.1.0 recorded no revision with an opening, and the contracts took it to have the last one.
 
-**Test.** `known-bugs/cases/admitted/upgrade_stale_ballot_approval.py`, which `known-bugs/run F104` runs.
+**Fix.** As for [F9](bug-old-approvals-pay.md): every approval of 0.1.0 that depends on the members has lapsed, whether it
+was recorded or waiting.
 
-It is open, as there has been no time to try a fix.
+**Test.** `an_old_approval_does_not_open_a_ballot_on_a_register_that_has_changed` in
+`crates/treasury/tests/sandbox/upgrade.rs`.
+
+**Cost.** A pending opening must be proposed again after the upgrade.

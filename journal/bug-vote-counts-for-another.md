@@ -1,11 +1,16 @@
-# F95: vote counts for another
+# F95: a vote counts for another member
 
-An independent, model-run test of edge cases found it.
+**Found by** an independent, model-run test of edge cases.
 
-**How it shows.** A waiting vote counts for another member, after their addresses are swapped and both are moved.
+**How it showed.** Ann's vote waited behind a tally. She and Bob swapped addresses and were then both moved, and it counted
+with Bob's shares.
 
-**Cause, as far as known.** `contracts/ballots/src/votes.rs` finds the member by who last had the key.
+**Cause.** The register kept only the last member to leave each address, and Bob's leaving replaced Ann's.
 
-**Test.** `known-bugs/cases/edges/vote_for_another.py`, which `known-bugs/run F95` runs.
+**Fix.** When a member comes to an address that another has left, the register keeps that departure under the address and
+the time. A vote that waited goes by the first such handover since a block held it.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_waiting_vote_is_that_of_whoever_had_its_key_however_often_that_changes_hands` in
+`crates/treasury/tests/sandbox/late.rs`.
+
+**Cost.** A read and a write for each address that is used again, kept for good, and a read for a vote that waited.

@@ -33,7 +33,7 @@ const MAX_INPUT_BYTES: usize = 3_400;
 const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 8;
 
 const REGISTER: Register = Register::NAMED;
-const APPROVALS: Approvals<BallotAction> = Approvals::new(b'p', REGISTER);
+const APPROVALS: Approvals<BallotAction> = Approvals::new(b'p', REGISTER, |_| None);
 /// Numbered from 0 in the order in which they were opened.
 const BALLOTS: Map<u32, Ballot> = Map::new(b'b');
 const BALLOT_COUNT: Value<u32> = Value::new(b'n');
@@ -115,7 +115,8 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
-    /// A vote that replaces the member's earlier one, unless that has a later `cast_ms`.
+    /// A vote that replaces the member's earlier one, unless that is another choice and its
+    /// `cast_ms` is no earlier.
     #[call(max_input = MAX_VOTE_BYTES)]
     fn cast(ballot: String, choice: u8, cast_ms: u64) {
         take_vote(&ballot, choice, Some(cast_ms));

@@ -39,10 +39,17 @@ impl Roll {
         let held_ms = Some(context.held_ms).filter(|&held_ms| held_ms < context.time_ms);
         let Some(voter) = self.voter_with(context.caller, held_ms) else { refuse(&context.caller) };
         let key_start = context.caller.0.as_chunks().0[0];
-        let last = self.vote_of(&voter).and_then(|vote| vote.cast.0);
-        let last_ms = last.filter(|it| it.key_start == key_start).map_or(0, |it| it.time_ms);
+        let last = self.vote_of(&voter).and_then(|vote| Some((vote.choice, vote.cast.0?)));
+        let last = last.filter(|(_, cast)| cast.key_start == key_start);
+        let last_ms = last.map_or(0, |(_, cast)| cast.time_ms);
         let time_ms = cast_ms.unwrap_or(context.held_ms.max(last_ms));
-        require!(time_ms >= last_ms, "a later vote of this member stands");
+        // Of two votes with one time, nothing tells which was signed later. The second to arrive is
+        // refused, which a member who has just sent it sees, and a forgotten copy changes nothing.
+        let is_tied = cast_ms == Some(last_ms) && last.is_some_and(|(other, _)| other != choice);
+        require!(
+            time_ms >= last_ms && !is_tied,
+            "a later vote of this member stands, or one with the same time: vote again to change it"
+        );
         let cast = Added(Some(Cast { key_start, time_ms }));
         VOTES.insert(&(self.ballot, voter.address), &Vote { choice, cast });
     }
@@ -61,14 +68,17 @@ impl Roll {
 
     /// The row of the member for whom `key` votes, in a call that has waited since `held_ms`.
     fn voter_with(&self, key: Address, held_ms: Option<u64>) -> Option<Member> {
-        let holder = REGISTER.holding(&Who::Address(key)).map(|(_, holding)| holding);
+        // Whoever came to the key while the call waited has no part in it.
+        let handover = held_ms.and_then(|held_ms| REGISTER.handover(key, held_ms));
+        let holder = handover.is_none().then(|| REGISTER.holding(&Who::Address(key))).flatten();
+        let holder = holder.map(|(_, holding)| holding);
         if let Some(now) = &holder
             && let Some((_, then)) = self.register.holding(&Who::Address(key))
             && then.number() == now.number()
         {
             return Some(Member { id: then.id, address: key, shares: then.shares });
         }
-        let last = REGISTER.departure(&key);
+        let last = handover.or_else(|| REGISTER.departure(&key));
         let left_meanwhile = |it: &&Departure| {
             it.detail.0.zip(held_ms).is_some_and(|(detail, held_ms)| held_ms <= detail.time_ms)
         };

@@ -10,7 +10,7 @@ use marrowgate_treasury_types::{
     Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
     ProposalId, Row, StatementLine, Who, share_of,
 };
-use treasury_core::approvals::{Approvals, Lapse};
+use treasury_core::approvals::Approvals;
 use treasury_core::labels::{self, UNPAID_BACKLOG};
 use treasury_core::layout::Register;
 
@@ -22,7 +22,7 @@ const MAX_INPUT_BYTES: usize = 256;
 const DIVIDENDS_PER_PAGE: usize = 16;
 
 const REGISTER: Register = Register::NAMED;
-const APPROVALS: Approvals<FundAction> = Approvals::new(b'p', REGISTER);
+const APPROVALS: Approvals<FundAction> = Approvals::new(b'p', REGISTER, kept_by);
 const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
 /// The dividends' ids, numbered from 0 in the order in which they were paid.
@@ -84,9 +84,6 @@ mod methods {
                 None
             }
         };
-        if basis.is_none() && revision.is_some_and(may_have_changed_unrecorded) {
-            Lapse::Unrecorded.fail();
-        }
         APPROVALS.decide(FundAction { order, revision }, basis, |action| {
             let paid = Paid(pay(action.order));
             emit(&paid);
@@ -161,20 +158,11 @@ fn officers_only() {
     REGISTER.require_officer();
 }
 
-/// Whether the first release's code may have brought the register to `revision` while this call
-/// waited. It recorded no times, so only a dividend from before the call, which kept the register,
-/// can show that it did not.
-fn may_have_changed_unrecorded(revision: u64) -> bool {
-    if REGISTER.counts().changed_ms > 0 {
-        return false;
-    }
-    let context = context();
+/// The register of the last dividend that began no later than `time_ms`.
+fn kept_by(time_ms: u64) -> Option<Register> {
     let newest_first = (0..DIVIDEND_COUNT.get().unwrap_or(0)).rev();
     let mut dividends = newest_first.filter_map(|number| PAYMENTS.get(&DIVIDENDS.get(&number)?));
-    let ahead = dividends.find(|dividend| dividend.time_ms <= context.held_ms);
-    // All this is read whether or not the call waited, so that it costs what its simulation did.
-    let differs = ahead.is_none_or(|dividend| paid_from(&dividend).summary().revision != revision);
-    differs & REGISTER.has_waited_since_first_release()
+    dividends.find(|dividend| dividend.time_ms <= time_ms).as_ref().map(paid_from)
 }
 
 fn check_payee(to: &Address) {

@@ -15,9 +15,9 @@ use marrowgate_treasury_types::{
     MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page,
     Proposal, ProposalId, Recovery, RegisterAction, Summary, Who,
 };
-use treasury_core::Added;
 use treasury_core::approvals::Approvals;
 use treasury_core::layout::{Departure, FORMER, RECOVERY, Register, TERM, Term};
+use treasury_core::{Added, page};
 
 use crate::members::Edit;
 
@@ -28,7 +28,7 @@ const MAX_INPUT_BYTES: usize = 4_400;
 const PIECES_PER_PAGE: usize = 200;
 
 const REGISTER: Register = Register::OWN;
-const APPROVALS: Approvals<RegisterAction> = Approvals::new(b'p', REGISTER);
+const APPROVALS: Approvals<RegisterAction> = Approvals::new(b'p', REGISTER, |_| None);
 /// By index: the import's revision and the chunk's leaf. Each import overwrites the last one's.
 const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 /// By an import's root: what its proposer says that it holds. Only the officers' clients read it.
@@ -100,7 +100,7 @@ mod methods {
     #[view]
     fn published(root: Digest, from: u32) -> Vec<Vec<u8>> {
         let indexes = (from..=u32::MAX).take(PIECES_PER_PAGE);
-        indexes.map_while(|index| PUBLISHED.get(&(root, index))).collect()
+        page(indexes.map_while(|index| PUBLISHED.get(&(root, index))))
     }
 
     #[view]

@@ -7,8 +7,8 @@ use marrowgate_treasury_types::{Cause, Change, Member, NOBODY, Summary, check_na
 use treasury_core::Added;
 use treasury_core::identity::Person;
 use treasury_core::layout::{
-    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HOLDINGS, Holding, IdKey, Register,
-    SUMMARY, TRACES, Trace, first_number, key_of,
+    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDOVERS, HOLDINGS, Holding, IdKey,
+    Register, SUMMARY, TRACES, Trace, first_number, key_of,
 };
 
 const REGISTER: Register = Register::OWN;
@@ -76,6 +76,7 @@ impl Edit {
                         is_theirs,
                         "member {id} cannot have a retired address of member {owner}"
                     );
+                    self.hand_over(&address, &last);
                     FORMER.remove(&address);
                 }
                 self.relocate(&id, address);
@@ -187,7 +188,15 @@ impl Edit {
             !last.as_ref().is_some_and(|last| last.cause.retires()),
             "member {id} cannot have a retired address: give another, or undo what retired it"
         );
-        last.map(|last| traced(address, last))
+        last.map(|last| traced(address, last)).inspect(|last| self.hand_over(address, last))
+    }
+
+    /// Of several handovers in one block, a vote that waits goes by the first.
+    fn hand_over(&self, address: &Address, last: &Departure) {
+        let key = (*address, self.time_ms);
+        if !HANDOVERS.contains(&key) {
+            HANDOVERS.insert(&key, last);
+        }
     }
 
     fn take_out(&mut self, id: &str, cause: Cause, awaited_in: Option<u64>) {

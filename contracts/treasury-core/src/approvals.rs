@@ -6,22 +6,24 @@
 //!
 //! An approval holds only on its [`Basis`]. A cancel undoes the last approval with the action, and
 //! leaves no write. So the ledger counts the cancels of running calls, and of officers' waiting ones,
-//! and the other approvals lapse by that count.
+//! and the other approvals lapse by that count. A revocation is recorded for good, since a copy of the
+//! approval may still be on its way.
 
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Cause, Change, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal,
-    ProposalId, RegisterAction, proposal_id,
+    BallotAction, Basis, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal, ProposalId,
+    RegisterAction, proposal_id,
 };
 
-use crate::Added;
-use crate::layout::{FORMER, Register, Term};
+use crate::layout::{Register, Term};
+use crate::{Added, page};
 
-/// As many as fit the units that any approval prepays.
-const MOST_DEPARTURES_READ: usize = 150;
+const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
+/// The count just after each officer last revoked their approval of a proposal.
+const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
 
 /// What officers approve.
 pub trait Action: BorshSerialize + BorshDeserialize + Describe {
@@ -34,11 +36,6 @@ pub trait Action: BorshSerialize + BorshDeserialize + Describe {
     /// The revision that it names itself.
     fn revision(&self) -> Option<u64> {
         None
-    }
-
-    /// Whether the first release may have overtaken or cancelled it, and recorded neither.
-    fn may_be_overtaken(&self) -> bool {
-        false
     }
 
     /// Whether it ends with a cancel that its contract counts.
@@ -74,19 +71,6 @@ impl Action for RegisterAction {
         if let Self::Import { revision, .. } = self { Some(*revision) } else { None }
     }
 
-    /// A move may be, if its member has ever left an address, or if that would take long to tell.
-    /// Several changes may have run for long enough to be cancelled.
-    fn may_be_overtaken(&self) -> bool {
-        let Self::Amend(changes) = self else { return false };
-        let moves = |member: &String| {
-            changes.iter().any(|it| matches!(it, Change::Move { id, .. } | Change::MoveBack { id, .. } if id == member))
-        };
-        let mut departures = FORMER.heads::<(Cause, String)>().iter();
-        changes.len() > 1
-            || departures.by_ref().take(MOST_DEPARTURES_READ).any(|(_, (_, id))| moves(&id))
-            || departures.next().is_some()
-    }
-
     /// Any one officer can cause a cancel, and must not be able to put off their own removal.
     fn lapses_on_cancel(&self) -> bool {
         !matches!(self, Self::SetOfficers(_))
@@ -104,6 +88,8 @@ pub enum Lapse {
     Cancel,
     /// Perhaps the officers or the register, under the first release, which recorded no times.
     Unrecorded,
+    /// Its own officer has taken it back.
+    Revoked,
 }
 
 impl Lapse {
@@ -114,6 +100,10 @@ impl Lapse {
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
+            Self::Revoked => fail!(
+                "you have revoked this approval: to give it again, send it with the present basis, \
+                 as the `treasury` commands do"
+            ),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
     }
@@ -136,8 +126,8 @@ struct Present {
 impl Present {
     fn of(register: Register) -> Self {
         let (term, (summary, counts)) = (register.term(), register.whole());
-        let basis =
-            Basis { revision: summary.revision, term: term.number, cancels: origin().cancels };
+        let (cancels, revocations) = (origin().cancels as u32, REVOCATION_COUNT.get().unwrap_or(0));
+        let basis = Basis { revision: summary.revision, term: term.number, cancels, revocations };
         Self { term, basis, changed_ms: counts.changed_ms }
     }
 
@@ -153,7 +143,8 @@ impl Present {
         }
     }
 
-    /// The basis of an approval that names none: the one on which a block first held it.
+    /// The basis of an approval that names none: the one on which a block first held it. It may have
+    /// been signed before any revocation.
     fn when_held<A: Action>(&self) -> Basis {
         let context = context();
         // No branch depends on the wait, so that a call costs what its simulation did.
@@ -161,23 +152,33 @@ impl Present {
         let came_meanwhile = |ms: u64| core::hint::black_box(since_ms) <= ms;
         let term = self.basis.term - u32::from(self.term.since_ms.0.is_some_and(came_meanwhile));
         let register_has_changed = A::WAITS_APART && came_meanwhile(self.changed_ms);
-        Basis { term, ..self.earlier(register_has_changed, origin().cancels_when_held) }
+        let revision = self.basis.revision - u64::from(register_has_changed);
+        Basis { revision, term, cancels: origin().cancels_when_held as u32, revocations: 0 }
     }
 
-    /// The same for recorded approvals. The first release recorded no basis, so its approvals have
-    /// the one that it ended with, unless they may have been overtaken before.
+    /// What has changed under recorded approvals. The first release recorded no basis and no cancels,
+    /// so those of its approvals that could have been overtaken, or stopped in mid-run, have lapsed.
     fn lapse_of_recorded<A: Action>(
         &self,
         action: &A,
         Added(given): Added<Basis>,
     ) -> Option<Lapse> {
-        let at_upgrade = || self.earlier(self.changed_ms > 0 || action.may_be_overtaken(), 0);
-        self.lapse(action, given.unwrap_or_else(at_upgrade))
+        if given.is_none() && action.reads_members() {
+            return Some(Lapse::Unrecorded);
+        }
+        self.lapse(action, given.unwrap_or(Basis { cancels: 0, ..self.basis }))
     }
 
-    fn earlier(&self, register_has_changed: bool, cancels: u64) -> Basis {
-        let revision = self.basis.revision - u64::from(register_has_changed);
-        Basis { revision, cancels, ..self.basis }
+    /// Whether the first release may have changed what `action` depends on while its approval waited.
+    /// It recorded no times, so only a register that was `kept` before then can show that it did not.
+    fn may_be_overtaken<A: Action>(&self, action: &A, kept: Option<Register>) -> bool {
+        let Term { number, since_ms, .. } = self.term;
+        let has_same_term = number == 0
+            || since_ms.0.is_some()
+            || kept.is_some_and(|it| it.term().number == number);
+        let has_same_members = !(A::WAITS_APART && action.reads_members())
+            || kept.is_some_and(|it| it.summary().revision == self.basis.revision);
+        !(has_same_term && has_same_members)
     }
 }
 
@@ -186,15 +187,17 @@ type Key = (u32, ProposalId);
 /// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
 pub struct Approvals<A> {
     register: Register,
+    kept_by: fn(u64) -> Option<Register>,
     /// By term, so that a change of officers leaves the old proposals out of sight.
     proposals: Map<Key, (Proposal<A>, Added<Basis>)>,
 }
 
 impl<A: Action> Approvals<A> {
-    /// The proposals stored under `prefix`, for the officers of `register`.
+    /// The proposals stored under `prefix`, for the officers of `register`. `kept_by` gives the last
+    /// register that the contract had kept by a time, if it can tell.
     #[track_caller]
-    pub const fn new(prefix: u8, register: Register) -> Self {
-        Self { register, proposals: Map::new(prefix) }
+    pub const fn new(prefix: u8, register: Register, kept_by: fn(u64) -> Option<Register>) -> Self {
+        Self { register, kept_by, proposals: Map::new(prefix) }
     }
 
     /// What an approval that is signed now should name.
@@ -211,18 +214,20 @@ impl<A: Action> Approvals<A> {
         take: impl FnOnce(A) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
-        if let Some(lapse) =
-            present.lapse(&action, given.unwrap_or_else(|| present.when_held::<A>()))
-        {
+        let basis = given.unwrap_or_else(|| present.when_held::<A>());
+        if let Some(lapse) = present.lapse(&action, basis) {
             lapse.fail();
         }
-        // It may have been given as one of several, and would now decide alone.
-        let Term { number, officers, since_ms } = &present.term;
-        let is_undated = given.is_none() && *number > 0 && since_ms.0.is_none();
-        if is_undated && officers.threshold == 1 && self.register.has_waited_since_first_release() {
+        if given.is_none()
+            && self.register.has_waited_since_first_release()
+            && present.may_be_overtaken(&action, (self.kept_by)(context.held_ms))
+        {
             Lapse::Unrecorded.fail();
         }
         let id = proposal_id(context.contract, present.term.number, &action);
+        if REVOKED.get(&(id, context.caller)).is_some_and(|count| count > basis.revocations) {
+            Lapse::Revoked.fail();
+        }
         let key = (present.term.number, id);
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
@@ -251,12 +256,15 @@ impl<A: Action> Approvals<A> {
         present.lapse_of_recorded(&action, basis).map_or(action, |lapse| lapse.fail())
     }
 
-    /// Takes back the caller's approval. A proposal that nobody approves is removed.
+    /// Takes back the caller's approval, and every copy of it. A proposal that nobody approves is removed.
     pub fn revoke(&self, id: ProposalId) {
         let (key, caller) = ((self.register.term().number, id), context().caller);
         let (mut proposal, basis) = self.recorded(&key);
         require!(proposal.approvers.contains(&caller), "you have not approved this proposal");
         proposal.approvers.retain(|approver| *approver != caller);
+        let count = REVOCATION_COUNT.get().unwrap_or(0) + 1;
+        REVOCATION_COUNT.set(&count);
+        REVOKED.insert(&(id, caller), &count);
         if proposal.approvers.is_empty() {
             self.proposals.remove(&key);
         } else {
@@ -268,12 +276,12 @@ impl<A: Action> Approvals<A> {
     pub fn pending(&self, after: Option<ProposalId>) -> Vec<Proposal<A>> {
         let present = Present::of(self.register);
         let entries = self.proposals.iter_from(&(present.term.number, after.unwrap_or_default()));
-        entries
+        let standing = entries
             .filter(|(_, (it, basis))| present.lapse_of_recorded(&it.action, *basis).is_none())
             .map(|(_, (proposal, _))| proposal)
             .filter(|proposal| Some(proposal.id) != after)
-            .take(MAX_PROPOSALS_PER_PAGE)
-            .collect()
+            .take(MAX_PROPOSALS_PER_PAGE);
+        page(standing)
     }
 
     fn recorded(&self, key: &Key) -> (Proposal<A>, Added<Basis>) {

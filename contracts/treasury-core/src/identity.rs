@@ -7,7 +7,7 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, Identity, Member, Who};
 
 use crate::layout::{
-    ALIASES, Departure, FORMER, Holding, Register, TRACES, first_number, key_of, member,
+    ALIASES, Departure, FORMER, HANDOVERS, Holding, Register, TRACES, first_number, key_of, member,
 };
 
 /// A member's number, with an id that they have had.
@@ -38,6 +38,12 @@ impl Register {
     /// The last member to leave `address`.
     pub fn departure(self, address: &Address) -> Option<Departure> {
         FORMER.at(self.0).get(address)
+    }
+
+    /// Who had left `address` last when a member first came to it at `time_ms` or later, if one has.
+    pub fn handover(self, address: Address, time_ms: u64) -> Option<Departure> {
+        let ((found, _), last) = HANDOVERS.at(self.0).iter_from(&(address, time_ms)).next()?;
+        (found == address).then_some(last)
     }
 
     /// The cause of a departure as it stands: a removal that nothing followed is a leaving.

@@ -17,6 +17,9 @@ pub const HOLDINGS: Map<Address, Holding> = Map::new(b'h');
 pub const ADDRESSES: Map<IdKey, Address> = Map::new(b'a');
 /// The last member to leave each address.
 pub const FORMER: Map<Address, Departure> = Map::new(b'r');
+/// By an address and the time at which a member came to it: who had left it last. A vote that waited
+/// meanwhile goes by that.
+pub const HANDOVERS: Map<(Address, u64), Departure> = Map::new(b'g');
 /// The last member to be taken out under each id.
 pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
 /// By number: every id that a member has had, if theirs was ever corrected.

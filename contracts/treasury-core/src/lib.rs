@@ -8,5 +8,7 @@ pub mod approvals;
 pub mod identity;
 pub mod labels;
 pub mod layout;
+mod paging;
 
 pub use added::Added;
+pub use paging::page;

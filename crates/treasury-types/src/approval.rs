@@ -5,7 +5,7 @@ use marrowgate_sdk::prelude::*;
 
 /// The most officers of a treasury.
 pub const MAX_OFFICERS: usize = 32;
-/// The most proposals that one view returns.
+/// The most proposals that one view returns. It returns fewer if they are large, and none only at the end.
 pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 
 /// The hash of an action, of the contract that would take it, and of the officers' term.
@@ -42,7 +42,10 @@ pub struct Basis {
     /// How often the officers have changed.
     pub term: u32,
     /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
-    pub cancels: u64,
+    pub cancels: u32,
+    /// How many of its approvals have been revoked. This bears only on those very approvals. It takes
+    /// the upper half of what were 8 bytes of `cancels`, so bases of earlier releases read as they are.
+    pub revocations: u32,
 }
 
 /// An action that some officers have approved, but not yet enough.

@@ -170,7 +170,8 @@ impl Calls {
             "approve" => sent.input == proposal_id(sent.contract, then.term, &action),
             _ => false,
         };
-        let stands = now == Basis { revision: revision.unwrap_or(now.revision), ..then };
+        let revision = revision.unwrap_or(now.revision);
+        let stands = now == Basis { revision, revocations: now.revocations, ..then };
         Ok(is_for_order && (stands || call.status == TxStatus::Running))
     }
 

@@ -5,7 +5,7 @@ use marrowgate_types::{Call, encode};
 use crate::Basis;
 
 const SUFFIX: &str = "_on";
-const BASIS_BYTES: usize = 8 + 4 + 8;
+const BASIS_BYTES: usize = 8 + 4 + 4 + 4;
 
 /// A call of `propose` or `approve`, as an approval that holds only on `basis`.
 ///

@@ -99,20 +99,27 @@ fn start_as_the_original(folder: &str) -> (TempDir, Devnet) {
 
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
-    carry_on(start_as_the_original("format-1-four-producers"));
+    carry_on(start_as_the_original("format-1-four-producers"), Pending::Lapses);
 }
 
 #[test]
 fn so_do_four_of_format_2() {
-    carry_on(start_as_the_original("format-2-four-producers"));
+    carry_on(start_as_the_original("format-2-four-producers"), Pending::Stands);
 }
 
 #[test]
 fn so_do_four_whose_payout_is_frozen_across_both_moves() {
-    carry_on(start_as_the_original("format-2-moved"));
+    carry_on(start_as_the_original("format-2-moved"), Pending::Lapses);
 }
 
-fn carry_on((scratch, devnet): (TempDir, Devnet)) {
+/// What becomes of the proposed dividend. The first release cannot show that it was never cancelled.
+#[derive(PartialEq)]
+enum Pending {
+    Stands,
+    Lapses,
+}
+
+fn carry_on((scratch, devnet): (TempDir, Devnet), pending: Pending) {
     let (dir, api) = (scratch.path(), devnet.node(3).api());
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
@@ -123,6 +130,12 @@ fn carry_on((scratch, devnet): (TempDir, Devnet)) {
     for &id in [&story.payout].into_iter().chain(&story.waiting) {
         let outcome = block_on(client.wait(id, Wait::FINAL, |_| ())).unwrap();
         assert_eq!(outcome.status, TxStatus::Succeeded, "{outcome:?}");
+    }
+    let listed = run("bob", &format!("treasury proposals {treasury}")).to_string();
+    assert_eq!(listed.contains(&story.pending), pending == Pending::Stands);
+    if pending == Pending::Lapses {
+        let again = run("key", &format!("treasury dividend {treasury} 55.5 --id q3"));
+        assert_eq!(again["decision"], "pending");
     }
     run("bob", &format!("treasury approve {treasury} {}", story.pending));
 

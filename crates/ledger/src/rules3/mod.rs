@@ -31,7 +31,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "a40add7eb2e9c8d04579153453322c2ce1522baefaeb909de7e9f7b714fa2f12",
+            "9fd1cc28bf0ec8fb5ce6574e470b7304cb7246f549dba42a2bebd04a6dc8b73b",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -76,6 +76,9 @@ fn the_contracts_do_what_the_docs_say() {
         Rule::VoteHeldBeforeMove,
         Rule::TallyIsExact,
     ];
+    for rule in [Rule::RevokedStaysSo, Rule::LatestVoteStands] {
+        assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
+    }
     for rule in after_waiting {
         assert!(reached.contains(&(rule, true)), "no call that waited was decided by {rule:?}");
     }

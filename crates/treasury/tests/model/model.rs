@@ -15,6 +15,8 @@ use crate::terms::{Act, Request, Rule, Seen, Verdict};
 pub(crate) struct Approvals {
     cancels: u64,
     all: Vec<(Act, Seen, BTreeSet<Address>)>,
+    /// Each approval that was taken back, in order.
+    revoked: Vec<(Act, Seen, Address)>,
 }
 
 type Rows = BTreeMap<Person, (Member, Amount)>;
@@ -25,8 +27,8 @@ pub(crate) struct Fund {
     pub(crate) paid: BTreeMap<String, Order>,
     /// Each dividend's id and rows, oldest first.
     pub(crate) dividends: Vec<(String, Rows)>,
-    /// When each of them began, and the register's revision then.
-    beginnings: Vec<(u64, u64)>,
+    /// When each of them began, and what held then.
+    beginnings: Vec<(u64, Seen)>,
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
 
@@ -106,7 +108,8 @@ impl Model {
     }
 
     pub(crate) fn seen(&mut self, part: Part) -> Seen {
-        Seen { term: self.term, revision: self.revision, cancels: self.approvals(part).cancels }
+        let (term, revision, approvals) = (self.term, self.revision, self.approvals(part));
+        Seen { term, revision, cancels: approvals.cancels, revocations: approvals.revoked.len() }
     }
 
     /// What the call comes to, by which rule, and the model after it.
@@ -138,14 +141,17 @@ impl Model {
             .map(|(act, seen, _)| (act.clone(), *seen))
     }
 
-    /// Drops what the first release may have cancelled or overtaken. No story sends a payout as the
-    /// commands do, so all of those are in doubt.
+    /// Lapses what the first release may have cancelled or overtaken, and forgets what it did not record.
     pub(crate) fn upgrade(&mut self, last_ms: u64) {
         (self.upgraded_ms, self.upgraded_term) = (last_ms, self.term);
         self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
-        self.approvals.all.retain(|(act, ..)| {
-            !matches!(act, Act::Move { id, .. } if self.register.has_left_an_address(id))
-        });
+        for part in [Part::Fund, Part::Register, Part::Ballots] {
+            let Approvals { all, revoked, .. } = self.approvals(part);
+            all.iter_mut().for_each(|(_, seen, _)| seen.revision = u64::MAX);
+            revoked.clear();
+        }
+        let votes = self.ballots.opened.values_mut().flat_map(|ballot| ballot.votes.values_mut());
+        votes.for_each(|vote| vote.cast_ms = 0);
     }
 
     pub(crate) fn count_cancel(&mut self, part: Part) {
@@ -173,7 +179,14 @@ impl Model {
             }
             Request::Revoke(act) => {
                 // What it does shows in the next approval.
-                self.approvers(act).0.remove(&at.sender);
+                let (term, Approvals { all, revoked, .. }) =
+                    (self.term, self.approvals(act.part()));
+                if let Some((_, seen, approvers)) = all.iter_mut().find(|(known, ..)| known == act)
+                    && seen.term == term
+                    && approvers.remove(&at.sender)
+                {
+                    revoked.push((act.clone(), *seen, at.sender));
+                }
                 Ok((Verdict::Nothing, Rule::NeedsProposal))
             }
             Request::Vote { ballot, choice, cast_ms, owner } => self.vote(
@@ -225,9 +238,14 @@ impl Model {
         self.may_propose(act, at)?;
         Self::still_holds(act, seen, self.seen(act.part()))?;
         let threshold = usize::from(self.officers.threshold);
-        let is_undated = self.term > 0 && self.term == self.upgraded_term;
-        let is_in_doubt = is_undated && threshold == 1 && at.held_ms <= self.upgraded_ms;
-        require(!is_in_doubt, Rule::LapsesWithOfficers)?;
+        self.is_beyond_doubt(act, at)?;
+        let is_this = |(known, then, officer): &(Act, Seen, Address)| {
+            let is_payout = act.part() == Part::Fund && act.uses_members();
+            (known, then.term, *officer) == (act, seen.term, at.sender)
+                && (!is_payout || then.revision == seen.revision)
+        };
+        let since = &self.approvals(act.part()).revoked[seen.revocations..];
+        require(!since.iter().any(is_this), Rule::RevokedStaysSo)?;
         let (approvers, lapse) = self.approvers(act);
         let rule = |otherwise| match lapse {
             Some(Rule::LapsesWithCancel) => Rule::LapsesWithCancel,
@@ -242,6 +260,23 @@ impl Model {
         approvers.clear();
         self.take(act, at)?;
         Ok((Verdict::Done, Rule::EnoughApprovals))
+    }
+
+    /// An approval that waited under the first release needs a dividend to show what held before it.
+    fn is_beyond_doubt(&self, act: &Act, at: Moment) -> Result<(), Rule> {
+        if at.held_ms > self.upgraded_ms {
+            return Ok(());
+        }
+        let ahead = self.fund.beginnings.iter().rfind(|(ms, _)| *ms <= at.held_ms);
+        let ahead = ahead.map(|(_, seen)| seen).filter(|_| act.part() == Part::Fund);
+        let is_dated = self.term == 0 || self.term != self.upgraded_term;
+        require(
+            is_dated || ahead.is_some_and(|it| it.term == self.term),
+            Rule::LapsesWithOfficers,
+        )?;
+        let waits_apart = act.uses_members() && act.part() != Part::Register;
+        let has_same_members = ahead.is_some_and(|it| it.revision == self.revision);
+        require(!waits_apart || has_same_members, Rule::LapsesWithRegister)
     }
 
     /// What stops even a first approval.
@@ -260,10 +295,6 @@ impl Model {
                         Rule::RetiredIsNotPaid,
                     );
                 }
-                let ahead = self.fund.beginnings.iter().rfind(|(ms, _)| *ms <= at.held_ms);
-                let is_in_doubt = at.held_ms <= self.upgraded_ms
-                    && ahead.is_none_or(|(_, revision)| *revision != self.revision);
-                require(!is_in_doubt, Rule::LapsesWithRegister)?;
                 require(!self.is_half_loaded, Rule::HalfLoaded)
             }
             Act::Open { id, closes_ms } => {
@@ -318,7 +349,7 @@ impl Model {
     }
 
     fn pay(&mut self, order: &Order, at: Moment) {
-        let members = &self.register.members;
+        let (seen, members) = (self.seen(Part::Fund), &self.register.members);
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
         let part = |row: &Member| Amount(order.amount.0 * u128::from(row.shares) / total);
         let credits: Vec<_> = match order.kind {
@@ -327,7 +358,7 @@ impl Model {
             PaymentKind::Dividend => {
                 let rows = members.iter().map(|(&who, row)| (who, (row.clone(), part(row))));
                 self.fund.dividends.push((order.id.clone(), rows.collect()));
-                self.fund.beginnings.push((at.now_ms, self.revision));
+                self.fund.beginnings.push((at.now_ms, seen));
                 members.values().map(|row| (row.address, part(row))).collect()
             }
         };
@@ -342,9 +373,14 @@ impl Model {
         require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
         let is_retired = self.register.retired.contains_key(&vote.key);
         let refusal = if is_retired { Rule::RetiredCannotVote } else { Rule::OnlyRollVotes };
-        let mut voters = owner.into_iter().chain(self.register.voters(vote.key));
+        let is_still_theirs = !self.register.has_changed_hands(vote.key, owner);
+        let present = self.register.voters(vote.key).filter(|_| is_still_theirs);
+        let mut voters = owner.into_iter().chain(present);
         let voter = voters.find(|it| ballot.roll.contains_key(it)).ok_or(refusal)?;
-        let is_later = |last: &Vote| last.key != vote.key || last.cast_ms <= vote.cast_ms;
+        let is_later = |last: &Vote| {
+            let is_repeat = (last.cast_ms, last.choice) == (vote.cast_ms, vote.choice);
+            last.key != vote.key || last.cast_ms < vote.cast_ms || is_repeat
+        };
         require(ballot.votes.get(&voter).is_none_or(is_later), Rule::LatestVoteStands)?;
         ballot.votes.insert(voter, vote);
         Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))

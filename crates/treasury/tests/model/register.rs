@@ -42,9 +42,9 @@ impl Register {
         ids.len() == self.people && self.ids.len() == self.people
     }
 
-    /// Whether whoever has had this id was the last to give up some address.
-    pub(crate) fn has_left_an_address(&self, id: &str) -> bool {
-        self.givers.values().any(|&person| self.ids.contains(&(person, id.into())))
+    /// Whether a key that someone once gave up is now another's than `owner`'s.
+    pub(crate) fn has_changed_hands(&self, key: Address, owner: Option<Person>) -> bool {
+        self.givers.contains_key(&key) && self.owner_of(key).is_some_and(|now| Some(now) != owner)
     }
 
     /// The member who has this key, or who left the register with it.

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::chain::yes_or_no;
 use crate::model::Moment;
-use crate::terms::{Act, Request, Rule, Verdict};
+use crate::terms::{Act, Request, Rule, Seen, Verdict};
 use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
 
 /// More than any call here takes.
@@ -22,7 +22,7 @@ const IDS: u8 = 7;
 type Step = fn(&mut Story) -> Checked;
 
 /// Each kind of step, and how often it is taken.
-const STEPS: [(Step, usize); 13] = [
+const STEPS: [(Step, usize); 14] = [
     (Story::import, 4),
     (Story::relocate, 3),
     (Story::pay, 4),
@@ -32,6 +32,7 @@ const STEPS: [(Step, usize); 13] = [
     (Story::vote_behind_a_tally, 1),
     (Story::approve_again, 6),
     (Story::revoke, 1),
+    (Story::revoke_before_a_copy, 1),
     (Story::set_officers, 1),
     (Story::cancel, 2),
     (Story::deliver, 2),
@@ -124,13 +125,18 @@ impl Story {
         let proposal = self.world.proposal_of(act).filter(|_| self.chance(0.5));
         let mut call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
         let seen = self.world.model.seen(part);
+        let is_bound = self.is_current() && self.chance(0.7);
+        let seen = if is_bound { seen } else { Seen { revocations: 0, ..seen } };
         let request = Request::Approve { act: act.clone(), seen, joins: proposal.is_some() };
-        if self.is_current() && self.chance(0.7) {
+        if is_bound {
             let basis = self.world.chain.view(call.contract, "basis", ());
             call = on(call, basis);
-            if proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.15) {
-                self.in_the_post.push((officer, call, request));
-                return Ok(());
+            if proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.3) {
+                self.in_the_post.push((officer, call.clone(), request.clone()));
+                // Otherwise what is in the post is a copy.
+                if self.chance(0.5) {
+                    return Ok(());
+                }
             }
         }
         let now_ms = self.world.next_ms();
@@ -154,11 +160,28 @@ impl Story {
     }
 
     fn revoke(&mut self) -> Checked {
+        let officer = self.officer();
+        self.revoke_as(officer)
+    }
+
+    fn revoke_as(&mut self, officer: Address) -> Checked {
         let Some((act, _)) = self.acts.last().cloned() else { return Ok(()) };
         let Some(id) = self.world.proposal_of(&act) else { return Ok(()) };
-        let (officer, call) = (self.officer(), self.world.chain.treasury.revoke(act.part(), id));
+        let call = self.world.chain.treasury.revoke(act.part(), id);
         self.world.send(officer, call, Request::Revoke(act));
         self.world.block()
+    }
+
+    /// An officer approves and revokes, with a copy of the approval still in the post.
+    fn revoke_before_a_copy(&mut self) -> Checked {
+        let last = self.acts.last().filter(|(act, _)| !matches!(act, Act::Import { .. }));
+        let Some((act, call)) = last.filter(|_| self.is_current()).cloned() else { return Ok(()) };
+        let (officer, seen) = (self.officer(), self.world.model.seen(act.part()));
+        let request = Request::Approve { act: act.clone(), seen, joins: false };
+        self.in_the_post.push((officer, self.world.chain.bound(call.clone()), request));
+        self.approve(officer, &act, &call)?;
+        self.revoke_as(officer)?;
+        self.deliver()
     }
 
     pub(crate) fn set_officers(&mut self) -> Checked {
@@ -171,7 +194,8 @@ impl Story {
     }
 
     fn pay(&mut self) -> Checked {
-        let to = self.key();
+        // The docs leave open at which chunk an import retires or restores an address.
+        let to = if self.world.model.is_half_loaded { STAFF[0] } else { self.key() };
         let kinds = [
             PaymentKind::Dividend,
             PaymentKind::Dividend,
@@ -290,6 +314,8 @@ impl Story {
             (self.ballot(), self.rng.random_range(0..2), self.world.next_ms());
         let (treasury, is_dated) =
             (self.world.chain.treasury, self.is_current() && self.chance(0.7));
+        // A coarse clock gives equal times.
+        let cast_ms = if is_dated && self.chance(0.4) { cast_ms >> 16 << 16 } else { cast_ms };
         let call = if is_dated {
             treasury.cast(&ballot, choice, cast_ms)
         } else {

@@ -53,6 +53,7 @@ pub(crate) struct Seen {
     pub(crate) term: u64,
     pub(crate) revision: u64,
     pub(crate) cancels: u64,
+    pub(crate) revocations: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -105,6 +106,7 @@ pub(crate) enum Rule {
     LapsesWithRegister,
     LapsesWithCancel,
     OldApprovalsLapsed,
+    RevokedStaysSo,
     NeedsProposal,
     HalfLoaded,
     IdUsedOnce,

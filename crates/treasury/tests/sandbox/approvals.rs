@@ -97,7 +97,8 @@ fn an_approval_is_used_once_and_ends_with_a_revocation_or_a_change_of_officers()
     chain.done::<Summary>(BOB, amendment.clone());
     first_approval::<Summary>(&mut chain, BOB, amendment);
 
-    first_approval::<Payment>(&mut chain, ANN, withdrawal.clone());
+    let renewed = chain.bound(withdrawal.clone());
+    first_approval::<Payment>(&mut chain, ANN, renewed);
     let without_ann = treasury.set_officers(&Officers { addresses: vec![BOB, CAT], threshold: 2 });
     first_approval::<Summary>(&mut chain, BOB, without_ann.clone());
     chain.done::<Summary>(CAT, without_ann);

@@ -9,6 +9,7 @@ mod guards;
 mod identity;
 mod imports;
 mod lapses;
+mod late;
 mod load;
 mod moves;
 mod upgrade;

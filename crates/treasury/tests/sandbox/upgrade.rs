@@ -11,7 +11,8 @@ use marrowgate_treasury::{
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Hash, Params, Signature, Transaction, TxId, Units, encode,
+    Action, Address, Amount, Body, Call, Hash, Params, Rules, Signature, Transaction, TxId, Units,
+    encode,
 };
 
 use crate::approvals::first_approval;
@@ -127,7 +128,6 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
     let treasury = chain.treasury;
     let [first, second] = ["d", "e"].map(|id| treasury.dividend(id, Amount(1 << 80), 10_000));
     let moving = treasury.amend(&[Change::Move { id: "m0000000".into(), address: NEW }]);
-    let pending_move = first_approval::<Summary>(&mut chain, ANN, moving);
     let pending =
         first_approval::<Payment>(&mut chain, ANN, treasury.withdraw("w", NEW, Amount(5)));
     first_approval::<Payment>(&mut chain, ANN, first.clone());
@@ -145,7 +145,8 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
     assert_eq!(stopped.sandbox.balance(treasury.fund), WEALTH);
 
     let mut changed = chain.clone();
-    changed.done::<Summary>(CAT, treasury.approve(Part::Register, pending_move, 0));
+    changed.send(ANN, moving.clone());
+    changed.done::<Summary>(CAT, moving);
     waiting.into_iter().for_each(|id| _ = changed.fails(id, "the register has changed"));
 
     assert_eq!(chain.sandbox.wait(waiting[1]).status, Status::Succeeded);
@@ -203,7 +204,7 @@ fn an_old_waiting_first_approval_does_not_pay_alone_once_the_threshold_has_falle
 }
 
 #[test]
-fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_stands() {
+fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_lapses_too() {
     let mut chain = paid_and_voted().with_officers(2);
     let treasury = chain.treasury;
     let moving = |id: &str, address| treasury.amend(&[Change::Move { id: id.into(), address }]);
@@ -213,7 +214,50 @@ fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_stands() 
     let pending = first_approval::<Summary>(&mut chain, ANN, moving("bob", CAT));
     chain.sandbox.upgrade();
     chain.refuses(CAT, treasury.approve(Part::Register, abandoned, 0), "lapsed");
-    chain.done::<Summary>(CAT, treasury.approve(Part::Register, pending, 0));
+    chain.refuses(CAT, treasury.approve(Part::Register, pending, 0), "lapsed");
+}
+
+#[test]
+fn old_waiting_approvals_that_needed_three_do_not_pay_once_two_are_enough() {
+    let mut chain = released(&members(20_000, 8)).with_officers(3);
+    let treasury = chain.treasury;
+    let two = Officers { addresses: vec![ANN, BOB, STRANGER], threshold: 2 };
+    let mut by = |officers: &[Address], call: Call| {
+        Vec::from_iter(officers.iter().map(|&officer| chain.send(officer, call.clone())))
+    };
+    by(&[ANN, BOB, CAT], treasury.dividend("d", Amount(1 << 80), 20_000));
+    let waiting = by(&[ANN, BOB], treasury.withdraw("w", NEW, Amount(5)));
+    by(&[ANN, BOB, CAT], treasury.set_officers(&two));
+    chain.sandbox.block();
+    chain.sandbox.upgrade();
+    waiting.into_iter().for_each(|id| _ = chain.fails(id, "or the officers"));
+}
+
+#[test]
+fn an_old_approval_does_not_open_a_ballot_on_a_register_that_has_changed() {
+    let mut chain = paid_and_voted().with_officers(2);
+    let (treasury, opening) = (chain.treasury, chain.treasury.open_ballot("c", &yes_or_no(None)));
+    let proposal = first_approval::<Ballot>(&mut chain, ANN, opening.clone());
+    let whale = treasury.amend(&[Change::Add(member("whale", NEW, 900))]);
+    chain.run_all([BOB, CAT].map(|officer| (officer, whale.clone())));
+    chain.sandbox.upgrade();
+    chain.refuses(BOB, treasury.approve(Part::Ballots, proposal, 0), "lapsed");
+    first_approval::<Ballot>(&mut chain, BOB, opening);
+}
+
+#[test]
+fn a_treasury_of_the_second_release_keeps_its_approvals_and_they_can_be_revoked_for_good() {
+    let mut chain = paid_and_voted().with_officers(2);
+    chain.sandbox.go_on_under(Rules::SECOND);
+    chain.sandbox.block();
+    let treasury = chain.treasury;
+    let [kept, revoked] = ["e", "f"].map(|id| chain.bound(treasury.dividend(id, Amount(100), 2)));
+    first_approval::<Payment>(&mut chain, ANN, kept.clone());
+    let proposal = first_approval::<Payment>(&mut chain, ANN, revoked.clone());
+    chain.sandbox.upgrade();
+    chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
+    chain.refuses(ANN, revoked, "you have revoked");
+    chain.done::<Payment>(BOB, kept);
 }
 
 #[test]
@@ -275,7 +319,7 @@ fn attempt(chain: &mut Chain, officer: Address, id: &str, call: &Call) -> TxId {
 }
 
 #[test]
-fn the_approvals_of_what_the_first_release_cancelled_lapse_and_the_others_carry_on() {
+fn the_approvals_of_whatever_the_first_release_may_have_cancelled_lapse() {
     let mut chain = released(&members(10_000, 8)).with_officers(2);
     let treasury = chain.treasury;
     let dividend = |id| treasury.dividend(id, Amount(1 << 80), 10_000);
@@ -285,14 +329,16 @@ fn the_approvals_of_what_the_first_release_cancelled_lapse_and_the_others_carry_
         chain.sandbox.send(BOB, Action::Cancel { nonce });
         chain.fails(id, "cancelled");
     };
-    for id in ["cancelled", "pending", "running", "waiting"] {
+    for id in ["cancelled", "half by hand", "pending", "running", "waiting"] {
         attempt(&mut chain, ANN, id, &dividend(id));
     }
     attempt(&mut chain, ANN, "w", &withdrawal);
     first_approval::<Payment>(&mut chain, ANN, dividend("by hand"));
-    let by_hand = chain.send(BOB, dividend("by hand"));
-    chain.sandbox.block();
-    cancel(&mut chain, by_hand);
+    for id in ["by hand", "half by hand"] {
+        let by_hand = chain.send(BOB, dividend(id));
+        chain.sandbox.block();
+        cancel(&mut chain, by_hand);
+    }
     let running = attempt(&mut chain, BOB, "cancelled", &dividend("cancelled"));
     let waiting = attempt(&mut chain, BOB, "w", &withdrawal);
     [waiting, running].into_iter().for_each(|id| cancel(&mut chain, id));
@@ -302,13 +348,14 @@ fn the_approvals_of_what_the_first_release_cancelled_lapse_and_the_others_carry_
     let open = ["running", "waiting"].map(|id| attempt(&mut busy, BOB, id, &dividend(id)));
     for (mut chain, open) in [(chain, &[][..]), (busy, &open)] {
         chain.sandbox.upgrade();
-        for &id in open {
-            assert!(matches!(output(&chain.sandbox.wait(id)), Decision::<Payment>::Done(_)));
+        for (&id, pays) in open.iter().zip([true, false]) {
+            let decision: Decision<Payment> = output(&chain.sandbox.wait(id));
+            assert_eq!(matches!(decision, Decision::Done(_)), pays);
         }
-        for call in [dividend("cancelled"), dividend("by hand"), withdrawal.clone()] {
+        let dividends = ["cancelled", "by hand", "half by hand", "pending"].map(dividend);
+        for call in dividends.into_iter().chain([withdrawal.clone()]) {
             first_approval::<Payment>(&mut chain, CAT, call);
         }
-        chain.done::<Payment>(CAT, dividend("pending"));
     }
 }
 
