@@ -1,11 +1,15 @@
-# F130: command waits for ever
+# F130: a command waited for ever
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** With no `--timeout`, a command whose call is running or waiting never gives up on a node that is current and makes no blocks.
+**How it showed.** With no `--timeout`, a command whose call ran or waited never gave up on a node that was current and made no
+blocks.
 
-**Cause, as far as known.** `crates/cli/src/send.rs` counts every look as progress.
+**Cause.** Every look at the call counted as progress.
 
-**Test.** `known-bugs/cases/clients/command_waits_for_ever.py`, which `known-bugs/run F130` runs.
+**Fix.** Only a look at a higher block does.
 
-It is open, as there has been no time to try a fix.
+**Test.** `looking_again_at_one_block_is_no_progress` in `crates/cli/src/send.rs`. The script takes two minutes, and shows it
+whole.
+
+**Cost, and what is left.** None.

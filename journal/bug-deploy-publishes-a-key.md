@@ -1,11 +1,13 @@
-# F145: deploy publishes a key
+# F145: deploy published a key
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** `contract deploy key.json` sends the secret key to the node, and it can end up in a block.
+**How it showed.** `contract deploy key.json` sent the secret key to the node, and it could end in a block.
 
-**Cause, as far as known.** `deploy` in `crates/cli/src/commands/contract/mod.rs` does not check that the file is a module.
+**Cause.** The command left it to the node to say that a file is no module.
 
-**Test.** `known-bugs/cases/clients/deploy_publishes_key.py`, which `known-bugs/run F145` runs.
+**Fix.** It sends nothing unless the file begins as WebAssembly does.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_file_that_is_no_module_never_leaves_the_machine` in `crates/cli/tests/nodes/api/commands.rs`.
+
+**Cost, and what is left.** None.

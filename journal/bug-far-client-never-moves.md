@@ -1,11 +1,15 @@
-# F123: far client never moves
+# F123: a far client never moved
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** A Rust client or command that is 250 ms from its nodes never leaves a dead one. List a live one first.
+**How it showed.** A Rust client or command that was 250 ms from its nodes never left a dead one.
 
-**Cause, as far as known.** `crates/client/src/nodes.rs` moves only to a node whose health comes within 700 ms on a new connection, which is three round trips with TLS.
+**Cause.** It moved only to a node whose health came within 700 ms, and a new connection with TLS takes three round trips.
 
-**Test.** `known-bugs/cases/clients/far_client_never_moves.py`, which `known-bugs/run F123` runs.
+**Fix.** Each node gets 700 ms and three times the least that it has ever taken, up to 4 s. If none answers, those that have never
+been heard get 4 s. Only the first change alone would never learn a distance, and only the second would move between far nodes for
+ever.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_client_leaves_a_dead_node_for_a_far_one_and_stays_there` in `crates/client/tests/silence.rs`.
+
+**Cost, and what is left.** If a client's node is dead and another hangs that it has never heard, each try takes 4 s longer.

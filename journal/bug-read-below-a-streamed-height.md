@@ -1,11 +1,13 @@
-# F124: read below a streamed height
+# F124: a read came from below a streamed height
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** Behind a balancer, the Rust client can read from below a height that its own event stream gave as final.
+**How it showed.** Behind a balancer, the Rust client read a balance from before a deposit that its own stream had called final.
 
-**Cause, as far as known.** `crates/client/src/events.rs` never tells `Seen` of the heights in events.
+**Cause.** Only the headers of replies raised the heights that it demands.
 
-**Test.** `known-bugs/cases/clients/read_below_streamed_height.py`, which `known-bugs/run F124` runs.
+**Fix.** Events raise them too.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_block_that_a_stream_has_given_is_demanded_of_later_reads` in `crates/cli/tests/nodes/api/freshness.rs`.
+
+**Cost, and what is left.** A read at a node that lags waits for that block.

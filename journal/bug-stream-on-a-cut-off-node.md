@@ -1,11 +1,16 @@
-# F80: stream on a cut-off node
+# F80: a stream at a cut-off node never ended
 
-An independent, model-run test of the API, the clients and the commands found it.
+**Found by** an independent, model-run test of the API, the clients and the commands.
 
-**How it shows.** A stream at a cut-off node never ends, and misses deposits in silence.
+**How it showed.** A follower that had lost its link kept its streams open with comments, and they missed every later deposit.
 
-**Cause, as far as known.** `crates/node/src/history/mod.rs` does not end a stream when the node stops being current.
+**Cause.** A stream ended only when its node had no snapshot, and a cut-off node keeps its last. The Rust client had the same
+fault: it reconnected to such a node for ever, and told its caller nothing.
 
-**Test.** `known-bugs/cases/api/stream_stays_on_cut_off_node.py`, which `known-bugs/run F80` runs.
+**Fix.** A stream that has had nothing to tell for 4 s ends unless its node is current. Opening one still succeeds, since a
+browser gives up for good on a 503. The Rust client's `Events::next` fails with `not_ready` once no node has been current for its
+patience, unless it allows stale answers.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_stream_ends_once_its_node_is_cut_off_and_the_client_says_so` in `crates/cli/tests/nodes/api/freshness.rs`.
+
+**Cost, and what is left.** In a halt every stream reconnects each 4 s.

@@ -5,6 +5,8 @@ import random
 from collections.abc import Iterable
 from pathlib import Path
 
+from nacl.signing import SigningKey
+
 from harness.case import WORK
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
@@ -25,12 +27,17 @@ def decode(address: str) -> bytes:
     return int(bits[:256], 2).to_bytes(32, "big")
 
 
+def digest(label: str) -> bytes:
+    return hashlib.sha256(label.encode()).digest()
+
+
 def someone(label: str) -> str:
-    return encode(hashlib.sha256(label.encode()).digest())
+    """A key's address, as a person has."""
+    return encode(bytes(SigningKey(digest(label)).verify_key))
 
 
 def crowd(count: int) -> list[tuple[str, str, int]]:
-    return [(f"m{i}", someone(f"m{i}"), 1) for i in range(count)]
+    return [(f"m{i}", encode(digest(f"m{i}")), 1) for i in range(count)]
 
 
 def sheet(rows: Iterable[tuple[str, str, int]]) -> Path:

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use marrowgate_client::api::{CallRequest, ErrorCode, Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, Error, Signer, Wait, with_margin};
-use marrowgate_types::{Action, Address, Amount, Call, Params, Transaction, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Height, Params, Transaction, TxId, Units};
 use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
@@ -81,6 +81,16 @@ pub(crate) struct Session<'a> {
 pub(crate) fn parse_coins(coins: &str, params: &Params) -> anyhow::Result<Amount> {
     Amount::from_coins(coins, params.decimals)
         .with_context(|| format!("`{coins}` is not an amount"))
+}
+
+/// For a call that waits or runs, every block above the `highest` so far is progress.
+fn is_progress(info: &TransactionInfo, highest: &mut Height) -> bool {
+    let is_new =
+        matches!(info.status, TxStatus::Waiting | TxStatus::Running) && info.height > *highest;
+    if is_new {
+        *highest = info.height;
+    }
+    is_new
 }
 
 impl<'a> Session<'a> {
@@ -213,10 +223,9 @@ impl<'a> Session<'a> {
         until: Until,
     ) -> Result<TransactionInfo, Error> {
         let (mut progress, moved, held) = (Progress::new(), Notify::new(), SetOnce::new());
-        let mut standing = None;
+        let (mut standing, mut highest) = (None, Height::ZERO);
         let watch = |info: &TransactionInfo| {
-            // For a call that waits or runs, every block is progress.
-            if matches!(info.status, TxStatus::Waiting | TxStatus::Running) {
+            if is_progress(info, &mut highest) {
                 moved.notify_one();
                 _ = held.set(info.clone());
             }
@@ -300,5 +309,32 @@ impl<'a> Session<'a> {
     /// Sends `action` and prints what became of it.
     pub(crate) async fn send_and_report(&self, action: Action) -> anyhow::Result<()> {
         self.report(&self.send(action).await?, Value::Null)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_types::{ChainId, Nonce, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn looking_again_at_one_block_is_no_progress() {
+        let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([1; 32]));
+        let sent = signer.sign(Action::Cancel { nonce: Nonce(0) }).unwrap();
+        let mut highest = Height::ZERO;
+        let looks = [
+            (5, TxStatus::Pending),
+            (5, TxStatus::Waiting),
+            (5, TxStatus::Waiting),
+            (6, TxStatus::Running),
+            (6, TxStatus::Running),
+        ];
+        let moves = looks.map(|(height, status)| {
+            let info =
+                TransactionInfo { status, ..TransactionInfo::pending(&sent, Height(height)) };
+            is_progress(&info, &mut highest)
+        });
+        assert_eq!(moves, [false, true, false, true, false]);
     }
 }

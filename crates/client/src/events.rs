@@ -10,16 +10,15 @@ use std::time::Duration;
 use eventsource_stream::Eventsource;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use marrowgate_api::{Beat, Event};
+use marrowgate_api::{Beat, ErrorCode, Event, Level, Problem};
 use marrowgate_types::{Address, Height};
 use reqwest::Response;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::nodes::{Fitness, Vigil};
 use crate::{Client, Error, Result};
 
-/// A connection that misses this many seconds of beats counts as broken. One to a stale node is
-/// renewed as often, since a balancer may then choose a better.
+/// A connection that misses this many seconds of beats counts as broken.
 const SILENCE: Duration = Duration::from_secs(4);
 const OPENING: Duration = Duration::from_secs(15);
 
@@ -28,6 +27,7 @@ pub struct Events(BoxStream<'static, Result<Event>>);
 
 impl Events {
     /// The next event. Dropping the future loses none. After an error, the next call tries again.
+    /// It is an error too if no node has been current for the client's patience.
     pub async fn next(&mut self) -> Result<Event> {
         self.0.next().await.expect("the stream never ends")
     }
@@ -73,7 +73,8 @@ struct Follower {
 
 struct Connection {
     node: usize,
-    opened: Instant,
+    /// Whether its last beat said that the node is not current. Such a node soon ends its stream.
+    is_stale: bool,
     /// The text of each event.
     messages: BoxStream<'static, String>,
     _vigil: Vigil,
@@ -87,10 +88,15 @@ impl Follower {
                 return Ok(event);
             }
             match self.receive().await {
+                Ok(()) if self.is_stale() && !self.client.allow_stale => {}
                 Ok(()) => backoff = self.client.backoff(),
                 Err(error) => sleep(backoff.after(error)?).await,
             }
         }
+    }
+
+    fn is_stale(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_stale)
     }
 
     async fn connect(&mut self) -> Result<Connection> {
@@ -100,9 +106,9 @@ impl Follower {
             let request = client.nodes.http.get(client.nodes.endpoints[node].join(route));
             let response = timeout(OPENING, client.open(node, request)).await;
             let response = response.map_err(|_| stalled(client, node))??;
-            let (opened, fitness) = (Instant::now(), Fitness::of(response.headers()));
+            let fitness = Fitness::of(response.headers());
             let (messages, _vigil) = (messages(response), client.nodes.vigil());
-            Ok((Connection { node, opened, messages, _vigil }, fitness))
+            Ok((Connection { node, is_stale: false, messages, _vigil }, fitness))
         };
         client.at_fit_node(open).await.result
     }
@@ -121,19 +127,28 @@ impl Follower {
             () = self.client.nodes.left(connection.node) => return Ok(()),
         };
         let Some(text) = text else {
+            if connection.is_stale && self.client.allow_stale {
+                return Ok(());
+            } else if connection.is_stale {
+                let cause = "the chain has stopped, or the node is cut off from it and behind";
+                return Err(Problem::new(ErrorCode::NotReady, cause).into());
+            }
             let has_left = self.client.nodes.reconsider(connection.node, Fitness::Silent).await;
             return if has_left { Ok(()) } else { Err(stalled(&self.client, connection.node)) };
         };
         if text.starts_with(r#"{"type":"beat""#) {
             let Beat::Beat(health) = self.client.decode_json(text.as_bytes())?;
-            let is_renewed = health.stale && connection.opened.elapsed() >= SILENCE;
-            self.connection = (!is_renewed).then_some(connection);
+            self.connection = Some(Connection { is_stale: health.stale, ..connection });
             return Ok(());
         }
         match self.client.decode_json(text.as_bytes())? {
             event @ Event::Outcomes(_) => self.held.push(event),
-            event @ Event::Confirmed(_) => self.due.push_back(event),
+            event @ Event::Confirmed(block) => {
+                self.client.nodes.seen.note_block(Level::Confirmed, block.height);
+                self.due.push_back(event);
+            }
             event @ Event::Final(block) => {
+                self.client.nodes.seen.note_block(Level::Final, block.height);
                 self.after = block.height;
                 self.due.extend(self.held.drain(..).chain([event]));
             }

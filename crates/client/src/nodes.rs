@@ -23,9 +23,13 @@ use crate::endpoint::Endpoint;
 use crate::seen::{Seen, number};
 use crate::submit::Abroad;
 
-/// Together these notice a silent node within a second.
+/// Together these notice a silent node within a second, if it is near.
 const PROBE_GAP: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A new connection with TLS takes this many round trips, which a far node is given besides.
+const PROBE_TRIPS: u32 = 3;
+/// A node whose distance is not known yet gets this long, if no other answers.
+const LONGEST_PROBE: Duration = Duration::from_secs(4);
 /// A sound node's knowledge is rarely a second old, so one with this age is probably cut off.
 const SUSPECT_AGE_MS: u64 = 1_250;
 /// More requests wait in the client. Otherwise each would open a connection to a node that is
@@ -75,6 +79,8 @@ pub(crate) struct Nodes {
     reads: Semaphore,
     /// The node that last refused a submission as busy, when it did, and its words.
     busy: Mutex<Option<(usize, Instant, Problem)>>,
+    /// The least time in which each node has told its health, if it ever has.
+    distances: Mutex<Vec<Option<Duration>>>,
     chosen: watch::Sender<usize>,
     vigil: Mutex<Weak<AbortOnDropHandle<()>>>,
     /// When the last search for a better node failed. It is held during a search.
@@ -86,6 +92,7 @@ impl Nodes {
         let (busy, chosen, vigil, searched) = Default::default();
         Self {
             http,
+            distances: Mutex::new(vec![None; endpoints.len()]),
             endpoints,
             seen: Seen::new(),
             abroad: Mutex::default(),
@@ -151,9 +158,23 @@ impl Nodes {
         }
     }
 
+    fn distance(&self, node: usize) -> Option<Duration> {
+        self.distances.lock()[node]
+    }
+
     async fn probe(&self, node: usize) -> Fitness {
+        let trips = self.distance(node).unwrap_or_default() * PROBE_TRIPS;
+        self.probe_within(node, LONGEST_PROBE.min(PROBE_TIMEOUT + trips)).await
+    }
+
+    async fn probe_within(&self, node: usize, limit: Duration) -> Fitness {
         let request = self.http.get(self.endpoints[node].join("/v1/health"));
-        let Ok(reply) = request.timeout(PROBE_TIMEOUT).send().await else { return Fitness::Silent };
+        let asked = Instant::now();
+        let Ok(reply) = request.timeout(limit).send().await else { return Fitness::Silent };
+        let took = asked.elapsed();
+        if let Some(least) = self.distances.lock().get_mut(node) {
+            *least = Some(least.map_or(took, |least| least.min(took)));
+        }
         let fitness = match reply.status().as_u16() {
             _ if !self.seen.is_our_chain(reply.headers()) => Fitness::Silent,
             200 => Fitness::of(reply.headers()),
@@ -176,6 +197,23 @@ impl Nodes {
         }
     }
 
+    /// The first to answer of `own` and the nodes that have never done so, and which may be far.
+    async fn first_from_afar(&self, own: usize) -> Option<(Fitness, usize)> {
+        let unheard =
+            (0..self.endpoints.len()).filter(|&it| it == own || self.distance(it).is_none());
+        let mut probes: FuturesUnordered<_> =
+            unheard.map(async |it| (self.probe_within(it, LONGEST_PROBE).await, it)).collect();
+        if probes.len() == 1 {
+            return None;
+        }
+        while let Some(found) = probes.next().await {
+            if found.0 > Fitness::Silent {
+                return Some(found);
+            }
+        }
+        None
+    }
+
     /// Moves from `node` if another is better than `fitness`. Returns whether the client has left it.
     pub(crate) async fn reconsider(&self, node: usize, fitness: Fitness) -> bool {
         if fitness == Fitness::Well || self.endpoints.len() == 1 {
@@ -191,6 +229,9 @@ impl Nodes {
                 && let Some(found) = probes.next().await
             {
                 best = if found.0 > best.0 { found } else { best };
+            }
+            if best.0 == Fitness::Silent {
+                best = self.first_from_afar(node).await.unwrap_or(best);
             }
             *searched = (best.1 == node).then(Instant::now);
             self.chosen.send_if_modified(|chosen| std::mem::replace(chosen, best.1) != best.1);

@@ -1,4 +1,4 @@
-//! What a client has learnt from the headers of replies, and so demands of the next.
+//! What a client has learnt from replies and events, and so demands of the next.
 //!
 //! It takes no answer from below the highest blocks that it has seen, nor one that may lack a block
 //! from before the client was made. So neither a balancer nor a move to another node takes it back
@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use marrowgate_api::header;
+use marrowgate_api::{Level, header};
 use marrowgate_types::Height;
 use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderValue};
@@ -46,8 +46,15 @@ impl Seen {
     }
 
     pub(crate) fn note_heights(&self, headers: &HeaderMap) {
-        self.height.fetch_max(number(headers, header::HEIGHT).unwrap_or(0), Relaxed);
-        self.final_height.fetch_max(number(headers, header::FINAL_HEIGHT).unwrap_or(0), Relaxed);
+        self.note_block(Level::Confirmed, Height(number(headers, header::HEIGHT).unwrap_or(0)));
+        self.note_block(Level::Final, Height(number(headers, header::FINAL_HEIGHT).unwrap_or(0)));
+    }
+
+    pub(crate) fn note_block(&self, level: Level, height: Height) {
+        self.height.fetch_max(height.0, Relaxed);
+        if level == Level::Final {
+            self.final_height.fetch_max(height.0, Relaxed);
+        }
     }
 
     pub(crate) fn note_staleness(&self, headers: &HeaderMap) {

@@ -42,8 +42,19 @@ impl Signer {
     }
 
     /// Signs `action` with the next nonce. It never expires.
+    ///
+    /// A deployment passes over a drawn nonce that would give its contract an address like a key's.
+    /// So a payer can tell the two apart without a current node.
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
-        self.sign_with(Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed)), action)
+        loop {
+            let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
+            let misleads = matches!(action, Action::Deploy { .. })
+                && FIRST_NONCES.contains(&nonce.0)
+                && Address::of_contract(self.address(), nonce).is_like_a_keys();
+            if !misleads {
+                return self.sign_with(nonce, action);
+            }
+        }
     }
 
     /// The same with a given nonce, for transactions of which only one may take effect.
@@ -79,6 +90,16 @@ mod tests {
     use marrowgate_types::Amount;
 
     use super::*;
+
+    #[test]
+    fn every_key_and_no_new_contract_has_an_address_like_a_keys() {
+        for seed in 0..200 {
+            let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([seed; 32]));
+            let sent = signer.sign(Action::Deploy { code: Vec::new(), reads: Vec::new() }).unwrap();
+            assert!(signer.address().is_like_a_keys());
+            assert!(!Address::of_contract(signer.address(), sent.body().nonce).is_like_a_keys());
+        }
+    }
 
     #[test]
     fn signers_that_share_a_key_make_distinct_transactions_of_one_action() {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use borsh::BorshSerialize;
+use bytes::Bytes;
 use marrowgate_api::{ErrorCode, Problem, Verdict};
 use marrowgate_types::{Transaction, TxId};
 use tokio::time::sleep;
@@ -53,7 +53,7 @@ pub(crate) fn chunks(transactions: &[Transaction]) -> Vec<Range<usize>> {
 impl Client {
     /// Makes one try, with no pause, and returns the node's verdict on each transaction.
     pub async fn try_submit(&self, transactions: &[Transaction]) -> Result<Vec<Verdict>> {
-        self.verdicts(transactions).await.result
+        self.try_submit_noting_moves(transactions).await.0
     }
 
     /// As [`Self::try_submit`], and whether the client left a node on the way. That one may have taken
@@ -62,15 +62,13 @@ impl Client {
         &self,
         transactions: &[Transaction],
     ) -> (Result<Vec<Verdict>>, bool) {
-        let Tried { result, left_a_node } = self.verdicts(transactions).await;
-        (result, left_a_node)
+        let Tried { result, left_a_node } =
+            self.try_fetch(&Request::binary(SUBMIT, transactions)).await;
+        (self.verdicts(result, transactions.len()), left_a_node)
     }
 
-    async fn verdicts(&self, sent: &[impl BorshSerialize]) -> Tried<Vec<Verdict>> {
-        let Tried { result, left_a_node } = self.try_fetch(&Request::binary(SUBMIT, sent)).await;
-        let result =
-            result.and_then(|reply| self.one_each(self.decode_binary(&reply)?, sent.len()));
-        Tried { result, left_a_node }
+    fn verdicts(&self, reply: Result<Bytes>, sent: usize) -> Result<Vec<Verdict>> {
+        self.one_each(self.decode_binary(&reply?)?, sent)
     }
 
     /// Returns once the node has all of `transactions` on disk. It waits while the node is full or
@@ -99,8 +97,9 @@ impl Client {
         loop {
             let before = indexes.len();
             let offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
-            let Tried { result, left_a_node } = self.verdicts(&offered).await;
-            let errors = match result {
+            let Tried { result, left_a_node } =
+                self.try_fetch_twice(&Request::binary(SUBMIT, &offered)).await;
+            let errors = match self.verdicts(result, before) {
                 Ok(verdicts) => keep_refused(transactions, &mut indexes, verdicts),
                 Err(error) => vec![error],
             };

@@ -23,6 +23,10 @@ pub(crate) const SUBMIT: &str = "/v1/transactions";
 /// What these routes answer is never stale, though their node may be.
 const ALWAYS_SERVED: [&str; 4] = ["/v1/status", "/v1/genesis", SUBMIT, "/metrics"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection may die in silence. So a request of up to this size that has had no answer for this
+/// long is made on another too. A larger one may just be slow to send.
+const SECOND_TRY_BYTES: usize = 16 << 10;
+const SECOND_TRY_AFTER: Duration = Duration::from_secs(10);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
@@ -48,7 +52,7 @@ impl<'a> Request<'a> {
 /// What came of a try.
 pub(crate) struct Tried<T> {
     pub(crate) result: Result<T>,
-    /// Whether a node that was given up may have acted on the request.
+    /// Whether a node may have acted on a copy of the request that was given up.
     pub(crate) left_a_node: bool,
 }
 
@@ -137,8 +141,24 @@ impl Client {
         self.at_fit_node(|node| self.fetch_from(node, request)).await
     }
 
+    /// The same, with a second try beside a first that stays unanswered.
+    pub(crate) async fn try_fetch_twice(&self, request: &Request<'_>) -> Tried<Bytes> {
+        let is_light = request.timeout == REQUEST_TIMEOUT
+            && request.body.as_ref().is_none_or(|body| body.len() <= SECOND_TRY_BYTES);
+        let mut first = std::pin::pin!(self.try_fetch(request));
+        tokio::select! {
+            tried = &mut first => return tried,
+            () = tokio::time::sleep(SECOND_TRY_AFTER), if is_light && !self.patience.is_zero() => {}
+        }
+        let Tried { result, .. } = tokio::select! {
+            tried = first => tried,
+            tried = self.try_fetch(request) => tried,
+        };
+        Tried { result, left_a_node: true }
+    }
+
     async fn fetch(&self, request: Request<'_>) -> Result<Bytes> {
-        self.retry(|| async { self.try_fetch(&request).await.result }).await
+        self.retry(|| async { self.try_fetch_twice(&request).await.result }).await
     }
 
     pub(crate) async fn get_bytes(&self, route: &str, accept: &'static str) -> Result<Bytes> {

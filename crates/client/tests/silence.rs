@@ -1,7 +1,11 @@
-//! No request outlasts a node that has gone.
+//! No request outlasts a node that has gone, and none gives up on one that is there.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::Router;
+use axum::routing::get;
 use marrowgate_client::api::CallRequest;
 use marrowgate_client::{Client, Error};
 use marrowgate_types::Address;
@@ -17,4 +21,38 @@ async fn a_simulation_ends_when_its_node_answers_nothing_else() {
     // The simulation's connection stays open in silence, and every later one is refused.
     let (ended, _open) = tokio::join!(simulation, async move { listener.accept().await.unwrap() });
     assert!(matches!(ended, Ok(Err(Error::Unreachable { .. }))), "{ended:?}");
+}
+
+async fn serve(node: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, node).into_future());
+    url
+}
+
+#[tokio::test]
+async fn a_request_that_is_swallowed_is_made_again() {
+    let has_swallowed = Arc::new(AtomicBool::new(false));
+    let answer = async move || {
+        if !has_swallowed.swap(true, Ordering::Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        "well"
+    };
+    let url = serve(Router::new().route("/metrics", get(answer))).await;
+    assert_eq!(Client::new(&url).unwrap().metrics().await.unwrap(), "well");
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_dead_node_for_a_far_one_and_stays_there() {
+    let far = Router::new().fallback(async || {
+        tokio::time::sleep(Duration::from_millis(900)).await;
+        "well"
+    });
+    let dead = Router::new().fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    let urls = [serve(dead).await, serve(far.clone()).await, serve(far).await];
+    let client = Client::new(&urls.join(",")).unwrap().with_patience(Duration::from_secs(5));
+    assert_eq!(client.metrics().await.unwrap(), "well");
+    let moves = client.until_moved_from(client.node());
+    assert!(tokio::time::timeout(Duration::from_secs(3), moves).await.is_err());
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use marrowgate_client::api::ErrorCode;
+use marrowgate_client::{Client, Error};
 use marrowgate_treasury::{check_label, strands};
 use marrowgate_types::{Action, Address};
 use serde_json::{Value, json};
@@ -44,22 +45,31 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
 }
 
-async fn refuse_stranding(session: &Session<'_>, to: Address) -> anyhow::Result<()> {
-    let mut found = strands(&session.client.clone().with_patience(Duration::ZERO), to).await;
-    if found.is_err() {
-        found = match session.client.status().await? {
-            // A node takes transfers in a halt, and a contract that it knows stays what it is.
-            status if status.stale && status.r#final.is_some() => {
-                match strands(&session.client.allow_stale().with_patience(Duration::ZERO), to).await
-                {
-                    Err(error) if error.code() == Some(ErrorCode::NotReady) => Ok(None),
-                    found => found,
-                }
-            }
-            _ => strands(&session.client, to).await,
-        };
+/// What a node that is cut off, or whose chain has halted, can say of `to`. It takes transfers, a
+/// contract that it knows stays what it is, and a newer treasury has no address like a key's.
+async fn strands_in_a_halt(client: &Client, to: Address) -> Result<Option<&'static str>, Error> {
+    let stale = client.allow_stale().with_patience(Duration::ZERO);
+    match strands(&stale, to).await {
+        // A node that is catching up refuses this read too, and may lack older treasuries.
+        Err(error) if error.code() == Some(ErrorCode::NotReady) && to.is_like_a_keys() => {
+            stale.account(to).await.map(|_| None)
+        }
+        found => found,
     }
-    match found? {
+}
+
+async fn refuse_stranding(session: &Session<'_>, to: Address) -> anyhow::Result<()> {
+    let client = &session.client;
+    let mut found = strands(&client.clone().with_patience(Duration::ZERO), to).await;
+    if found.is_err() && client.status().await?.stale {
+        found = strands_in_a_halt(client, to).await;
+    }
+    if found.is_err() {
+        found = strands(client, to).await;
+    }
+    match found
+        .context("nothing was sent, because only a current node knows what that address is")?
+    {
         Some(what) => bail!(
             "nothing was sent, because {to} is {what}, where money would be stranded. To pay a \
              treasury, use the address that its commands take"

@@ -32,6 +32,10 @@ use super::request::Query;
 use super::{Api, App, blocks};
 use crate::history::{Latest, Snapshot};
 
+/// A stream that has had nothing to tell for this long ends unless its node is current, since a
+/// balancer may then choose a better.
+const QUIET: Duration = Duration::from_secs(4);
+
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Only {
@@ -146,12 +150,16 @@ struct Position {
 impl Position {
     async fn next(&mut self) -> Reply<Bytes> {
         let mut patience = None;
+        let mut looks = interval_at(Instant::now() + QUIET, QUIET);
         loop {
             let snapshot =
                 self.latest.borrow_and_update().clone().ok_or_else(Refused::not_ready)?;
             match self.due(snapshot).await {
                 Ok(Some(text)) => return Ok(text),
-                Ok(None) => self.latest.changed().await.map_err(|_| Refused::not_ready())?,
+                Ok(None) => tokio::select! {
+                    changed = self.latest.changed() => changed.map_err(|_| Refused::not_ready())?,
+                    _ = looks.tick() => self.api.standing().require_current()?,
+                },
                 Err(Refused::Fetching(height)) => {
                     patience.get_or_insert_with(Patience::begin).pause(height).await?;
                 }

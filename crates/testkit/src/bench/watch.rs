@@ -30,7 +30,7 @@ const STALL: Duration = Duration::from_secs(300);
 /// would count as the nodes' lag. Each stream begins with the block at `height`, which they all have.
 pub(super) async fn connect(nodes: &[Client], height: Height) -> Vec<Events> {
     let open = |node: &Client| {
-        let mut events = node.block_events(Height(height.0.saturating_sub(1)));
+        let mut events = node.allow_stale().block_events(Height(height.0.saturating_sub(1)));
         async move {
             drop(timeout(REQUEST_TIMEOUT, events.next()).await);
             events
@@ -126,7 +126,7 @@ async fn listen(
         // A node that fetched the state has no blocks before it.
         after = after.max(Height(status.first_height.0.saturating_sub(1)));
         run.record.lock().set_down(node, false, run.now());
-        events = run.nodes[node].block_events(after);
+        events = run.nodes[node].allow_stale().block_events(after);
     }
 }
 

@@ -134,6 +134,10 @@ fn parse_arguments(text: &str) -> serde_json::Result<Value> {
 
 async fn deploy(Deploy { file, reads, wait }: Deploy, global: &Global) -> anyhow::Result<()> {
     let code = std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    // Whatever is sent may end in a block, and a file that is named by mistake may be a key.
+    if !code.starts_with(b"\0asm") {
+        bail!("nothing was sent, because {} is not a WebAssembly module", file.display());
+    }
     let session = Session::open(global, &wait).await?;
     let info = session.send(Action::Deploy { code, reads }).await?;
     session.report(&info, json!({ "address": info.contract }))

@@ -105,3 +105,12 @@ async fn a_waiting_call_says_why_and_goes_through_when_the_lock_is_cancelled() {
     assert_eq!(net.json(&format!("status {lock}"))["failure"]["code"], "cancelled");
     assert_eq!(net.json(&format!("cancel {lock}"))["cancelled"], true);
 }
+
+#[test]
+fn a_file_that_is_no_module_never_leaves_the_machine() {
+    let net = Network::start(&plan(1, 0));
+    net.json("key new secret.json");
+    let refused = net.run("contract deploy secret.json");
+    refused.assert_error("nothing was sent");
+    assert!(!refused.err.contains("sending"), "{}", refused.err);
+}

@@ -180,3 +180,37 @@ async fn a_node_that_has_just_been_cut_off_does_not_waive_a_demand() {
     let (code, reply) = net.http_at(1, &format!("/v1/accounts/{to}?max_age_ms=0"), None).await;
     assert_eq!((code, &reply["code"]), (503, &json!("not_ready")), "{reply}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_ends_once_its_node_is_cut_off_and_the_client_says_so() {
+    let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
+    let url = format!("{}/v1/events?only=blocks", net.api(1));
+    let stream = super::harness::http_client().get(url).send().await.unwrap();
+    let client = net.client(1).with_patience(Duration::from_secs(1));
+    let mut events = client.block_events(marrowgate_types::Height::ZERO);
+    events.next().await.unwrap();
+    net.devnet.partition(&[&[0], &[1]]);
+    let error = async {
+        loop {
+            if let Err(error) = events.next().await {
+                return error;
+            }
+        }
+    };
+    let both = async { tokio::join!(stream.bytes(), error) };
+    let (text, error) = tokio::time::timeout(crate::support::PATIENCE, both).await.unwrap();
+    assert!(text.is_ok() && error.to_string().contains("cut off"), "{error}");
+}
+
+#[tokio::test]
+async fn a_block_that_a_stream_has_given_is_demanded_of_later_reads() {
+    let net = Network::start(&plan(1, 0));
+    let client = net.client(0);
+    let start = client.status().await.unwrap().final_height;
+    let mut events = client.block_events(start);
+    for _ in 0..10 {
+        use marrowgate_client::api::Event::{Confirmed, Final};
+        let (Confirmed(block) | Final(block)) = events.next().await.unwrap() else { continue };
+        assert!(client.height() >= block.height);
+    }
+}

@@ -23,6 +23,12 @@ fn word_after<'a>(ran: &'a Ran, words: &str) -> &'a str {
     rest.split_whitespace().next().unwrap()
 }
 
+fn new_treasury(net: &Network) -> serde_json::Value {
+    let sheet = format!("member,address,shares\na,{},1\n", user(1).address());
+    std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
+    net.json("treasury create sheet.csv")
+}
+
 /// A producer, and a follower that has just been cut off from it.
 fn cut_off_follower() -> Network {
     let net = Network::start(&Plan { relays: true, ..plan(1, 1) }).lenient_at(1);
@@ -131,9 +137,7 @@ fn a_named_transfer_that_was_cancelled_can_be_made_once_more() {
 #[test]
 fn a_transfer_to_where_money_would_be_stranded_is_refused() {
     let net = Network::start(&plan(1, 0));
-    let sheet = format!("member,address,shares\na,{},1\n", user(1).address());
-    std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
-    let made = net.json("treasury create sheet.csv");
+    let made = new_treasury(&net);
     let to = |part: &str| format!("transfer {} 1", made[part].as_str().unwrap());
     net.run(&to("register")).assert_error("register");
     net.run(&to("ballots")).assert_error("ballots");
@@ -177,4 +181,16 @@ fn a_cancel_whose_outcome_is_unknown_advises_the_same_cancel_and_not_its_own() {
     let net = cut_off_follower();
     let cancel = net.run(&format!("cancel --nonce 7 --timeout 2s --api {}", net.apis(&[1])));
     assert_eq!(word_after(&cancel, "cancel --nonce"), "7");
+}
+
+#[test]
+fn a_node_that_is_cut_off_takes_a_payment_to_a_key_but_none_to_a_register_that_it_has_missed() {
+    let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
+    net.devnet.partition(&[&[0], &[1]]);
+    let register = new_treasury(&net)["register"].take();
+    block_on(net.until_cut_off(1));
+    let hasty = format!("1 --wait none --timeout 1s --api {}", net.apis(&[1]));
+    net.run(&format!("transfer {} {hasty}", register.as_str().unwrap()))
+        .assert_error("nothing was sent");
+    net.json(&format!("transfer {} {hasty}", user(1).address()));
 }
