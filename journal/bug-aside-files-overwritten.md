@@ -1,11 +1,13 @@
-# F57: aside files overwritten
+# F57: a second restore overwrote the `aside-*` files
 
-An independent, model-run test of edge cases found it.
+**Found by** an independent, model-run test of edge cases.
 
-**How it shows.** A second restore overwrites the `aside-*` files, which only an operator should delete.
+**How it showed.** The last copy of a lost branch's final blocks was replaced by the next branch's.
 
-**Cause, as far as known.** `crates/replica/src/archive/shelf.rs` gives them the same names each time.
+**Cause.** The archive and the log each renamed a file to `aside-NAME`, and a rename replaces.
 
-**Test.** `known-bugs/cases/edges/aside_overwritten.py`, which `known-bugs/run F57` runs.
+**Fix.** Both use `Disk::set_aside`, which numbers a name that is taken.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_file_that_is_set_aside_never_replaces_an_earlier_one`, and `known-bugs/run F57`.
+
+**Cost.** One look-up for each file that is set aside.

@@ -1,11 +1,15 @@
-# F4: wide damage wrongly corrected
+# F4: wide damage was "corrected" into a wrong fee
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** Wider damage is "corrected" into a wrong fee, in a record of format 1. Random damage would do that once in 5 million times.
+**How it showed.** Four bytes of a receipt that 0.1.0 wrote were changed so that the CRC pointed at one bit. The node served the wrong fee as final. Random damage does that once in 5 million times.
 
-**Cause, as far as known.** `crates/disk/src/frame.rs` takes a CRC that points at one bit for proof that only that bit flipped.
+**Cause.** A record of format 1 has only its CRC, and no hash covers an outcome. Checking that it named its own block's transactions left the fees unchecked.
 
-**Test.** `known-bugs/cases/admitted/upgrade_wrong_correction.py`, which `known-bugs/run F4` runs.
+**Fix.** A node with peers takes a corrected outcome of format 1 for damage, and fetches the block.
 
-It is open, as there has been no time to try a fix.
+**Test.** `only_a_lone_producer_takes_a_corrected_outcome_of_format_1`, and `known-bugs/run F4`.
+
+**Cost.** One flipped bit there costs a fetch, which waits until the block's segment is sealed.
+
+**Left.** A lone producer still takes the correction. One flipped bit and the wider damage that imitates it give the same bytes, and the state that could prove the fee is gone. Refusing would lose a final block at every real flip, to save a wrong fee at one wider damage in millions.

@@ -95,6 +95,12 @@ pub(crate) fn corrected_len(offset: u64, bytes: &[u8]) -> Option<u32> {
     })
 }
 
+/// Whether the frame at the start of `bytes` is that of a record without a witness at `offset`.
+pub(crate) fn is_bare(offset: u64, bytes: &[u8]) -> bool {
+    let is_near = |len| (u32_at(bytes, 4) ^ bare_seal(offset, len)).count_ones() <= 1;
+    corrected_len(offset, bytes).is_some_and(is_near)
+}
+
 /// Checks that `record` is exactly one record that belongs at `offset`, and corrects its payload.
 pub(crate) fn open(offset: u64, record: &mut [u8]) -> Option<Opened> {
     let (frame, stored) = record.split_first_chunk_mut::<FRAME_BYTES>()?;

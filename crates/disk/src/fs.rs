@@ -5,18 +5,17 @@ use std::{
     io::{self, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::{Arc, atomic::AtomicU32},
+    sync::Arc,
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use rustix::io::Errno;
-
 use crate::path::{
-    UNFINISHED, birth, create_folder, identity, replace_file_with, sync_name, unfinished,
+    UNFINISHED, birth, create_folder, forget_cached_pages, identity, replace_file_with, sync_name,
+    unfinished,
 };
 use crate::{Disk, File, Identity, if_found};
 
-const PAGE_BYTES: u64 = 4_096;
 /// A disk of 3,000 operations and 125 MiB a second takes only half as long again over this as over
 /// one page.
 #[cfg(target_os = "linux")]
@@ -30,6 +29,7 @@ const COLD_READS: u32 = 256;
 #[derive(Debug, Clone)]
 pub struct FsDisk {
     folder: PathBuf,
+    failed_reads: Arc<AtomicU64>,
 }
 
 impl FsDisk {
@@ -37,7 +37,11 @@ impl FsDisk {
     pub fn new(folder: impl Into<PathBuf>) -> io::Result<Self> {
         let folder = std::path::absolute(folder.into())?;
         create_folder(&folder)?;
-        Ok(Self { folder })
+        Ok(Self { folder, failed_reads: Arc::default() })
+    }
+
+    fn file(&self, file: fs::File) -> Arc<dyn File> {
+        Arc::new(FsFile { file, cold_reads: 0.into(), failed_reads: self.failed_reads.clone() })
     }
 }
 
@@ -49,12 +53,12 @@ impl Disk for FsDisk {
         if is_new {
             sync_name(&path)?;
         }
-        Ok(Arc::new(FsFile::new(file)))
+        Ok(self.file(file))
     }
 
     fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
         let file = fs::File::options().read(true).append(true).open(self.folder.join(name));
-        Ok(if_found(file)?.map(|file| Arc::new(FsFile::new(file)) as _))
+        Ok(if_found(file)?.map(|file| self.file(file)))
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -96,6 +100,10 @@ impl Disk for FsDisk {
     fn free_bytes(&self) -> Option<u64> {
         rustix::fs::statvfs(&self.folder).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
     }
+
+    fn failed_reads(&self) -> u64 {
+        self.failed_reads.load(Relaxed)
+    }
 }
 
 #[derive(Debug)]
@@ -104,43 +112,7 @@ struct FsFile {
     /// How many more nearby reads take it that the file is not in the system's cache.
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     cold_reads: AtomicU32,
-}
-
-fn is_unreadable(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
-}
-
-impl FsFile {
-    fn new(file: fs::File) -> Self {
-        Self { file, cold_reads: 0.into() }
-    }
-
-    /// Gives zeros for the pages that cannot be read, which their records' checks then report as
-    /// damage. A bad sector fails for good, and on ext4 so does a page whose write-back failed.
-    fn read_around_holes(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        let mut lost_bytes = 0;
-        while !buffer.is_empty() {
-            let len = buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
-            let page = buffer.split_off_mut(..len).expect("it is no longer than the buffer");
-            match self.file.read_exact_at(page, offset) {
-                Err(error) if is_unreadable(&error) => {
-                    page.fill(0);
-                    lost_bytes += len;
-                }
-                read => read?,
-            }
-            offset += len as u64;
-        }
-        tracing::error!(file = ?self.file, lost_bytes, "a read has failed: check the disk's health");
-        Ok(())
-    }
-
-    /// Linux marks the pages of a failed sync clean and keeps them. The next process would read
-    /// them, sync without error, and rely on bytes that the disk never took.
-    fn forget_cached_pages(&self) {
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
-    }
+    failed_reads: Arc<AtomicU64>,
 }
 
 impl File for FsFile {
@@ -163,17 +135,18 @@ impl File for FsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        match self.file.read_exact_at(buffer, offset) {
-            Err(error) if is_unreadable(&error) => self.read_around_holes(offset, buffer),
-            read => read,
-        }
+        let mut read = || self.file.read_exact_at(buffer, offset);
+        read().or_else(|_| read()).inspect_err(|error| {
+            if error.kind() != io::ErrorKind::UnexpectedEof {
+                self.failed_reads.fetch_add(1, Relaxed);
+            }
+        })
     }
 
     #[cfg(target_os = "linux")]
     fn read_nearby(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         use rustix::fs::{Advice, fadvise};
-        use rustix::io::{ReadWriteFlags, preadv2};
-        use std::sync::atomic::Ordering::Relaxed;
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
         let len = buffer.len();
         if self.cold_reads.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
             let slices = &mut [io::IoSliceMut::new(buffer)];
@@ -198,11 +171,11 @@ impl File for FsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().inspect_err(|_| self.forget_cached_pages())
+        self.file.sync_data().inspect_err(|_| forget_cached_pages(&self.file))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file.set_len(size)?;
-        self.file.sync_all().inspect_err(|_| self.forget_cached_pages())
+        self.file.sync_all().inspect_err(|_| forget_cached_pages(&self.file))
     }
 }

@@ -20,10 +20,12 @@ pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use number::{push_number, take_number};
-pub use path::{create_folder, if_found, is_folder, is_vacant, replace_file, sync_name};
+pub use path::{
+    create_folder, if_found, is_folder, is_vacant, replace_file, sync_name, sync_path, sync_tree,
+};
 pub use record::{
-    Format, Position, RecordReader, RecordWriter, Scanned, load_record, save_record,
-    save_record_with,
+    Format, Position, RecordReader, RecordWriter, Scanned, is_of_format_1, load_record,
+    save_record, save_record_with,
 };
 
 /// The name of an empty file that `backup` leaves in its copy of a folder.
@@ -65,6 +67,17 @@ pub trait Disk: Debug + Send + Sync {
     /// Gives a file another name, in place of any file that has it. The caller syncs it first.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Puts a file out of use whole, as `PREFIX-NAME`, or as `PREFIX-2-NAME` and so on where that
+    /// is taken.
+    fn set_aside(&self, name: &str, prefix: &str) -> io::Result<()> {
+        let (mut aside, mut turn) = (format!("{prefix}-{name}"), 1);
+        while self.find(&aside)?.is_some() {
+            turn += 1;
+            aside = format!("{prefix}-{turn}-{name}");
+        }
+        self.rename(name, &aside)
+    }
+
     /// Removes a file, if it exists. Handles that are already open stay readable.
     fn remove(&self, name: &str) -> io::Result<()>;
 
@@ -75,6 +88,10 @@ pub trait Disk: Debug + Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
+
+    /// How many reads of its open files have failed. Whatever was worked out while this rose may
+    /// lack something that is on the disk, and must not be saved in its place.
+    fn failed_reads(&self) -> u64;
 }
 
 /// An open file. Any number of threads may read it while one writes.
@@ -94,8 +111,7 @@ pub trait File: Debug + Send + Sync {
     /// Adds bytes at the end. On failure, some of them may have been added.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. What the
-    /// medium cannot give reads as zeros.
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// The same in a file whose reads are scattered, but are likely to return near by. What must
@@ -133,6 +149,14 @@ pub enum DiskError {
         /// Where the bad record starts.
         offset: u64,
     },
+    /// The medium did not give what was asked for. The bytes may be intact, and readable later.
+    #[error("cannot read `{name}` at byte {offset}; {UNREADABLE_REMEDY}")]
+    Unreadable {
+        /// The file.
+        name: String,
+        /// Where the first read that failed began.
+        offset: u64,
+    },
     /// The file was written by a release with another disk format.
     #[error(
         "`{name}` has format version {found}, but this release reads version {supported}; \
@@ -148,16 +172,17 @@ pub enum DiskError {
     },
 }
 
+const UNREADABLE_REMEDY: &str = "check the disk's health, then restart. If that fails again, \
+    unmount the disk, check its file system with fsck and mount it again, or move to another disk";
+
 fn remedy(error: &io::Error) -> &'static str {
     match error.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
             "check the disk's free space: make room, or lower what this node keeps with \
-             `chain.keep_blocks`, then restart"
+             `chain.keep_blocks`, then restart. If `df -i` shows no free inodes, only a larger file \
+             system helps"
         }
-        _ => {
-            "check the disk's health, then restart. If that fails again, unmount the disk, check \
-             its file system with fsck and mount it again"
-        }
+        _ => UNREADABLE_REMEDY,
     }
 }
 

@@ -1,8 +1,9 @@
-//! A [`Disk`] in memory that fails on demand: power cuts, failed writes, no space, flipped bits.
+//! A [`Disk`] in memory that fails on demand: power cuts, failed reads and writes, no space,
+//! flipped bits.
 //!
 //! It keeps only the promises of [`Disk`] and [`File`], so code that forgets a sync loses data here.
 
-use std::{collections::BTreeMap, fmt, io, sync::Arc};
+use std::{collections::BTreeMap, fmt, io, ops::Range, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 use rand_chacha::{
@@ -23,6 +24,7 @@ struct Folder {
     writes: u64,
     last_good_write: Option<u64>,
     capacity_bytes: Option<u64>,
+    failed_reads: u64,
 }
 
 #[derive(Clone)]
@@ -30,6 +32,7 @@ struct Contents {
     identity: Identity,
     bytes: Vec<u8>,
     synced: usize,
+    unreadable: Option<Range<u64>>,
 }
 
 impl Folder {
@@ -40,7 +43,7 @@ impl Folder {
 
     fn create(&mut self, name: &str, identity: Identity, bytes: Vec<u8>) -> io::Result<()> {
         self.admit(bytes.len())?;
-        let contents = Contents { identity, synced: bytes.len(), bytes };
+        let contents = Contents { identity, synced: bytes.len(), bytes, unreadable: None };
         self.files.insert(name.to_owned(), Arc::new(RwLock::new(contents)));
         Ok(())
     }
@@ -111,7 +114,7 @@ impl MemDisk {
         let folder = self.0.lock();
         let mut copy = Folder { last_inode: folder.last_inode, ..Folder::default() };
         for (name, file) in &folder.files {
-            let mut contents = file.read().clone();
+            let mut contents = Contents { unreadable: None, ..file.read().clone() };
             change(&mut contents);
             copy.files.insert(name.clone(), Arc::new(RwLock::new(contents)));
         }
@@ -127,6 +130,19 @@ impl MemDisk {
     pub fn fail_after(&self, writes: Option<u64>) {
         let mut folder = self.0.lock();
         folder.last_good_write = writes.map(|more| folder.writes + more);
+    }
+
+    /// Fails every read that touches these bytes of a file, which stay as they are.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn fail_reads(&self, name: &str, bytes: Range<u64>) {
+        self.0.lock().files[name].write().unreadable = Some(bytes);
+    }
+
+    /// Lets all reads succeed again.
+    pub fn mend_reads(&self) {
+        self.0.lock().files.values().for_each(|file| file.write().unreadable = None);
     }
 
     /// Fails writes that would take the disk past `bytes`. `None` lifts the limit.
@@ -210,6 +226,10 @@ impl Disk for MemDisk {
         let folder = self.0.lock();
         folder.capacity_bytes.map(|all| all.saturating_sub(folder.used_bytes()))
     }
+
+    fn failed_reads(&self) -> u64 {
+        self.0.lock().failed_reads
+    }
 }
 
 struct MemFile {
@@ -245,6 +265,12 @@ impl File for MemFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let contents = self.contents.read();
+        let end = offset + buffer.len() as u64;
+        if contents.unreadable.as_ref().is_some_and(|bad| bad.start < end && offset < bad.end) {
+            drop(contents);
+            self.disk.0.lock().failed_reads += 1;
+            return Err(rustix::io::Errno::IO.into());
+        }
         let found = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(found.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -3,7 +3,9 @@
 //! A name is durable only once its folder is synced, so every change of names ends with that.
 
 use std::{
+    collections::BTreeSet,
     fs,
+    io::ErrorKind::{InvalidInput, ReadOnlyFilesystem},
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -14,6 +16,10 @@ use crate::Identity;
 
 /// Ends the name of a replacement that is still being written.
 pub(crate) const UNFINISHED: &str = ".unfinished";
+/// Even a clean file's sync may flush the disk's cache. For more files than this, it is quicker to
+/// sync their whole file system, with whatever others have written to it.
+#[cfg(target_os = "linux")]
+const MOST_SINGLE_SYNCS: usize = 1_000;
 
 /// `None` for a file that is absent. Any other error says nothing about that, and stays one.
 pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -79,6 +85,55 @@ pub(crate) fn identity(file: &fs::File) -> io::Result<Identity> {
     let metadata = file.metadata()?;
     let born = birth(&metadata).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok(Identity { inode: metadata.ino(), born_ns: born.unwrap_or_default().as_nanos() })
+}
+
+/// Makes durable all that is in `folder`, down to `depth` levels of folders, whoever wrote it.
+pub fn sync_tree(folder: &Path, depth: u32) -> io::Result<()> {
+    let Some(entries) = if_ours(fs::read_dir(folder))? else { return Ok(()) };
+    let entries: Vec<fs::DirEntry> = entries.collect::<io::Result<_>>()?;
+    #[cfg(target_os = "linux")]
+    if entries.len() > MOST_SINGLE_SYNCS {
+        return Ok(rustix::fs::syncfs(fs::File::open(folder)?)?);
+    }
+    for path in entries.iter().map(fs::DirEntry::path) {
+        match if_ours(fs::metadata(&path))? {
+            Some(found) if found.is_dir() && depth > 0 => sync_tree(&path, depth - 1)?,
+            Some(found) if found.is_file() => sync_one(&path)?,
+            _ => {}
+        }
+    }
+    sync_one(folder)
+}
+
+/// Makes a file or folder durable, and every name on the way to it, through links too.
+pub fn sync_path(path: &Path) -> io::Result<()> {
+    let (given, real) = (std::path::absolute(path)?, if_ours(path.canonicalize())?);
+    let all: BTreeSet<&Path> = real.iter().chain([&given]).flat_map(|it| it.ancestors()).collect();
+    all.into_iter().rev().try_for_each(sync_one)
+}
+
+fn sync_one(path: &Path) -> io::Result<()> {
+    let Some(file) = if_ours(fs::File::open(path))? else { return Ok(()) };
+    match file.sync_all() {
+        // A file system that has no sync, such as a read-only image, has nothing to lose.
+        Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem) => Ok(()),
+        synced => synced.inspect_err(|_| forget_cached_pages(&file)),
+    }
+}
+
+/// `None` for what is absent or another user's, as `lost+found` is. A node relies on neither.
+fn if_ours<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+        other => if_found(other),
+    }
+}
+
+/// Linux marks the pages of a failed sync clean and keeps them. The next process would read
+/// them, sync without error, and rely on bytes that the disk never took.
+pub(crate) fn forget_cached_pages(_file: &fs::File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Makes it durable that `path` was created, renamed to or removed.

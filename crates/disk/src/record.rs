@@ -11,11 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::io::Errno;
 
 use crate::frame::{self, FRAME_BYTES, MAX_STORED_BYTES, Opened, WITNESS_BYTES, u32_at};
 use crate::{Disk, DiskError, File, Identity};
 
 const HEADER_BYTES: usize = 12;
+const PAGE_BYTES: u64 = 4_096;
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// What a file holds, and in which version of its layout.
@@ -100,6 +102,15 @@ pub fn load_record(
     format: Format,
 ) -> Result<Option<Vec<u8>>, DiskError> {
     RecordReader::find(disk, name, format)?.map(|reader| reader.read_only_record()).transpose()
+}
+
+/// Whether a file of records begins with one that disk format 1 wrote.
+pub fn is_of_format_1(file: &dyn File) -> io::Result<bool> {
+    let mut first = [0; FRAME_BYTES];
+    match file.read_at(HEADER_BYTES as u64, &mut first) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| frame::is_bare(HEADER_BYTES as u64, &first)),
+    }
 }
 
 /// A stretch of a file.
@@ -202,6 +213,9 @@ impl RecordReader {
     }
 
     /// Visits the whole file in order, and returns where its last intact record ends.
+    ///
+    /// Where pages cannot be read, it visits the records around them, and then fails with
+    /// [`DiskError::Unreadable`]: nobody knows where such a file ends.
     pub fn scan(&self, visit: impl FnMut(Scanned)) -> Result<u64, DiskError> {
         self.scan_from(0, visit)
     }
@@ -228,6 +242,7 @@ impl RecordReader {
         let (mut offset, mut window_start, mut window) = (end, end, Vec::new());
         // Where the last frame says that the next record starts.
         let mut next = offset;
+        let mut unread = None;
         while offset + FRAME_BYTES as u64 <= size {
             let rest = window.get_mut((offset - window_start) as usize..).unwrap_or_default();
             let len = match rest.len() {
@@ -253,9 +268,12 @@ impl RecordReader {
             } else {
                 let wanted = at.stored_bytes() + READ_AHEAD_BYTES;
                 window.resize(wanted.min(size - offset) as usize, 0);
-                self.read_at(offset, &mut window)?;
+                unread = unread.or(self.read_around_holes(offset, &mut window)?);
                 window_start = offset;
             }
+        }
+        if let Some(offset) = unread {
+            return Err(self.unreadable(offset));
         }
         if end < size {
             visit(Scanned::Lost(end..size));
@@ -276,8 +294,41 @@ impl RecordReader {
         self.file.read_at(offset, buffer).map_err(|error| self.unread(offset, error))
     }
 
+    /// Leaves zeros, which are no record, for the pages that cannot be read, and gives the first.
+    fn read_around_holes(
+        &self,
+        mut offset: u64,
+        mut buffer: &mut [u8],
+    ) -> Result<Option<u64>, DiskError> {
+        match self.file.read_at(offset, buffer) {
+            Err(error) if is_of_medium(&error) => {}
+            read => return read.map(|()| None).map_err(|error| self.unread(offset, error)),
+        }
+        let mut first = None;
+        while !buffer.is_empty() {
+            let len = buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
+            let page = buffer.split_off_mut(..len).expect("it is no longer than the buffer");
+            match self.file.read_at(offset, page) {
+                Err(error) if is_of_medium(&error) => {
+                    page.fill(0);
+                    first = first.or(Some(offset));
+                }
+                read => read.map_err(|error| self.unread(offset, error))?,
+            }
+            offset += len as u64;
+        }
+        Ok(first)
+    }
+
+    fn unreadable(&self, offset: u64) -> DiskError {
+        let file = &*self.name;
+        tracing::error!(file, offset, "a read has failed: check the disk's health");
+        DiskError::Unreadable { name: file.to_owned(), offset }
+    }
+
     fn unread(&self, offset: u64, error: io::Error) -> DiskError {
         match error.kind() {
+            _ if is_of_medium(&error) => self.unreadable(offset),
             io::ErrorKind::UnexpectedEof => self.damaged(offset),
             _ => DiskError::io(&self.name)(error),
         }
@@ -286,6 +337,12 @@ impl RecordReader {
     fn damaged(&self, offset: u64) -> DiskError {
         DiskError::Damaged { name: self.name.to_string(), offset }
     }
+}
+
+/// A bad sector gives this error for good, ext4 gives it for a page whose write-back failed until it
+/// is mounted again, and a loose cable gives it for a moment. Nothing tells them apart.
+fn is_of_medium(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// Appends records to a file. A file has one writer at a time.
@@ -302,7 +359,8 @@ pub struct RecordWriter {
 
 impl RecordWriter {
     /// Opens or creates a file, scans it and cuts off whatever follows its last intact record.
-    /// All that was visited is durable on return, even if its writer never synced it.
+    /// All that was visited is durable on return, even if its writer never synced it. A file that
+    /// cannot all be read is an error, and stays as it is.
     pub fn open(
         disk: &dyn Disk,
         name: &str,

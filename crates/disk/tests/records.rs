@@ -256,3 +256,31 @@ fn the_format_is_pinned() {
     disk.replace("format 1", &pinned(b"\x02\0\0\0\x51\x37\xe9\x53\x5f\xb0\x8e\xc3hi")).unwrap();
     assert_eq!(load_record(&disk, "format 1", FORMAT).unwrap().unwrap(), b"hi");
 }
+
+#[test]
+fn a_file_that_cannot_all_be_read_gives_its_other_records_and_is_not_cut() {
+    let (disk, written) = (MemDisk::new(), records(&[5_000; 5]));
+    let (mut writer, _) = open(&disk);
+    let last = written.iter().map(|record| writer.append(record)).fold(None, |_, at| Some(at));
+    writer.sync().unwrap();
+    disk.fail_reads("log", writer.size() - 1..writer.size());
+    let mut found = 0;
+    let opened = RecordWriter::open(&disk, "log", FORMAT, |scanned| {
+        found += usize::from(matches!(scanned, Scanned::Record(..)));
+    });
+    assert!(matches!(opened, Err(DiskError::Unreadable { .. })) && found == 4);
+    assert!(matches!(writer.reader().read(last.unwrap()), Err(DiskError::Unreadable { .. })));
+    disk.mend_reads();
+    assert_eq!(open(&disk).1, written);
+}
+
+#[test]
+fn a_file_that_is_set_aside_never_replaces_an_earlier_one() {
+    let disk = MemDisk::new();
+    for turn in 1..=3 {
+        disk.replace("log", &[turn]).unwrap();
+        disk.set_aside("log", "aside").unwrap();
+    }
+    let read = |name| disk.read(name).unwrap().unwrap();
+    assert_eq!(["aside-log", "aside-2-log", "aside-3-log"].map(read), [[1], [2], [3]]);
+}

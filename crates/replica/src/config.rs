@@ -45,6 +45,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether this node is its chain's only producer.
+    pub(crate) fn is_alone(&self) -> bool {
+        matches!(&self.genesis.producers[..], [only] if only.key == self.key.address())
+    }
+
     /// A node with the default settings that knows of no other.
     pub fn new(genesis: Arc<Genesis>, key: SecretKey, entropy: [u8; 32]) -> Self {
         let (settings, pack_bytes) = (Settings::default(), Options::default().pack_bytes);

@@ -3,13 +3,16 @@
 //! Recovery takes the latest state that opens and replays the blocks that the log says were
 //! confirmed after it, checking each root. It stops at the first that it cannot read. Whatever is
 //! lost that way is fetched from peers, as by any node that is behind.
+//!
+//! What cannot be read may be intact, so it stays on the disk for the next start. A node that
+//! cannot count on peers to make up for it does not start.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use marrowgate_disk::Disk;
-use marrowgate_ledger::{Ledger, State};
-use marrowgate_state::{Options, Store};
+use marrowgate_disk::{Disk, DiskError};
+use marrowgate_ledger::{Fault, Ledger, State};
+use marrowgate_state::{Options, StateError, Store};
 use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, Seats};
 
 use crate::checkpoints::{Checkpoint, Manifest};
@@ -30,22 +33,63 @@ pub(crate) struct Recovered {
     pub(crate) replayed_bytes: u64,
 }
 
-pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered, Halt> {
+/// Notices the reads that fail from the beginning of a start on.
+pub(crate) struct Reads {
+    disk: Arc<dyn Disk>,
+    failed_before: u64,
+    /// No peer can stand in for this disk: there is none, or the chain is to go on from it.
+    is_only_copy: bool,
+}
+
+impl Reads {
+    pub(crate) fn watch(disk: &Arc<dyn Disk>, config: &Config) -> Self {
+        let is_only_copy = config.is_alone() || config.trust_disk;
+        Self { disk: disk.clone(), failed_before: disk.failed_reads(), is_only_copy }
+    }
+
+    fn have_failed(&self) -> bool {
+        self.disk.failed_reads() > self.failed_before
+    }
+
+    /// Stops the start if going on would do without the only copy of something.
+    pub(crate) fn check(&self) -> Result<(), Halt> {
+        if self.is_only_copy && self.have_failed() { Err(unread()) } else { Ok(()) }
+    }
+}
+
+fn unread() -> Halt {
+    let why = "a read has failed, and going on without it could lose final blocks";
+    DiskError::io("data/chain")(std::io::Error::other(why)).into()
+}
+
+pub(crate) fn recover(
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    reads: &Reads,
+) -> Result<Recovered, Halt> {
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = Manifest::load(&**disk, genesis)?;
+    let is_manifest_unread = reads.have_failed();
     let checkpoints = saved.iter().flat_map(Manifest::all);
     let last_segment = checkpoints.map(|it| it.segment).max().unwrap_or(0);
     let needed = saved.as_ref().map_or(0, Manifest::needed_segment);
-    let (log, bodies) = BlockLog::open(disk, genesis.chain(), needed, last_segment)?;
+    let (log, bodies) = BlockLog::open(disk, config, needed, last_segment)?;
+    reads.check()?;
+    // With neither, nothing says how much of the archive is final.
+    if is_manifest_unread && log.is_partial() {
+        return Err(unread());
+    }
     let blocks = BlockStore::open(disk, log.clone(), config)?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
     let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };
     let ledger = &Ledger::new(genesis, Store::new(disk.clone(), options)?);
+    reads.check()?;
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());
     blocks.doubt_above(log_final)?;
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
+    reads.check()?;
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
     let last_logged = log.entry(*log.heights().end())?;
@@ -95,22 +139,29 @@ fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpo
 
 /// The chain up to the latest state that can be used. Unusable states leave the manifest.
 fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Result<Trunk, Halt> {
-    let open = |Checkpoint { block, certificate, .. }: &Checkpoint| {
-        let state = ledger.open_state(block.state_root);
-        let state = state.inspect_err(|error| tracing::warn!(%error, "a checkpoint is unusable"));
-        Some(Tip { block: *block, state: state.ok()?, certificate: certificate.clone() })
+    let open = |Checkpoint { block, certificate, .. }: &Checkpoint| match ledger
+        .open_state(block.state_root)
+    {
+        Ok(state) => Ok(Some(Tip { block: *block, state, certificate: certificate.clone() })),
+        Err(error @ Fault::Store(StateError::Disk(DiskError::Io { .. }))) => Err(error),
+        Err(error) => {
+            tracing::warn!(%error, "a checkpoint is unusable");
+            Ok(None)
+        }
     };
-    manifest.finals.retain(|checkpoint| open(checkpoint).is_some());
+    for checkpoint in std::mem::take(&mut manifest.finals) {
+        manifest.finals.extend(open(&checkpoint)?.map(|_| checkpoint));
+    }
     if manifest.finals.is_empty() {
         manifest.finals.extend(unlisted_checkpoint(ledger, log)?);
     }
-    let finalized = match manifest.finals.last().and_then(open) {
+    let finalized = match manifest.finals.last().map(open).transpose()?.flatten() {
         Some(tip) => tip,
         None => Tip { block: manifest.genesis, state: ledger.genesis_state()?, certificate: None },
     };
     let base = finalized.block;
     let mut chain = Trunk::new(finalized);
-    if let Some(tip) = manifest.confirmed.as_ref().and_then(open)
+    if let Some(tip) = manifest.confirmed.as_ref().map(open).transpose()?.flatten()
         && let Some(mut between) = chain_blocks(log, base.height, tip.block.height)?
         && between.pop().is_some_and(|last| last.block == tip.block)
     {

@@ -20,6 +20,9 @@ const BUFFER_BYTES: usize = 256 << 10;
 const STRETCH_BYTES: u64 = 4 << 20;
 const CACHED_STRETCHES: usize = 40;
 
+/// Begins the names of files that are out of use, which only an operator deletes.
+pub(crate) const ASIDE: &str = "aside";
+
 /// Where a record is. Later records have greater locations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Location {
@@ -55,7 +58,12 @@ impl Numbered {
     /// Puts a file out of use, under a name that only an operator deletes.
     pub(crate) fn set_aside(&self, number: u64) -> Result<(), LogError> {
         let name = self.name(number);
-        self.disk.rename(&name, &format!("aside-{name}")).map_err(LogError::io(&name))
+        self.disk.set_aside(&name, ASIDE).map_err(LogError::io(&name))
+    }
+
+    pub(crate) fn size(&self, number: u64) -> Result<u64, LogError> {
+        let name = self.name(number);
+        self.disk.open(&name).and_then(|file| file.size()).map_err(LogError::io(&name))
     }
 
     pub(crate) fn remove(&self, number: u64) -> Result<(), LogError> {
@@ -83,10 +91,6 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    pub(crate) fn size(&self) -> Result<u64, LogError> {
-        Ok(self.reader.size()?)
-    }
-
     /// Visits the records that cannot have been forged inside a damaged one.
     pub(crate) fn scan_framed(&self, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
         Ok(self.reader.scan_framed(visit).map(drop)?)

@@ -6,6 +6,9 @@
 //! From a producer's first start each record names the file that it is in, so a copy of the file
 //! gives itself away. A copy may lack later votes, and is saved as such before anything else is.
 //!
+//! A file that cannot be read counts as no record. It stays in place for the next start, unless a
+//! new record is saved first.
+//!
 //! A record of disk format 1 names no file, and a copy has the same bytes. The file's times show
 //! most such copies. Where they do not, the record is [unproven](Record::unproven).
 
@@ -22,6 +25,7 @@ use marrowgate_disk::{
 use marrowgate_types::{BlockHash, Genesis, encode};
 
 use crate::log::intact;
+use crate::segments::ASIDE;
 use crate::{Config, Halt, LogError};
 
 const NAME: &str = "votes";
@@ -130,8 +134,14 @@ fn stored(genesis: BlockHash, record: &Record, file: Identity) -> Vec<u8> {
 pub(crate) struct VoteFile {
     disk: Arc<dyn Disk>,
     genesis: BlockHash,
-    writer: RecordWriter,
-    identity: Identity,
+    /// `None` while the file is one that could not be read.
+    writer: Option<(RecordWriter, Identity)>,
+}
+
+fn open_writer(disk: &dyn Disk) -> Result<(RecordWriter, Identity), Halt> {
+    let writer = RecordWriter::open(disk, NAME, FORMAT, |_| {})?;
+    let identity = writer.identity()?;
+    Ok((writer, identity))
 }
 
 impl VoteFile {
@@ -140,7 +150,14 @@ impl VoteFile {
         disk: Arc<dyn Disk>,
         config: &Config,
     ) -> Result<(Self, Option<Record>), Halt> {
-        let (mut record, origin) = last_saved(&*disk, &config.genesis)?.unzip();
+        let genesis = config.genesis.hash();
+        let (mut record, origin) = match last_saved(&*disk, &config.genesis) {
+            Err(Halt::Log(error)) if error.is_unreadable() => {
+                tracing::warn!("the vote record is unreadable, so this producer starts without it");
+                return Ok((Self { disk, genesis, writer: None }, None));
+            }
+            saved => saved?.unzip(),
+        };
         let (origin, reader) =
             (origin.unwrap_or_default(), RecordReader::open(&*disk, NAME, FORMAT)?);
         let marked = disk.find(COPY_MARK).map_err(LogError::io(COPY_MARK))?.is_some();
@@ -155,15 +172,13 @@ impl VoteFile {
         } else if !origin.is_proven && !config.trust_disk {
             record = record.map(Record::unproven);
         }
-        let genesis = config.genesis.hash();
         // The verdict is saved in one step, since any write to the file changes its times.
         if let Some(record) = &record
             && (is_copy || origin != Origin::of(record, Some(reader.identity()?)))
         {
             save_record_with(&*disk, NAME, FORMAT, |file| stored(genesis, record, file))?;
         }
-        let writer = RecordWriter::open(&*disk, NAME, FORMAT, |_| {})?;
-        let file = Self { disk, genesis, identity: writer.identity()?, writer };
+        let file = Self { writer: Some(open_writer(&*disk)?), disk, genesis };
         if marked {
             file.disk.remove(COPY_MARK).map_err(LogError::io(COPY_MARK))?;
         }
@@ -173,14 +188,19 @@ impl VoteFile {
     /// Makes `record` durable.
     pub(crate) fn save(&mut self, record: &Record) -> Result<(), Halt> {
         let bytes = |file| stored(self.genesis, record, file);
-        if self.writer.size() < COMPACT_BYTES {
-            self.writer.append(&bytes(self.identity));
-            self.writer.sync()?;
-        } else {
-            save_record_with(&*self.disk, NAME, FORMAT, bytes)?;
-            self.writer = RecordWriter::open(&*self.disk, NAME, FORMAT, |_| {})?;
-            self.identity = self.writer.identity()?;
+        match &mut self.writer {
+            Some((writer, identity)) if writer.size() < COMPACT_BYTES => {
+                writer.append(&bytes(*identity));
+                return Ok(writer.sync()?);
+            }
+            Some(_) => {}
+            None => {
+                self.disk.set_aside(NAME, ASIDE).map_err(LogError::io(NAME))?;
+                self.disk.remove(COPY_MARK).map_err(LogError::io(COPY_MARK))?;
+            }
         }
+        save_record_with(&*self.disk, NAME, FORMAT, bytes)?;
+        self.writer = Some(open_writer(&*self.disk)?);
         Ok(())
     }
 }
@@ -265,10 +285,11 @@ mod tests {
     fn a_compacted_file_is_no_copy_but_a_copy_of_it_is() {
         let (config, disk) = created();
         let (mut file, _) = VoteFile::open(Arc::new(disk.clone()), &config).unwrap();
-        let (first, mut saves_since) = (file.identity, 0);
+        let identity = || disk.open(NAME).unwrap().identity().unwrap();
+        let (first, mut saves_since) = (identity(), 0);
         while saves_since < 2 {
             file.save(&Record::first()).unwrap();
-            if file.identity != first {
+            if identity() != first {
                 assert!(!is_copy(&disk.snapshot(), &config) && is_copy(&disk.copy(), &config));
                 saves_since += 1;
             }

@@ -84,12 +84,11 @@ impl Store {
         let spare_packs = (live_bytes / 2 / u64::from(self.0.options.pack_bytes)) as usize;
         for Sparse { pack, size, live_bytes, mut live } in sparse {
             live.sort_unstable_by_key(|entry| entry.offset);
-            self.write(|writer| {
-                writer.compact(pack, &live, self.roots())?;
-                writer.remove_spares(spare_packs)
-            })?;
-            pruned.freed_bytes += size - live_bytes;
-            pruned.copied_bytes += live_bytes;
+            if self.write(|writer| writer.compact(pack, &live, self.roots()))? {
+                self.write(|writer| writer.remove_spares(spare_packs))?;
+                pruned.freed_bytes += size - live_bytes;
+                pruned.copied_bytes += live_bytes;
+            }
         }
         self.write(|writer| writer.remove_spares(spare_packs))?;
         let growth_bytes = self.least_growth_bytes().max(live_bytes / 2);
@@ -119,7 +118,7 @@ impl Store {
             while ahead.len() < MARKED_AT_ONCE
                 && let Some((hash, parent)) = parents.pop()
             {
-                match packs.read(parent)? {
+                match crate::packs::unless_damaged(packs.read(parent))? {
                     Some(found) => {
                         let chunk = Chunk::split(&found.bytes);
                         ahead.extend(chunk.ok_or(StateError::Malformed(found.hash))?.children());

@@ -118,9 +118,12 @@ impl Store {
     /// Opens the store on `disk`, or creates it. It uses only files whose names start with `state-`.
     ///
     /// If damage has been met, this reads all that the kept roots reach, and keeps only those that
-    /// are still whole. A [`sync`](Self::sync) then fetches just what was lost.
+    /// are still whole. A [`sync`](Self::sync) then fetches just what was lost. Where a read has
+    /// failed, that verdict is not saved, so the next start judges afresh.
     pub fn new(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let Recovered { packs, writer, roots, is_suspect } = recover(disk, options.pack_bytes)?;
+        let failed_reads = disk.failed_reads();
+        let Recovered { packs, writer, roots, is_suspect } =
+            recover(disk.clone(), options.pack_bytes)?;
         let shared = Arc::new(Shared {
             options,
             packs,
@@ -136,8 +139,10 @@ impl Store {
         let store = Self(shared, None);
         if is_suspect {
             store.retain(&store.whole_among(&store.roots())?);
-            store.write(|writer| writer.commit(store.roots()))?;
-            store.0.packs.trust()?;
+            if disk.failed_reads() == failed_reads {
+                store.write(|writer| writer.commit(store.roots()))?;
+                store.0.packs.trust()?;
+            }
         }
         Ok(store)
     }

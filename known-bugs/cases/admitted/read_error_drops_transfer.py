@@ -10,12 +10,14 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, WORK, say, verdict, wait_for
 from harness.net import Net
+from harness.signing import Account, transfer
 
 net, payee = Net(4), someone("payee")
 wait_for(lambda: net.height() > 3)
+payer = Account(net)
 for i in (1, 2, 3):
     net.kill(i)
-sent = net.json("transfer", payee, 5, "--wait", "none")
+(sent,) = payer.post([payer.sign(transfer(payee, 5))])
 net.kill(0)
 file = net.files(0, "inbox-*")[-1]
 size = file.stat().st_size
@@ -34,7 +36,7 @@ say(
 say(f"{file.name} had {size} bytes, and has {file.stat().st_size if file.exists() else 'been deleted'}")
 net.start(0)
 time.sleep(10)
-say("all four are up on healthy disks:", net.states(), "; the transfer:", net.status(sent["id"]) or "unknown")
+say("all four are up on healthy disks:", net.states(), "; the transfer:", net.status(sent) or "unknown")
 verdict(
     net.balance(payee) == 0,
     "an acknowledged transfer was deleted after a read error that passed",

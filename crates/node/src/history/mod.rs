@@ -63,7 +63,7 @@ impl HistoryError {
 
     /// Whether rebuilding the index cures it.
     pub(crate) fn spoils_index(&self) -> bool {
-        matches!(self, Self::Index(DiskError::Damaged { .. } | DiskError::Version { .. }))
+        matches!(self, Self::Index(error) if !matches!(error, DiskError::Io { .. }))
     }
 }
 

@@ -60,6 +60,11 @@ pub struct Seal {
     pub(super) signatures: BTreeMap<ProducerId, Signature>,
 }
 
+/// Whether these producers keep pieces of old blocks. If not, each keeps them whole.
+pub fn has_pieces(committee: &Committee) -> bool {
+    Code::new(committee).divides()
+}
+
 impl Code {
     pub(crate) fn new(committee: &Committee) -> Self {
         let (pieces, quorum) = (committee.size(), committee.final_quorum());

@@ -15,7 +15,9 @@ use std::sync::{Arc, Weak};
 
 use hashbrown::DefaultHashBuilder;
 use indexmap::IndexSet;
-use marrowgate_disk::{Disk, Format, load_record, push_number, save_record, take_number};
+use marrowgate_disk::{
+    Disk, DiskError, Format, load_record, push_number, save_record, take_number,
+};
 use parking_lot::{Mutex, RwLock};
 
 use crate::LogError;
@@ -100,8 +102,13 @@ impl Dictionaries {
         }
         let mut loaded = Dictionary { number, ..Dictionary::default() };
         let addresses = loaded.addresses.get_mut();
+        let mut is_settled = true;
         // What follows a damaged file is of no use, and the wholes that need it are made again.
-        while let Ok(Some(file)) = load_record(disk, &name(number, addresses.len()), FORMAT) {
+        while let Ok(Some(file)) = load_record(disk, &name(number, addresses.len()), FORMAT)
+            .inspect_err(|error| {
+                is_settled = !matches!(error, DiskError::Io { .. } | DiskError::Unreadable { .. })
+            })
+        {
             let before = addresses.len();
             addresses.extend(file.as_chunks().0);
             if addresses.len() == before {
@@ -109,8 +116,12 @@ impl Dictionaries {
             }
         }
         let loaded = Arc::new(loaded);
-        open.all.insert(number, Arc::downgrade(&loaded));
-        open._last_loaded.insert(loaded).clone()
+        // A read that failed may succeed next time.
+        if is_settled {
+            open.all.insert(number, Arc::downgrade(&loaded));
+            open._last_loaded = Some(loaded.clone());
+        }
+        loaded
     }
 }
 

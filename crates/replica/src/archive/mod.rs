@@ -40,7 +40,7 @@ use marrowgate_types::{Hash, Height, Seats, SecretKey, encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::code::Seal;
+pub use self::code::{Seal, has_pieces};
 use self::files::{Part, Stage};
 use self::gather::Gatherer;
 use self::share::{Judge, Sharing};

@@ -16,6 +16,7 @@ use super::code::{Code, Piece, Seal, Stripe};
 use super::dictionary::{self, Dictionaries};
 use super::files::{self, PARTIAL, Part, Read, Stage};
 use super::store::Lookup;
+use crate::segments::ASIDE;
 use crate::{Config, LogError};
 
 /// Something that this node lacks, and can ask its peers for.
@@ -220,7 +221,7 @@ impl Shelf {
         }
         files.into_iter().try_for_each(|(segment, part)| {
             let name = part.name(segment);
-            self.disk.rename(&name, &format!("aside-{name}")).map_err(LogError::io(&name))
+            self.disk.set_aside(&name, ASIDE).map_err(LogError::io(&name))
         })
     }
 

@@ -7,18 +7,24 @@
 //!
 //! Damage costs only the records that it touches. After it a transaction counts if its signature
 //! holds, and a mark does not count.
+//!
+//! A segment that cannot all be read is set aside, once what can be read of it has been stored anew.
+//! The first start that can read it puts it back as the newest.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_disk::{Disk, Format, Scanned};
+use marrowgate_disk::{Disk, Format, RecordReader, Scanned};
 use marrowgate_types::{BlockRef, ChainId, Height, Transaction};
 
 use crate::LogError;
+use crate::log::intact;
 use crate::segments::{Appender, Location, Numbered, Segments};
 
 const FORMAT: Format = Format { magic: *b"MGIN", version: 1 };
+/// Begins the name of a segment that could not be read.
+const UNREADABLE: &str = "unread";
 /// A segment is deleted, and read back, whole.
 const SEGMENT_BYTES: u64 = 4 << 20;
 
@@ -62,6 +68,23 @@ pub(super) struct Journal {
     acknowledged: Location,
 }
 
+/// Gives each segment that was set aside, and can now be read, a number after all others. Its marks
+/// then only make the node send some transactions again. Returns the first number never used, since
+/// those marks would be wrong about a second use.
+fn put_back_readable(files: &Numbered) -> Result<u64, LogError> {
+    let names = files.disk.list().map_err(LogError::io(files.prefix))?;
+    let number = |name: &String| name.rsplit_once(files.prefix)?.1.parse::<u64>().ok();
+    let mut next = names.iter().filter_map(number).max().map_or(0, |last| last + 1);
+    for name in names.iter().filter(|it| it.starts_with(UNREADABLE) && number(it).is_some()) {
+        let read = RecordReader::open(&*files.disk, name, FORMAT).and_then(|it| it.scan(|_| {}));
+        if intact(read.map_err(LogError::from))?.is_some() {
+            files.disk.rename(name, &files.name(next)).map_err(LogError::io(name))?;
+            next += 1;
+        }
+    }
+    Ok(next)
+}
+
 impl Journal {
     /// Opens the inbox. `confirmed` tells whether a block is on the confirmed chain.
     pub(super) fn open(
@@ -70,18 +93,18 @@ impl Journal {
         confirmed: impl Fn(&BlockRef) -> bool,
     ) -> Result<Self, LogError> {
         let segments = Segments::new(Numbered { disk, prefix: "inbox-" }, FORMAT);
-        let appender = segments.resume(0)?;
+        let appender = segments.resume(put_back_readable(&segments.files)?)?;
         let present = segments.files.list()?;
         let mut mark = None;
         for &segment in present.iter().rev() {
             let mut found = Vec::new();
-            segments.scan_trusted(segment, |_, bytes| {
+            intact(segments.scan_trusted(segment, |_, bytes| {
                 if bytes.first() == Some(&1)
                     && let Ok(Record::Mark(mark)) = borsh::from_slice(bytes)
                 {
                     found.push(mark);
                 }
-            })?;
+            }))?;
             mark = found.into_iter().rfind(|mark| confirmed(&mark.block));
             if mark.is_some() {
                 break;
@@ -136,9 +159,32 @@ impl Journal {
     /// The unread records of one segment, or `None` if all have been read.
     pub(super) fn read_back(&mut self) -> Result<Option<Vec<Stored>>, LogError> {
         let Some((from, to)) = self.unread else { return Ok(None) };
-        let found = self.read(from, to)?;
+        let mut found = Vec::new();
+        match self.scan(from, to, &mut found) {
+            Err(error) if error.is_unreadable() => found = self.set_aside(from)?,
+            scanned => scanned?,
+        }
         self.unread = Self::after((from, to));
         Ok(Some(found))
+    }
+
+    /// Sets a segment aside, and gives what can be read of it from `from` on, in its new place.
+    fn set_aside(&mut self, from: Location) -> Result<Vec<Stored>, LogError> {
+        self.appender.roll()?;
+        let mut found = self.read(from, Location::start_of(from.segment + 1))?;
+        for (at, held, transactions) in &mut found {
+            *at = self.next_record()?;
+            self.append(*held, transactions.clone())?;
+        }
+        self.sync()?;
+        let file = self.segments.files.name(from.segment);
+        self.segments.files.disk.set_aside(&file, UNREADABLE).map_err(LogError::io(&file))?;
+        tracing::error!(
+            file,
+            "part of the inbox cannot be read. Its acknowledged transactions wait for a start that \
+             can read it, unless they are sent again"
+        );
+        Ok(found)
     }
 
     /// The records that are yet to be read back, from one location to another.
@@ -152,9 +198,14 @@ impl Journal {
         (next < to).then_some((next, to))
     }
 
-    /// The records of the first segment of a range.
+    /// The records of the first segment of a range, as far as they can be read.
     pub(super) fn read(&self, from: Location, to: Location) -> Result<Vec<Stored>, LogError> {
         let mut found = Vec::new();
+        intact(self.scan(from, to, &mut found))?;
+        Ok(found)
+    }
+
+    fn scan(&self, from: Location, to: Location, found: &mut Vec<Stored>) -> Result<(), LogError> {
         let (segment, mut unbroken) = (from.segment, true);
         let genuine = |it: &Arc<Transaction>| it.body().chain == self.chain && it.claim().holds();
         self.segments.scan(from, |scanned, corrected| match scanned {
@@ -174,12 +225,11 @@ impl Journal {
                 tracing::error!(
                     file = self.segments.files.name(segment),
                     ?bytes,
-                    "part of the inbox is unreadable. Unless a crash cut that write short, check \
+                    "part of the inbox is damaged. Unless a crash cut that write short, check \
                      the disk: acknowledged transactions in it must be sent again"
                 );
             }
-        })?;
-        Ok(found)
+        })
     }
 
     /// Notes that after `block` no record before `first_pending` holds a pending transaction. The

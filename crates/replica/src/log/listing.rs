@@ -1,7 +1,8 @@
 //! What the index needs of one file of the log, so that a start need not read the blocks.
 //!
 //! `index-N` lists the marks of `blocks-N`. It is saved once that file is complete and durable. One
-//! that is missing, damaged or of another length of the file is made again from the file.
+//! that is missing, damaged or of another length of the file is made again from the file. None is
+//! saved of a file that could not all be read, so every start reads that again.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,9 @@ pub(super) struct Listing {
     /// The length of the file that it describes.
     pub(super) bytes: u64,
     pub(super) marks: Vec<Mark>,
+    /// A read failed while it was made.
+    #[borsh(skip)]
+    pub(super) is_partial: bool,
 }
 
 impl Listing {
@@ -36,19 +40,26 @@ impl Listing {
         listings: &Numbered,
         segment: u64,
     ) -> Result<Self, LogError> {
-        let bytes = segments.open(segment)?.size()?;
+        // This refuses a file of another version.
+        intact(segments.open(segment))?;
+        let (bytes, disk) = (segments.files.size(segment)?, &segments.files.disk);
         let saved = match load_record(&*listings.disk, &listings.name(segment), FORMAT) {
-            Err(DiskError::Damaged { .. } | DiskError::Version { .. }) => None,
-            loaded => loaded?.and_then(|record| borsh::from_slice::<Self>(&record).ok()),
+            Err(error @ DiskError::Io { .. }) => return Err(error.into()),
+            Err(_) => None,
+            Ok(record) => record.and_then(|record| borsh::from_slice::<Self>(&record).ok()),
         };
         if let Some(listing) = saved.filter(|listing| listing.bytes == bytes) {
             return Ok(listing);
         }
         segments.sync(segment)?;
         tracing::debug!(file = segments.files.name(segment), "indexing");
-        let listing = Self { bytes, marks: scan(segments, segment)? };
+        let (failed_reads, mut marks) = (disk.failed_reads(), Vec::new());
+        intact(scan(segments, segment, &mut marks))?;
+        let listing = Self { bytes, marks, is_partial: disk.failed_reads() > failed_reads };
         // A full disk must not keep a node from starting, since starting is what frees room.
-        if let Err(error) = listing.save(listings, segment) {
+        if !listing.is_partial
+            && let Err(error) = listing.save(listings, segment)
+        {
             tracing::warn!(%error, "the next start must index this file again");
         }
         Ok(listing)
@@ -59,10 +70,10 @@ impl Listing {
     }
 }
 
-/// The marks of the blocks that are whole. A power cut may tear a batch and spare the body after it.
-fn scan(segments: &Segments, segment: u64) -> Result<Vec<Mark>, LogError> {
-    let (mut marks, mut whole, mut failure) = (Vec::new(), BTreeSet::new(), Ok(None));
-    segments.open(segment)?.scan_framed(|scanned| {
+/// Adds the marks of whole blocks. A power cut may tear a batch and spare the body after it.
+fn scan(segments: &Segments, segment: u64, marks: &mut Vec<Mark>) -> Result<(), LogError> {
+    let (mut whole, mut failure) = (BTreeSet::new(), Ok(()));
+    let scanned = segments.open(segment)?.scan_framed(|scanned| {
         let Scanned::Record(position, [tag, content @ ..]) = scanned else { return };
         let at = Location { segment, position };
         let mark = match *tag {
@@ -91,8 +102,8 @@ fn scan(segments: &Segments, segment: u64) -> Result<Vec<Mark>, LogError> {
         };
         whole.extend(mark.map(|_| position));
         marks.extend(mark);
-    })?;
-    failure.map(|_: Option<()>| marks)
+    });
+    failure.and(scanned)
 }
 
 fn confirmed(

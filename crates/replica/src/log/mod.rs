@@ -38,7 +38,7 @@ use self::window::Extent;
 pub(crate) use self::window::Window;
 use self::write::Writer;
 use crate::segments::{Location, Numbered, Segments};
-use crate::{Header, HeldBatch};
+use crate::{Config, Header, HeldBatch};
 
 const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
 
@@ -55,17 +55,22 @@ impl LogError {
         move |source| DiskError::Io { name: name.to_owned(), source }.into()
     }
 
-    /// Whether the disk works but holds something other than what was written.
+    /// Whether the fault is confined to some bytes, which are damaged or cannot be read, so that
+    /// another copy of them will do. Unreadable bytes may be intact, and must stay where they are.
     pub fn is_damage(&self) -> bool {
         !matches!(self, Self::Disk(DiskError::Io { .. } | DiskError::Version { .. }))
     }
+
+    pub(crate) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Disk(DiskError::Unreadable { .. }))
+    }
 }
 
-/// What could be read, or `None` where the disk is damaged.
+/// What could be read, or `None` where the disk is damaged or unreadable.
 pub(crate) fn intact<T>(read: Result<T, LogError>) -> Result<Option<T>, LogError> {
     match read {
         Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "passing over damaged data");
+            tracing::warn!(%error, "passing over damaged or unreadable data");
             Ok(None)
         }
         read => read.map(Some),
@@ -147,6 +152,8 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     chain: ChainId,
+    /// It is a lone producer's, so no peer has its blocks.
+    is_alone: bool,
     segments: Segments,
     listings: Numbered,
     hashes: Hashes,
@@ -163,7 +170,7 @@ impl BlockLog {
     /// segment `needed` or a later one. New records go to segment `at_least` or a later one.
     pub(crate) fn open(
         disk: &Arc<dyn Disk>,
-        chain: ChainId,
+        config: &Config,
         needed: u64,
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
@@ -194,7 +201,8 @@ impl BlockLog {
         let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
         Ok((
             Self(Arc::new(Shared {
-                chain,
+                chain: config.genesis.chain(),
+                is_alone: config.is_alone(),
                 segments,
                 listings,
                 hashes,

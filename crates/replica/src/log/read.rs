@@ -235,7 +235,9 @@ impl BlockLog {
     ) -> Result<Arc<Outcome>, LogError> {
         let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
         let outcome = match is_plain {
-            // No hash covers it, so one that was corrected is held against its block.
+            // No hash covers it, so wider damage may have passed for one flipped bit. Peers have a
+            // sure copy. A lone producer can only hold it against its block.
+            true if is_corrected && !self.0.is_alone => None,
             true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, held)),
             false => unpack_outcome(&bytes, held).ok(),
         };
@@ -250,4 +252,45 @@ fn is_of(outcome: &Outcome, held: &[Named]) -> bool {
     let receipts = outcome.receipts.iter().filter(|it| it.call().is_none());
     let repeats = outcome.repeats.iter().map(|it| (it.id, it.sender, it.nonce));
     receipts.map(|it| (it.id, it.sender, it.nonce)).chain(repeats).all(|it| held.contains(&it))
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_disk::{Disk, MemDisk};
+    use marrowgate_types::{Address, Genesis, Params, Producer, SecretKey, Timestamp};
+
+    use super::*;
+    use crate::Config;
+
+    const NAME: &str = "blocks-000000000000";
+    const OLD_DATA: &str = "../cli/tests/data/format-1/node0/data/chain";
+
+    /// Block 1 of a log of format 1 with a flipped bit in its outcome, as read among `producers`.
+    fn read_flipped(producers: u8) -> Result<Option<LoggedBlock>, LogError> {
+        let path = [env!("CARGO_MANIFEST_DIR"), OLD_DATA, NAME].join("/");
+        let (disk, key) = (MemDisk::new(), |seed: u8| SecretKey::from_seed([seed; 32]));
+        disk.replace(NAME, &std::fs::read(path).unwrap()).unwrap();
+        let producer = |seed: u8| Producer { name: seed.to_string(), key: key(seed).address() };
+        let genesis = Genesis {
+            name: "old".into(),
+            time: Timestamp::ZERO,
+            params: Params::default(),
+            fee_account: Address([0; 32]),
+            producers: (0..producers).map(producer).collect(),
+            allocations: Vec::new(),
+        };
+        let config = Config::new(Arc::new(genesis), key(0), [0; 32]);
+        let (log, _) = BlockLog::open(&(Arc::new(disk.clone()) as _), &config, 0, 0)?;
+        let sound = log.block(Height(1))?.expect("the log has it");
+        let entry = log.entry(sound.reference.height)?.expect("the log has it");
+        let piece = log.read::<Confirmation>(entry.confirmation)?.outcome[0];
+        disk.flip_bit(NAME, piece.offset + piece.stored_bytes() - 1);
+        log.block(Height(1))
+    }
+
+    #[test]
+    fn only_a_lone_producer_takes_a_corrected_outcome_of_format_1() {
+        assert!(matches!(read_flipped(1), Ok(Some(_))));
+        assert!(read_flipped(4).is_err_and(|error| error.is_damage()));
+    }
 }

@@ -38,12 +38,14 @@ pub(super) struct Extent {
     bytes: u64,
     /// From the lowest to the highest confirmed block with a record in it.
     heights: Option<RangeInclusive<Height>>,
+    /// Some of it could not be read, so it may hold more.
+    is_partial: bool,
 }
 
 impl Extent {
     pub(super) fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
         let bytes = listing.bytes.max(bodies(listing) * LEAST_BLOCK_BYTES);
-        files.insert(segment, Self { bytes, heights: None });
+        files.insert(segment, Self { bytes, heights: None, is_partial: listing.is_partial });
         for mark in &listing.marks {
             let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
             for segment in [body.segment, segment] {
@@ -78,7 +80,7 @@ impl BlockLog {
         let (head, files) = (*self.heights().end(), self.0.files.lock().clone());
         let mut later_bytes: u64 = files.values().map(|extent| extent.bytes).sum();
         let (mut after_unarchived, mut outside) = (false, Height::ZERO);
-        for (&segment, Extent { bytes, heights }) in files.range(..needed) {
+        for (&segment, Extent { bytes, heights, is_partial }) in files.range(..needed) {
             later_bytes -= bytes;
             let top = heights.as_ref().map_or(Height::ZERO, |heights| *heights.end());
             let is_leased = leased.is_some_and(|leased| top >= leased);
@@ -98,10 +100,17 @@ impl BlockLog {
             heights.iter().for_each(|heights| self.keep_hashes(heights));
             self.0.files.lock().remove(&segment);
             heights.iter().for_each(|it| self.0.index.write().forget_in(segment, it.clone()));
-            self.0.segments.files.remove(segment)?;
-            self.0.listings.remove(segment)?;
+            if !is_partial {
+                self.0.segments.files.remove(segment)?;
+                self.0.listings.remove(segment)?;
+            }
         }
         Ok(outside)
+    }
+
+    /// Whether some file could not all be read at the start.
+    pub(crate) fn is_partial(&self) -> bool {
+        self.0.files.lock().values().any(|extent| extent.is_partial)
     }
 
     /// Saves the hashes of the final blocks at `heights`, and that of their parent, which the log

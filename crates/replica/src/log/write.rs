@@ -104,7 +104,7 @@ impl BlockLog {
             let mut writer = self.0.writer.lock();
             writer.appender.sync()?;
             let Writer { appender, marks } = std::mem::replace(&mut *writer, Writer::new(next));
-            Listing { bytes: appender.end().position.offset, marks }
+            Listing { bytes: appender.end().position.offset, marks, is_partial: false }
         };
         Extent::note(&mut files, end.segment, &listing);
         listing.save(&self.0.listings, end.segment)

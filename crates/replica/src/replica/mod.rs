@@ -53,7 +53,7 @@ use crate::limits::heartbeat_ms;
 use crate::mempool::Mempool;
 use crate::overlay::Feed;
 use crate::peers::Peers;
-use crate::recovery::{Recovered, recover};
+use crate::recovery::{Reads, Recovered, recover};
 use crate::{
     Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Moment, Now, Peer,
     Pool, Tending, Update, Verifier, View,
@@ -110,12 +110,14 @@ impl Replica {
         let seats = Seats::new(&config.genesis);
         let committee = seats.latest().clone();
         let me = Peer::of(&committee, config.key.address());
+        let reads = Reads::watch(&disk, &config);
         let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
-            recover(&disk, &config)?;
+            recover(&disk, &config, &reads)?;
         let log = blocks.log().clone();
         let producer = me.producer().map(|id| {
             produce::Producer::open(&config, &committee, id, &disk, manifest.genesis, &tree, now)
         });
+        reads.check()?;
         let height = tree.trunk.confirmed().block.height;
         let mempool = mempool::open(&config, &committee, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(params.clone(), committee.size(), me.producer(), height);

@@ -183,7 +183,7 @@ impl Audit {
             DiskError::Io { source, .. } => Some(source.kind()),
             _ => None,
         });
-        let damage = matches!(disk, Some(DiskError::Damaged { .. }))
+        let damage = matches!(disk, Some(DiskError::Damaged { .. } | DiskError::Unreadable { .. }))
             || io == Some(ErrorKind::UnexpectedEof)
             || matches!(state, Some(StateError::Damaged(_)))
             || matches!(halt, Halt::Ledger(Fault::UnderContract(_)));

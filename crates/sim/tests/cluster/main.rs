@@ -15,6 +15,7 @@ mod messages;
 mod net;
 mod restored_archives;
 mod restores;
+mod unreadable;
 
 use marrowgate_types::Address;
 

@@ -11,6 +11,7 @@
 //! - A chunk that is here may lack its children. Only the manifest says that a root is whole.
 //! - A chunk is handed out only after it was hashed, so damage is a fault and never wrong data.
 //!   A [`Skimmer`](crate::Skimmer) hashes its own.
+//! - A chunk that cannot be read may be intact, so it stays in the index and in its pack.
 //! - Every entry of the index can be read: it is added after its bytes, and removed before its pack.
 
 pub(crate) mod index;
@@ -84,13 +85,20 @@ impl Packs {
     }
 
     fn get_outside(&self, hash: Hash, skipped_pack: Option<u32>) -> Result<Option<Found>> {
-        let mut met_damage = false;
+        let (mut met_damage, mut unreadable) = (false, None);
         for (entry, reader) in self.candidates(hash, skipped_pack) {
-            match self.read_from(&reader, entry)? {
-                Some(found) if found.hash == hash => return Ok(Some(found)),
-                Some(_) => {}
-                None => met_damage = true,
+            match self.read_from(&reader, entry) {
+                Ok(Some(found)) if found.hash == hash => return Ok(Some(found)),
+                Ok(Some(_)) => {}
+                Ok(None) => met_damage = true,
+                Err(error) if is_unreadable(&error) => unreadable = Some(error),
+                Err(error) => return Err(error),
             }
+        }
+        if let Some(error) = unreadable {
+            // Should the fault last, the next start does without the chunk.
+            _ = self.suspect();
+            return Err(error);
         }
         if met_damage { Err(self.damaged(hash)) } else { Ok(None) }
     }
@@ -138,10 +146,15 @@ impl Packs {
     }
 }
 
-/// For a caller that can get the chunk elsewhere, a damaged one is just absent.
+pub(crate) fn is_unreadable(error: &StateError) -> bool {
+    matches!(error, StateError::Disk(DiskError::Unreadable { .. }))
+}
+
+/// For a caller that can get the chunk elsewhere, a damaged or unreadable one is just absent.
 pub(crate) fn unless_damaged(found: Result<Option<Found>>) -> Result<Option<Found>> {
     match found {
         Err(StateError::Damaged(_)) => Ok(None),
+        Err(error) if is_unreadable(&error) => Ok(None),
         other => other,
     }
 }

@@ -65,37 +65,47 @@ pub(crate) fn recover(disk: Arc<dyn Disk>, pack_bytes: u32) -> Result<Recovered>
     Ok(Recovered { packs, writer, roots: manifest.roots, is_suspect })
 }
 
-/// Returns where the pack's first unreadable bytes were, if it met any.
+/// Returns where the pack's first damaged or unreadable bytes were, if it met any.
 fn recover_pack(packs: &Packs, writer: &mut Writer, pack: u32) -> Result<Option<u64>> {
     let mut first_lost = None;
     let (disk, name) = (&*packs.disk, pack_name(pack));
+    let reader = match RecordReader::open(disk, &name, PACK) {
+        Err(DiskError::Unreadable { offset, .. }) => return Ok(Some(offset)),
+        opened => opened?,
+    };
     let listing = load::<Vec<Entry>>(disk, &listing_name(pack), LISTING)?;
-    let reader = match listing.filter(|listing| listing.iter().all(|entry| entry.pack == pack)) {
+    match listing.filter(|listing| listing.iter().all(|entry| entry.pack == pack)) {
         Some(listing) => {
-            let reader = RecordReader::open(disk, &name, PACK)?;
             listing.into_iter().for_each(|entry| packs.index.insert(entry));
             writer.sealed.insert(pack, reader.size()?);
-            reader
         }
         None => {
             let mut listing = Vec::new();
-            let file = RecordWriter::open(disk, &name, PACK, |scanned| match scanned {
+            let opened = RecordWriter::open(disk, &name, PACK, |scanned| match scanned {
                 Scanned::Record(at, chunk) => listing.push(entry(pack, at, Hash::of(chunk), chunk)),
                 Scanned::Lost(bytes) => first_lost = first_lost.or(Some(bytes.start)),
-            })?;
+            });
             listing.iter().for_each(|&entry| packs.index.insert(entry));
-            writer.open.insert(OpenPack { pack, file, listing }).file.reader()
+            match opened {
+                // It ends as it is. With no listing, it is scanned again at the next start.
+                Err(DiskError::Unreadable { offset, .. }) => {
+                    disk.open(&name).and_then(|file| file.sync()).map_err(DiskError::io(&name))?;
+                    writer.sealed.insert(pack, reader.size()?);
+                    first_lost = first_lost.or(Some(offset));
+                }
+                opened => writer.open = Some(OpenPack { pack, file: opened?, listing }),
+            }
         }
-    };
+    }
     packs.readers.write().insert(pack, reader);
     Ok(first_lost)
 }
 
-/// The contents of a file of one record, unless it is absent or damaged.
+/// The contents of a file of one record, unless it is absent, damaged or unreadable.
 fn load<T: BorshDeserialize>(disk: &dyn Disk, name: &str, format: Format) -> Result<Option<T>> {
     match load_record(disk, name, format) {
         Ok(record) => Ok(record.and_then(|record| borsh::from_slice(&record).ok())),
-        Err(DiskError::Damaged { .. }) => Ok(None),
+        Err(DiskError::Damaged { .. } | DiskError::Unreadable { .. }) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

@@ -17,7 +17,7 @@ use marrowgate_types::{Hash, encode};
 use super::{
     LISTING, MANIFEST, MANIFEST_NAME, PACK, Packs,
     index::{Entry, FRESH, PARENT, Tag},
-    listing_name, pack_name, unless_damaged,
+    is_unreadable, listing_name, pack_name, unless_damaged,
 };
 use crate::{Result, chunk::Chunk};
 
@@ -157,11 +157,14 @@ impl Writer {
     }
 
     /// Copies `live`, which is all that the index has of the full `pack`, and makes the pack a spare.
-    pub(crate) fn compact(&mut self, pack: u32, live: &[Entry], roots: Vec<Hash>) -> Result<()> {
+    /// Says whether it did: a pack stays if some of that cannot be read.
+    pub(crate) fn compact(&mut self, pack: u32, live: &[Entry], roots: Vec<Hash>) -> Result<bool> {
         for &entry in live {
-            match self.packs.read(entry)? {
-                Some(found) => _ = self.put_outside(found.hash, &found.bytes, Some(pack))?,
-                None => self.packs.suspect()?,
+            match self.packs.read(entry) {
+                Ok(Some(found)) => _ = self.put_outside(found.hash, &found.bytes, Some(pack))?,
+                Ok(None) => self.packs.suspect()?,
+                Err(error) if is_unreadable(&error) => return self.flush().map(|()| false),
+                Err(error) => return Err(error),
             }
         }
         self.sealed.remove(&pack);
@@ -169,7 +172,7 @@ impl Writer {
         live.iter().for_each(|&entry| self.packs.index.remove(entry));
         self.packs.readers.write().remove(&pack);
         self.spares.push(pack);
-        Ok(())
+        Ok(true)
     }
 
     /// Removes all but `kept` of the spare packs.

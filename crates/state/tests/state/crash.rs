@@ -138,3 +138,31 @@ fn a_lost_pack_drops_only_the_roots_that_needed_it() {
     assert_eq!(store.roots(), [old.tree.root()]);
     old.check_in(&store);
 }
+
+#[test]
+fn read_errors_that_pass_cost_nothing_and_lasting_ones_a_sync() {
+    let disk = MemDisk::new();
+    let peer = open(&disk);
+    let mut world = World::new(&peer, 8);
+    world.advance(3000);
+    let root = world.tree.root();
+    for name in disk.list().unwrap() {
+        for bytes in [0..u64::MAX, 12..u64::MAX, 500..501] {
+            let disk = disk.snapshot();
+            disk.fail_reads(&name, bytes.clone());
+            // The first start may meet the error only as it reads, and the second then knows.
+            for _ in 0..2 {
+                let found = open(&disk).open(root).and_then(|tree| contents(&tree).ok());
+                assert!(found.is_none_or(|found| found == world.expected));
+            }
+            world.check_in(&open(&disk.snapshot()));
+
+            sync::run(open(&disk).sync(root), &peer);
+            let store = open(&disk);
+            store.prune().unwrap();
+            if name != "state-manifest" {
+                world.check_in(&store);
+            }
+        }
+    }
+}

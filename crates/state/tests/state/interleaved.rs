@@ -25,6 +25,10 @@ impl<T> fmt::Debug for Interrupted<T> {
 }
 
 impl Disk for Interrupted<MemDisk> {
+    fn failed_reads(&self) -> u64 {
+        0
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(Interrupted(self.0.open(name)?, self.1.clone())))
     }
