@@ -1,11 +1,16 @@
-# F54: archive forgets what it is
+# F54: an upgraded archive forgot what it was
 
-An independent, model-run test of edge cases found it.
+**Found by** independent, model-run tests of edge cases and of the operators' steps.
 
-**How it shows.** An upgraded archive silently becomes a plain node when `FORMAT` is lost or flipped, a `stat` fails, or its disk is replaced. It then deletes the only copy of old blocks.
+**How it showed.** An upgraded archive became a plain node when `FORMAT` was lost or flipped, a `stat` failed, or its disk was replaced. It then deleted the only copy of old blocks.
 
-**Cause, as far as known.** `crates/node/src/home.rs` keeps that fact only under `data/`.
+**Cause.** The fact rested on two bytes, was kept only under `data`, and was read with `exists`.
 
-**Test.** `known-bugs/cases/edges/archive_forgets.py`, `known-bugs/cases/operations/archive_forgotten_with_disk.py`, which `known-bugs/run F54` runs.
+**Fix.** Any one of four signs is enough: `FORMAT`, a log that begins with a record of format 1, the mark, which now also lies beside `data`, and the remark that 0.1.0 wrote into `settings.toml`, which is what an operator puts back on a new disk.
+Writing `archive = true` into the settings was dropped: they may be read-only, and the saved copy would lack it.
 
-It is open, as there has been no time to try a fix.
+**Test.** `each_sign_of_format_1_is_enough_and_outlasts_the_loss_of_the_data`, and `known-bugs/run F54`.
+
+**Cost.** A newer node that was given a settings file of 0.1.0 becomes an archive, unless it sets `chain.archive` or `chain.keep_blocks`.
+
+**Left.** A home with settings of its operator's own writing, which is lost whole, leaves no sign. It needs `chain.archive = true`.

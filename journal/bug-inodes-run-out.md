@@ -1,11 +1,15 @@
-# F67: inodes run out
+# F67: inodes ran out with no warning
 
-An independent, model-run test of edge cases found it.
+**Found by** an independent, model-run test of edge cases.
 
-**How it shows.** A producer runs out of inodes with no warning, and lowering `keep_blocks` does not help.
+**How it showed.** A producer stopped on a disk with most of its bytes free. It had not warned, and the remedy that it named, a lower `chain.keep_blocks`, did not help.
 
-**Cause, as far as known.** Every 64 blocks leave two files for good, and `crates/node/src/runtime/room.rs` watches only bytes.
+**Cause.** Every 64 blocks leave two files for good, and the node watched only bytes.
 
-**Test.** `known-bugs/cases/edges/inodes_run_out.py`, which `known-bugs/run F67` runs.
+**Fix.** It watches inodes by the same rules, and also warns below 10,000, which is a week at 2 s blocks. The warning and the error name the remedy that works.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_warning_is_due_when_few_files_are_left_unless_they_have_no_limit`, and `known-bugs/run F67`.
+
+**Cost.** None.
+
+**Left.** The files are as many as before, half a million a year at 2 s blocks, which is a default ext4 of 8 GB. Joining old segments into larger files was not tried.

@@ -1,11 +1,13 @@
-# F136: read error gives status 78
+# F136: a read error on the key gave status 78
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** One passing read error on `key.json` makes a node exit 78, so systemd does not start it again.
+**How it showed.** After one passing read error on `key.json`, systemd did not start the node again.
 
-**Cause, as far as known.** A failure to read the key is treated as a mistake in the home.
+**Cause.** Every error about the key counted as a mistake in the home. The reverse was wrong too: every error of the log counted as the disk's, so a file of a later version gave status 1 and was tried for ever.
 
-**Test.** `known-bugs/cases/operators/wrong_exit_statuses.py`, which `known-bugs/run F136` runs.
+**Fix.** A failed read of the key is an I/O error like any other, and another version needs the operator.
 
-It is open, as there has been no time to try a fix.
+**Tests.** `a_key_that_cannot_be_read_is_worth_another_start_and_a_malformed_one_is_not`, `a_file_of_a_later_version_needs_the_operator`, and `known-bugs/run F136`.
+
+**Cost.** A key that the node's user may not read gives status 1 too, as its settings always did.

@@ -1,11 +1,13 @@
-# F133: restore over an old index
+# F133: a restore left the lost chain's index by account in use
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** A lone archive that is restored with `data/accounts` left in place serves the lost chain's history. Move all of `data/` aside.
+**How it showed.** A lone archive that was restored with `data/accounts` in place served the lost chain's history, as of a block far above its final one.
 
-**Cause, as far as known.** `open` in `crates/node/src/history/accounts/books.rs` does not compare its saved tip with the final chain.
+**Cause.** The saved books were compared with the chain only when their next block came.
 
-**Test.** `known-bugs/cases/operators/restore_over_old_index.py`, which `known-bugs/run F133` runs.
+**Fix.** Nothing is served until their last block has been found on the final chain. Books that are ahead of it, or on another branch, are made again.
 
-It is open, as there has been no time to try a fix.
+**Test.** `an_index_by_account_that_a_restore_left_in_place_is_not_believed`, and `known-bugs/run F133`.
+
+**Cost.** An archive that starts behind its books makes them again, even if its peers would have brought it back to the same chain.

@@ -3,16 +3,17 @@
 //! Only one process has a home open at a time. Everything that a node stores is under `data`, which
 //! may be deleted or replaced by an older copy while the node is stopped.
 
+mod format;
+
 use std::fs::{self, File, TryLockError};
-use std::io::{
-    self,
-    ErrorKind::{InvalidData, NotFound},
-};
+use std::io::{self, ErrorKind::NotFound};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk, Identity, create_folder, if_found, replace_file, sync_name};
+use marrowgate_disk::{
+    Disk, FsDisk, Identity, create_folder, if_found, replace_file, sync_name, sync_path, sync_tree,
+};
 use marrowgate_keyfile::KeyFileError;
 use marrowgate_replica::{Halt, create_producer, create_unproven_producer};
 use marrowgate_types::{Address, BadGenesis, Genesis, Seats, SecretKey};
@@ -25,6 +26,8 @@ pub const DISK_FORMAT: u32 = 3;
 /// Lies in `data` from the making of the key until the home joins a chain. It names the key and
 /// its own file, so it vouches neither for another key nor from a copy of the home.
 const UNUSED_KEY_MARK: &str = "UNUSED-KEY";
+/// How deep the folders in `data` go.
+const DATA_DEPTH: u32 = 2;
 /// How long a node that was just killed is given to let go of its home and ports.
 pub(crate) const HANDOVER_TIME: Duration = Duration::from_secs(2);
 pub(crate) const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -117,11 +120,6 @@ impl Home {
         self.0.join("genesis.json")
     }
 
-    /// Exists if the data began in format 1, when every node kept all blocks by default.
-    fn upgraded_mark(&self) -> PathBuf {
-        self.data().join("FROM-FORMAT-1")
-    }
-
     /// Exists from the first start on. It is outside `data`, so that putting back a copy of that
     /// from before the first start, or from format 1, does not remove it.
     fn start_mark(&self) -> PathBuf {
@@ -139,12 +137,6 @@ impl Home {
         {
             tracing::debug!(%error, "cannot mark the home as started");
         }
-    }
-
-    /// Whether the data began in format 1.
-    pub(crate) fn is_upgraded(&self) -> Result<bool, HomeError> {
-        self.prepare_data()?;
-        exists(&self.upgraded_mark())
     }
 
     /// Makes the folder and a new key in it.
@@ -237,6 +229,7 @@ impl Home {
     pub fn key(&self) -> Result<SecretKey, HomeError> {
         marrowgate_keyfile::read(&self.key_file()).map_err(|error| match error {
             KeyFileError::Missing(path) => HomeError::Missing(path),
+            KeyFileError::Io { path, source } => HomeError::Io { path, source },
             other => other.into(),
         })
     }
@@ -271,41 +264,21 @@ impl Home {
         save(&self.settings_file(), &settings.to_commented_toml())
     }
 
-    /// The replica's part of `data`.
+    /// The replica's part of `data`. The whole home is durable on return.
     pub(crate) fn open_disk(&self) -> Result<Arc<dyn Disk>, HomeError> {
         self.prepare_data()?;
+        self.sync()?;
         let folder = self.chain_data();
         Ok(Arc::new(FsDisk::new(&folder).map_err(at(&folder))?))
     }
 
-    /// Makes `data` if it is absent, refuses a later format, and closes an earlier one to the
-    /// release that wrote it. The files of earlier formats are read as they are.
-    fn prepare_data(&self) -> Result<(), HomeError> {
-        let (data, path) = (self.data(), self.data().join("FORMAT"));
-        if exists(&data.join(UNFINISHED_MARK))? {
-            return Err(HomeError::UnfinishedBackup(data));
-        }
-        // Each file of records names its own version too, so a lost number is just written again.
-        let found = match fs::read_to_string(&path) {
-            Ok(text) => text.trim().parse().ok(),
-            Err(error) if matches!(error.kind(), NotFound | InvalidData) => None,
-            Err(error) => return Err(at(&path)(error)),
-        };
-        match found {
-            Some(DISK_FORMAT) => return Ok(()),
-            Some(found) if found > DISK_FORMAT => {
-                return Err(HomeError::Format { path: data, found });
-            }
-            Some(1) => {
-                // The receipt index is made again in any case. On a full disk, its room is what
-                // lets the first segments be sealed, and so the first blocks be deleted.
-                let index = self.history_data();
-                if_found(fs::remove_dir_all(&index)).map_err(at(&index))?;
-                save(&self.upgraded_mark(), "")?;
-            }
-            _ => create_folder(&self.chain_data()).map_err(at(&data))?,
-        }
-        save(&path, &format!("{DISK_FORMAT}\n"))
+    /// Makes durable all that a start relies on. A home that has just been restored or moved is
+    /// still only in the system's cache.
+    fn sync(&self) -> Result<(), HomeError> {
+        sync_tree(&self.data(), DATA_DEPTH).map_err(at(&self.data()))?;
+        let mut paths = vec![self.chain_data(), self.key_file(), self.genesis_file()];
+        paths.extend([self.settings_file(), self.start_mark()]);
+        paths.iter().try_for_each(|path| sync_path(path).map_err(at(path)))
     }
 }
 
@@ -365,16 +338,15 @@ mod tests {
     }
 
     #[test]
-    fn an_upgrade_frees_the_old_receipt_index_before_it_writes_anything() {
+    fn a_key_that_cannot_be_read_is_worth_another_start_and_a_malformed_one_is_not() {
         let folder = tempfile::tempdir().unwrap();
         let home = Home::new(folder.path());
-        fs::create_dir_all(home.history_data()).unwrap();
-        fs::write(home.history_data().join("run-0000000000"), "old").unwrap();
-        fs::write(home.data().join("FORMAT"), "1\n").unwrap();
-        // A folder in the way fails the first write, as a full disk would.
-        fs::create_dir(home.upgraded_mark()).unwrap();
-        assert!(home.is_upgraded().is_err() && !exists(&home.history_data()).unwrap());
-        fs::remove_dir(home.upgraded_mark()).unwrap();
-        assert!(home.is_upgraded().unwrap());
+        let needs_operator = || crate::NodeError::from(home.key().unwrap_err()).needs_operator();
+        // It opens, and then fails at the read.
+        fs::create_dir(home.key_file()).unwrap();
+        assert!(!needs_operator());
+        fs::remove_dir(home.key_file()).unwrap();
+        fs::write(home.key_file(), "{}").unwrap();
+        assert!(needs_operator());
     }
 }

@@ -9,6 +9,7 @@ mod handle;
 mod history;
 mod home;
 mod http;
+mod opening;
 mod process;
 mod runtime;
 mod settings;
@@ -20,6 +21,7 @@ pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};
 pub use http::describe::changes as describe_changes;
 pub use http::is_panic_contained;
+pub use opening::early_start;
 pub use process::{now, raise_open_file_limit, stop_signal};
 pub use runtime::{NodeError, Options, run};
 pub use settings::{

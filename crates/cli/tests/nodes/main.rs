@@ -10,6 +10,7 @@ mod key;
 mod lenient;
 mod liars;
 mod old_data;
+mod opening;
 mod operators;
 #[path = "../program/mod.rs"]
 mod program;

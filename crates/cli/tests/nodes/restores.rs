@@ -51,6 +51,18 @@ fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
 }
 
 #[test]
+fn a_file_of_a_later_version_needs_the_operator() {
+    let network = Network::launch(1, 0, |_| ());
+    let node = network.devnet.node(0);
+    node.kill().unwrap();
+    let disk = marrowgate_disk::FsDisk::new(node.home().join("data/chain")).unwrap();
+    let later = marrowgate_disk::Format { magic: *b"MGCP", version: 99 };
+    marrowgate_disk::save_record(&disk, "checkpoints", later, &[]).unwrap();
+    node.start().unwrap();
+    assert_eq!(until("the exit", || node.exit_status()).code(), Some(NEEDS_OPERATOR));
+}
+
+#[test]
 fn a_lone_producer_goes_on_from_a_copy_whose_votes_are_newer_than_its_blocks() {
     let mut network = Network::launch(1, 0, |_| ());
     network.pay_through(0, Wait::FINAL);

@@ -103,6 +103,28 @@ fn the_index_by_account_survives_restarts_and_is_made_again_if_damaged() {
 }
 
 #[test]
+fn an_index_by_account_that_a_restore_left_in_place_is_not_believed() {
+    let mut network = Network::launch(1, 0, |plan| {
+        plan.params.block_time_ms = 20;
+        plan.settings.chain.archive = Some(true);
+    });
+    let (dir, sender) = (network.dir.path().to_owned(), network.devnet.key().address());
+    crate::support::json(&dir, "backup --home node0 copy");
+    network.pay_through(0, Wait::FINAL);
+    until("a save", || (network.heights(0).1 > Height(1_030)).then_some(()));
+    history(&network, 0, sender, 1_000);
+    let node = network.devnet.node(0);
+    node.kill().unwrap();
+    let data = node.home().join("data");
+    std::fs::rename(data.join("accounts"), dir.join("copy/accounts")).unwrap();
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(dir.join("copy"), data).unwrap();
+    node.start_trusting_disk().unwrap();
+    let balance = block_on(network.client(0).account(sender)).unwrap().balance;
+    assert_eq!(sum(&history(&network, 0, sender, 1_000)), balance);
+}
+
+#[test]
 fn a_node_that_is_no_archive_says_whom_to_ask() {
     let network = Network::launch(1, 0, |plan| plan.settings.chain.archive = Some(false));
     let refusal = block_on(network.client.account_history(Address([9; 32]), None, 9)).unwrap_err();

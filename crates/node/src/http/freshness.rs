@@ -127,6 +127,9 @@ impl Standing {
     }
 
     fn with_hindrance(&self, cause: String) -> String {
+        if let Some(why) = crate::early_start(self.height, self.block_time, crate::now()) {
+            return format!("{cause}; {why}");
+        }
         match self.hindrance {
             Some(hindrance) => format!("{cause}; {hindrance}"),
             None if self.lacks_place => format!("{cause}; {NO_PLACE}"),

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use marrowgate_replica::{Relation, Update, View};
+use marrowgate_replica::{Relation, Tip, Update, View};
 use marrowgate_types::{Genesis, Height};
+
+use crate::{early_start, now};
 
 /// A wait is a trouble after this many slots, and no sooner than the time below.
 const PATIENT_SLOTS: u32 = 5;
@@ -84,7 +86,10 @@ impl Narrator {
         let mesh = view.peers.iter().filter(|peer| peer.relation == Relation::Mesh).count();
         // A follower does not know how many producers are up.
         let producers = view.producer.map(|_| mesh + 1);
-        if view.lacks_place {
+        let Tip { block, state, .. } = &view.confirmed;
+        if let Some(why) = early_start(block.height, state.time(), now()) {
+            tracing::warn!("{why}");
+        } else if view.lacks_place {
             tracing::warn!(confirmed, "{NO_PLACE}");
         } else if !view.ready {
             tracing::warn!(confirmed, peers, "not ready: {}", view.activity);

@@ -33,9 +33,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use marrowgate_disk::DiskError;
 use marrowgate_replica::{
-    Config, Halt, Lane, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
+    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
 };
+use marrowgate_state::StateError;
 use marrowgate_types::{Committee, Seats};
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
@@ -114,6 +116,9 @@ impl NodeError {
     /// Whether starting again is unsafe or useless until a person has looked into it.
     pub fn needs_operator(&self) -> bool {
         match self {
+            Self::Halt(Halt::Log(LogError::Disk(error)) | Halt::State(StateError::Disk(error))) => {
+                matches!(error, DiskError::Version { .. })
+            }
             Self::Halt(halt) => !matches!(halt, Halt::Log(_) | Halt::State(_) | Halt::Ledger(_)),
             Self::Home(home) => !matches!(home, HomeError::Io { .. } | HomeError::InUse(_)),
             Self::NoSeeds | Self::NotADevnet => true,

@@ -11,10 +11,12 @@ const LOOKS: usize = 360;
 /// A warning is due when less than this share is free, or when the rest lasts less than this.
 const LOW_SHARE: u64 = 10;
 const NOTICE: Duration = Duration::from_secs(48 * 3_600);
+/// History takes two files for every 64 blocks, so at the default pace these last a week.
+const FEW_FILES: u64 = 10_000;
 /// How many looks pass before a warning is repeated.
 const QUIET_LOOKS: usize = 60;
 
-/// The free bytes at each look, the latest last.
+/// The free bytes, or files, at each look, the latest last.
 #[derive(Default)]
 struct Trend(VecDeque<u64>);
 
@@ -24,6 +26,11 @@ impl Trend {
         self.0.push_back(free_bytes);
         self.0.drain(..self.0.len().saturating_sub(LOOKS));
         free_bytes < size_bytes / LOW_SHARE || self.time_left().is_some_and(|left| left < NOTICE)
+    }
+
+    /// The same for the number of files, which some file systems do not limit.
+    fn lacks_files(&mut self, free: u64, most: u64) -> bool {
+        most > 0 && (self.is_alarming(free, most) || free < FEW_FILES)
     }
 
     fn time_left(&self) -> Option<Duration> {
@@ -37,6 +44,7 @@ impl Trend {
 /// Watches the disk of `data` for ever.
 pub(super) async fn watch(data: PathBuf) {
     let (mut trend, mut quiet_looks) = (Trend::default(), 0_usize);
+    let (mut files, mut quiet_on_files) = (Trend::default(), 0_usize);
     loop {
         let data = data.clone();
         if let Ok(Ok(disk)) = tokio::task::spawn_blocking(move || rustix::fs::statvfs(data)).await {
@@ -50,6 +58,16 @@ pub(super) async fn watch(data: PathBuf) {
                     hours_left = trend.time_left().map(|left| left.as_secs() / 3_600),
                     "the disk is filling, and the node stops when it is full: make room, or lower \
                      `chain.window_bytes` or `chain.keep_blocks` and restart"
+                );
+            }
+            quiet_on_files = quiet_on_files.saturating_sub(1);
+            if files.lacks_files(disk.f_favail, disk.f_files) && quiet_on_files == 0 {
+                quiet_on_files = QUIET_LOOKS;
+                tracing::warn!(
+                    free_inodes = disk.f_favail,
+                    hours_left = files.time_left().map(|left| left.as_secs() / 3_600),
+                    "the disk is running out of inodes, and the node stops when it has none: grow \
+                     the file system, or move to one with more. No setting frees them"
                 );
             }
         }
@@ -75,5 +93,12 @@ mod tests {
         assert!(alarms(100 * GIB, 90 * GIB, per_look(52 * GIB)));
         assert!(!alarms(100 * GIB, 90 * GIB, per_look(40 * GIB)));
         assert!(!alarms(100 * GIB, 20 * GIB, 0));
+    }
+
+    #[test]
+    fn a_warning_is_due_when_few_files_are_left_unless_they_have_no_limit() {
+        let lacks = |free, most| Trend::default().lacks_files(free, most);
+        assert!(lacks(9_000, 20_000) && lacks(90_000, 1_000_000));
+        assert!(!lacks(200_000, 1_000_000) && !lacks(0, 0));
     }
 }

@@ -52,6 +52,8 @@ pub(super) struct Books {
     /// The calls that have landed in the block that is running.
     landings: Arc<Mutex<Vec<Landing>>>,
     tip: BlockRef,
+    /// Whether the tip has been seen to be on the final chain. Saved books may be of a lost one.
+    is_checked: bool,
     state: State,
     payments: Tree,
     index: Index,
@@ -79,7 +81,15 @@ impl Books {
                 (genesis.reference(state.root()), state, store.tree())
             }
         };
-        Ok(Self { ledger, landings, tip, state, payments, index })
+        Ok(Self {
+            ledger,
+            landings,
+            tip,
+            is_checked: tip.height == Height::ZERO,
+            state,
+            payments,
+            index,
+        })
     }
 
     /// Runs some of the blocks up to `target` that are here, and says whether there were any.
@@ -88,6 +98,7 @@ impl Books {
         blocks: &BlockStore,
         target: Height,
     ) -> Result<bool, HistoryError> {
+        self.check(blocks, target)?;
         let (start, from) = (Instant::now(), self.tip);
         let fee_account = self.ledger.genesis().fee_account;
         let heights = (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < TURN);
@@ -105,9 +116,27 @@ impl Books {
         Ok(self.tip != from)
     }
 
-    pub(super) fn statements(&self) -> Statements {
+    /// Holds the tip against the chain that is final up to `target`.
+    fn check(&mut self, blocks: &BlockStore, target: Height) -> Result<(), HistoryError> {
+        if self.tip.height > target {
+            return Err(HistoryError::Diverged(self.tip.height));
+        }
+        if !self.is_checked
+            && let Lookup::Found(found) = blocks.summary(self.tip.height)?
+        {
+            if found.reference != self.tip {
+                return Err(HistoryError::Diverged(self.tip.height));
+            }
+            self.is_checked = true;
+        }
+        Ok(())
+    }
+
+    /// What clients may be told, once the books are known to be of the final chain.
+    pub(super) fn statements(&self) -> Option<Statements> {
         let (payments, hints) = (self.payments.clone(), self.index.snapshot());
-        Statements { height: self.tip.height, ledger: self.ledger.clone(), payments, hints }
+        let (height, ledger) = (self.tip.height, self.ledger.clone());
+        self.is_checked.then_some(Statements { height, ledger, payments, hints })
     }
 
     fn enter(&mut self, (logged, keys): Prepared) -> Result<(), HistoryError> {
@@ -122,7 +151,7 @@ impl Books {
         }
         self.note_payments(height, &outcome)?;
         self.index.add_block(height, keys);
-        (self.tip, self.state) = (logged.reference, state);
+        (self.tip, self.state, self.is_checked) = (logged.reference, state, true);
         self.index.maintain(height, &Gaps::default(), Height(1))?;
         if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
         {

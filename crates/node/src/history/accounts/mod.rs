@@ -113,7 +113,7 @@ impl Accounts {
             .await;
             let moved = moved?;
             if moved || self.latest.borrow().is_none() {
-                self.latest.send_replace(Some(Arc::new(books.statements())));
+                self.latest.send_replace(books.statements().map(Arc::new));
             }
             tokio::select! {
                 biased;
