@@ -1,11 +1,15 @@
-# F125: thin uplink never imports
+# F125: an import never finished over a thin uplink
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** A large import never finishes over an uplink under about 0.8 Mbit/s, and leaves the register half loaded. Resume it from a faster link.
+**How it showed.** Over 600 kbit/s a large import failed at every try, and left the register half loaded.
 
-**Cause, as far as known.** Requests of 1 MB from `crates/client/src/submit.rs` meet the node's 10 s for a body, and its `bad_request` is taken as a refusal for good.
+**Cause.** The client made requests of 1 MB. The node gives a body 10 s, and its `bad_request` was taken as a refusal for good.
 
-**Test.** `known-bugs/cases/clients/thin_uplink_never_imports.py`, which `known-bugs/run F125` runs.
+**Fix.** After a submission that failed only after 8 s, the client sends an eighth as much at a time, down to 15 KB, and doubles that after each quick answer.
+Giving bodies longer at the node would have let slow senders hold its memory.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_request_that_is_too_large_for_the_link_is_sent_again_in_parts`, and `known-bugs/run F125`.
+
+**Cost.** The first request on such a link is lost, with its 10 s. One transaction must still arrive within 10 s. Under about 70 kbit/s a megabyte takes longer
+than a command waits for progress, so an import there needs `--timeout`.

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::endpoint::Endpoint;
 use crate::seen::{Seen, number};
-use crate::submit::Abroad;
+use crate::submit::{Abroad, Uplink};
 
 /// Together these notice a silent node within a second, if it is near.
 const PROBE_GAP: Duration = Duration::from_millis(200);
@@ -73,6 +73,7 @@ pub(crate) struct Nodes {
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) seen: Seen,
     pub(crate) abroad: Mutex<Abroad>,
+    pub(crate) uplink: Mutex<Uplink>,
     crowd_http: reqwest::Client,
     /// Places for submissions and for other requests. Streams and questions of health need none.
     submissions: Semaphore,
@@ -96,6 +97,7 @@ impl Nodes {
             endpoints,
             seen: Seen::new(),
             abroad: Mutex::default(),
+            uplink: Mutex::default(),
             crowd_http,
             submissions: Semaphore::new(MAX_REQUESTS),
             reads: Semaphore::new(MAX_REQUESTS),

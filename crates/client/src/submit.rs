@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use marrowgate_api::{ErrorCode, Problem, Verdict};
 use marrowgate_types::{Transaction, TxId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::transport::{Request, SUBMIT, Tried};
 use crate::{Client, Error, NonceUse, Refusal, Result};
@@ -19,6 +20,41 @@ const MAX_REMEMBERED: usize = 65_536;
 /// below the 1 MiB that a proxy allows by default.
 const CHUNK_TRANSACTIONS: usize = 2_000;
 const CHUNK_BYTES: usize = 1_000_000;
+/// A request that fails only after this long may have been too large for the link, since a node
+/// gives a body 10 s. One that is answered within [`BRISK`] could have been twice as large.
+const SLOW: Duration = Duration::from_secs(8);
+const BRISK: Duration = Duration::from_secs(2);
+/// Requests shrink by this many halvings at a time, down to 15 KB.
+const HALVINGS: u32 = 3;
+const MAX_HALVINGS: u32 = 2 * HALVINGS;
+
+/// How large a request the link to the nodes carries in time.
+#[derive(Debug, Default)]
+pub(crate) struct Uplink {
+    halvings: u32,
+}
+
+impl Uplink {
+    /// How many of `transactions` to send at once. The first goes whatever its size.
+    fn fitting(&self, transactions: &[&Transaction]) -> usize {
+        let totals = transactions.iter().scan(0, |bytes, transaction| {
+            *bytes += transaction.size_bytes();
+            Some(*bytes)
+        });
+        totals.skip(1).take_while(|&bytes| bytes <= CHUNK_BYTES >> self.halvings).count() + 1
+    }
+
+    /// Learns from a request that took `time`, and returns whether later ones will be smaller for it.
+    fn note(&mut self, time: Duration, has_failed: bool) -> bool {
+        let before = self.halvings;
+        if has_failed && time >= SLOW {
+            self.halvings = MAX_HALVINGS.min(before + HALVINGS);
+        } else if !has_failed && time < BRISK {
+            self.halvings = before.saturating_sub(1);
+        }
+        self.halvings > before
+    }
+}
 
 /// The latest transactions that a node may have from this client, in the order of sending.
 #[derive(Debug, Default)]
@@ -96,22 +132,33 @@ impl Client {
         }
         loop {
             let before = indexes.len();
-            let offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
+            let mut offered: Vec<_> = indexes.iter().map(|&index| &transactions[index]).collect();
+            offered.truncate(self.nodes.uplink.lock().fitting(&offered));
+            let start = Instant::now();
             let Tried { result, left_a_node } =
                 self.try_fetch_twice(&Request::binary(SUBMIT, &offered)).await;
-            let errors = match self.verdicts(result, before) {
+            let shrinks = self.nodes.uplink.lock().note(start.elapsed(), result.is_err());
+            let errors = match self.verdicts(result, offered.len()) {
                 Ok(verdicts) => keep_refused(transactions, &mut indexes, verdicts),
+                // That is what a node says of a body that did not arrive in time.
+                Err(error) if shrinks && error.code() == Some(ErrorCode::BadRequest) => {
+                    in_doubt |= left_a_node;
+                    backoff = self.backoff_from_now();
+                    continue;
+                }
                 Err(error) => vec![error],
             };
             let refusals: Vec<_> = errors.iter().map(|it| Refusal::of(it.code())).collect();
-            let Some(error) = errors.into_iter().min_by_key(Error::is_temporary) else {
-                return Ok(());
-            };
             in_doubt |=
                 left_a_node || indexes.len() < before || refusals.contains(&Refusal::InDoubt);
             if indexes.len() < before {
                 backoff = self.backoff_from_now();
             }
+            let error = match errors.into_iter().min_by_key(Error::is_temporary) {
+                Some(error) => error,
+                None if indexes.is_empty() => return Ok(()),
+                None => continue,
+            };
             let error = match backoff.after(error) {
                 Ok(pause) => {
                     sleep(pause).await;
@@ -159,13 +206,15 @@ impl Client {
     }
 }
 
-/// Leaves in `indexes` those that the node did not acknowledge, and gives its reasons.
+/// Leaves in `indexes` those that the node did not acknowledge, and gives its reasons. The `verdicts`
+/// are those of the first of them.
 fn keep_refused(
     transactions: &[Transaction],
     indexes: &mut Vec<usize>,
     verdicts: Vec<Verdict>,
 ) -> Vec<Error> {
     let mut errors = Vec::new();
+    let unsent = indexes.split_off(verdicts.len());
     for (index, verdict) in std::mem::take(indexes).into_iter().zip(verdicts) {
         errors.push(match verdict {
             Verdict::Accepted | Verdict::Known => continue,
@@ -176,5 +225,6 @@ fn keep_refused(
         });
         indexes.push(index);
     }
+    indexes.extend(unsent);
     errors
 }
