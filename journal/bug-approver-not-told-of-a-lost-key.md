@@ -1,11 +1,13 @@
-# F135: approver not told of a lost key
+# F135: an approver was not told of a lost key
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** `proposals` and `approve` show the return of a retired key as a plain move. Approve by importing your own copy of the sheet.
+**How it showed.** `proposals` and `approve` showed the return of a retired key as a plain move, and the next dividend went to that key.
 
-**Cause, as far as known.** `proposed_import` in `crates/treasury/src/import.rs` plans as if restoring were allowed, and says so only afterwards.
+**Cause.** The review of an import held only its rows.
 
-**Test.** `known-bugs/cases/operators/approver_not_told_of_lost_key.py`, which `known-bugs/run F135` runs.
+**Fix.** It also holds the addresses that come back. They are shown first, and `approve` asks as it does for a large change.
 
-It is open, as there has been no time to try a fix.
+**Test.** `an_approver_must_confirm_the_return_of_a_retired_address`, and `known-bugs/run F135`.
+
+**Cost.** A program that approves such an import needs `--yes`.

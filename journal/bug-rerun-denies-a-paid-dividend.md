@@ -1,11 +1,13 @@
-# F137: rerun denies a paid dividend
+# F137: a rerun denied a paid dividend
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** The rerun of a paid dividend fails with "too few coins" if the officer cannot prepay it again, and does not say that it was paid.
+**How it showed.** Run again, a paid dividend failed with "too few coins", and did not say that it was paid.
 
-**Cause, as far as known.** `pay` in `crates/cli/src/commands/treasury/desk.rs` signs a new call without reading the fund's `payment` view.
+**Cause.** The command signed a new call, which prepaid the whole payout, to have the fund say that it was done.
 
-**Test.** `known-bugs/cases/operators/rerun_denies_paid_dividend.py`, which `known-bugs/run F137` runs.
+**Fix.** It reads the fund's `payment` view, and prints the transaction that paid, with `already_done`. If the node no longer knows that transaction, it prints the payment alone.
 
-It is open, as there has been no time to try a fix.
+**Test.** `the_last_approval_gives_its_result_again_and_needs_no_coins_for_that`, and `known-bugs/run F137`.
+
+**Cost.** None. A rerun no longer pays a fee.

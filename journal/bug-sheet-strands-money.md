@@ -1,11 +1,13 @@
-# F100: sheet strands money
+# F100: a sheet stranded money
 
-An independent, model-run test of the treasury, sheets and ballots found it.
+**Found by** an independent, model-run test of the treasury, sheets and ballots.
 
-**How it shows.** A sheet may give a member another treasury's register, and the dividend is stranded.
+**How it showed.** A sheet gave a member another treasury's register, and their dividend was paid there.
 
-**Cause, as far as known.** `crates/treasury/src/import.rs` knows only its own treasury's contracts.
+**Cause.** `import` knew only its own treasury's contracts, and `create` none.
 
-**Test.** `known-bugs/cases/treasury/sheet_strands_money.py`, which `known-bugs/run F100` runs.
+**Fix.** `create`, `import` and `approve` refuse any treasury's register or ballots. One request for each of 400,000 members is too slow, and an address does not show that it is a contract's. So the node lists its contracts at `GET /v1/contracts`, and only those in the sheet are looked at.
 
-It is open, as there has been no time to try a fix.
+**Test.** `no_sheet_gives_a_member_another_treasurys_register_or_ballots`, and `known-bugs/run F100`.
+
+**Cost.** One new route, and one request for each 1,000 contracts on the chain.

@@ -1,11 +1,13 @@
-# F134: total in another column
+# F134: a total in another column was not checked
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** A row of totals is not checked unless its sum is under the shares.
+**How it showed.** A sheet that had lost a member was imported, though its last row said `Total,3746`.
 
-**Cause, as far as known.** `add_total` in `crates/treasury/src/sheet/members.rs` takes it for a note.
+**Cause.** A row of totals with nothing under the shares was taken for a note.
 
-**Test.** `known-bugs/cases/operators/total_in_other_column.py`, which `known-bugs/run F134` runs.
+**Fix.** Its numbers are read wherever they stand, and one must be the sum of the shares. A lone number may count the members instead. A column in which members have other numbers keeps its own total.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_total_is_checked_wherever_its_row_states_it`, and `known-bugs/run F134`.
+
+**Cost.** A label such as `Total 2027` is refused, with its line.

@@ -1,11 +1,20 @@
-# F101: treasury commands mislead
+# F101: treasury commands misled
 
-An independent, model-run test of the treasury, sheets and ballots found it.
+**Found by** an independent, model-run test of the treasury, sheets and ballots.
 
-**How it shows.** During a payout, dry runs pass payments that must fail. The last `approve`, run again, denies its payment. A second officer's approval is never sent. A leaver's statement omits their votes.
+**How it showed.** During a payout, dry runs passed payments that had to fail. The last `approve`, run again, denied its payment. A second officer's approval was never sent. A leaver's statement omitted their votes.
 
-**Cause, as far as known.** In `crates/cli/src/commands/treasury`: `pay.rs` sees only the state before the payout, `govern.rs` looks only at pending proposals, `desk.rs` follows the other officer's call, and `report.rs` turns an address into an id only for present members.
+**Cause.** The checks saw only the state before the payout. `approve` looked only at pending proposals. A command followed any like call that was running, even a first approval. `statement` turned an address into an id only for present members.
 
-**Test.** `known-bugs/cases/treasury/dry_run_blind_to_payout.py`, `known-bugs/cases/treasury/approve_rerun_denies_payment.py`, `known-bugs/cases/edges/approval_not_sent.py`, `known-bugs/cases/treasury/leaver_statement_drops_votes.py`, which `known-bugs/run F101` runs.
+**Fix.**
 
-It is open, as there has been no time to try a fix.
+- `Ahead` goes through the fund's line as the fund will. Dry runs and real ones refuse an id that is being paid, and an amount that will not be left.
+- `approve` finds a paid dividend by hashing each dividend's action, and an action of the register or the ballots by the officer's own nonces.
+- Another officer's running call is followed only if a simulation shows that it takes the action.
+- A leaver's votes are read by their id, or by their last key if a newcomer has the id.
+
+`approve` still cannot find a grant or a withdrawal from its proposal, since the fund lists only dividends and a payment's nonces follow from its id. It says to run that command with the same `--id`, which gives the result.
+
+**Test.** Four tests in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F101`.
+
+**Cost.** A few more reads before each payment. A dividend ahead counts in full, so a payment that needs its remainder must wait until it has landed.

@@ -58,6 +58,20 @@ pub struct ContractInfo {
     pub interface: Option<Value>,
 }
 
+/// A page of the contracts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Contracts {
+    /// The height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// Their addresses, in the order of their bytes.
+    #[schema(value_type = Vec<schema::Address>)]
+    pub addresses: Vec<Address>,
+    /// The value of `after` that gives the next page, unless this is the last.
+    #[schema(value_type = Option<schema::Address>)]
+    pub next: Option<Address>,
+}
+
 /// A contract's module.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Code {

@@ -25,12 +25,12 @@ pub use chain::{
     RawBlock, Status, UnknownLevel,
 };
 pub use contract::{
-    Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, LineSummary,
-    Lines, Simulation, View,
+    Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, Contracts,
+    LineSummary, Lines, Simulation, View,
 };
 pub use freshness::{Beat, Demand, Health, header};
 pub use problem::{ErrorCode, Problem};
-pub use producers::{ProducerInfo, Producers};
+pub use producers::{ProducerInfo, Producers, distinct_names};
 pub use statement::{AccountEntry, AccountHistory, Change, Reason};
 pub use status::{
     Failure, Outcome, Outcomes, OutcomesRequest, StopCount, TransactionInfo, TxStatus, Waiting,

@@ -1,5 +1,7 @@
 //! The producers' health, as one node sees it.
 
+use std::collections::BTreeSet;
+
 use marrowgate_types::{Height, ProducerId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -35,7 +37,8 @@ pub struct ProducerInfo {
     pub name: String,
     /// Whether it votes in good time.
     pub healthy: bool,
-    /// `healthy`, or else why not: `unreachable`, `recovering`, `behind`, `slow` or `absent`.
+    /// `healthy`, or else why not: `unreachable`, `recovering`, `behind`, `slow`, `split`,
+    /// `absent` or `unknown`.
     pub condition: String,
     /// The last block that it is known to have.
     #[schema(value_type = Option<u64>)]
@@ -58,4 +61,15 @@ pub struct ProducerInfo {
     pub link_delay_ms: Option<u32>,
     /// The median of what waits to be sent to each of them.
     pub backlog_bytes: Option<u32>,
+}
+
+/// The producers' names, given in the order of their ids. If any two are equal, as they may be in
+/// an old genesis, each is followed by its id.
+pub fn distinct_names<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
+    let names = Vec::from_iter(names);
+    let are_distinct = BTreeSet::from_iter(&names).len() == names.len();
+    let name = |(id, name): (usize, &String)| {
+        if are_distinct { name.clone() } else { format!("{name} #{id}") }
+    };
+    names.into_iter().enumerate().map(name).collect()
 }

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Account, AccountHistory, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes,
-    CallRequest, Code, Computations, ContractInfo, DoubleVote, DoubleVotes, ErrorCode, GenesisInfo,
-    Health, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem, RawBlock,
-    SignedTransaction, Simulation, Status, TransactionInfo, View,
+    CallRequest, Code, Computations, ContractInfo, Contracts, DoubleVote, DoubleVotes, ErrorCode,
+    GenesisInfo, Health, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem,
+    RawBlock, SignedTransaction, Simulation, Status, TransactionInfo, View,
 };
 use marrowgate_types::{Address, Genesis, Height, Nonce, TxId};
 
@@ -195,6 +195,12 @@ impl Client {
             (all.height, all.next) = (page.height, page.next);
         }
         Ok(all)
+    }
+
+    /// A page of the contracts' addresses, from the one after `after`.
+    pub async fn contracts(&self, after: Option<Address>) -> Result<Contracts> {
+        let query = after.map(|after| format!("?after={after}")).unwrap_or_default();
+        self.get(&format!("/v1/contracts{query}")).await
     }
 
     /// A contract and its interface.

@@ -4,6 +4,7 @@ use marrowgate_types::{Address, Amount, Hash, Height, Nonce, TxId, Units};
 
 use crate::execution::frozen_memory_bytes;
 use crate::forecast::Forecast;
+use crate::lines::Turn;
 use crate::prepaid::{Prepaid, Progress};
 use crate::schedule::Live;
 use crate::table::{decode, numbered};
@@ -103,12 +104,26 @@ impl State {
 
     /// Up to `limit` lines in the order of their contracts' addresses, from the one after `after`.
     pub fn lines(&self, after: Option<Address>, limit: usize) -> Result<Vec<Line>> {
-        let from = after.map(|after| [&after.0[..], &[0]].concat()).unwrap_or_default();
-        let lines = self.world().lines.rows.rows(&from).take(limit).map(|row| {
+        let lines = self.world().lines.rows.rows(&key_after(after)).take(limit).map(|row| {
             let (key, line) = row?;
             Ok(Line { contract: Address(key), length: line.len()?, wait: line.turn.wait() })
         });
         lines.collect()
+    }
+
+    /// The tip of the call in the contract's line that is next to get a place, if one waits for that.
+    pub fn claiming_tip(&self, contract: Address) -> Result<Option<Amount>> {
+        Ok(match self.world().lines.rows.get(contract.0)?.map(|line| line.turn) {
+            Some(Turn::Place { tip, .. }) => Some(tip),
+            Some(Turn::Open { claim, .. }) => claim.map(|rank| rank.tip),
+            _ => None,
+        })
+    }
+
+    /// Up to `limit` contracts' addresses in order, from the one after `after`.
+    pub fn contracts(&self, after: Option<Address>, limit: usize) -> Result<Vec<Address>> {
+        let rows = self.world().contracts.rows(&key_after(after));
+        rows.take(limit).map(|row| Ok(Address(row?.0))).collect()
     }
 
     /// The sender's call with this nonce, if it is waiting or running.
@@ -204,4 +219,9 @@ impl State {
         let status = Status::Waiting(wait);
         call.receipt(self.ledger().genesis(), Entry::Parked, status, Progress::default())
     }
+}
+
+/// The least key that follows `address`.
+fn key_after(address: Option<Address>) -> Vec<u8> {
+    address.map(|address| [&address.0[..], &[0]].concat()).unwrap_or_default()
 }

@@ -16,15 +16,16 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::api::{Level, TransactionInfo, TxStatus};
 use marrowgate_client::{Client, NonceUse, Wait, start_of_word};
 use marrowgate_treasury_types::proposal_id;
 use marrowgate_types::{Action, Address, Call, Hash, Nonce, TxId, encode};
 
+use crate::ahead::{action_on, stands};
 use crate::{
-    Basis, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, Treasury,
-    without_basis,
+    Basis, Decision, Error, FundAction, Order, Payment, Proposal, ProposalId, Reader, Treasury,
+    only_approves, without_basis,
 };
 
 /// What an officer who wants an order paid does next.
@@ -88,6 +89,49 @@ pub async fn revocation_nonce(
 ) -> Result<Nonce, Error> {
     let first = order.map_or(sequence(&proposal), |it| sequence(&(treasury.fund, &it.id)));
     first_unused(client, officer, first).await
+}
+
+/// The call that paid the order with this `id`, if a present officer's attempt did and the node
+/// remembers it.
+pub async fn paying_call(reader: &Reader, id: &str) -> Result<Option<TransactionInfo>, Error> {
+    let first = sequence(&(reader.treasury().fund, id));
+    for officer in reader.officers().await?.addresses {
+        if let Some(call) = taker::<Payment>(reader.client(), officer, first).await? {
+            return Ok(Some(call));
+        }
+    }
+    Ok(None)
+}
+
+/// The approval of `officer`'s that took the action of `proposal`, whose result is a `T`. It finds no
+/// payment, since the nonces of those do not follow from their proposals.
+pub async fn deciding_call<T: BorshDeserialize>(
+    client: &Client,
+    officer: Address,
+    proposal: ProposalId,
+) -> Result<Option<TransactionInfo>, Error> {
+    taker::<T>(client, officer, sequence(&proposal)).await
+}
+
+/// The call that took its action, among `officer`'s from `nonce` on.
+async fn taker<T: BorshDeserialize>(
+    client: &Client,
+    officer: Address,
+    mut nonce: Nonce,
+) -> Result<Option<TransactionInfo>, Error> {
+    loop {
+        match client.nonce_use(officer, nonce).await? {
+            NonceUse::Unused => return Ok(None),
+            NonceUse::By(call) if is_taken::<T>(&call) => return Ok(Some(*call)),
+            NonceUse::By(_) | NonceUse::Forgotten => nonce.0 += 1,
+        }
+    }
+}
+
+/// Whether this approval was the last, and took its action.
+pub fn is_taken<T: BorshDeserialize>(approval: &TransactionInfo) -> bool {
+    let decision = approval.output.as_ref().and_then(|output| borsh::from_slice(output).ok());
+    approval.failure.is_none() && matches!(decision, Some(Decision::<T>::Done(_)))
 }
 
 /// An action that is in its encoding already.
@@ -161,18 +205,14 @@ impl Calls {
             signed.ok_or_else(|| Error::UnderWay { id: order.id.clone(), call: call.id })?;
         let Action::Call(sent) = signed.transaction.into_parts().0.action else { return Ok(false) };
         let ((sent, given), now) = (without_basis(sent), self.basis);
-        let reads_members = !matches!(order.kind, PaymentKind::Withdrawal { .. });
         let then = given.unwrap_or(now);
-        let revision = reads_members.then_some(then.revision);
-        let action = FundAction { order: order.clone(), revision };
+        let action = action_on(order, then);
         let is_for_order = match sent.method.as_str() {
             "propose" => sent.input == encode(order),
             "approve" => sent.input == proposal_id(sent.contract, then.term, &action),
             _ => false,
         };
-        let revision = revision.unwrap_or(now.revision);
-        let stands = now == Basis { revision, revocations: now.revocations, ..then };
-        Ok(is_for_order && (stands || call.status == TxStatus::Running))
+        Ok(is_for_order && (stands(order, then, now) || call.status == TxStatus::Running))
     }
 
     /// The other officer's call that brings the last approval.
@@ -181,7 +221,10 @@ impl Calls {
         for call in &self.others {
             if self.approves(client, call, order).await? {
                 approvers.insert(call.sender);
-                if call.status == TxStatus::Running || approvers.len() >= self.threshold {
+                let is_running = call.status == TxStatus::Running;
+                if approvers.len() >= self.threshold
+                    || (is_running && !only_approves(client, call.id).await?)
+                {
                     return Ok(Some(call.id));
                 }
             }

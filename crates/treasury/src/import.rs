@@ -12,7 +12,7 @@ use crate::reader::ATTEMPTS;
 use crate::{
     BadMembers, Decision, Difference, Error, Import, ImportPlan, LoadedChunk, MAX_PIECE_BYTES,
     Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury,
-    approval_nonce, on,
+    approval_nonce, check_payable, on,
 };
 
 /// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
@@ -138,6 +138,7 @@ pub async fn create(
     progress: impl FnMut(u64, u64),
 ) -> Result<Treasury, Error> {
     let plan = ImportPlan::first(members)?.fitted(first_run(sender.client).await?);
+    check_payable(sender.client, members).await?;
     // With no chunk to follow, the founding itself must be waited for.
     let founder = if members.is_empty() { sender } else { sender.in_passing() };
     let treasury = found(founder, Some(&plan)).await?;
@@ -161,6 +162,7 @@ pub async fn plan_import(
             return Err(BadMembers::Strands { id: id.clone(), what: "the treasury's own" }.into());
         }
     }
+    check_payable(client, sheet).await?;
     let reader = Reader::new(&client.at(Level::Confirmed), treasury);
     let (register, unfinished) = read_register(&reader).await?;
     let plan = ImportPlan::between(&register, sheet, replaced)?;

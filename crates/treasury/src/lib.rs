@@ -5,6 +5,7 @@
 //! Ask [`next_attempt`] before sending a payment that may have been sent before.
 //! Bind an approval with [`on`] to what its officer saw, and sign it with its [`approval_nonce`].
 
+mod ahead;
 mod attempt;
 mod basis;
 mod calls;
@@ -22,7 +23,10 @@ pub mod sheet;
 mod stranding;
 pub mod units;
 
-pub use attempt::{Attempt, approval_nonce, next_attempt, revocation_nonce};
+pub use ahead::{Ahead, only_approves};
+pub use attempt::{
+    Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call, revocation_nonce,
+};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use dating::Dating;
@@ -42,4 +46,4 @@ pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
-pub use stranding::{strands, strands_money};
+pub use stranding::{check_payable, strands, strands_money};

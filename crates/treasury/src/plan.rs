@@ -99,7 +99,7 @@ impl ImportPlan {
     ) -> Result<Self, BadMembers> {
         check(sheet)?;
         let Retirements { retired, restored } = Retirements::of(register, sheet, replaced)?;
-        let review = Review::of(register, sheet);
+        let review = Review::of(register, sheet, &restored);
         let mut difference = Difference::default();
         let (mut leaving, mut coming) = (Vec::new(), Vec::new());
         for row in &review.rows {

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 
+use marrowgate_types::Address;
+
 use crate::{Cause, Former, Member, Register, likeness};
 
 /// One member whom an import touches.
@@ -104,6 +106,8 @@ pub struct Review {
     pub after: Totals,
     /// Those that send the most shares' dividends elsewhere come first.
     pub rows: Vec<RowChange>,
+    /// The retired addresses that it brings back, each with the member who gave it up.
+    pub restored: Vec<Former>,
 }
 
 /// Why an import is more likely than most to be a mistake, and needs confirming.
@@ -129,7 +133,9 @@ pub enum Large {
 
 impl Review {
     /// Pairs rows as the register does: by id, and by address those that are left or renumbered.
-    pub(crate) fn of(register: &Register, sheet: &[Member]) -> Self {
+    ///
+    /// `restored` is in order.
+    pub(crate) fn of(register: &Register, sheet: &[Member], restored: &[Address]) -> Self {
         let mut unmatched: HashMap<_, _> = register.members.iter().map(|it| (&it.id, it)).collect();
         let (mut rows, mut new_ids) = (Vec::new(), Vec::new());
         let changed =
@@ -156,12 +162,14 @@ impl Review {
         }
         rows.extend(leaving.into_values().cloned().map(RowChange::Removed));
         rows.sort_unstable_by(|a, b| order(a).cmp(&order(b)));
-        Self { before: Totals::of(&register.members), after: Totals::of(sheet), rows }
+        let is_restored = |former: &&Former| restored.binary_search(&former.address).is_ok();
+        let restored = register.former.iter().filter(is_restored).cloned().collect();
+        Self { before: Totals::of(&register.members), after: Totals::of(sheet), rows, restored }
     }
 
     /// That of a sheet which the register equals already.
     pub fn unchanged(sheet: &[Member]) -> Self {
-        Self { before: Totals::of(sheet), after: Totals::of(sheet), rows: Vec::new() }
+        Self { before: Totals::of(sheet), after: Totals::of(sheet), ..Self::default() }
     }
 
     /// Why it needs confirming, if it does. The first load of an empty register never does.

@@ -1,9 +1,13 @@
 //! Addresses that money must not be sent to, and ones that cannot act.
 
+use std::collections::HashMap;
+
 use marrowgate_client::Client;
 use marrowgate_client::api::{ContractInfo, ErrorCode, Level};
 use marrowgate_treasury_types::NOBODY;
 use marrowgate_types::Address;
+
+use crate::{BadMembers, Error, Member};
 
 /// What `contract` is, if money that is sent to it is stranded until its officers recover it.
 ///
@@ -31,5 +35,27 @@ pub async fn strands(
         Ok(contract) => Ok(strands_money(&contract)),
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
         Err(error) => Err(error),
+    }
+}
+
+/// Refuses `members` if one has the address of any treasury's register or ballots.
+///
+/// A sheet has far more members than a chain has contracts, so it is the contracts that are listed.
+pub async fn check_payable(client: &Client, members: &[Member]) -> Result<(), Error> {
+    let ids: HashMap<_, _> = members.iter().map(|it| (it.address, &it.id)).collect();
+    let (client, mut after) = (client.at(Level::Confirmed), None);
+    loop {
+        let page = client.contracts(after).await?;
+        for address in page.addresses {
+            if let Some(&id) = ids.get(&address)
+                && let Some(what) = strands(&client, address).await?
+            {
+                return Err(BadMembers::Strands { id: id.clone(), what }.into());
+            }
+        }
+        after = page.next;
+        if after.is_none() {
+            return Ok(());
+        }
     }
 }

@@ -6,6 +6,9 @@
 
 use marrowgate_types::Units;
 
+/// Enough to get past every check in a method, and too few to wait for a payout.
+pub const TRIAL: Units = Units(5_000);
+
 /// The default least step. A call that prepays no more never takes the lock.
 pub(crate) const SHORT: Units = Units(250);
 /// Any proposal that has no loop, with the most officers and the longest texts.

@@ -22,7 +22,7 @@ fn each_row_shows_its_old_and_new_values_with_the_most_at_stake_first() {
     let old = [("007", "a", 1), ("bo", "b", 900), ("cy", "c", 50), ("di", "d", 7), ("z", "z", 1)];
     let new = [("7", "a", 1), ("bo", "b", 903), ("cy", "e", 50), ("fa", "f", 5), ("z", "z", 1)];
     let [old, new] = [old, new].map(|rows| rows.map(|(id, key, shares)| member(id, key, shares)));
-    let Review { before, after, rows } = review(&old, &new);
+    let Review { before, after, rows, .. } = review(&old, &new);
     assert_eq!((before.members, before.shares, after.members, after.shares), (5, 959, 5, 960));
     let expected = [
         format!("\"cy\", shares 50, address {c} -> {e}"),

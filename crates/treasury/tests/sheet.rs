@@ -238,6 +238,31 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
 }
 
 #[test]
+fn a_total_is_checked_wherever_its_row_states_it() {
+    let with = |total: &str| {
+        shares_of(&format!(
+            "member,name,address,shares,paid\na,Al,@1,1200,9\nb,Bo,@2,40,8\n{total}\n"
+        ))
+    };
+    for total in [
+        "Total,#",
+        "Total,,#,",
+        "Total,,,,,#",
+        ",Total,#,,17",
+        "Total shares: #",
+        "Total # shares",
+        "\"Total: 2 members, # shares\"",
+    ] {
+        assert_eq!(with(&total.replace('#', "1240")), Ok(vec![1_200, 40]), "{total}");
+        assert_eq!(with(&total.replace('#', "1245")), Err(vec![4]), "{total}");
+    }
+    for other in ["Total,,,,17", "Total members: 2", "Total at 31 March 2027", "Total"] {
+        assert_eq!(with(other), Ok(vec![1_200, 40]), "{other}");
+    }
+    assert_eq!(with("Total members: 3"), Err(vec![4]));
+}
+
+#[test]
 fn the_users_own_headings_come_before_the_usual_ones() {
     let text = sheet("Nr.;Member;Address;Konto;Anteile\n007;Al;1 Mill Lane;@1;12\n");
     let named = |names: [&str; 3]| {

@@ -1,6 +1,7 @@
 //! A treasurer, officers and a member at the command line, against real nodes.
 
 mod boards;
+mod reruns;
 mod safety;
 
 use std::fmt::Write;

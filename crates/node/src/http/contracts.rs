@@ -2,7 +2,7 @@
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{
-    Bytes, Code, Computations, ContractInfo, ErrorCode, LineSummary, Lines, schema,
+    Bytes, Code, Computations, ContractInfo, Contracts, ErrorCode, LineSummary, Lines, schema,
 };
 use marrowgate_ledger::{Contract, State};
 use marrowgate_types::{Address, Units};
@@ -56,6 +56,22 @@ pub(super) async fn lines(
             behind: describe::behind(&line.wait),
         });
         Ok(json(&Lines { height: snapshot.height(at), lines: lines.collect(), next }))
+    })
+    .await
+}
+
+/// Which addresses are contracts.
+#[utoipa::path(get, path = "/v1/contracts", params(After, At),
+    responses((status = OK, body = Contracts)))]
+pub(super) async fn contracts(
+    api: App,
+    Query(page): Query<After>,
+    Query(At { at }): Query<At>,
+) -> Reply {
+    api.read(move |_, snapshot| {
+        let addresses = snapshot.tip(at).state.contracts(page.after, PAGE_ENTRIES)?;
+        let next = addresses.get(PAGE_ENTRIES - 1).copied();
+        Ok(json(&Contracts { height: snapshot.height(at), addresses, next }))
     })
     .await
 }

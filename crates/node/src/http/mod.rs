@@ -215,6 +215,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(accounts::balances))
         .routes(routes!(contracts::computations))
         .routes(routes!(contracts::lines))
+        .routes(routes!(contracts::contracts))
         .routes(routes!(contracts::contract))
         .routes(routes!(contracts::code))
         .routes(routes!(runs::view))

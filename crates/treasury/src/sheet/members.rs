@@ -35,12 +35,17 @@ pub(super) struct Members<'a> {
     /// The lines since the last member that hold neither an address nor shares.
     notes: Vec<usize>,
     last_member_line: usize,
+    /// The other columns in which the first member has a number, and which may have their own totals.
+    numeric_columns: Option<Vec<usize>>,
 }
 
 struct Total {
     line: usize,
     members_above: usize,
-    shares: u64,
+    /// What may be the sum of the shares. There is at least one.
+    numbers: Vec<u64>,
+    /// Whether it may be the number of members instead.
+    may_count: bool,
 }
 
 impl<'a> Members<'a> {
@@ -58,6 +63,7 @@ impl<'a> Members<'a> {
             doubtful: Vec::new(),
             totals: Vec::new(),
             notes: Vec::new(),
+            numeric_columns: None,
         }
     }
 
@@ -122,10 +128,21 @@ impl<'a> Members<'a> {
     fn add_total(&mut self, row: &Row) {
         let (line, members_above) = (row.line, self.good.len());
         if row.value(self.header.positions[2]).is_empty() && !resembles_member(row) {
-            return self.notes.extend((!is_labelled_total(row)).then_some(line));
+            if !is_labelled_total(row) {
+                return self.notes.push(line);
+            }
+            let is_other_total = |at| self.numeric_columns.iter().flatten().any(|&it| it == at);
+            let cells = (0..row.cells.len()).filter(|&at| !is_other_total(at));
+            let numbers: Vec<_> = cells.flat_map(|at| figures(row.value(at))).collect();
+            let (is_stated, may_count) = (!numbers.is_empty(), numbers.len() == 1);
+            let total = Total { line, members_above, numbers, may_count };
+            return self.totals.extend(is_stated.then_some(total));
         }
         match self.cell(row, 2).and_then(|cell| self.shares(line, cell)) {
-            Ok(shares) => self.totals.push(Total { line, members_above, shares }),
+            Ok(shares) => {
+                let numbers = vec![shares];
+                self.totals.push(Total { line, members_above, numbers, may_count: false });
+            }
             Err(mistake) => self.refuse(line, mistake),
         }
     }
@@ -136,9 +153,16 @@ impl<'a> Members<'a> {
         let (all, mut from): (u128, _) = (sum(&self.good), 0);
         let wrong = self.totals.iter().filter(|total| {
             let part = &self.good[std::mem::replace(&mut from, total.members_above)..from];
-            ![all, sum(part)].contains(&total.shares.into())
+            let counts = [self.good.len(), part.len()].map(|count| count as u128);
+            let is_right = |number: u128| {
+                [all, sum(part)].contains(&number) || (total.may_count && counts.contains(&number))
+            };
+            !total.numbers.iter().any(|&number| is_right(number.into()))
         });
-        let mistake = |total: &Total| Mistake::WrongTotal { written: total.shares, sum: all };
+        let mistake = |total: &Total| {
+            let written = total.numbers.iter().copied().max().unwrap_or_default();
+            Mistake::WrongTotal { written, sum: all }
+        };
         wrong.map(|total| BadRow { line: total.line, mistake: mistake(total) }).collect()
     }
 
@@ -146,6 +170,10 @@ impl<'a> Members<'a> {
         let line = row.line;
         self.refuse_notes();
         self.last_member_line = line;
+        self.numeric_columns.get_or_insert_with(|| {
+            let others = (0..row.cells.len()).filter(|at| !self.header.positions.contains(at));
+            others.filter(|&at| is_figure(row.value(at))).collect()
+        });
         if let Some(splits) = &mut self.splits {
             splits.add(&self.header, row);
         }
@@ -220,6 +248,21 @@ fn resembles_member(row: &Row) -> bool {
     let parts = parts.flat_map(|line| line.split(DELIMITERS.map(char::from)));
     let parts: Vec<_> = parts.map(|part| part.trim_matches([' ', '"'])).collect();
     parts.len() >= COLUMNS.len() && parts.into_iter().any(resembles_address)
+}
+
+fn is_figure(cell: &str) -> bool {
+    cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
+}
+
+/// The whole numbers that a cell of a total states, as in `Total: 5 members, 3,746 shares`. Without a
+/// colon it states at most one, since `Total at 31 March 2027` states none.
+fn figures(cell: &str) -> Vec<u64> {
+    let parts = match cell.split_once([':', '=']) {
+        Some((_, rest)) => rest.split(char::is_alphabetic).collect(),
+        None => vec![cell],
+    };
+    let digits = parts.into_iter().map(|part| part.trim_matches(|c: char| !c.is_ascii_digit()));
+    digits.filter_map(|part| shares::parse(part).ok()).map(|reading| reading.shares).collect()
 }
 
 fn is_labelled_total(row: &Row) -> bool {

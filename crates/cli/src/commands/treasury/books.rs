@@ -2,7 +2,7 @@
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{Computation, Level};
-use marrowgate_treasury::{Reader, Treasury, without_basis};
+use marrowgate_treasury::{Reader, Treasury, only_approves, without_basis};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, Nonce, Params, Signature, Transaction, TxId,
 };
@@ -60,11 +60,18 @@ impl Books {
         Ok(live)
     }
 
-    /// The computation that is known to be running this very call.
-    pub(super) async fn running_as(&self, call: &Call) -> anyhow::Result<Option<TxId>> {
+    /// The computation that is known to be doing what `officer` wants of `call`. Another officer's
+    /// like approval does that only if it is the last.
+    pub(super) async fn running_as(
+        &self,
+        call: &Call,
+        officer: Address,
+    ) -> anyhow::Result<Option<TxId>> {
         let live = self.all_running().await?.into_iter().find(|it| it.contract == call.contract);
-        let Some(Computation { id, .. }) = live else { return Ok(None) };
-        Ok(self.is_like(id, call).await?.then_some(id))
+        let Some(Computation { id, sender, .. }) = live else { return Ok(None) };
+        let suffices = self.is_like(id, call).await?
+            && (sender == officer || !only_approves(&self.client, id).await?);
+        Ok(suffices.then_some(id))
     }
 
     /// A call's transaction without a signature, which has the id and the size of the signed one.

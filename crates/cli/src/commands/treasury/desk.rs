@@ -1,13 +1,18 @@
 //! Sending a call to a treasury, unless the same is under way, and saying what came of it.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{Level, TransactionInfo};
-use marrowgate_treasury::{Attempt, Decision, Error, Order, ProposalId, Treasury};
-use marrowgate_treasury::{approval_nonce, next_attempt, on, revocation_nonce, without_basis};
+use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment, ProposalId, Treasury};
+use marrowgate_treasury::{
+    approval_nonce, next_attempt, on, paying_call, revocation_nonce, without_basis,
+};
 use marrowgate_types::{Action, Address, Call, Nonce, Transaction, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use super::books::Books;
 use super::cost::Cost;
@@ -16,6 +21,8 @@ use super::pay;
 use super::trial::Trial;
 use crate::send::{CallArgs, Session, Until, WaitArgs};
 use crate::{Global, show};
+
+const FINALITY_POLL: Duration = Duration::from_millis(200);
 
 /// The arguments of a command that sends one call.
 #[derive(clap::Args)]
@@ -34,6 +41,7 @@ pub(super) struct Desk<'a> {
     pub(super) books: Books,
     pub(super) treasury: Treasury,
     args: &'a CallArgs,
+    global: &'a Global,
     until: Until,
 }
 
@@ -46,7 +54,14 @@ impl SendArgs {
             Level::Confirmed => Until::Confirmed,
             Level::Final => Until::Final,
         };
-        Ok(Desk { treasury: books.reader.treasury(), session, books, args: &self.call, until })
+        Ok(Desk {
+            treasury: books.reader.treasury(),
+            session,
+            books,
+            args: &self.call,
+            global,
+            until,
+        })
     }
 }
 
@@ -60,7 +75,7 @@ impl Desk<'_> {
         call: Call,
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
-        let id = match self.books.running_as(&call).await? {
+        let id = match self.books.running_as(&call, self.session.signer.address()).await? {
             Some(id) => under_way(id),
             None => self.start(call).await?,
         };
@@ -115,18 +130,79 @@ impl Desk<'_> {
         self.send_or_follow(self.sign(call.clone()).await?, &call, until).await
     }
 
-    /// Sends `call`, which approves `order`, unless enough calls for that are under way.
+    /// Sends `call`, which approves `order`, unless it is paid or enough calls for that are under way.
     pub(super) async fn pay(&self, order: &Order, call: Call) -> anyhow::Result<()> {
         let Session { client, signer, .. } = &self.session;
-        let attempt = match self.books.running_as(&call).await? {
+        let attempt = match self.books.running_as(&call, signer.address()).await? {
             Some(id) => Attempt::Follow(id),
             None => self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?,
         };
         let id = match attempt {
             Attempt::Follow(id) => under_way(id),
-            Attempt::Send(nonce) => self.attempt(nonce, call).await?,
+            Attempt::Send(nonce) => {
+                let paid = self.books.reader.payment(&order.id).await?;
+                if let Some(paid) = paid.filter(|paid| paid.order == *order) {
+                    return self.report_paid(paid).await;
+                }
+                self.check_ahead(order).await?;
+                self.attempt(nonce, call).await?
+            }
         };
         self.follow_payment(id).await
+    }
+
+    /// Stops if the payments that are under way would make this officer's approval of `order` fail.
+    async fn check_ahead(&self, order: &Order) -> anyhow::Result<()> {
+        let ahead = Ahead::read(&self.books.reader).await?;
+        let obstacle = match ahead.like(order) {
+            // Another officer was a moment faster, so this call is a spare that pays nothing.
+            Some((same, _)) if same == order => None,
+            Some((other, call)) => Some(pay::taken_by(&self.books, other, *call)),
+            // With none ahead, the fund's own trial says it.
+            None if ahead.payments.is_empty() => None,
+            None if !ahead.is_decided_by(order, self.session.signer.address()) => None,
+            None => pay::shortfall(&self.books, &ahead, order).map(|(_, words)| words),
+        };
+        obstacle.map_or(Ok(()), |obstacle| bail!("nothing was sent: {obstacle}"))
+    }
+
+    /// Gives the result of a payment that was made earlier, and sends nothing.
+    pub(super) async fn report_paid(&self, paid: Payment) -> anyhow::Result<()> {
+        let Books { reader, params, .. } = &self.books;
+        let call = paying_call(reader, &paid.order.id).await?;
+        self.report_earlier(
+            call,
+            |payment, notes| pay::describe(&payment, params.decimals, notes),
+            paid,
+        )
+        .await
+    }
+
+    /// Says that an action was taken earlier with this `result`, by `call` if that is known.
+    pub(super) async fn report_earlier<T: BorshDeserialize>(
+        &self,
+        call: Option<TransactionInfo>,
+        describe: impl FnOnce(T, &mut Notes),
+        result: T,
+    ) -> anyhow::Result<()> {
+        let (describe, decision) = (self.if_taken(describe), Decision::AlreadyDone(result));
+        if let Some(call) = call {
+            let call = self.session.join(call.id).await?;
+            return self.report(&call, |_: Decision<T>, notes| describe(decision, notes));
+        }
+        let (client, mut notes) = (&self.books.client, Notes::default());
+        if self.until == Until::Final {
+            let seen = client.status().await?.confirmed_height;
+            self.ask(async {
+                while client.status().await?.final_height < seen {
+                    sleep(FINALITY_POLL).await;
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        describe(decision, &mut notes);
+        notes.print(self.global)
     }
 
     /// Sends `call`, which approves an order whose id was made up for it. A rerun makes up another,
@@ -142,6 +218,7 @@ impl Desk<'_> {
         let Attempt::Send(nonce) = self.ask(attempt).await? else {
             bail!("nothing was sent: the new id {:?} is in use", order.id)
         };
+        self.check_ahead(order).await?;
         let transaction = signer.sign_with(nonce, Action::Call(self.prepare(call).await?))?;
         eprintln!("to repeat this from any machine without paying twice, add --id {}", order.id);
         self.report_payment(
@@ -229,12 +306,6 @@ impl Desk<'_> {
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
         self.send(self.on_basis(call).await?, self.if_taken(describe)).await
-    }
-
-    /// Whether this approval was the last, and took its action.
-    pub(super) fn is_taken<T: BorshDeserialize>(&self, approval: &TransactionInfo) -> bool {
-        let decision = approval.output.as_ref().and_then(|output| borsh::from_slice(output).ok());
-        approval.failure.is_none() && matches!(decision, Some(Decision::<T>::Done(_)))
     }
 
     pub(super) fn if_taken<T>(

@@ -4,8 +4,9 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{
-    BallotAction, Cause, Change, FundAction, Officers, Order, Part, Proposal, ProposalId, Recovery,
-    RegisterAction, Who, proposed_import, strands,
+    Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
+    ProposalId, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
+    deciding_call, proposed_import, strands,
 };
 use marrowgate_types::{Address, Call, Hash};
 use serde_json::json;
@@ -22,6 +23,8 @@ const UNSEEN: &str = "the rows of this import are not published, or are not the 
 const NOT_PENDING: &str = "no such proposal is pending: it may be done, or have lapsed because the \
     register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
     lists those that are";
+const MAY_BE_PAID: &str = "If it was for a grant or a withdrawal, run that command with the same \
+    --id, which gives its result and never pays twice";
 
 #[derive(clap::Args)]
 pub(super) struct Proposals {
@@ -125,11 +128,16 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
     // A payout's proposal lapses if the register changes, though the payout that it began runs on.
     let paying = desk.treasury.approve(Part::Fund, which.proposal.0, 0);
     if !consent.dry_run
-        && let Some(running) = desk.books.running_as(&paying).await?
+        && let Some(running) = desk.books.running_as(&paying, desk.session.signer.address()).await?
     {
         return desk.follow_payment(under_way(running)).await;
     }
-    let Pending { part, id, action, subject, .. } = find(&desk.books, which.proposal).await?;
+    let (all, unlisted) = pending(&desk.books).await?;
+    let Some(Pending { part, id, action, subject, .. }) =
+        all.into_iter().find(|pending| pending.id == which.proposal.0)
+    else {
+        return report_done(&desk, which.proposal.0, &unlisted).await;
+    };
     let mut notes = Notes::default();
     notes.add("action", &*action);
     if !consent.dry_run {
@@ -140,12 +148,15 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Import(action) => {
             let plan = proposed_import(&desk.books.reader, &action).await?;
             let plan = plan.with_context(|| format!("nothing was sent: {UNSEEN}"))?;
+            let newcomers = plan.review().rows.iter().filter_map(RowChange::after).cloned();
+            let checked = check_payable(&desk.books.client, &Vec::from_iter(newcomers)).await;
+            checked.context("nothing was sent")?;
             if consent.dry_run {
                 review::note(plan.difference(), plan.review(), &mut notes);
                 review::describe(plan.review(), usize::MAX, &mut notes.text);
                 return notes.print(global);
             }
-            consent.ask(&plan)?;
+            consent.ask(&plan, Replaced::Refuse)?;
             sheet::approve(&desk, call, &plan).await
         }
         _ if consent.dry_run => notes.print(global),
@@ -156,6 +167,30 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
         Subject::Register => desk.decide(call, sheet::describe).await,
         Subject::Ballot => desk.decide(call, ballot::describe).await,
     }
+}
+
+/// Gives the result of a proposal that is not pending, if its action is known to have been taken.
+async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<()> {
+    let (Books { client, reader, .. }, officer) = (&desk.books, desk.session.signer.address());
+    if let Some(dividend) = reader.dividend_of(id).await? {
+        return desk.report_paid(dividend).await;
+    }
+    if let Some(call) = deciding_call::<Summary>(client, officer, id).await? {
+        let summary = reader.summary().await?;
+        ensure!(
+            summary.unfinished_import().is_none(),
+            "this was approved, but the register is half loaded: `treasury import` with the sheet \
+             resumes it"
+        );
+        return desk.report_earlier(Some(call), sheet::describe, summary).await;
+    }
+    if let Some(call) = deciding_call::<Ballot>(client, officer, id).await?
+        && let Some(Ok(Decision::Done(ballot))) = call.output.as_deref().map(borsh::from_slice)
+    {
+        return desk.report_earlier(Some(call), ballot::describe, ballot).await;
+    }
+    ensure!(unlisted.is_empty(), "this proposal cannot be shown: {}", why_unlisted(unlisted));
+    bail!("{NOT_PENDING}. {MAY_BE_PAID}")
 }
 
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
@@ -216,14 +251,6 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
     desk.decide(desk.treasury.amend(&[change]), sheet::describe).await?;
     eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
     Ok(())
-}
-
-async fn find(books: &Books, id: Hash) -> anyhow::Result<Pending> {
-    let (all, unlisted) = pending(books).await?;
-    all.into_iter().find(|pending| pending.id == id.0).with_context(|| match &unlisted[..] {
-        [] => NOT_PENDING.into(),
-        parts => format!("this proposal cannot be shown: {}", why_unlisted(parts)),
-    })
 }
 
 fn why_unlisted(parts: &[Part]) -> String {

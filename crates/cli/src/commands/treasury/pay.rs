@@ -2,9 +2,9 @@
 
 use anyhow::bail;
 use marrowgate_treasury::{
-    MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands, units,
+    Ahead, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands, units,
 };
-use marrowgate_types::{Address, Amount, Call};
+use marrowgate_types::{Address, Amount, Call, TxId};
 
 use super::books::Books;
 use super::desk::SendArgs;
@@ -93,13 +93,13 @@ async fn dry_run(
     let mut run =
         DryRun::of(books, approval(books, order, None).await?, &send.call, global).await?;
     let (members, decimals) = (books.reader.summary().await?.members, books.params.decimals);
-    let times = if order.kind == PaymentKind::Grant { members } else { 1 };
-    let (needed, balance) =
-        (Amount(order.amount.0.saturating_mul(times.into())), books.balance(send.treasury).await?);
-    run.notes.add_money("balance", balance, decimals);
-    if balance < needed {
-        run.notes.add_money("shortfall", needed - balance, decimals);
-        run.obstacles.push(format!("the treasury is {} short", books.coins(needed - balance)));
+    let ahead = Ahead::read(&books.reader).await?;
+    run.notes.add_money("balance", ahead.balance, decimals);
+    if let Some((other, call)) = ahead.like(order) {
+        run.obstacles.push(taken_by(books, other, *call));
+    } else if let Some((missing, words)) = shortfall(books, &ahead, order) {
+        run.notes.add_money("shortfall", missing, decimals);
+        run.obstacles.push(words);
     }
     // The fund answers a repeat with the first result, and does not fail it.
     if books.reader.payment(&order.id).await?.is_some_and(|paid| paid.order == *order) {
@@ -109,8 +109,28 @@ async fn dry_run(
         let dividend = books.reader.dry_run(order.amount).await?;
         return run.report(|notes| rows::print(&dividend, notes, books, global));
     }
-    run.notes.add("members", members).add_money("paid", needed, decimals);
+    run.notes.add("members", members).add_money("paid", ahead.cost(order), decimals);
     run.report(|notes| notes.print(global))
+}
+
+/// Why the id of `order`, which `call` is paying, cannot be used again.
+pub(super) fn taken_by(books: &Books, order: &Order, call: TxId) -> String {
+    let order = summarise(order, books.params.decimals);
+    format!("the {order} is under way, in transaction {call}: use a new id to pay again")
+}
+
+/// What the treasury will lack for `order` when its turn comes, also in words.
+pub(super) fn shortfall(books: &Books, ahead: &Ahead, order: &Order) -> Option<(Amount, String)> {
+    let missing = ahead.cost(order).saturating_sub(ahead.balance);
+    let words = match ahead.payments.last() {
+        None => format!("the treasury is {} short", books.coins(missing)),
+        Some((last, _)) => format!(
+            "the treasury will be {} short, once it has paid the {}",
+            books.coins(missing),
+            summarise(last, books.params.decimals)
+        ),
+    };
+    (missing > Amount::ZERO).then_some((missing, words))
 }
 
 /// The call that approves `order`, or a `proposal` of it. The basis is read first, so the call

@@ -1,7 +1,9 @@
 //! `show` and `statement`: a treasury as an officer sees it, and as a member does.
 
 use anyhow::{Context, bail, ensure};
-use marrowgate_treasury::{Cause, Identity, Payment, Row, Standing, StatementLine, Who};
+use marrowgate_treasury::{
+    Cause, Former, Identity, Payment, Reader, Row, Standing, StatementLine, Who,
+};
 use marrowgate_types::Amount;
 use serde_json::{Value, json};
 
@@ -93,7 +95,10 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
     }
     let member = identity.as_ref().and_then(|it| it.member.as_ref());
     // A retired key votes for nobody, but its member's votes belong in the statement.
-    let who = member.map_or(who, |member| Who::Id(member.id.clone()));
+    let who = match &identity {
+        Some(identity) => latest_name(&books.reader, identity).await?.unwrap_or(who),
+        None => who,
+    };
     if let Some(member) = member {
         notes.add("address", member.address.to_string());
         notes.add_money("balance", books.balance(member.address).await?, books.params.decimals);
@@ -110,6 +115,28 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         );
     }
     notes.print(global)
+}
+
+/// The id, or else the last key, by which the ballots know this member.
+async fn latest_name(reader: &Reader, identity: &Identity) -> anyhow::Result<Option<Who>> {
+    if let Some(member) = &identity.member {
+        return Ok(Some(Who::Id(member.id.clone())));
+    }
+    let is_theirs = async |who: &Who| {
+        anyhow::Ok(reader.identity(who).await?.is_some_and(|it| it.number == identity.number))
+    };
+    let id = Who::Id(identity.id.clone());
+    if is_theirs(&id).await? {
+        return Ok(Some(id));
+    }
+    // A newcomer has been given their id.
+    for Former { address, id, cause } in reader.former().await? {
+        let key = Who::Address(address);
+        if cause == Cause::Left && id == identity.id && is_theirs(&key).await? {
+            return Ok(Some(key));
+        }
+    }
+    Ok(None)
 }
 
 fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Payment) -> Value {

@@ -73,7 +73,7 @@ pub(super) async fn approve_recovery(
     approval: Call,
 ) -> anyhow::Result<()> {
     let approved = desk.confirm(desk.on_basis(approval).await?).await?;
-    if !desk.is_taken::<Summary>(&approved) {
+    if !marrowgate_treasury::is_taken::<Summary>(&approved) {
         return desk
             .report(&desk.session.join(approved.id).await?, desk.if_taken(|_: Summary, _| ()));
     }

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::{bail, ensure};
-use marrowgate_treasury::{Difference, ImportPlan, Member, Review, RowChange};
+use marrowgate_treasury::{Difference, Former, ImportPlan, Member, Replaced, Review, RowChange};
 use serde_json::{Value, json};
 
 use super::notes::Notes;
@@ -23,16 +23,23 @@ pub(super) struct Consent {
 }
 
 impl Consent {
-    /// Shows the plan on standard error, and stops unless it may go ahead.
-    pub(super) fn ask(&self, plan: &ImportPlan) -> anyhow::Result<()> {
+    /// Shows the plan on standard error, and stops unless it may go ahead. `replaced` is what
+    /// this officer has said of retired addresses, whatever the plan's proposer did.
+    pub(super) fn ask(&self, plan: &ImportPlan, replaced: Replaced) -> anyhow::Result<()> {
         let mut shown = Notes::default();
         describe(plan.review(), ROWS_SHOWN, &mut shown.text);
         eprintln!("{}", shown.text);
+        let restored = plan.review().restored.len();
+        let restores = (restored > 0 && replaced == Replaced::Refuse).then(|| {
+            format!("it brings BACK {restored} retired addresses, whose keys may be lost")
+        });
+        let large = plan.review().large().map(|large| large.to_string());
+        let doubts = Vec::from_iter(restores.into_iter().chain(large));
         // An import that is being resumed was approved as a whole.
-        let Some(large) = plan.review().large().filter(|_| !self.yes && !plan.is_resumed()) else {
+        if doubts.is_empty() || self.yes || plan.is_resumed() {
             return Ok(());
-        };
-        let large = show::printable(&large.to_string());
+        }
+        let large = show::printable(&doubts.join("; and "));
         if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
             bail!(
                 "nothing was sent, because this is a large change: {large}\n--dry-run shows every \
@@ -49,7 +56,10 @@ impl Consent {
 
 /// The totals before and after, and up to `most` rows.
 pub(super) fn describe(review: &Review, most: usize, text: &mut Fields) {
-    let Review { before, after, rows } = review;
+    let Review { before, after, rows, restored } = review;
+    for Former { address, id, .. } in restored.iter().take(most) {
+        text.add("bring BACK", format_args!("{address}, which was retired when {id:?} gave it up"));
+    }
     for row in rows.iter().take(most) {
         text.add(verb(row), row);
     }
@@ -75,7 +85,7 @@ pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
     let Difference { added, removed, changed, renamed, retired, restored } = difference;
     notes.add("added", added).add("changed", changed).add("renamed", renamed);
     notes.add("removed", removed).add("retired", retired).add("restored", restored);
-    let Review { before, after, rows } = review;
+    let Review { before, after, rows, restored } = review;
     let large = review.large().map(|large| large.to_string());
     notes.text.add_each("large", &large);
     let member = |it: &Member| json!({"member": it.id, "address": it.address, "shares": it.shares.to_string()});
@@ -85,13 +95,15 @@ pub(super) fn note(difference: Difference, review: &Review, notes: &mut Notes) {
     };
     let moved = rows.iter().filter(|row| verb(row) == "move").filter_map(RowChange::after);
     let moved = moved.map(|it| json!({ "member": it.id, "address": it.address }));
-    let facts: [(&str, Value); 7] = [
+    let restored = restored.iter().map(|it| json!({ "member": it.id, "address": it.address }));
+    let facts: [(&str, Value); 8] = [
         ("members_before", before.members.into()),
         ("members_after", after.members.into()),
         ("total_shares_before", before.shares.to_string().into()),
         ("total_shares_after", after.shares.to_string().into()),
         ("large", large.into()),
         ("moved", moved.collect()),
+        ("brought_back", restored.collect()),
         ("changes", rows.iter().map(change).collect()),
     ];
     notes.json.extend(facts.map(|(name, value)| (name.to_owned(), value)));

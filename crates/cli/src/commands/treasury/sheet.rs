@@ -63,8 +63,10 @@ pub(super) struct Import {
 }
 
 pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> anyhow::Result<()> {
-    let plan = ImportPlan::first(&read(&sheet, &[])?)?;
+    let members = read(&sheet, &[])?;
+    let plan = ImportPlan::first(&members)?;
     let session = Session::open(global, &wait).await?;
+    treasury::check_payable(&session.client, &members).await.context("nothing was sent")?;
     let plan = plan.fitted(session.params.first_run_units());
     let treasury = session
         .unless_stalled(&Notify::new(), treasury::found(sender(&session), Some(&plan)))
@@ -112,7 +114,7 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     if args.consent.dry_run {
         review::describe(plan.review(), usize::MAX, &mut notes.text);
     } else {
-        args.consent.ask(&plan)?;
+        args.consent.ask(&plan, replaced)?;
         let session = Session::open(global, &args.wait).await?;
         load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
     }
@@ -124,7 +126,7 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
     let session = &desk.session;
     let approval = desk.confirm(desk.on_basis(call).await?).await?;
     let mut loaded = None;
-    if desk.is_taken::<Summary>(&approval) {
+    if treasury::is_taken::<Summary>(&approval) {
         let loading = async |progress: &mut dyn FnMut(u64, u64)| {
             treasury::load_import(sender(session), desk.treasury, plan, progress).await
         };

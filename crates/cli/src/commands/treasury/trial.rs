@@ -3,7 +3,7 @@
 use anyhow::bail;
 use marrowgate_client::api::{CallRequest, Simulation};
 use marrowgate_treasury::{Decision, Payment, units};
-use marrowgate_types::{Address, Call, Units};
+use marrowgate_types::{Address, Call};
 use serde_json::json;
 
 use super::books::Books;
@@ -11,9 +11,6 @@ use super::cost::Cost;
 use super::notes::Notes;
 use crate::send::CallArgs;
 use crate::{Global, show};
-
-/// Enough to get past every check in a method, and too few to wait for a payout.
-const TRIAL_UNITS: Units = Units(5_000);
 
 /// A call with the units that it will prepay, run as far as shows whether it can succeed.
 pub(super) struct Trial {
@@ -35,7 +32,7 @@ impl Trial {
             (call.max_units, args.max_units.filter(|&units| units < call.max_units));
         let request = CallRequest {
             caller: Some(caller),
-            max_units: Some(fewer.unwrap_or(TRIAL_UNITS)),
+            max_units: Some(fewer.unwrap_or(units::TRIAL)),
             ..CallRequest::new(&call.method, call.input.clone())
         };
         let Simulation { failure, units, output, .. } =

@@ -1,0 +1,160 @@
+//! Commands that are run again, or while another's call is under way.
+
+use super::*;
+
+/// Ann and Bob decide together.
+fn pair(office: &Office, treasury: Address) {
+    let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 2"));
+}
+
+/// The command that approves what Ann proposes with `words`.
+fn approval_of(office: &Office, treasury: Address, words: &str) -> String {
+    let proposed = office.run("ann", words);
+    format!("treasury approve {treasury} {}", proposed["proposal"].as_str().unwrap())
+}
+
+#[test]
+fn a_payment_that_those_ahead_of_it_would_fail_is_refused_as_its_dry_run_is() {
+    let (office, treasury) = slow_office(1);
+    let (ann, dividend) = (office.address("ann"), format!("treasury dividend {treasury}"));
+    office.until(office.start("ann", &format!("{dividend} 600 --id q1")), "running");
+    office.until(office.start("ann", &format!("{dividend} 300 --id q2")), "waiting");
+    for dry in ["--dry-run", ""] {
+        office.refuses("ann", &format!("{dividend} 101 --id q3 {dry}"), "will be 1.000000 short");
+        for id in ["q1", "Q1", "q2", "Q2"] {
+            office.refuses("ann", &format!("{dividend} 5 --id {id} {dry}"), "under way");
+        }
+    }
+    office.refuses("ann", &format!("{dividend} 600 --id q1 --dry-run"), "under way");
+    office.refuses(
+        "ann",
+        &format!("treasury withdraw {treasury} {ann} 101"),
+        "will be 1.000000 short",
+    );
+    let fits = office.run("ann", &format!("treasury grant {treasury} 0.005 --id fees --dry-run"));
+    assert_eq!(fits["obstacles"], json!([]));
+    assert_eq!(block_on(office.network.client(0).open_calls(ann)).unwrap().calls.len(), 2);
+}
+
+#[test]
+fn a_payout_that_waits_for_a_place_is_counted_for_the_alerts() {
+    let (office, first) = slow_office(1);
+    let second = office.create(&members(2_000));
+    let client = office.network.client(0);
+    let contracts = [first, second];
+    for contract in contracts {
+        let release = office.network.sign(Action::Unreserve { contract });
+        block_on(client.send(&release, Wait::FINAL, |_| {})).unwrap();
+    }
+    let is_counted = |calls: u8| {
+        let line = format!("\nmarrowgate_urgent_unplaced_calls {calls}\n");
+        block_on(client.metrics()).unwrap().contains(&line)
+    };
+    let [pay_first, pay_second] = contracts.map(|it| format!("treasury dividend {it} 10 --id q1"));
+    office.until(office.start("ann", &pay_first), "running");
+    assert!(is_counted(0));
+    office.until(office.start("ann", &pay_second), "waiting");
+    assert!(is_counted(1));
+}
+
+#[test]
+fn the_last_approval_gives_its_result_again_and_needs_no_coins_for_that() {
+    let office = Office::open();
+    let treasury = office.create(&members(2_000));
+    pair(&office, treasury);
+    let dividend = format!("treasury dividend {treasury} 10 --id q1");
+    let proposals = [
+        dividend.clone(),
+        format!("treasury ballot open {treasury} --id agm Merge?"),
+        format!("treasury move {treasury} m00001 {}", office.address("member")),
+    ];
+    let done = proposals.map(|words| {
+        let approve = approval_of(&office, treasury, &words);
+        (office.run("bob", &approve), approve)
+    });
+    let (bob, ann) = (office.address("bob"), office.address("ann"));
+    let all_but_a_fee = (office.balance(bob) - Amount(100)).to_coins(6);
+    office.run("bob", &format!("transfer {ann} {all_but_a_fee}"));
+    let left = office.balance(bob);
+    for (first, words) in done.iter().chain([&(done[0].0.clone(), dividend)]) {
+        let again = office.run("bob", words);
+        assert_eq!((&again["decision"], &again["id"]), (&json!("already_done"), &first["id"]));
+        assert_eq!(again["paid"], first["paid"]);
+    }
+    assert_eq!(office.balance(bob), left);
+    let unknown = format!("treasury approve {treasury} {}", Hash::of(b"nothing"));
+    office.refuses("bob", &unknown, "no such proposal");
+}
+
+#[test]
+fn an_approval_is_sent_while_another_officers_first_one_runs() {
+    let office = Office::on(Network::launch(1, 0, |plan| {
+        plan.params = Params { block_units: Units(250), max_live: 1, ..plan.params };
+    }));
+    let treasury = office.create(&members(2));
+    pair(&office, treasury);
+    let choices: String = (0..16).map(|n| format!(" --choice {n}{}", "Ж".repeat(45))).collect();
+    let open = format!("treasury ballot open {treasury} --id agm Who?{choices}");
+    let first = office.start("ann", &open);
+    let client = office.network.client(0).at(Level::Confirmed);
+    let has_begun = || block_on(client.transaction(first)).unwrap()?.started_height;
+    support::until("the first approval to begin", has_begun);
+    assert_eq!(office.run("bob", &open)["decision"], "done");
+    let first = block_on(client.transaction(first)).unwrap().unwrap();
+    assert!(first.ended_height > first.started_height, "it was no long call");
+}
+
+#[test]
+fn an_approver_must_confirm_the_return_of_a_retired_address() {
+    let (office, mut members) = (Office::open(), members(5));
+    let treasury = office.create(&members);
+    let import = format!("treasury import {treasury} sheet.csv");
+    let lost = std::mem::replace(&mut members[0].address, office.address("member"));
+    office.write_sheet(&members);
+    office.run("ann", &import);
+    pair(&office, treasury);
+    members[0].address = lost;
+    office.write_sheet(&members);
+    let approve = approval_of(&office, treasury, &format!("{import} --restore"));
+    let (listed, _) = office.text(&format!("treasury proposals {treasury}"));
+    assert!(listed.contains(&format!("{lost}, which was retired")), "{listed}");
+    office.refuses("bob", &approve, "brings BACK 1 retired");
+    assert_eq!(office.run("bob", &format!("{approve} --yes"))["restored"], 1);
+}
+
+#[test]
+fn a_leavers_statement_has_their_votes_by_any_address_even_once_their_id_is_anothers() {
+    let (office, mut members) = (Office::open(), members(4));
+    let spare = members.pop().unwrap().address;
+    members[0].address = office.address("bob");
+    let treasury = office.create(&members);
+    office.run("ann", &format!("treasury ballot open {treasury} --id agm Merge?"));
+    office.run("bob", &format!("treasury ballot vote {treasury} --id agm yes"));
+    office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("member")));
+    members[0].address = spare;
+    for sheet in [&members[1..], &members[..]] {
+        office.write_sheet(sheet);
+        office.run("ann", &format!("treasury import {treasury} sheet.csv --yes"));
+        let statement = office.run("bob", &format!("treasury statement {treasury}"));
+        assert_eq!(statement["ballots"][0]["choice"], "yes", "{statement}");
+    }
+}
+
+#[test]
+fn no_sheet_gives_a_member_another_treasurys_register_or_ballots() {
+    let (office, mut members) = (Office::open(), members(3));
+    let (treasury, other) = (office.create(&members), office.create(&members));
+    let other = block_on(Reader::open(&office.network.client(0), other)).unwrap().treasury();
+    let import = format!("treasury import {treasury} sheet.csv");
+    for address in [other.register, other.ballots] {
+        members[1].address = address;
+        office.write_sheet(&members);
+        for words in ["treasury create sheet.csv", &import] {
+            office.refuses("ann", words, "\"m00001\" would be stranded");
+        }
+    }
+    members[1].address = other.fund;
+    office.write_sheet(&members);
+    assert_eq!(office.run("ann", &import)["changed"], 1);
+}
