@@ -15,6 +15,8 @@ tests:
       - { series: marrowgate_producers, values: 60x20 }
       - { series: marrowgate_urgent_computations, values: 1x20 }
       - { series: marrowgate_urgent_step_blocks, values: 0x20 }
+      - { series: marrowgate_urgent_unplaced_calls, values: 0x5 1 0x14 }
+      - { series: 'marrowgate_producer_sync_seconds{producer="a"}', values: 0.002x20 }
       - { series: 'marrowgate_producer_disk_strained{producer="a"}', values: 0x5 1 0x14 }
       - { series: 'marrowgate_producer_link_strained{producer="a"}', values: 0x20 }
       - { series: 'marrowgate_producer_processor_strained{producer="a"}', values: 0x5 1 0x14 }
@@ -31,6 +33,10 @@ tests:
       - { series: 'marrowgate_wait_stage_seconds_sum{instance="wait",stage="commit"}', values: 0+1x9 }
       - { series: 'marrowgate_wait_stage_seconds_count{instance="wait",stage="commit"}', values: 0+7x9 }
       - { series: 'marrowgate_producer_disk_strained{producer="disk"}', values: 0x4 1x4 }
+      - { series: 'marrowgate_producer_disk_strained{producer="hung"}', values: 0x9 }
+      - { series: 'marrowgate_producer_sync_seconds{producer="hung"}', values: 0.002x4 12+15x4 }
+      - { series: 'marrowgate_urgent_unplaced_calls{instance="no place"}', values: 0x4 1x4 }
+      - { series: 'marrowgate_urgent_computations{instance="no place"}', values: 0x9 }
       - { series: 'marrowgate_producer_link_strained{producer="link"}', values: 0x4 1x4 }
       - { series: 'marrowgate_producer_processor_strained{producer="link"}', values: 0x9 }
       - { series: 'process_start_time_seconds{job="marrowgate",instance="restart"}', values: 1000x4 2000x4 }
@@ -50,6 +56,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="MarrowgateRisingWait",instance="wait"}', value: 1 }
           - { labels: '{alertname="MarrowgateSlowSyncs",producer="disk"}', value: 1 }
+          - { labels: '{alertname="MarrowgateSlowSyncs",producer="hung"}', value: 1 }
+          - { labels: '{alertname="MarrowgatePayoutStalled",instance="no place"}', value: 1 }
           - { labels: '{alertname="MarrowgateStrainedMachine",producer="link"}', value: 1 }
           - { labels: '{alertname="MarrowgateRestarted",instance="restart"}', value: 1 }
           - { labels: '{alertname="MarrowgateNoMargin",instance="margin"}', value: 1 }

@@ -15,7 +15,10 @@ groups:
           summary: "Blocks are final {{ $value | humanizeDuration }} after their slot. `marrowgate producers` names who is slow."
 
       - alert: MarrowgateSlowSyncs
-        expr: max by (producer) (marrowgate_producer_disk_strained) == 1
+        # A producer names only its first cause, so a hung disk is looked for apart from that.
+        expr: >-
+          max by (producer) (marrowgate_producer_disk_strained) == 1
+          or max by (producer) (marrowgate_producer_sync_seconds) > 5
         for: 25s
         labels: { severity: ticket }
         annotations:
@@ -52,7 +55,8 @@ groups:
 
       - alert: MarrowgatePayoutStalled
         expr: >-
-          marrowgate_urgent_computations > 0
+          marrowgate_urgent_unplaced_calls > 0
+          or marrowgate_urgent_computations > 0
           and (
             max_over_time(marrowgate_urgent_step_blocks[1m]) > 8
             or idelta(marrowgate_confirmed_height[3m]) == 0
@@ -60,7 +64,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
-          summary: A computation that tips or is reserved, such as a payout, gets few steps or none. It is outbid, or blocks have stopped.
+          summary: A computation that tips or is reserved, such as a payout, gets few steps or none. It is outbid, others hold every place, or blocks have stopped.
 
       - alert: MarrowgateDown
         expr: up{job="marrowgate"} == 0

@@ -1,11 +1,13 @@
-# F106: hung disk looks fast
+# F106: a hung disk looked fast
 
-An independent, model-run test of backup, restore, upgrade, audit and alerts found it.
+**Found by** an independent, model-run test of backup, restore, upgrade, audit and alerts.
 
-**How it shows.** A hung disk is shown as syncing in 2 ms, and raises no alert.
+**How it showed.** A disk that had hung for 100 s was shown as syncing in 2 ms, and raised no alert.
 
-**Cause, as far as known.** `crates/node/src/runtime/vitals.rs` reports the last sync that finished.
+**Cause.** The figure was that of the last save that had finished.
 
-**Test.** `known-bugs/cases/operations/hung_disk_looks_fast.py`, which `known-bugs/run F106` runs.
+**Fix.** A save counts for as long as it has lasted. So does a write of the block log after 2 s, since a vote waits for that first and its save then never begins. A silent producer's last figures are left out, and the alert also fires on 5 s whatever cause the producer names.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_write_that_votes_wait_for_counts_while_it_hangs`, `deploy/alerts-fast-test.yml`, and `known-bugs/run F106`.
+
+**Cost.** Two locks for each such write.

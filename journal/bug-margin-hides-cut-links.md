@@ -1,11 +1,13 @@
-# F132: margin hides cut links
+# F132: the margin hid cut links
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** `producers` can say that one more may fail when links between others are cut, and stopping one then halts the chain. Ask every producer.
+**How it showed.** `producers` said that one more might fail while links between others were cut, and stopping one halted the chain.
 
-**Cause, as far as known.** `crates/replica/src/replica/health.rs` judges only this node's own links.
+**Cause.** A node judged only its own links.
 
-**Test.** `known-bugs/cases/operators/margin_hides_cut_links.py`, which `known-bugs/run F132` runs.
+**Fix.** Each producer's status names those that it does not hear. The producer with the most cut links is left out of the margin as `split`, until all the rest are linked.
 
-It is open, as there has been no time to try a fix.
+**Test.** `the_margin_counts_links_that_are_cut_between_other_producers`, and `known-bugs/run F132`.
+
+**Cost.** Four bytes in each status, and two for each producer that is not heard. The margin errs on the low side, and a liar can lower it by one.

@@ -1,11 +1,13 @@
-# F107: producers of one name
+# F107: producers of one name lost their alerts
 
-An independent, model-run test of backup, restore, upgrade, audit and alerts found it.
+**Found by** an independent, model-run test of backup, restore, upgrade, audit and alerts.
 
-**How it shows.** Producers with one name, which is `init`'s default, lose their alerts.
+**How it showed.** Of producers with one name, which `init`'s default gives, Prometheus kept only the first one's series.
 
-**Cause, as far as known.** `crates/node/src/runtime/producers.rs` labels metrics by name alone, and `crates/types/src/genesis.rs` accepts repeated names.
+**Cause.** Metrics were labelled by name alone, and a genesis could repeat a name. Names were also escaped twice.
 
-**Test.** `known-bugs/cases/operations/producers_of_one_name.py`, which `known-bugs/run F107` runs.
+**Fix.** `genesis assemble` refuses equal names. An old genesis still opens, and its names are followed by their ids in the metrics and in `producers`. The script now writes the names into the genesis itself.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_new_genesis_refuses_equal_names_and_an_old_one_has_a_series_for_each_producer`, and `known-bugs/run F107`.
+
+**Cost.** On such a chain the series get new labels.

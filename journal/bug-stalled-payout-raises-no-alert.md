@@ -1,11 +1,13 @@
-# F139: stalled payout raises no alert
+# F139: a stalled payout raised no alert
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** An unreserved payout that waits for a place raises no alert.
+**How it showed.** An unreserved payout waited for a place for minutes, and nothing fired.
 
-**Cause, as far as known.** `crates/node/src/http/metrics.rs` counts only live calls as urgent.
+**Cause.** Only live computations counted as urgent.
 
-**Test.** `known-bugs/cases/operators/stalled_payout_no_alert.py`, which `known-bugs/run F139` runs.
+**Fix.** `marrowgate_urgent_unplaced_calls` counts the calls that tip or are reserved and wait for a place, and `MarrowgatePayoutStalled` fires on it.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_payout_that_waits_for_a_place_is_counted_for_the_alerts`, `deploy/alerts-fast-test.yml`, and `known-bugs/run F139`.
+
+**Cost.** A scrape reads each unlocked line once more. As with an outbid call, a stranger's call that tips can raise the alert.

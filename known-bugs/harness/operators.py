@@ -12,7 +12,7 @@ from harness.net import Net
 
 
 class Operators(Net):
-    """`name` is given to every producer. Without it each is named after its folder."""
+    """With `name` the genesis calls every producer that, as the releases allowed."""
 
     def __init__(
         self,
@@ -22,7 +22,7 @@ class Operators(Net):
         name: str | None = None,
         **options: Any,
     ) -> None:
-        self.naming = [f"--name={name}"] if name else []
+        self.common_name = name
         super().__init__(producers, followers, block_time, **options)
 
     def make_homes(self, terms: list[str], settings: Sequence[str]) -> None:
@@ -31,12 +31,16 @@ class Operators(Net):
         self.owner = self.json("key", "new", self.key)["address"]
         fee_account = self.json("key", "new", self.dir / "steward.json")["address"]
         for i in range(self.count):
-            self.json(
-                "init", "--home", self.home(i), *self.naming, f"--advertise=127.0.0.1:{self.port + 2 * i + 1}"
-            )
+            self.json("init", "--home", self.home(i), f"--advertise=127.0.0.1:{self.port + 2 * i + 1}")
         terms = [*terms, "--name=coop", f"--fee-account={fee_account}", f"--fund={self.owner}=1000000000000"]
         cards = [self.home(i) / "card.json" for i in range(self.producers)]
         self.made = self.json("genesis", "assemble", *terms, "--out", self.genesis, *cards)
+        if self.common_name:
+            genesis = json.loads(self.genesis.read_text())
+            for producer in genesis["producers"]:
+                producer["name"] = self.common_name
+            self.genesis.write_text(json.dumps(genesis))
+            self.made["hash"] = self.json("genesis", "show", self.genesis)["hash"]
         for i in range(self.count):
             self.join_home(i, settings)
 

@@ -113,6 +113,8 @@ pub struct Status {
     pub endpoint: Option<Endpoint>,
     /// What a producer has measured of its machine.
     pub vitals: crate::Vitals,
+    /// The other producers that a producer does not hear.
+    pub unheard: Vec<marrowgate_types::ProducerId>,
 }
 
 /// What a node gives a follower.

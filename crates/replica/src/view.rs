@@ -147,8 +147,12 @@ pub enum Condition {
     Behind,
     /// Its votes or its blocks come late.
     Slow,
+    /// It has no link to some other healthy producer, so the two cannot both be counted on.
+    Split,
     /// It has missed its last turn, which is all that a follower can tell.
     Absent,
+    /// This follower is not current, so the chain tells it nothing of the present.
+    Unknown,
 }
 
 impl Condition {
@@ -160,7 +164,9 @@ impl Condition {
             Self::Recovering => "recovering",
             Self::Behind => "behind",
             Self::Slow => "slow",
+            Self::Split => "split",
             Self::Absent => "absent",
+            Self::Unknown => "unknown",
         }
     }
 }

@@ -1,10 +1,11 @@
 //! `marrowgate genesis`: how separate operators agree on a chain without sharing a secret.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use marrowgate_node::{
     Endpoint, Home, Profile, Settings, assign, genesis_params, now, read_genesis, write_genesis,
 };
@@ -108,6 +109,18 @@ fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
         params,
     };
     genesis.check()?;
+    // An old genesis may repeat a name, so this is no part of the check that every start makes.
+    let mut named = BTreeMap::new();
+    for (path, Card { name, .. }) in args.cards.iter().zip(&cards) {
+        if let Some(first) = named.insert(name, path) {
+            bail!(
+                "{} and {} both have the name {name:?}, and alerts tell producers apart by name: \
+                 change `name` in one of the cards",
+                first.display(),
+                path.display()
+            );
+        }
+    }
     write_genesis(&args.out, &genesis)?;
 
     let seeds: Vec<_> =

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use marrowgate_client::api::{ProducerInfo, Producers};
+use marrowgate_client::api::{ProducerInfo, Producers, distinct_names};
 
 use crate::Global;
 use crate::send::connect;
@@ -10,7 +10,10 @@ use crate::show::printable;
 
 pub(crate) async fn run(global: &Global) -> anyhow::Result<()> {
     let producers = connect(global).await?.producers().await?;
-    global.print(&producers, Report(&producers))
+    let mut shown = producers.clone();
+    let names = distinct_names(producers.producers.iter().map(|it| &it.name));
+    shown.producers.iter_mut().zip(names).for_each(|(it, name)| it.name = name);
+    global.print(&producers, Report(&shown))
 }
 
 struct Report<'a>(&'a Producers);
@@ -85,6 +88,9 @@ impl Display for Report<'_> {
                 f,
                 "\nThis is a follower, which sees only missed turns: a producer knows more."
             )?;
+        }
+        if self.0.producers.iter().any(|it| it.condition == "unknown") {
+            return write!(f, "\nMargin: unknown.");
         }
         let (finality, blocks) = (self.0.margin, self.0.block_margin);
         write!(f, "\nMargin: {}; {}.", margin(finality, "finality"), margin(blocks, "blocks"))

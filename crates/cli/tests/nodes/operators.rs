@@ -95,6 +95,39 @@ fn a_home_joins_only_the_agreed_genesis_and_only_once() {
 }
 
 #[test]
+fn a_new_genesis_refuses_equal_names_and_an_old_one_has_a_series_for_each_producer() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, mut claims) = (dir.path(), Ports::default());
+    let ports = claims.claim_many(None, 3).unwrap();
+    assemble(dir, &ports[..2]);
+    for file in ["home0/card.json", "home1/card.json", "genesis.json"] {
+        let text = fs::read_to_string(dir.join(file)).unwrap();
+        let name = r#"\"a\""#;
+        fs::write(dir.join(file), text.replace("home0", name).replace("home1", name)).unwrap();
+    }
+    let shown = json(dir, "genesis show genesis.json");
+    let terms =
+        format!("--name b --out b.json --fee-account {}", text(&shown["genesis"]["fee_account"]));
+    let terms = format!("{terms} --fund {}=1", text(&shown["genesis"]["fee_account"]));
+    let again = format!("genesis assemble {terms} home0/card.json home1/card.json");
+    assert!(refusal(dir, &again).contains("both have the name"));
+
+    let api = format!("127.0.0.1:{}", ports[2]);
+    let listen =
+        format!("--setting api.listen={api} --setting peers.listen=127.0.0.1:{}", ports[0]);
+    json(
+        dir,
+        &format!("genesis join genesis.json --home home0 --hash {} {listen}", text(&shown["hash"])),
+    );
+    let _node = Running::start(dir, "node --home home0");
+    let metrics = block_on(client(&format!("http://{api}")).metrics()).unwrap();
+    for id in 0..2 {
+        let series = format!(r#"marrowgate_producer_healthy{{producer="\"a\" #{id}"}} "#);
+        assert!(metrics.contains(&series), "{series} is not in {metrics}");
+    }
+}
+
+#[test]
 fn data_of_a_newer_format_is_refused_and_left_as_it_is() {
     let mut network = Network::launch(1, 0, |_| ());
     network.pay_through(0, Wait::FINAL);

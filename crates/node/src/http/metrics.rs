@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use marrowgate_api::Verdict;
-use marrowgate_ledger::{Computation, Fault, State};
+use marrowgate_ledger::{Computation, Fault, State, Wait};
 use marrowgate_replica::View;
 use marrowgate_types::{Amount, Timestamp};
 use prometheus_client::collector::Collector;
@@ -111,13 +111,18 @@ impl Collector for Gauges {
     }
 }
 
-fn work(state: &State) -> Result<[Figure; 7], Fault> {
+fn work(state: &State) -> Result<[Figure; 8], Fault> {
     let (live, lines) = (state.computations()?, state.lines(None, MAX_LINES)?);
     let age = |live: &Computation| state.height().0 - live.last_step.0;
     let is_reserved = |contract| state.reservations().iter().flatten().any(|&it| it == contract);
     let urgent = || live.iter().filter(|it| it.tip > Amount::ZERO || is_reserved(it.contract));
     let (age, urgent_age) = (live.iter().map(age).max(), urgent().map(age).max());
     let waiting = lines.iter().map(|line| line.length).sum();
+    let mut unplaced = 0;
+    for line in lines.iter().filter(|line| !matches!(line.wait, Wait::Lock { .. })) {
+        let is_urgent = |tip| tip > Amount::ZERO || is_reserved(line.contract);
+        unplaced += u64::from(state.claiming_tip(line.contract)?.is_some_and(is_urgent));
+    }
     Ok([
         ("marrowgate_live_computations", "Computations that are live", live.len() as u64),
         (
@@ -134,6 +139,11 @@ fn work(state: &State) -> Result<[Figure; 7], Fault> {
             "marrowgate_urgent_step_blocks",
             "The longest that one of those has gone without a step",
             urgent_age.unwrap_or(0),
+        ),
+        (
+            "marrowgate_urgent_unplaced_calls",
+            "Calls that tip or are reserved, and wait for a place",
+            unplaced,
         ),
         ("marrowgate_waiting_lines", "Contracts with calls waiting", lines.len() as u64),
         ("marrowgate_waiting_calls", "Calls that wait", waiting),

@@ -1,7 +1,6 @@
 //! The threads that run the replica's jobs: one for each queue, so each queue keeps its order.
 
 use std::io;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
@@ -44,16 +43,13 @@ impl Workers {
                     for job in jobs {
                         let (kind, start) = (job.kind(), Instant::now());
                         let _aside = (kind == JobKind::Execute).then(|| checker.step_aside());
-                        let done = match &trap {
+                        let done = sync_time.watch(queue, || match &trap {
                             Some(trap) => trap.run(job),
                             None => job.run(),
-                        };
+                        });
                         let _ = results.send(Input::Event(Event::Done(done)));
                         let seconds = start.elapsed().as_secs_f64();
                         times.get_or_create(&[("job", kind.name())]).observe(seconds);
-                        if kind == JobKind::SaveVotes {
-                            sync_time.store((1e3 * seconds) as u32, Ordering::Relaxed);
-                        }
                     }
                 },
             )?;

@@ -2,26 +2,22 @@
 
 use std::fmt;
 
+use marrowgate_api::distinct_names;
 use marrowgate_replica::{Condition, ProducerView, Strain, View};
 use marrowgate_types::Genesis;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, LabelValueEncoder};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use crate::figures;
 
-/// A producer's name as a label, in which quotes and backslashes must be escaped.
-struct Name<'a>(&'a str);
-
-impl prometheus_client::encoding::EncodeLabelValue for Name<'_> {
-    fn encode(&self, encoder: &mut LabelValueEncoder<'_>) -> fmt::Result {
-        let escaped = self.0.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        fmt::Write::write_str(encoder, &escaped)
-    }
-}
-
 fn seconds(ms: impl Into<i128>) -> ConstGauge<f64> {
     ConstGauge::new(ms.into() as f64 / 1e3)
+}
+
+/// What is not known is left out, which an alert can tell from a zero.
+fn is_known(producer: &ProducerView) -> bool {
+    producer.condition != Condition::Unknown
 }
 
 pub(super) fn write(
@@ -41,15 +37,18 @@ pub(super) fn write(
             view.committee.majority(),
         ),
     ] {
-        figures::write(out, name, help, ConstGauge::new(i64::from(view.margin(quorum))))?;
+        if view.producers.iter().all(is_known) {
+            figures::write(out, name, help, ConstGauge::new(i64::from(view.margin(quorum))))?;
+        }
     }
     if let Some(error_ms) = view.producer.and_then(|me| view.producers[me.index()].clock_error_ms) {
         let help = "How far this node's clock is ahead of the time that the producers keep";
         figures::write(out, "clock_error_seconds", help, seconds(error_ms))?;
     }
-    let mut each = Each { out, genesis, view };
+    let names = distinct_names(genesis.producers.iter().map(|producer| &producer.name));
+    let mut each = Each { out, names, view };
     each.write("producer_healthy", "1 if it votes in good time", |it| {
-        Some(ConstGauge::new(i64::from(it.condition == Condition::Healthy)))
+        is_known(it).then(|| ConstGauge::new(i64::from(it.condition == Condition::Healthy)))
     })?;
     each.write("producer_height", "The last block that it is known to have", |it| {
         Some(ConstGauge::new(i64::try_from(it.height?.0).ok()?))
@@ -88,7 +87,7 @@ pub(super) fn write(
 
 struct Each<'a, 'b> {
     out: &'a mut DescriptorEncoder<'b>,
-    genesis: &'a Genesis,
+    names: Vec<String>,
     view: &'a View,
 }
 
@@ -100,12 +99,12 @@ impl Each<'_, '_> {
         help: &str,
         metric: impl Fn(&ProducerView) -> Option<M>,
     ) -> fmt::Result {
-        let all = self.genesis.producers.iter().zip(&self.view.producers);
+        let all = self.names.iter().zip(&self.view.producers);
         let known: Vec<_> = all.filter_map(|(named, it)| Some((named, metric(it)?))).collect();
         let Some((_, first)) = known.first() else { return Ok(()) };
         let mut family = self.out.encode_descriptor(name, help, None, first.metric_type())?;
         known.iter().try_for_each(|(named, metric)| {
-            metric.encode(family.encode_family(&[("producer", Name(&named.name))])?)
+            metric.encode(family.encode_family(&[("producer", named.as_str())])?)
         })
     }
 }

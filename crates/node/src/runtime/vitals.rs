@@ -2,11 +2,11 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use marrowgate_replica::{Event, Vitals};
+use marrowgate_replica::{Event, Queue, Vitals};
+use parking_lot::Mutex;
 
 use super::Input;
 use crate::transport::Transport;
@@ -16,8 +16,47 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// The threads that every block waits for.
 const WATCHED_THREADS: [&str; 2] = ["replica", "execute"];
 
-/// How long the last vote took to save, in milliseconds.
-pub(super) type SyncTime = Arc<AtomicU32>;
+/// Logging a large block may take this long on a sound disk.
+const LONGEST_LOG_WRITE: Duration = Duration::from_secs(2);
+
+/// How long the disk keeps a vote waiting.
+#[derive(Clone, Default)]
+pub(super) struct SyncTime(Arc<Mutex<Writes>>);
+
+#[derive(Default)]
+struct Writes {
+    /// What the last vote took to save.
+    last_vote: Duration,
+    /// When the job that each queue is in began. A vote waits for both.
+    vote_since: Option<Instant>,
+    log_since: Option<Instant>,
+}
+
+impl SyncTime {
+    /// Runs a job of `queue`, and times it if votes wait for that queue.
+    pub(super) fn watch<T>(&self, queue: Queue, job: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        match queue {
+            Queue::Votes => self.0.lock().vote_since = Some(start),
+            Queue::Log => self.0.lock().log_since = Some(start),
+            _ => return job(),
+        }
+        let (done, mut writes) = (job(), self.0.lock());
+        if queue == Queue::Votes {
+            (writes.vote_since, writes.last_vote) = (None, start.elapsed());
+        } else {
+            writes.log_since = None;
+        }
+        done
+    }
+
+    /// A write that has not ended counts for as long as it has lasted, so a hung disk is the slowest.
+    fn at(&self, now: Instant) -> Duration {
+        let Writes { last_vote, vote_since, log_since } = *self.0.lock();
+        let [vote, log] = [vote_since, log_since].map(|since| now - since.unwrap_or(now));
+        last_vote.max(vote).max(if log > LONGEST_LOG_WRITE { log } else { Duration::ZERO })
+    }
+}
 
 pub(super) fn start(
     sync_time: SyncTime,
@@ -34,7 +73,8 @@ pub(super) fn start(
             let waited = queued.saturating_sub(before).max(overslept);
             let wait_ms = 1e3 * waited.div_duration_f64(start.elapsed()).min(1.0);
             mix(&mut means.processor_wait_ms, wait_ms as u32);
-            mix(&mut means.sync_ms, sync_time.load(Ordering::Relaxed));
+            let sync_ms = sync_time.at(Instant::now()).as_millis();
+            mix(&mut means.sync_ms, sync_ms.try_into().unwrap_or(u32::MAX));
             mix(&mut means.backlog_bytes, transport.median_backlog_bytes() as u32);
             if inputs.send(Input::Event(Event::Measured(means))).is_err() {
                 return;
@@ -67,4 +107,19 @@ fn time_queued() -> Duration {
     };
     let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     threads.filter_map(|thread| of_thread(&thread.path())).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_votes_wait_for_counts_while_it_hangs() {
+        const HANG: Duration = Duration::from_secs(100);
+        let time = SyncTime::default();
+        let is_hung = || time.at(Instant::now() + HANG) >= HANG;
+        let queues = [Queue::Votes, Queue::Log, Queue::Prune];
+        assert_eq!(queues.map(|queue| time.watch(queue, is_hung)), [true, true, false]);
+        assert!(!is_hung());
+    }
 }

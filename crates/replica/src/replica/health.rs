@@ -3,14 +3,16 @@
 //! Missed turns are read from the chain, in which every round that is skipped is a leader's turn.
 //! So all nodes count the same, and a producer too slow to notice its own turn is counted too.
 //! A follower knows no more than the chain shows. A producer also hears the others' votes, and
-//! what each has [measured of itself](crate::Vitals).
+//! what each has [measured of itself](crate::Vitals), and whom each does not hear.
+
+use std::collections::BTreeSet;
 
 use marrowgate_consensus::{Fitness, leader};
 use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Units, Vote};
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
-use crate::{Condition, LoggedBlock, Peer, ProducerView, Vitals};
+use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
@@ -104,7 +106,46 @@ impl Health {
 impl Replica {
     pub(super) fn producer_views(&self) -> Vec<ProducerView> {
         let slow_ms = self.health.slow_ms();
-        self.verifier.committee.ids().map(|id| self.producer_view(id, slow_ms)).collect()
+        let ids = self.verifier.committee.ids();
+        let mut views: Vec<_> = ids.map(|id| self.producer_view(id, slow_ms)).collect();
+        if !self.role.is_producer() {
+            if self.activity() != Activity::Current {
+                views.iter_mut().for_each(|view| view.condition = Condition::Unknown);
+            }
+            return views;
+        }
+        for id in split_off(self.cut_links(&views)) {
+            views[id.index()].condition = Condition::Split;
+        }
+        views
+    }
+
+    /// The pairs of healthy producers of which one says that it does not hear the other.
+    fn cut_links(&self, views: &[ProducerView]) -> BTreeSet<[ProducerId; 2]> {
+        let is_healthy = |id: &ProducerId| {
+            views.get(id.index()).is_some_and(|view| view.condition == Condition::Healthy)
+        };
+        let mut cuts = BTreeSet::new();
+        for id in self.verifier.committee.ids().filter(is_healthy) {
+            let Some(link) = self.peers.links.get(&Peer::Producer(id)) else { continue };
+            let unheard = link.status.unheard.iter().take(views.len());
+            let others = unheard.filter(|&other| *other != id && is_healthy(other));
+            cuts.extend(others.map(|&other| [id.min(other), id.max(other)]));
+        }
+        cuts
+    }
+
+    /// The producers that this one does not hear.
+    pub(super) fn unheard(&self) -> Vec<ProducerId> {
+        let ids = self.verifier.committee.ids();
+        ids.filter(|&id| self.role.is_producer() && !self.hears(id)).collect()
+    }
+
+    fn hears(&self, id: ProducerId) -> bool {
+        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.params);
+        let link = self.peers.links.get(&Peer::Producer(id));
+        self.me == Peer::Producer(id)
+            || link.is_some_and(|it| it.heard_ms + silent_ms > self.uptime_ms)
     }
 
     fn producer_view(&self, id: ProducerId, slow_ms: u64) -> ProducerView {
@@ -122,8 +163,7 @@ impl Replica {
         let Some(producer) = self.role.producer() else { return view };
         let (is_me, link) =
             (self.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
-        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.params);
-        let is_heard = is_me || link.is_some_and(|it| it.heard_ms + silent_ms > self.uptime_ms);
+        let is_heard = self.hears(id);
         view.condition = match producer.consensus.fitness(id) {
             _ if !is_heard => Condition::Unreachable,
             Fitness::Recovering => Condition::Recovering,
@@ -135,9 +175,25 @@ impl Replica {
         };
         let own = is_me.then(|| self.chain.confirmed().block.height);
         view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
+        // What a silent producer last said is no measurement of the present.
+        let link = link.filter(|_| is_heard);
         view.round_trip_ms = link.and(round_trip_ms);
         view.vitals = is_me.then(|| self.health.vitals()).or(link.map(|it| it.status.vitals));
         view.clock_error_ms = producer.clocks.error_ms(id);
         view
+    }
+}
+
+/// Producers without which no link is cut, found by taking the one with the most cuts each time.
+fn split_off(mut cuts: BTreeSet<[ProducerId; 2]>) -> Vec<ProducerId> {
+    let mut split = Vec::new();
+    loop {
+        let mut ends: Vec<_> = cuts.iter().flatten().copied().collect();
+        ends.sort_unstable();
+        let Some(&[worst, ..]) = ends.chunk_by(|a, b| a == b).max_by_key(|run| run.len()) else {
+            return split;
+        };
+        cuts.retain(|pair| !pair.contains(&worst));
+        split.push(worst);
     }
 }

@@ -81,6 +81,7 @@ impl Replica {
             vacancies: self.vacancies(),
             endpoint: self.config.advertise.clone(),
             vitals: self.health.vitals(),
+            unheard: self.unheard(),
         }
     }
 

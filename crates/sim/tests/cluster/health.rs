@@ -73,6 +73,28 @@ fn a_dead_producer_is_named_at_once_by_a_producer_and_after_its_turn_by_a_follow
 }
 
 #[test]
+fn the_margin_counts_links_that_are_cut_between_other_producers() {
+    let mut net = at_the_users_pace(4, 0);
+    net.tamper = Some(Box::new(|from, to, message| {
+        (![[0, 1], [0, 3]].contains(&[from.min(to), from.max(to)])).then_some(message)
+    }));
+    for _ in 0..8 {
+        net.run_slots(2);
+        assert!(net.view(2).margin(3) <= 0, "{:?}", net.view(2).producers);
+    }
+    net.tamper = None;
+    net.until("the margin", 60_000, |net| net.view(2).margin(3) == 1);
+}
+
+#[test]
+fn a_follower_calls_nobody_healthy_in_a_halt() {
+    let mut net = at_the_users_pace(4, 1);
+    (2..4).for_each(|at| net.kill(at));
+    net.run_slots(5);
+    assert!(net.view(4).producers.iter().all(|it| it.condition == Condition::Unknown));
+}
+
+#[test]
 fn one_slow_clock_does_not_stop_a_bare_majority_even_after_an_outage() {
     for (producers, outage_ms) in [(3, 0), (4, 35_000), (5, 35_000)] {
         let (mut net, up) = (at_the_users_pace(producers, 0), producers / 2 + 1);

@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "ad06b3c5fd936cd6ec09f336170c2c29cce5a041a2748b89e47c677b7a80f451"
+        "0ae8d49887e078d4c51cd13087eb8eb2d90834478c5b2f38678d303c06e1e623"
     );
 }
