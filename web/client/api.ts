@@ -252,6 +252,9 @@ export interface Waiting {
   contract: Address;
   behind: Hex | null;
   place: number;
+  /** With its top-ups, as is `tip`. */
+  max_units: Whole;
+  tip: Amount;
   estimate_ms: Whole;
   message: string;
 }

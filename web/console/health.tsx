@@ -4,8 +4,9 @@
 
 import { useRef } from "preact/hooks";
 import { finalQuorum, type Genesis, OtherChain, type Status } from "../client/index.ts";
+import { Finality } from "./finality.ts";
 import { count, counted, duration } from "./format.ts";
-import { type Chain, LIVE, node, useLoad } from "./node.ts";
+import { type Chain, LIVE, node, useAnythingOld, useLoad } from "./node.ts";
 import { Notice, Text } from "./parts/basics.tsx";
 
 /** A block or two ahead of finality is the normal course of a round. */
@@ -19,37 +20,47 @@ export interface Health {
   chain: Chain | null;
   /** The latest that the node gave. */
   status?: Status;
-  trouble: "silent" | "replaced" | "not ready" | "stalled" | null;
+  /** The highest final block that it has shown. */
+  seenHeight?: number;
+  trouble: "silent" | "replaced" | "rewritten" | "gone back" | "not ready" | "stalled" | null;
 }
 
 export function useHealth(): Health {
   const rise = useRef({ height: -1, at: 0 });
   // Pages that have been drawn stay, so that a moment's trouble loses nothing that was typed.
   const known = useRef<Genesis | null>(null);
+  const finality = useRef(new Finality()).current;
   const load = async () => {
     try {
       const status = await node.status(AbortSignal.timeout(SILENCE_MS));
       const [height, now] = [status.confirmed_height, performance.now()];
       if (height !== rise.current.height) rise.current = { height, at: now };
       if (status.confirmed) known.current = await node.genesis();
-      return { status, genesis: known.current, stillMs: now - rise.current.at };
+      const history = await finality.check(status);
+      if (history === "rewritten") return history;
+      return { status, genesis: known.current, stillMs: now - rise.current.at, history };
     } catch (error) {
-      if (error instanceof OtherChain) return null;
+      if (error instanceof OtherChain) return "replaced" as const;
       throw error;
     }
   };
-  const { value, error } = useLoad(load, [], (found) => found && LIVE());
-  if (value === null) return { chain: null, trouble: "replaced" };
+  const { value, error } = useLoad(load, [], (found) =>
+    typeof found === "string" ? null : LIVE(),
+  );
+  if (typeof value === "string") return { chain: null, trouble: value };
   if (!value) return { chain: null, trouble: error ? "silent" : null };
-  const { status, genesis, stillMs } = value;
+  const { status, genesis, stillMs, history } = value;
   const stalled =
     status.reason !== null ||
     stillMs > Math.max(STALL.ms, STALL.slots * (genesis?.params.block_time_ms ?? 0));
-  const trouble = error ? "silent" : !status.ready ? "not ready" : stalled ? "stalled" : null;
-  return { chain: genesis && { genesis, status, moving: !trouble }, status, trouble };
+  const ailment = !status.ready ? "not ready" : stalled ? "stalled" : null;
+  const trouble = error ? "silent" : history === "gone back" ? history : ailment;
+  const chain = genesis && { genesis, status, moving: !trouble };
+  return { chain, status, seenHeight: finality.seen?.height, trouble };
 }
 
-function Trouble({ status, trouble }: Health) {
+function Trouble({ status, seenHeight, trouble }: Health) {
+  const old = useAnythingOld();
   switch (trouble) {
     case "silent":
       return (
@@ -62,6 +73,23 @@ function Trouble({ status, trouble }: Health) {
         <Notice tone="bad">
           <strong>This address now serves another chain.</strong> Nothing that the page showed holds
           there. Reload it to see the new chain.
+        </Notice>
+      );
+    case "rewritten":
+      return (
+        <Notice tone="bad">
+          <strong>This node has replaced blocks that were final.</strong> What the page showed may
+          be gone. Tell its operator, and reload the page to see what it has now.
+        </Notice>
+      );
+    case "gone back":
+      return (
+        <Notice tone="bad">
+          <strong>
+            This node has gone back from final block {count(seenHeight ?? 0)} to{" "}
+            {count(status?.final_height ?? 0)}.
+          </strong>{" "}
+          It may have been restored from a backup, and what is shown may be gone.
         </Notice>
       );
     case "not ready":
@@ -89,7 +117,12 @@ function Trouble({ status, trouble }: Health) {
         </Notice>
       );
     case null:
-      return null;
+      return old ? (
+        <Notice tone="warn">
+          <strong>Some of this page could not be refreshed,</strong> and may be old or missing.
+          Trying again…
+        </Notice>
+      ) : null;
   }
 }
 

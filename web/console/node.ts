@@ -2,13 +2,9 @@
 
 import { createContext } from "preact";
 import { useContext, useEffect, useState } from "preact/hooks";
-import {
-  Client,
-  type Computations,
-  type Genesis,
-  messageOf,
-  type Status,
-} from "../client/index.ts";
+import { Client, type Computations, type Genesis, type Status } from "../client/index.ts";
+import { type Loading, refresh } from "./refresh.ts";
+import { useWatched, Watched } from "./storage.ts";
 
 const url = new URL(".", location.href).href;
 
@@ -34,20 +30,19 @@ export function useChain(): Chain {
   return chain;
 }
 
-export interface Loading<T> {
-  /** The latest answer. It stays while later attempts fail. */
-  value?: T;
-  error?: string;
-}
+export type { Loading };
 
-const RETRY_MS = 2_000;
 export const LIVE = () => 1_000;
 export const SLOW = () => 4_000;
 
-/**
- * Loads again when `inputs` change, after a failure, and after the time that `again` gives for an
- * answer. One request is out at a time, and none while the tab is hidden.
- */
+/** How many of the page's loads are old. The banner shows that, so no page can leave it out. */
+const oldLoads = new Watched(0);
+
+export function useAnythingOld(): boolean {
+  return useWatched(oldLoads) > 0;
+}
+
+/** Keeps an answer up to date, as `refresh` does, and begins anew when `inputs` change. */
 export function useLoad<T>(
   load: () => Promise<T>,
   inputs: (string | number | null | undefined)[],
@@ -56,30 +51,19 @@ export function useLoad<T>(
   const [round, setRound] = useState(0);
   const subject = JSON.stringify(inputs);
   const [state, setState] = useState<Loading<T> & { subject?: string }>({});
+  useEffect(
+    () => refresh(load, again, (latest) => setState({ ...latest, subject })),
+    [subject, round],
+  );
+  const current: Loading<T> = state.subject === subject ? state : {};
   useEffect(() => {
-    let [stopped, timer] = [false, 0];
-    let last: Loading<T> = {};
-    const attempt = async () => {
-      let wait: number | null = RETRY_MS;
-      if (!document.hidden || !("value" in last)) {
-        try {
-          const value = await load();
-          [last, wait] = [{ value }, again(value)];
-        } catch (error) {
-          last = { ...last, error: messageOf(error) };
-        }
-      }
-      if (stopped) return;
-      setState({ ...last, subject });
-      if (wait !== null) timer = window.setTimeout(attempt, wait);
-    };
-    attempt();
+    if (!current.old) return undefined;
+    oldLoads.value += 1;
     return () => {
-      stopped = true;
-      clearTimeout(timer);
+      oldLoads.value -= 1;
     };
-  }, [subject, round]);
-  return { ...(state.subject === subject && state), reload: () => setRound((past) => past + 1) };
+  }, [current.old]);
+  return { ...current, reload: () => setRound((past) => past + 1) };
 }
 
 /** Hundreds of computations make a large reply, and each of them steps seldom. */

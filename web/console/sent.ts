@@ -39,6 +39,8 @@ export interface Attempt extends Note {
   info?: TransactionInfo | null;
   /** This tab is still seeing it into a block. */
   sending: boolean;
+  /** The node cannot be asked, and has never said that it has it. */
+  unheard: boolean;
 }
 
 function parse(text: string): Note[] {
@@ -109,14 +111,15 @@ export function useAttempts(subject: string): Attempt[] {
     useWatched(sending),
   ];
   const open = own.filter(({ ended, refusal }) => !ended && !refusal).map(({ id }) => id);
-  const infos = useLoad(
+  const { value: infos, error } = useLoad(
     async () => new Map(await Promise.all(open.map(follow))),
     open,
     ({ size }) => (size ? LIVE() : null),
-  ).value;
+  );
   return own.map((note) => ({
     ...note,
     info: note.ended ?? infos?.get(note.id),
     sending: open.includes(note.id) && busy.includes(note.id),
+    unheard: open.includes(note.id) && error !== undefined && !infos?.get(note.id),
   }));
 }

@@ -91,9 +91,14 @@ export class Devnet {
     return this.described.nodes[index] ?? assert.fail(`there is no node ${index}`);
   }
 
-  async stop(): Promise<void> {
+  /** Ends the nodes, and leaves their files. */
+  async halt(): Promise<void> {
     this.process.kill();
     await once(this.process, "exit");
+  }
+
+  async stop(): Promise<void> {
+    await this.halt();
     await rm(this.dir, { recursive: true });
   }
 

@@ -191,6 +191,35 @@ test("nothing is signed once the member has left the ballot's page", async (t) =
   assert.ok(!hasSigned(tab));
 });
 
+test("a vote that failed is no news once the same choice has been counted", async (t) => {
+  await ballot("open", "same", "Sure?");
+  const [early, late] = [await asAnn(t, "same"), await asAnn(t, "same")];
+  const { held } = await early.holdSending();
+  await vote(early, "yes");
+  const release = await held;
+  await setTimeout(2_000);
+  await vote(late, "yes");
+  await late.see("Your vote for yes is final");
+  release();
+  await early.see("You voted yes");
+  await early.page.getByText("Your vote for yes").waitFor({ state: "detached" });
+});
+
+test("a vote that was lost on its way is in doubt only until a later one is final", async (t) => {
+  await ballot("open", "lost", "Sure?");
+  const tab = await asAnn(t, "lost");
+  const { held } = await tab.holdSending();
+  await vote(tab, "yes");
+  await held;
+  await tab.page.reload();
+  await tab.page.route(/\/v1\/transactions\?/, (route) => route.continue());
+  await tab.useKey(ann);
+  await tab.see("may or may not count");
+  await vote(tab, "no");
+  await tab.see("Your vote for no is final");
+  await tab.miss("may or may not count");
+});
+
 test("a deadline that fell in a halt is shown moved, and the ballot takes votes", async (t) => {
   const closes = new Date(Date.now() + 25_000);
   await ballot("open", "halt", "Still?", "--closes", closes.toISOString());
@@ -221,6 +250,8 @@ test("a vote behind a tally is shown waiting, after a reload and after the deadl
   await tab.shoot("vote-waiting");
   const elsewhere = await asAnn(t, "next");
   await elsewhere.see("may be among those that wait in line");
+  const changed = await asAnn(t, "twice");
+  await changed.see(/You voted no\. If you have voted again from another device/);
   await net.send({ type: "cancel", nonce: tally.nonce });
   await tab.see("Your vote for no is final");
   await elsewhere.see("You voted no");

@@ -85,7 +85,12 @@ export function BlockPage({ height }: { height: number }) {
   const { confirmed_height, final_height } = useChain().status;
   // A block can be megabytes, so it is read again only when it reaches a new level.
   const level = Number(height <= confirmed_height) + Number(height <= final_height);
-  const block = useLoad(async () => (level ? confirmed.block(height) : null), [height, level]);
+  const load = async () => {
+    // The link may have come from a later status than the one that the page has.
+    const exists = level > 0 || height <= (await confirmed.status()).confirmed_height;
+    return exists ? confirmed.block(height) : null;
+  };
+  const block = useLoad(load, [height, level]);
   const future = (
     <Notice tone="plain">The chain has only reached block {count(confirmed_height)}.</Notice>
   );

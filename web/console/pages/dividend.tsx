@@ -1,10 +1,12 @@
 // One dividend. The fund works its rows out on request, so only the page in view is ever read.
 
+import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
 import {
   type Address,
   formatCoins,
   type Payment,
+  type Row,
   type Treasury,
   type Who,
 } from "../../client/index.ts";
@@ -29,36 +31,82 @@ import { Pager, Table } from "../parts/table.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
 const ROWS_PER_PAGE = 25;
+const ROWS_PER_SEARCH = 1_000;
+/** About 1 MB. */
+const ROWS_SEARCHED_UNASKED = 5_000;
 
 interface Props {
   treasury: Treasury;
   dividend: Payment;
 }
 
-function Part({ treasury, dividend, who }: Props & { who: Who }) {
-  const show = ({ lines }: Statement) => {
-    const line = lines.find((line) => line.dividend.order.id === dividend.order.id);
-    const row = line?.row ?? null;
-    return (
-      <>
-        {row && (
-          <p>
-            Member{" "}
-            <strong>
-              <Text>{row.member.id}</Text>
-            </strong>{" "}
-            was paid at <AccountLink address={row.member.address} />.
-          </p>
-        )}
-        <Arithmetic dividend={dividend} row={row} />
-      </>
-    );
-  };
+function Paying({ dividend, row }: { dividend: Payment; row: Row | null }) {
   return (
-    <Loaded from={useStatement(treasury, who)}>
-      {(found) => (found ? show(found) : <NoMatch treasury={treasury} who={who} />)}
-    </Loaded>
+    <>
+      {row && (
+        <p>
+          Member{" "}
+          <strong>
+            <Text>{row.member.id}</Text>
+          </strong>{" "}
+          was paid at <AccountLink address={row.member.address} />.
+        </p>
+      )}
+      <Arithmetic dividend={dividend} row={row} />
+    </>
   );
+}
+
+/**
+ * The row that had `id` in this dividend, when that is not `present`, the row of whoever has the id
+ * now. Only all the rows can tell.
+ */
+function EarlierHolder(props: Props & { id: string; present: Row | null; none?: Children }) {
+  const { treasury, dividend, id, present, none } = props;
+  const [asked, setAsked] = useState(Number(dividend.members) <= ROWS_SEARCHED_UNASKED);
+  const [from, setFrom] = useState<Address | null>(null);
+  const search = async () => {
+    if (!asked) return undefined;
+    const { items, next } = await treasury.rows(dividend.order.id, from, ROWS_PER_SEARCH);
+    const row = items.find(({ member }) => member.id === id);
+    if (row || next === null) return { row };
+    setFrom(next);
+    return undefined;
+  };
+  const found = useLoad(search, [Number(asked), from]);
+  const ofPresent = none ?? <Paying dividend={dividend} row={present} />;
+  if (asked) {
+    return (
+      <Loaded from={found}>
+        {(found) => (found?.row ? <Paying dividend={dividend} row={found.row} /> : ofPresent)}
+      </Loaded>
+    );
+  }
+  return (
+    <>
+      {ofPresent}
+      <p class="soft">That goes by who has this id now. Another member may have had it then.</p>
+      <div class="actions">
+        <button type="button" onClick={() => setAsked(true)}>
+          Search all {count(dividend.members)} rows
+        </button>
+      </div>
+    </>
+  );
+}
+
+function Part({ who, ...props }: Props & { who: Who }) {
+  const { treasury, dividend } = props;
+  const show = (found: Statement | null) => {
+    const line = found?.lines.find((line) => line.dividend.order.id === dividend.order.id);
+    const row = line?.row ?? null;
+    const none = found ? undefined : <NoMatch treasury={treasury} who={who} />;
+    if ("Id" in who && row?.member.id !== who.Id) {
+      return <EarlierHolder key={who.Id} {...props} id={who.Id} present={row} none={none} />;
+    }
+    return none ?? <Paying dividend={dividend} row={row} />;
+  };
+  return <Loaded from={useStatement(treasury, who)}>{show}</Loaded>;
 }
 
 function Rows({ treasury, dividend }: Props) {

@@ -1,17 +1,32 @@
 // The member's key: open, make, remember or forget it.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { Key } from "../../client/index.ts";
 import { forget, openKey, setRemembered, useKeys } from "../device.ts";
 import { AccountLink, Card, Heading, Notice } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
 
+/** For how long the browser may take to begin a download. */
+const DOWNLOAD_MS = 5_000;
+
 /** A new key is only saved. Opening the file is what shows that its owner really has it. */
-function saveNewKey() {
-  const key = Key.generate();
-  const href = URL.createObjectURL(new Blob([key.toFile()], { type: "application/json" }));
-  Object.assign(document.createElement("a"), { href, download: `${key.address}.json` }).click();
+function NewKey() {
+  const [href, setHref] = useState<string | null>(null);
+  // Any tab can read the key at that address until it is revoked.
+  useEffect(() => {
+    if (!href) return undefined;
+    const revoke = () => URL.revokeObjectURL(href);
+    setTimeout(revoke, DOWNLOAD_MS);
+    return revoke;
+  }, [href]);
+  const save = () => {
+    const key = Key.generate();
+    const href = URL.createObjectURL(new Blob([key.toFile()], { type: "application/json" }));
+    Object.assign(document.createElement("a"), { href, download: `${key.address}.json` }).click();
+    setHref(href);
+  };
+  return <Deliberate press={save}>Make and save a key file</Deliberate>;
 }
 
 function Held({ held, remembered }: { held: Key; remembered: Key | null }) {
@@ -74,7 +89,7 @@ export function KeyPage() {
               Make one here, then open the file and give your treasurer its address. Keep the file
               safe and to yourself: nobody can restore it.
             </p>
-            <Deliberate press={saveNewKey}>Make and save a key file</Deliberate>
+            <NewKey />
           </Card>
         </div>
       )}

@@ -75,11 +75,11 @@ function Plots({ blocks }: { blocks: BlockActivity[] }) {
   const { genesis, status } = useChain();
   const scale = { slotMs: genesis.params.block_time_ms, slots: PLOT_SLOTS };
   const latest = blocks.at(-1)?.time ?? 0;
-  const rates = blocks.map(({ height, time, transactions }) => ({
-    height,
-    time,
-    value: Math.round((transactions * 1000) / scale.slotMs),
-  }));
+  // A block that ends a halt holds what was sent in all of it. What came before the first is unknown.
+  const rates = blocks.slice(1).map(({ height, time, transactions }, before) => {
+    const slots = Math.max(1, Math.round((time - (blocks[before]?.time ?? 0)) / scale.slotMs));
+    return { height, time, value: Math.round((transactions * 1000) / (slots * scale.slotMs)) };
+  });
   const waits = blocks.flatMap(({ height, time, final_after_ms }) => {
     if (final_after_ms !== null) return { height, time, value: final_after_ms };
     return height > status.final_height ? { height, time, value: latest - time, open: true } : [];
@@ -220,10 +220,11 @@ async function loadMoment() {
 
 export function OverviewPage() {
   const { genesis, status: first, moving } = useChain();
-  const { status, blocks } = useLoad(loadMoment, [], LIVE).value ?? { status: first, blocks: [] };
+  const { value, old } = useLoad(loadMoment, [], LIVE);
+  const { status, blocks } = value ?? { status: first, blocks: [] };
   const treasuries = visitedTreasuries(status.chain);
   return (
-    <ChainContext.Provider value={{ genesis, status, moving }}>
+    <ChainContext.Provider value={{ genesis, status, moving: moving && !old }}>
       <Heading title={genesis.name}>
         <Badge tone="plain">a block every {duration(genesis.params.block_time_ms)}</Badge>
         <Badge tone="plain">{counted(status.peers, "peer")}</Badge>

@@ -2,9 +2,11 @@
 
 import type { ProducerInfo, Producers } from "../../client/index.ts";
 import { count, duration } from "../format.ts";
-import { LIVE, node, useLoad } from "../node.ts";
+import { LIVE, node, useChain, useLoad } from "../node.ts";
 import { Badge, Card, Figure, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { type Column, Table } from "../parts/table.tsx";
+
+const UNKNOWN = "unknown";
 
 function figure(
   name: string,
@@ -25,7 +27,7 @@ const COLUMNS: Column<ProducerInfo>[] = [
     name: "State",
     cell: ({ healthy, condition, strain }) => (
       <>
-        <Badge tone={healthy ? "good" : "bad"}>{condition}</Badge>{" "}
+        <Badge tone={healthy ? "good" : condition === UNKNOWN ? "plain" : "bad"}>{condition}</Badge>{" "}
         {strain && <Badge tone="warn">its {strain} cannot keep up</Badge>}
       </>
     ),
@@ -47,18 +49,20 @@ const COLUMNS: Column<ProducerInfo>[] = [
   ),
 ];
 
-function Margin({ margin, before }: { margin: number; before: string }) {
+function Margin({ margin, before }: { margin: number | null; before: string }) {
+  const note = margin !== null && margin < 0 ? "too few are healthy" : "more producers may fail";
   return (
-    <Figure
-      label={`Margin for ${before}`}
-      note={margin < 0 ? "too few are healthy" : "more producers may fail"}
-    >
-      {count(margin)}
+    <Figure label={`Margin for ${before}`} note={margin === null ? UNKNOWN : note}>
+      {margin === null ? "–" : count(margin)}
     </Figure>
   );
 }
 
 function Report({ stale, seen_by, margin, block_margin, producers }: Producers) {
+  // A follower judges by the blocks, so without new ones it knows nothing.
+  const { moving } = useChain();
+  const blind = seen_by === null && (!moving || producers.some((it) => it.condition === UNKNOWN));
+  const shown = producers.map((it) => (blind ? { ...it, healthy: false, condition: UNKNOWN } : it));
   return (
     <>
       {stale && (
@@ -72,11 +76,11 @@ function Report({ stale, seen_by, margin, block_margin, producers }: Producers) 
         </Notice>
       )}
       <div class="figures">
-        <Margin margin={margin} before="finality" />
-        <Margin margin={block_margin} before="blocks" />
+        <Margin margin={blind ? null : margin} before="finality" />
+        <Margin margin={blind ? null : block_margin} before="blocks" />
       </div>
       <Card title="Health" aside="A restart is safe while the margin for finality is above 0">
-        <Table items={producers} columns={COLUMNS} />
+        <Table items={shown} columns={COLUMNS} />
       </Card>
     </>
   );

@@ -130,7 +130,9 @@ function Details({ info, cancelled }: Props) {
               <AccountLink address={info.contract} whole />
             </Fact>
           )}
-          {signed.value && <Request {...signed.value} method={method} />}
+          {signed.value && (
+            <Request {...signed.value} method={method} now={info.waiting ?? info.progress} />
+          )}
           {signed.error && (
             <Fact name="Contents">
               <Text>{signed.error}</Text>
@@ -208,7 +210,8 @@ export function TransactionPage({ id }: { id: string }) {
   const unknown = (
     <Notice tone="warn">
       <strong>This node does not know it.</strong> That does not mean that it failed: another node
-      may hold it, or it may be older than this node's history.
+      may hold it, or it may be older than this node's history. If this is a block's hash, search
+      for the block's height instead.
     </Notice>
   );
   return (

@@ -35,7 +35,7 @@ export function useCancelling(id: Hex, info: TransactionInfo | null | undefined)
 function Outcome({ attempts, cancelled }: Cancelling) {
   const attempt = attempts.find(({ info }) => info?.status === "succeeded") ?? attempts.at(-1);
   if (!attempt) return null;
-  const { id, info, refusal, sending } = attempt;
+  const { id, info, refusal, sending, unheard } = attempt;
   const link = <TransactionLink id={id} />;
   const unsaved = !info?.final && " That is not final yet.";
   if (info?.status === "succeeded") {
@@ -51,6 +51,14 @@ function Outcome({ attempts, cancelled }: Cancelling) {
     return (
       <Notice tone="bad">
         <strong>Nothing was cancelled:</strong> <Text>{trouble}</Text>.{!refusal && unsaved}
+      </Notice>
+    );
+  }
+  if (unheard) {
+    return (
+      <Notice tone="bad">
+        <strong>Your cancel {link} seems not to have been sent,</strong> as the node cannot be
+        reached. {sending ? "Still trying…" : "Cancel again once it answers."}
       </Notice>
     );
   }

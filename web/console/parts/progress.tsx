@@ -16,14 +16,22 @@ async function orderName({ id, method }: Computation): Promise<string | null> {
   return named ? `${order.kind} ${order.id?.slice(0, 64)}` : null;
 }
 
+/** A slot has time for this many units at the worst. */
+const SURE_BLOCK_UNITS = 10_000;
+
+/** Where blocks offer more, effort may end each step early, and an estimate is only the least. */
+function useRoughly(): string {
+  return Number(useChain().genesis.params.block_units) > SURE_BLOCK_UNITS ? "at least" : "about";
+}
+
 export function Place({ waiting: { place, estimate_ms } }: { waiting: Waiting }) {
-  const { moving } = useChain();
-  return `Number ${count(place)} in line${moving ? `, for about ${duration(estimate_ms)}` : ""}.`;
+  const [{ moving }, time] = [useChain(), `, for ${useRoughly()} ${duration(estimate_ms)}`];
+  return `Number ${count(place)} in line${moving ? time : ""}.`;
 }
 
 export function Progress({ live }: { live: Computation }) {
   const name = useLoad(() => orderName(live), [live.id]).value ?? live.method;
-  const { moving } = useChain();
+  const [{ moving }, left] = [useChain(), `${useRoughly()} ${duration(live.estimate_ms)} left`];
   const used = percent(live.units, live.max_units);
   return (
     <div class="measure">
@@ -45,7 +53,7 @@ export function Progress({ live }: { live: Computation }) {
         <span>
           {count(live.units)} of {count(live.max_units)} prepaid units, {counted(live.step, "step")}
         </span>
-        {moving && <span>about {duration(live.estimate_ms)} left</span>}
+        {moving && <span>{left}</span>}
       </div>
     </div>
   );

@@ -6,7 +6,12 @@ import { count, moment } from "../format.ts";
 import { AccountLink, Coins, Fact, Text, TransactionLink } from "./basics.tsx";
 import { Value } from "./value.tsx";
 
-function Units({ max_units, tip }: { max_units: Whole; tip: Amount }) {
+interface Prepaid {
+  max_units: Whole;
+  tip: Amount;
+}
+
+function Units({ max_units, tip }: Prepaid) {
   return (
     <>
       {count(max_units)} units
@@ -27,7 +32,12 @@ function Party({ name, address }: { name: string; address: string }) {
   );
 }
 
-function describe(action: Action, args: Json, method?: Method): ComponentChild {
+function describe(
+  action: Action,
+  args: Json,
+  method?: Method,
+  now?: Prepaid | null,
+): ComponentChild {
   switch (action.type) {
     case "transfer":
       return (
@@ -58,8 +68,8 @@ function describe(action: Action, args: Json, method?: Method): ComponentChild {
               <Coins amount={action.value} />
             </Fact>
           )}
-          <Fact name="Prepaid">
-            <Units {...action} />
+          <Fact name={now ? "Prepaid" : "Prepaid when sent"}>
+            <Units {...(now ?? action)} />
           </Fact>
         </>
       );
@@ -99,10 +109,12 @@ function describe(action: Action, args: Json, method?: Method): ComponentChild {
   }
 }
 
-export function Request({ transaction, args, method }: SignedTransaction & { method?: Method }) {
+/** `now` is what a call that waits or runs has prepaid, with its top-ups. */
+export function Request(props: SignedTransaction & { method?: Method; now: Prepaid | null }) {
+  const { transaction, args, method, now } = props;
   return (
     <>
-      {describe(transaction.action, args, method)}
+      {describe(transaction.action, args, method, now)}
       {transaction.expires !== null && <Fact name="Expires">{moment(transaction.expires)}</Fact>}
     </>
   );

@@ -12,7 +12,7 @@ function checked(address: string): string {
 
 function routeFor(text: string): string {
   if (/^[0-9a-f]{64}$/i.test(text)) return routes.transaction(text.toLowerCase());
-  if (/^\d[\d,]{0,14}$/.test(text)) return routes.block(text.replaceAll(",", ""));
+  if (/^(\d{1,15}|\d{1,3}(,\d{3}){1,4})$/.test(text)) return routes.block(text.replaceAll(",", ""));
   if (/^mg1/i.test(text)) return routes.account(checked(text));
   throw new Error(
     "Type a block's height, a transaction's id (64 hexadecimal digits) or an address.",

@@ -22,6 +22,8 @@ import { Place } from "./progress.tsx";
 const VOTED_MEANWHILE = "your vote was changed elsewhere meanwhile. To replace it, vote again";
 const MAY_BE_WAITING =
   "No vote of yours has been counted yet. If you voted from another device, that vote may be among those that wait in line.";
+const CHANGE_MAY_BE_WAITING =
+  "If you have voted again from another device, that vote may be among those that wait in line.";
 
 interface Props {
   treasury: Treasury;
@@ -41,8 +43,18 @@ function Choice({ ballot, index }: { ballot: Ballot; index: number | undefined }
 const isOver = ({ refusal, info }: Attempt) => refusal !== undefined || info?.final === true;
 const failure = ({ refusal, info }: Attempt) => refusal ?? info?.failure?.message;
 
-function Outcome({ ballot, attempt }: { ballot: Ballot; attempt: Attempt }) {
-  const { id, info, choice, sending } = attempt;
+/**
+ * Without the votes that no node is known to have and that can no longer count. One that turns up
+ * replaces no later vote, and none changes a tally.
+ */
+function withoutLost(attempts: Attempt[], ballot: Ballot): Attempt[] {
+  const lastGood = attempts.findLastIndex((it) => it.info?.final && failure(it) === undefined);
+  const isMoot = (index: number) => index < lastGood || ballot.tally !== null;
+  return attempts.filter((it, index) => it.info || isOver(it) || !isMoot(index));
+}
+
+function Outcome({ ballot, attempt, open }: { ballot: Ballot; attempt: Attempt; open: boolean }) {
+  const { id, info, choice, sending, unheard } = attempt;
   const [link, trouble] = [<TransactionLink key={id} id={id} />, failure(attempt)];
   const yours = (
     <>
@@ -71,11 +83,19 @@ function Outcome({ ballot, attempt }: { ballot: Ballot; attempt: Attempt }) {
       </Notice>
     );
   }
+  if (unheard) {
+    return (
+      <Notice tone="bad">
+        {yours} seems not to have been sent, as the node cannot be reached: {link}.{" "}
+        {sending ? "Still trying…" : open && "Vote again once it answers."}
+      </Notice>
+    );
+  }
   if (info === null && !sending) {
     return (
       <Notice tone="warn">
-        {yours} is unknown to this node, and may or may not count. Look up {link} later, or vote
-        again.
+        {yours} is unknown to this node, and may or may not count. Look up {link} later
+        {open && ", or vote again"}.
       </Notice>
     );
   }
@@ -201,7 +221,7 @@ function Weight({ ballot, member }: { ballot: Ballot; member: Standing["member"]
 export function Vote(props: Props) {
   const { treasury, ballot, voter, open } = props;
   const subject = `${useChain().status.chain} vote ${treasury.address} ${voter} ${ballot.id}`;
-  const attempts = useAttempts(subject);
+  const attempts = withoutLost(useAttempts(subject), ballot);
   const [trouble, setTrouble] = useState<string | null>(null);
   const ended = attempts.filter(isOver).length;
   const load = async () => {
@@ -213,10 +233,9 @@ export function Vote(props: Props) {
   useEffect(reload, [ended]);
   const counted = loaded.value?.standing?.choice ?? null;
   const last = attempts.at(-1);
-  // A final vote that a later one from elsewhere has replaced is no news.
-  const shown = attempts.filter(
-    (it) => !isOver(it) || (it === last && (failure(it) !== undefined || it.choice === counted)),
-  );
+  // Neither is it news that a vote was replaced from elsewhere, nor that one failed whose choice stands.
+  const isNews = (it: Attempt) => (failure(it) === undefined) === (it.choice === counted);
+  const shown = attempts.filter((it) => !isOver(it) || (it === last && isNews(it)));
   const settled = attempts.every(isOver) && loaded.value?.ended === ended;
   const cast = attempts.findLast((it) => !isOver(it))?.choice ?? counted;
   const member = ({ member }: Standing) => (
@@ -225,7 +244,8 @@ export function Vote(props: Props) {
         <Weight ballot={ballot} member={member} />{" "}
         {counted !== null ? (
           <>
-            You voted <Choice ballot={ballot} index={counted} />.
+            You voted <Choice ballot={ballot} index={counted} />.{" "}
+            {settled && !ballot.tally && !!loaded.value?.waiting && CHANGE_MAY_BE_WAITING}
           </>
         ) : (
           settled && (loaded.value?.waiting ? MAY_BE_WAITING : "You have not voted.")
@@ -258,7 +278,7 @@ export function Vote(props: Props) {
         </Notice>
       )}
       {shown.map((attempt) => (
-        <Outcome key={attempt.id} ballot={ballot} attempt={attempt} />
+        <Outcome key={attempt.id} ballot={ballot} attempt={attempt} open={open} />
       ))}
     </>
   );

@@ -1,0 +1,76 @@
+// Keeping one answer up to date, and knowing when it is not.
+
+import { BadValue, messageOf, Refused } from "../client/index.ts";
+
+const RETRY_MS = 2_000;
+/** An answer whose successor is this much overdue is old. */
+const LATE_MS = 3_000;
+/** A load that has taken this long is made again beside the first, and then ever more seldom. */
+const LOST_MS = { first: 4_000, most: 32_000 };
+
+export interface Loading<T> {
+  /** The latest answer. It stays while later attempts fail. */
+  value?: T;
+  error?: string;
+  /** The node's present answer is missing, so whatever is shown in its place may be out of date. */
+  old?: boolean;
+}
+
+/** Whether an error is the answer, which asking again will hardly change. */
+const isAnswer = (error: unknown) =>
+  error instanceof BadValue ||
+  (error instanceof Refused && !["busy", "not_ready", "internal"].includes(error.code));
+
+/**
+ * Loads now, after a failure, and after the time that `again` gives for an answer, though not again
+ * while the tab is hidden. Gives the function that ends it.
+ */
+export function refresh<T>(
+  load: () => Promise<T>,
+  again: (value: T) => number | null,
+  show: (latest: Loading<T>) => void,
+): () => void {
+  let last: Loading<T> = {};
+  // Loads are numbered, so that none replaces the answer to a later one.
+  let [made, answered] = [0, 0];
+  let [next, late, skipped] = [0, 0, false];
+  const tell = (latest: Loading<T>) => {
+    last = latest;
+    show(latest);
+  };
+  const schedule = (waitMs: number, patienceMs = LOST_MS.first) => {
+    clearTimeout(next);
+    next = window.setTimeout(() => attempt(patienceMs), waitMs);
+  };
+  const clear = () => [next, late].forEach(clearTimeout);
+  const attempt = async (patienceMs: number) => {
+    skipped = document.hidden && "value" in last;
+    if (skipped) return;
+    made += 1;
+    const turn = made;
+    schedule(patienceMs, Math.min(2 * patienceMs, LOST_MS.most));
+    try {
+      const value = await load();
+      if (turn <= answered) return;
+      const waitMs = again(value);
+      [answered, skipped] = [waitMs === null ? made : turn, false];
+      clear();
+      tell({ value });
+      if (waitMs === null) return;
+      schedule(waitMs);
+      late = window.setTimeout(() => tell({ ...last, old: true }), waitMs + LATE_MS);
+    } catch (error) {
+      if (turn <= answered) return;
+      tell({ ...last, error: messageOf(error), old: "value" in last || !isAnswer(error) });
+      if (turn === made) schedule(RETRY_MS);
+    }
+  };
+  const resume = () => skipped && attempt(LOST_MS.first);
+  document.addEventListener("visibilitychange", resume);
+  attempt(LOST_MS.first);
+  return () => {
+    answered = Number.POSITIVE_INFINITY;
+    clear();
+    document.removeEventListener("visibilitychange", resume);
+  };
+}
