@@ -22,17 +22,22 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let trusted = args.genesis.as_deref().map(marrowgate_node::read_genesis).transpose()?;
+    // A signal must unwind, so that the folder is removed.
+    let stopped = marrowgate_node::stop_signal()?;
     let parent = args.scratch.unwrap_or_else(std::env::temp_dir);
     let scratch = tempfile::TempDir::with_prefix_in("marrowgate-audit-", &parent)
         .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
-    let (client, mut progress) = (connect(global).await?, Progress::new());
+    let mut progress = Progress::new();
     let show = move |done, total| progress.count("blocks replayed", done, total);
-    // Ctrl-C must unwind, so that the folder is removed.
-    let report = tokio::select! {
-        report = audit::run(&client, trusted.as_ref(), scratch.path(), show) => report?,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    let auditing = async {
+        let client = connect(global).await?;
+        let report = audit::run(&client, trusted.as_ref(), scratch.path(), show).await?;
+        anyhow::Ok((report, client.genesis().await?.params.decimals))
     };
-    let decimals = client.genesis().await?.params.decimals;
+    let (report, decimals) = tokio::select! {
+        audited = auditing => audited?,
+        () = stopped => bail!("interrupted"),
+    };
     global.print(&report, describe(&report, trusted.is_some(), decimals))?;
     ensure!(report.violations == 0, "{} checks failed", report.violations);
     Ok(())

@@ -3,8 +3,9 @@
 use marrowgate_client::Wait;
 use marrowgate_treasury::load;
 use marrowgate_types::{Action, Genesis, Height};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{self, Network, PATIENCE, block_on, until};
+use crate::support::{self, Network, PATIENCE, Running, block_on, until};
 
 #[test]
 fn an_audit_arrives_at_the_nodes_root_and_refuses_another_genesis() {
@@ -30,6 +31,23 @@ fn an_audit_arrives_at_the_nodes_root_and_refuses_another_genesis() {
     assert_eq!(report["state_root"], block.state_root.to_string());
     let refusal = support::refusal(dir, &words("other.json"));
     assert!(refusal.contains("another chain"), "{refusal}");
+}
+
+#[test]
+fn an_audit_that_is_told_to_stop_removes_its_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let words = format!("audit --scratch . --api http://{}", silent.local_addr().unwrap());
+    let mut audit = Running::start(dir.path(), &words);
+    let _asked = silent.accept().unwrap();
+    let folders = || {
+        let names = dir.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("marrowgate-audit-")).count()
+    };
+    assert_eq!(folders(), 1);
+    kill_process(Pid::from_child(&audit.0), Signal::TERM).unwrap();
+    assert!(!audit.0.wait().unwrap().success());
+    assert_eq!(folders(), 0);
 }
 
 #[test]
