@@ -1,11 +1,13 @@
-# F165: any legacy byte groups digits
+# F165: any legacy byte grouped digits
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** In Windows-1252, `1–100` loads as 1,100 shares.
+**How it showed.** In Windows-1252, `1–100` loaded as 1,100 shares.
 
-**Cause, as far as known.** `crates/treasury/src/sheet/shares.rs` takes any byte that is not UTF-8 as a separator.
+**Cause.** An earlier fix, for the no-break space, took any byte that is not UTF-8 as a separator.
 
-**Test.** `known-bugs/cases/connectors/any_legacy_byte_groups_digits.py`, which `known-bugs/run F165` runs.
+**Fix.** Only A0 and 92 between two digits are decoded. Any other such byte makes the cell no number.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_legacy_encoding_matters_only_in_an_id`, and `known-bugs/run F165`.
+
+**Cost.** None.

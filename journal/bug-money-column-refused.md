@@ -1,11 +1,13 @@
-# F158: a column of money is refused
+# F158: a column of money was refused
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** A sheet with a column of money after the shares can be refused, and so can the treasury's own export.
+**How it showed.** A sheet with money after the shares was refused for `5,125.00`, and so was the treasury's own export.
 
-**Cause, as far as known.** `crates/treasury/src/sheet/split.rs` takes no number with decimals as evidence of a column.
+**Cause.** Only bare digits counted as proof of a column.
 
-**Test.** `known-bugs/cases/connectors/money_column_refused.py`, which `known-bugs/run F158` runs.
+**Fix.** Numbers with decimals count, for cells with as many. One with a fraction is never the end of the shares, which are whole. The message no longer begins by advising to drop the comma.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read`, and `known-bugs/run F158`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# F162: a note with line breaks is refused
+# F162: a note with line breaks was refused
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** A well-quoted CSV is refused for a cell that begins and ends with a line break.
+**How it showed.** A well-quoted CSV was refused for a postal address that began and ended with a line break.
 
-**Cause, as far as known.** `crates/treasury/src/sheet/text.rs` takes it for ditto marks, whatever the row's width.
+**Cause.** Any such cell with a comma was taken for two ditto marks.
 
-**Test.** `known-bugs/cases/connectors/note_with_line_breaks_refused.py`, which `known-bugs/run F162` runs.
+**Fix.** It is, only if each line would then be a row with all three columns.
 
-It is open, as there has been no time to try a fix.
+**Test.** `ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read`, and `known-bugs/run F162`.
+
+**Cost.** None.

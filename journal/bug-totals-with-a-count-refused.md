@@ -1,11 +1,13 @@
-# F164: a row of totals with a count is refused
+# F164: a row of totals with a count was refused
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** A row of totals whose formulas count the members, and have no computed result, stops a workbook.
+**How it showed.** `Total`, `=COUNTA(…)`, `=SUM(…)` with no computed results stopped a workbook.
 
-**Cause, as far as known.** `crates/treasury/src/sheet/members.rs` checks the id before it asks whether the row is one of totals.
+**Cause.** A formula with no result under the id or the address made a row a member's before its label was read.
 
-**Test.** `known-bugs/cases/connectors/totals_with_a_count_refused.py`, which `known-bugs/run F164` runs.
+**Fix.** The label is read first. It may also follow shares that are the first column.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_formula_counts_only_if_it_was_computed`, and `known-bugs/run F164`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# F159: two dittos in a row shift the shares
+# F159: two dittos in a row shifted the shares
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** Two ditto marks in one row of a CSV load another number as the shares.
+**How it showed.** Two ditto marks in one row read as one quoted cell, and a year was loaded as the shares.
 
-**Cause, as far as known.** Only rows that are wider than the others are looked at.
+**Cause.** Ditto marks were looked for only across a line break.
 
-**Test.** `known-bugs/cases/connectors/two_dittos_in_a_row.py`, which `known-bugs/run F159` runs.
+**Fix.** A quoted cell that begins and ends with the delimiter, at or before any of the three columns, is refused. The first try refused it only in a narrow row, and the seeded test found a row in which `1,200` made up the width.
 
-It is open, as there has been no time to try a fix.
+**Test.** `ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read`, `a_saved_sheet_with_rows_added_by_hand_is_read_right_or_refused`, and `known-bugs/run F159`.
+
+**Cost.** A true cell of that form is refused there too, with what to do.

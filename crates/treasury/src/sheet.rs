@@ -6,6 +6,7 @@
 mod error;
 mod header;
 mod members;
+mod neighbour;
 mod row;
 mod shares;
 mod split;

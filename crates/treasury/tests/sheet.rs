@@ -58,11 +58,15 @@ fn every_way_of_saving_a_sheet_gives_the_same_members() {
 
 #[test]
 fn a_legacy_encoding_matters_only_in_an_id() {
-    let latin1 = |template| sheet(template).chars().map(|c| c as u8).collect::<Vec<u8>>();
+    let latin1 = |template: &str| sheet(template).chars().map(|c| c as u8).collect::<Vec<u8>>();
     let names = latin1("member,name,address,shares\n007,Zo\u{eb},@1,12\n");
     assert_eq!(read(&names).unwrap(), clean()[..1]);
     let grouped = latin1("member;address;shares\n007;@1;1\u{a0}200\n");
     assert_eq!(read(&grouped).unwrap()[0].shares, 1_200);
+    for cell in ["1\u{96}100", "3\u{d7}100", "1\u{bd}200"] {
+        let sheet = latin1(&format!("member,address,shares\n007,@1,{cell}\n"));
+        assert!(matches!(mistakes(&sheet)[..], [(2, Mistake::Shares(_, BadShares::NotANumber))]));
+    }
     let ids = latin1("member,address,shares\nZo\u{eb},@1,12\n");
     assert_eq!(mistakes(&ids), [(2, Mistake::IdNotUtf8("Zo\u{fffd}".into()))]);
 }
@@ -122,6 +126,22 @@ fn an_open_quote_cannot_hide_members() {
     }
     let postal = "member,post,address,shares\na,\"1 Mill Lane,\nLeeds, Yorks,\nUK\",@1,1\n";
     assert_eq!(shares_of(postal), Ok(vec![1]));
+}
+
+#[test]
+fn ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read() {
+    for (cells, expected) in [
+        ("\",\",x,10,2028", Err(vec![3])),
+        ("\",Leeds,\",10,2028", Err(vec![3])),
+        ("\", Leeds\",y,z,10,2028", Ok(vec![50, 10])),
+        ("x,y,z,10,\", Leeds,\"", Ok(vec![50, 10])),
+        ("\"\n12 High St, Leeds\n\",y,z,10,2028", Ok(vec![50, 10])),
+        ("x,y,z,10,\"\n12 High St, Leeds\n\"", Ok(vec![50, 10])),
+    ] {
+        let text = format!("member,address,a,b,c,shares,last\n1,@1,x,y,z,50,\n2,@2,{cells}\n");
+        assert_eq!(shares_of(&text), expected, "{text}");
+        assert_eq!(shares_of(&text.replace(',', ";")), expected, "{text}");
+    }
 }
 
 #[test]
@@ -209,7 +229,14 @@ fn a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read() {
         ("shares,branch", ["1,\"200\"", "35,\"104\"", "7,\"000\""], Ok(vec![1, 35, 7])),
         ("shares,phone,note", ["500,,", "1,20,000,,", "20,,"], Err(vec![3])),
         ("shares,phone,note", ["500", "1,20,000", "20"], Err(vec![3])),
-        ("shares,branch", ["1,200", "35,", "7,12"], Ok(vec![1, 35, 7])),
+        ("shares,branch", ["1,200", "35,", "7,12"], Err(vec![2])),
+        ("shares,branch", ["1,200", "3500,310", "7,12"], Ok(vec![1, 3500, 7])),
+        ("shares,joined", ["500,2019", "300,2021", "1,200"], Err(vec![4])),
+        ("shares,capital", ["5,125", "2,50", "3,75"], Ok(vec![5, 2, 3])),
+        ("shares,capital", ["1,200", "2,50", "100,2500"], Err(vec![2])),
+        ("shares,capital", ["5,125.00", "2,50.00", "100,2500.00"], Ok(vec![5, 2, 100])),
+        ("shares,paid", ["5,125.37", "2,150.01", "9,300.00"], Ok(vec![5, 2, 9])),
+        ("shares,paid", ["1,200", "2,50.10", "100,2500.00"], Err(vec![2])),
     ] {
         let [a, b, c] = cells;
         let text = format!("member,address,{headings}\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
@@ -260,6 +287,7 @@ fn a_total_is_checked_wherever_its_row_states_it() {
         assert_eq!(with(other), Ok(vec![1_200, 40]), "{other}");
     }
     assert_eq!(with("Total members: 3"), Err(vec![4]));
+    assert_eq!(shares_of("shares,address,member\n5,@1,a\n5,,Total\n"), Ok(vec![5]));
 }
 
 #[test]
@@ -340,6 +368,10 @@ fn a_formula_counts_only_if_it_was_computed() {
     let linked = with(&[(7, 1, ""), (7, 2, ""), (7, 3, "")]);
     assert_eq!(mistakes(&linked), ["member", "address", "shares"].map(|it| uncomputed(8, it)));
     assert_eq!(read(&with(&[(3, 3, "12"), (3, 4, "0"), (5, 4, "0"), (6, 3, "0")])), Ok(clean()));
+    let mut counted = worksheet("Now");
+    counted.write(5, 1, "Total").unwrap().write(5, 2, Formula::new("=COUNTA(C4:C5)")).unwrap();
+    counted.write(5, 3, Formula::new("=SUM(D4:D5)")).unwrap();
+    assert_eq!(read(&workbook([counted])), Ok(clean()));
 }
 
 #[test]
@@ -352,6 +384,42 @@ fn a_workbook_with_any_bit_flipped_is_read_right_or_refused() {
             assert_eq!(members, clean(), "byte {at}");
         }
     }
+}
+
+/// The rows that were typed by hand have ditto marks or a bare `1,200`, and end at their last value.
+#[test]
+fn a_saved_sheet_with_rows_added_by_hand_is_read_right_or_refused() {
+    let mut read_right = 0;
+    for seed in 0..20_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut columns = ["member", "address", "shares", "street", "town", "joined", "capital"];
+        (1..columns.len()).for_each(|at| columns.swap(at, random.random_range(0..=at)));
+        let member =
+            |(n, shares)| Member { id: format!("m{n}"), address: Address([n; 32]), shares };
+        let members = Vec::from_iter((0..).zip([2, 100, 5, 1_200, 35]).map(member));
+        let mut text = columns.join(",") + "\n";
+        for (index, Member { id, address, shares }) in members.iter().enumerate() {
+            let mut slips = || index >= 3 && random.random_bool(0.4);
+            let cells = columns.map(|column| match column {
+                "member" => id.clone(),
+                "address" => address.to_string(),
+                "shares" if *shares == 1_200 && slips() => "1,200".into(),
+                "shares" => shares.to_string(),
+                "street" | "town" if slips() => "\"".into(),
+                _ if slips() => String::new(),
+                "joined" => (2_019 + index).to_string(),
+                "capital" => (25 * shares).to_string(),
+                _ => "Leeds".into(),
+            });
+            let row = cells.join(",");
+            text = text + if index >= 3 { row.trim_end_matches(',') } else { &row } + "\n";
+        }
+        if let Ok(found) = read(text.as_bytes()) {
+            assert_eq!(found, members, "{text}");
+            read_right += 1;
+        }
+    }
+    assert!(read_right > 1_000, "{read_right}");
 }
 
 /// Names get stray marks, names and numbers lose their quotes, and rows gain a delimiter at the end.

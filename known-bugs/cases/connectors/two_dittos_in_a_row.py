@@ -21,7 +21,8 @@ same = "High St,Leeds" if CONTROL else '","'
 )
 done = net.attempt("--json", "treasury", "create", file)
 if done.returncode:
-    verdict(False, "", f"refused: {done.stderr}")
+    say(done.stderr)
+    verdict(False, "", "it was refused")
 treasury = json.loads(done.stdout)["treasury"]
 net.json("transfer", treasury, 100)
 net.json("treasury", "dividend", treasury, 100, "--id", "q1")

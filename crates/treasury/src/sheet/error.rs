@@ -97,8 +97,8 @@ pub enum Mistake {
     #[error("shares {}: {}", quoted(.0), .1)]
     Shares(String, BadShares),
     #[error(
-        "{0} may be one number that its comma cut in two: write it without the comma. If it is \
-         two cells, save the sheet as .xlsx or with semicolons"
+        "{0} may be two cells, or one number that its comma cut in two. If it is two cells, save the \
+         sheet as .xlsx or with semicolons. If it is one number, write it without the comma"
     )]
     SplitNumber(String),
     #[error("the row has more cells than the header: put quotes around cells that hold a {0:?}")]
@@ -113,6 +113,11 @@ pub enum Mistake {
          several lines cannot hold an address"
     )]
     OpenQuote,
+    #[error(
+        "a quoted cell begins and ends with {0:?}, so its quotes may be ditto marks: spell the cells \
+         out, or remove the {0:?} at one end"
+    )]
+    Dittos(char),
     #[error("this member stands above the header: move the header from line {0} to the top")]
     AboveHeader(usize),
     #[error(

@@ -76,14 +76,16 @@ impl<'a> Members<'a> {
             if resembles_member(row) {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
             }
-        } else if row.swallows_cells {
+        } else if row.swallows_cells
+            || self.splits.as_ref().is_some_and(|it| it.joins_rows(&self.header, row))
+        {
             self.refuse(row.line, Mistake::OpenQuote);
-        } else if lacks_id || lacks_address {
+        } else if (lacks_id || lacks_address) && !self.is_labelled_total(row) {
             self.add_member(row);
         } else if row.filled().next().is_none() || self.header.is_repeated_by(row) {
         } else if resembles_address(address) {
             self.add_member(row);
-        } else if is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
+        } else if self.is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
             self.add_total(row);
         } else if address.is_empty() && shares.is_empty() && !lacks_shares && !resembles_member(row)
         {
@@ -125,10 +127,20 @@ impl<'a> Members<'a> {
         self.bad_rows.extend(bad);
     }
 
+    /// The label is the first cell that is filled, or the one after shares that come first.
+    fn is_labelled_total(&self, row: &Row) -> bool {
+        let others = (0..row.cells.len()).filter(|&at| at != self.header.positions[2]);
+        let label = others.map(|at| row.value(at)).find(|cell| !cell.is_empty());
+        let has_total = |cell: &str| {
+            cell.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|it| TOTALS.contains(&it))
+        };
+        label.into_iter().chain(row.filled().next()).any(has_total)
+    }
+
     fn add_total(&mut self, row: &Row) {
         let (line, members_above) = (row.line, self.good.len());
         if row.value(self.header.positions[2]).is_empty() && !resembles_member(row) {
-            if !is_labelled_total(row) {
+            if !self.is_labelled_total(row) {
                 return self.notes.push(line);
             }
             let is_other_total = |at| self.numeric_columns.iter().flatten().any(|&it| it == at);
@@ -263,9 +275,4 @@ fn figures(cell: &str) -> Vec<u64> {
     };
     let digits = parts.into_iter().map(|part| part.trim_matches(|c: char| !c.is_ascii_digit()));
     digits.filter_map(|part| shares::parse(part).ok()).map(|reading| reading.shares).collect()
-}
-
-fn is_labelled_total(row: &Row) -> bool {
-    let label = row.filled().next().unwrap_or_default().to_lowercase();
-    label.split(|c: char| !c.is_alphabetic()).any(|word| TOTALS.contains(&word))
 }

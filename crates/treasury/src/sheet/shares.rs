@@ -122,9 +122,9 @@ fn read_with(cell: &str, mark: char) -> Option<Result<u64, BadShares>> {
     Some(digits.parse().map_err(|_| BadShares::TooLarge))
 }
 
-/// Whether the text is a number if its commas group thousands.
+/// Whether the text is a whole number if its commas group thousands.
 pub(super) fn is_grouped(text: &str) -> bool {
-    read_with(text, '.').is_some()
+    read_with(text, '.').is_some_and(|number| number != Err(BadShares::Fractional))
 }
 
 /// The digits of a whole number that is plain, or grouped in threes or in the Indian way.
@@ -135,8 +135,7 @@ fn ungrouped(whole: &str) -> Option<String> {
     let groups: Vec<&str> = whole.split(separator).collect();
     let [first, middle @ .., last] = &groups[..] else { return None };
     let all_of = |length| middle.iter().all(|group| group.len() == length);
-    // No legacy encoding has a decimal mark outside ASCII, so a byte that is not UTF-8 groups digits.
-    let grouped = (separator.is_whitespace() || ".,'\u{2019}\u{fffd}".contains(separator))
+    let grouped = (separator.is_whitespace() || ".,'\u{2019}".contains(separator))
         && groups.iter().all(|group| is_digits(group))
         && first.len() <= 3
         && !first.starts_with('0')

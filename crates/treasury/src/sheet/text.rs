@@ -5,7 +5,29 @@ use super::row::{Flaw, Row, resembles_address};
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 
 pub(super) fn decode(bytes: &[u8]) -> String {
-    encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
+    let text = match encoding_rs::UTF_8.decode(bytes) {
+        (_, encoding, true) if encoding == encoding_rs::UTF_8 => decode_legacy(bytes),
+        (text, ..) => text.into_owned(),
+    };
+    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+}
+
+/// Bytes that are not UTF-8 are unknown, but for the two with which Windows groups digits.
+fn decode_legacy(bytes: &[u8]) -> String {
+    let (mut text, mut chunks) = (String::new(), bytes.utf8_chunks().peekable());
+    while let Some(chunk) = chunks.next() {
+        text.push_str(chunk.valid());
+        let is_digit = |c: char| c.is_ascii_digit();
+        let is_in_number = chunk.valid().ends_with(is_digit)
+            && chunks.peek().is_some_and(|next| next.valid().starts_with(is_digit));
+        text.extend(match chunk.invalid() {
+            [] => None,
+            [0xA0] if is_in_number => Some('\u{a0}'),
+            [0x92] if is_in_number => Some('\u{2019}'),
+            _ => Some(char::REPLACEMENT_CHARACTER),
+        });
+    }
+    text
 }
 
 pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
@@ -53,12 +75,10 @@ fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
 }
 
 /// Whether the quotes around `cell` may be two stray marks with other cells between them. Two that
-/// look like a pair give themselves away by a member's address, or by each standing alone in a cell.
+/// look like a pair give themselves away by a member's address, or [as ditto marks](super::split).
 fn swallows_cells(cell: &str, is_broken: bool, delimiter: char) -> bool {
     let ends = [delimiter, '\n'];
     let has_address = || cell.split(|c: char| !c.is_alphanumeric()).any(resembles_address);
-    let inner = cell.trim_matches(' ');
-    let are_dittos = inner.starts_with(ends) && inner.ends_with(ends) && inner.contains(delimiter);
     (is_broken && cell.trim_end_matches('\n').contains(ends))
-        || (cell.contains('\n') && (are_dittos || has_address()))
+        || (cell.contains('\n') && has_address())
 }
