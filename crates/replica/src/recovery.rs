@@ -91,6 +91,7 @@ pub(crate) fn recover(
     let mut chain = open_chain(&mut manifest, ledger, &log)?;
     reads.check()?;
     let replayed_bytes = replay(&mut chain, ledger, &blocks, settings)?;
+    restore_finality(&mut chain, ledger, &log)?;
     let (finalized, head) = (chain.finalized().block, chain.confirmed().block.height);
     let last_logged = log.entry(*log.heights().end())?;
     let last_certificate = intact(last_logged.map(|it| log.certificate(it)).transpose())?;
@@ -223,6 +224,22 @@ fn replay(
         let certificate = intact(certificate.transpose())?.flatten().flatten();
         chain.extend([], Tip { block: reference, state, certificate });
     }
+}
+
+/// Makes final again a block between the two checkpoints, which the replay has passed over.
+fn restore_finality(chain: &mut Trunk, ledger: &Ledger, log: &BlockLog) -> Result<(), Halt> {
+    let Tip { block: base, state, .. } = chain.finalized().clone();
+    if let Some(entry) = log.entry(log.finalized())?
+        && entry.block.height > base.height
+        && chain.find(entry.block.hash).is_some()
+        && let Some(certificate) = log.final_certificate(entry)?
+    {
+        let state = restore(ledger, log, state, base, entry.block.height)?;
+        if state.height() == entry.block.height {
+            chain.finalize(certificate, state);
+        }
+    }
+    Ok(())
 }
 
 /// Transfers replay quickly, so this many of their logged bytes count as one changed byte. By

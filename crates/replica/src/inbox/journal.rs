@@ -25,6 +25,8 @@ use crate::segments::{Appender, Location, Numbered, Segments};
 const FORMAT: Format = Format { magic: *b"MGIN", version: 1 };
 /// Begins the name of a segment that could not be read.
 const UNREADABLE: &str = "unread";
+/// What a mark takes in its file.
+const MARK_BYTES: u64 = 117;
 /// A segment is deleted, and read back, whole.
 const SEGMENT_BYTES: u64 = 4 << 20;
 
@@ -220,6 +222,8 @@ impl Journal {
                 transactions.retain(|transaction| unbroken && !corrected || genuine(transaction));
                 found.push((at, held, transactions));
             }
+            // A power cut often tears a mark, and no transaction fits in so little.
+            Scanned::Lost(bytes) if bytes.end - bytes.start <= MARK_BYTES => unbroken = false,
             Scanned::Lost(bytes) => {
                 unbroken = false;
                 tracing::error!(
@@ -261,5 +265,27 @@ impl Journal {
             self.first_segment += 1;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_disk::Position;
+    use marrowgate_types::{Action, Address, Amount, Body, Nonce, Signature, encode};
+
+    use super::*;
+
+    #[test]
+    fn a_mark_is_smaller_than_any_record_of_transactions() {
+        let stored = |record: Record| Position::after(0, 0, encode(&record).len()).stored_bytes();
+        let zeros: &[u8] = &[0; 256];
+        let mark = Mark::deserialize(&mut { zeros }).unwrap();
+        assert_eq!(stored(Record::Mark(mark)), MARK_BYTES);
+        let (chain, sender) = (ChainId::deserialize(&mut { zeros }).unwrap(), Address([0; 32]));
+        let action = Action::Transfer { to: sender, amount: Amount::ZERO };
+        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, action };
+        let action_bytes = encode(&body.action).len() as u64;
+        let transaction = Arc::new(Transaction::new(body, Signature::ZERO).unwrap());
+        assert!(stored(Record::Kept(vec![transaction])) - action_bytes > MARK_BYTES);
     }
 }

@@ -177,11 +177,14 @@ impl BlockLog {
         let named = |prefix| Numbered { disk: disk.clone(), prefix };
         let (segments, listings) = (Segments::new(named("blocks-"), FORMAT), named("index-"));
         let (mut index, mut files, mut bodies) = (Index::default(), BTreeMap::new(), Vec::new());
+        // These are kept apart, so that no final mark has to pass over all of them.
+        let mut needed_bodies = Vec::new();
         for segment in segments.files.list()? {
             let listing = Listing::of(&segments, &listings, segment)?;
             Extent::note(&mut files, segment, &listing);
             for mark in listing.marks {
                 match mark {
+                    Mark::Body(at, round) if segment >= needed => needed_bodies.push((at, round)),
                     Mark::Body(at, round) => bodies.push((at, round)),
                     Mark::Confirmed(entry) if files.contains_key(&entry.body.segment) => {
                         index.confirm(entry);
@@ -189,11 +192,12 @@ impl BlockLog {
                     Mark::Confirmed(_) => {}
                     Mark::Final(at, block) => {
                         index.finalize(block, Some(at));
-                        bodies.retain(|&(at, round)| round > block.round || at.segment >= needed);
+                        bodies.retain(|&(_, round)| round > block.round);
                     }
                 }
             }
         }
+        bodies.append(&mut needed_bodies);
         let mut orphans = listings.list()?.into_iter().filter(|it| !files.contains_key(it));
         orphans.try_for_each(|orphan| listings.remove(orphan))?;
         let hashes = Hashes::new(named("hashes-"));

@@ -145,6 +145,24 @@ fn transactions_of_an_abandoned_block_are_sent_again_even_after_a_restart() {
 }
 
 #[test]
+fn a_restart_keeps_a_final_block_that_lies_between_two_checkpoints() {
+    let mut net = Net::with(4, 1, |_, settings| settings.checkpoint_blocks = 16);
+    net.tamper = Some(Box::new(|_, _, message| match &message {
+        Message::Certified { certificate, .. } if certificate.phase == Phase::Finalize => None,
+        _ => Some(message),
+    }));
+    net.run_slots(3);
+    let late = net.view(0).finalized;
+    net.run_slots(20);
+    assert!(net.final_height(4) < late.block.height.0 && net.view(4).counters.checkpoints > 0);
+    net.inject(4, Message::Certified { certificate: late.certificate.unwrap(), block: None });
+    net.until("it is final", 1_000, |net| net.view(4).finalized.block == late.block);
+    net.kill(4);
+    net.start(4);
+    assert_eq!(net.view(4).finalized.block, late.block);
+}
+
+#[test]
 fn a_node_whose_root_differs_from_a_final_blocks_stops_and_says_why() {
     let mut net = Net::new(4, 1);
     net.mid_slot();
