@@ -1,11 +1,21 @@
-# F28: upgrade on a full disk
+# F28: an upgrade on a full disk left a home that nothing could run
 
-The project's own records admitted it.
+**Found by** the project's own records, and an independent, model-run test of the operators' steps.
 
-**How it shows.** An upgrade on a full disk loops, and then neither release runs on the home. Pruned homes keep `lacking_segments` above 0 for ever.
+**How it showed.** The new release converted the home, ran out of room at every start, and 0.1.0 then refused the home. Also, producers that had pruned under 0.1.0 keep `lacking_segments` above 0 for ever.
 
-**Cause, as far as known.** `crates/node/src/home.rs` converts before it checks for room, and `crates/replica/src/archive/store.rs` writes before it deletes. Blocks that most producers had deleted get no seal.
+**Cause.** Nothing checked for room. A file of the old log goes only when all its segments are sealed, and an archive deletes nothing at all.
 
-**Test.** `known-bugs/cases/operations/upgrade_on_a_full_disk.py`, `known-bugs/cases/admitted/upgrade_on_full_disk.py`, `known-bugs/cases/admitted/upgrade_lacks_for_ever.py`, which `known-bugs/run F28` runs.
+**Fix.** Before it changes anything, the node works out the room that the move needs, from the log's size, its largest segment, the receipt index and the settings. If that is lacking it says how much, and exits with status 1.
 
-It is open, as there has been no time to try a fix.
+**Wrong guess.** The first estimate took a step to be one file of 64 MB, packed to 70%. The script's 170 MB are calls that do not pack, nearly all in one segment, and the move failed in the room that it had asked for.
+The segments' ends now come from the old index, and the packing from the number of receipts.
+
+**Tests.** `an_upgrade_that_the_disk_has_no_room_for_changes_nothing`, the tests of `crates/node/src/home/room.rs`, and `known-bugs/run F28`. Two scripts demanded that the move succeed in no room.
+They now also accept a refusal that leaves the home to 0.1.0, if the room that it asks for then gets it through.
+
+**Cost.** The estimate errs high, so some full disks that would just have got through are refused. It does not count a long absence, whose blocks need room too.
+
+**Still open: the segments that most producers had deleted.** `known-bugs/cases/admitted/upgrade_lacks_for_ever.py` shows it. Their blocks are proved by their hashes, but their receipts by nothing, and only one producer has them.
+Letting the others seal that one's word, as they do for later blocks that a final quorum ran, would let one liar give every node false receipts. Counting them as not lacking would tell an operator that the only copy's disk may go.
+A sound fix runs the old chain again from its genesis to prove the receipts, and was not tried.

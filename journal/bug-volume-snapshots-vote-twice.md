@@ -8,4 +8,28 @@ The project's own records admitted it.
 
 **Test.** `known-bugs/cases/admitted/snapshots_replace_final_block.py`, which `known-bugs/run F2` runs.
 
-It is open, as there has been no time to try a fix.
+**No fix keeps the other promises.** Take four producers A, B, C and D, and two runs.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| at noon | all four lose power | all four lose power, and the volumes of A, B and C are snapshotted |
+| until one o'clock | nothing runs | all four run, make block X final, and stop. The three volumes are put back |
+| at one o'clock | A, B and C start. D is gone for good | A, B and C start. D is slow to come back |
+
+1. At one o'clock A, B and C have the same inputs in both runs. A snapshot of a volume restores its bytes, inodes and every time stamp, their clocks read the same, and they hear only each other.
+2. So whatever program they run, they can do in run 2 all that they do in run 1.
+3. In run 1 nobody has lied or lost a byte, and three of four are connected, so blocks must become final with no operator. That is the promise that the chain survives one producer of four.
+4. So in run 2 they finalize a block at X's height, and know nothing of X.
+
+The script is these two runs: `--control` restarts the three on their own disks, where they must go on. The same holds for one snapshot among five and a *confirmed* block, with the two who missed that block as its company.
+
+Each way out denies a step.
+
+| Way | Denies | Why it is not taken |
+| --- | --- | --- |
+| after a majority has restarted, wait for every producer or for `--trust-disk` | 3 | a power cut and one dead machine would halt the chain. Only committees of three pay that, for finality alone |
+| a counter that cannot be rolled back, in a TPM or a remote signer | 1 | it is the real cure, and needs hardware or a service that a node cannot count on |
+| a copy of the last vote's round outside `data` | 1, if `data` has a volume of its own | the documented home is one folder on one volume |
+| the files' change times | 1, for bytes written in place | a real snapshot restores those too |
+
+The last two would turn the script clear, which writes into the files under `data`, and would leave the bug. So it stays open, and an operator who restores a snapshot must create `data/chain/COPY`.

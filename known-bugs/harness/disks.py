@@ -3,6 +3,7 @@
 import atexit
 import fcntl
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -82,3 +83,13 @@ def roll_back(net: Net, i: int, files: dict[Path, bytes]) -> None:
         file.unlink()
     for file, content in files.items():
         file.write_bytes(content)
+
+
+def room_asked_for(net: Net, i: int) -> int:
+    """The bytes that node i has last said that its upgrade lacks, or 0."""
+    asked = re.findall(r"the upgrade needs (\d+) MiB more", net.whole_log(i))
+    return int(asked[-1]) << 20 if asked else 0
+
+
+def grow(small_disk: Path, more_bytes: int) -> None:
+    sh("mount", "-o", f"remount,size={shutil.disk_usage(small_disk).total + more_bytes}", small_disk)

@@ -4,6 +4,7 @@
 //! may be deleted or replaced by an older copy while the node is stopped.
 
 mod format;
+mod room;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind::NotFound};

@@ -4,6 +4,8 @@ chain.keep_blocks lowered.
 Lowering the window is promised to free room at the next start, on a full disk too. The new release converts
 the home, exits for want of room at every start, and 0.1.0 then refuses the home. With --control the disk is
 made larger first.
+
+It may instead refuse, if 0.1.0 then still runs and the room that it asks for gets it through.
 """
 
 import shutil
@@ -11,7 +13,7 @@ import subprocess
 import time
 
 from harness.case import BINARY, CONTROL, first_release, say, verdict, wait_for
-from harness.disks import move_to_small_disk
+from harness.disks import grow, move_to_small_disk, room_asked_for
 from harness.load import bulk
 from harness.net import Net
 
@@ -36,7 +38,21 @@ for _ in range(3):
     say("the new release:", state := net.state(0), net.log(0, 2))
     net.kill(0)
 if state.startswith("exit"):
-    net.binary = old
+    new, net.binary = net.binary, old
+    asked = room_asked_for(net, 0)
     net.start(0)
-    say("0.1.0:", net.ready(0, 5), net.log(0))
-verdict(not state.startswith("ready"), "neither release runs on this home", "the upgrade got through")
+    say("0.1.0:", state := net.ready(0, 5), net.log(0))
+    if state != "ready" or not asked:
+        verdict(True, "neither release runs on this home")
+    net.stop()
+    # What 0.1.0 has written or deleted meanwhile changes the figure.
+    net.binary = new
+    net.start(0)
+    if net.ready(0, 8) != "ready":
+        grow(data, room_asked_for(net, 0))
+        net.start(0)
+    time.sleep(20)
+    say("with the room that it asks for:", state := net.state(0), net.log(0, 2))
+verdict(
+    not state.startswith("ready"), "the upgrade fails in the room it asked for", "the upgrade got through"
+)

@@ -7,7 +7,8 @@ index into that room and may delete nothing. It stops with status 1. The operato
 the documents say, and lowers `keep_blocks` and `window_bytes` and turns `archive` off. Often that frees
 nothing either: no segment has been shared yet, and each start dies on a new write before one is.
 
-Right: the producer comes back. Wrong: it exits with status 1 at every start with its own settings.
+Right: the producer comes back, if need be with the room that it asks for before it changes anything.
+Wrong: it exits with status 1 at every start with its own settings.
 
 --control leaves the disk room.
 """
@@ -17,7 +18,7 @@ import subprocess
 import time
 
 from harness.case import BINARY, CONTROL, first_release, say, spawn, until, verdict
-from harness.disks import move_to_small_disk
+from harness.disks import grow, move_to_small_disk, room_asked_for
 from harness.operators import Operators
 
 net = Operators(4, block_time="100ms", settings=["process.threads=2"], binary=first_release())
@@ -62,6 +63,13 @@ def comes_back(label: str) -> bool:
     return net.alive(3)
 
 
+net.start(3)
+if net.ready(3, 10) == "exit 1" and (asked := room_asked_for(net, 3)):
+    say(f"it asks for {asked >> 20} MiB")
+    if (data / "FORMAT").read_text() != "1\n" or not list((data / "history").iterdir()):
+        verdict(True, "the upgrade fails on the full disk, and has changed the home")
+    grow(data, asked)
+net.kill(3)
 if comes_back("with the settings as they were"):
     verdict(False, "", "the upgrade gets through")
 for name, value in ("keep_blocks", 10), ("window_bytes", 1), ("archive", "false"):

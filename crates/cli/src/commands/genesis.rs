@@ -181,6 +181,13 @@ fn describe(genesis: &Genesis) -> anyhow::Result<String> {
     let committee = Seats::new(genesis).latest().clone();
     let mut text = format!("name         {:?}\nhash         {}\n", genesis.name, genesis.hash());
     let (majority, quorum) = (committee.majority(), committee.final_quorum());
+    let ahead_s = genesis.time.ms_since(now()) / 1_000;
+    if ahead_s > 0 {
+        writeln!(
+            text,
+            "first block  not for {ahead_s} s: by this clock the genesis's time is in the future"
+        )?;
+    }
     writeln!(text, "quorums      {majority} confirm a block, {quorum} make it final")?;
     writeln!(text, "parameters   {}", serde_json::to_string(&genesis.params)?)?;
     write!(text, "fee account  {}", genesis.fee_account)?;

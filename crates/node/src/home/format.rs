@@ -4,12 +4,12 @@
 //! so. Any one sign of that past is enough, since each can be lost.
 
 use std::fs;
-use std::io::{self, ErrorKind::InvalidData, ErrorKind::StorageFull};
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind::InvalidData;
+use std::path::PathBuf;
 
 use marrowgate_disk::{Disk, FsDisk, create_folder, if_found, is_of_format_1};
-use marrowgate_types::Seats;
 
+use super::room::LOG_PREFIX;
 use super::{DISK_FORMAT, Home, HomeError, at, exists, save};
 use crate::backup::UNFINISHED_MARK;
 
@@ -17,36 +17,6 @@ use crate::backup::UNFINISHED_MARK;
 const UPGRADED_MARK: &str = "FROM-FORMAT-1";
 /// What the settings file of format 1 says of `keep_blocks`, and no later one does.
 const OLD_REMARK: &str = "By default all are kept, since they cannot be";
-const LOG_PREFIX: &str = "blocks-";
-/// A file of the log of format 1. It goes only once all of its segments are sealed.
-const OLD_FILE_BYTES: u64 = 64 << 20;
-const MIB: u64 = 1 << 20;
-
-/// What a node keeps of a log of format 1.
-#[derive(Debug, Clone, Copy)]
-struct Keeping {
-    log_bytes: u64,
-    /// How much of it stays in the window.
-    window_bytes: u64,
-    index_bytes: u64,
-    keeps_wholes: bool,
-    keeps_pieces: bool,
-    is_archive: bool,
-}
-
-impl Keeping {
-    /// The free room that the move needs. Wholes take about 70% of the log's size, and pieces at
-    /// most 30%. Where the log shrinks, its files make room for each other one at a time.
-    fn needed_bytes(self) -> u64 {
-        let kept = self.log_bytes.min(self.window_bytes);
-        let beside_log = self.log_bytes.min(kept + OLD_FILE_BYTES);
-        let percent = 70 * u64::from(self.keeps_wholes) + 30 * u64::from(self.keeps_pieces);
-        let indexed = if self.is_archive { self.log_bytes } else { kept };
-        let new_index = u128::from(self.index_bytes) * u128::from(indexed);
-        let new_index = new_index.checked_div(self.log_bytes.into()).unwrap_or(0) as u64;
-        (beside_log / 100 * percent + new_index).saturating_sub(self.index_bytes)
-    }
-}
 
 impl Home {
     fn upgraded_marks(&self) -> [PathBuf; 2] {
@@ -115,57 +85,13 @@ impl Home {
         };
         look().map_err(at(&folder))
     }
-
-    /// Refuses a move that would fill the disk, while the release that wrote the data still runs on it.
-    fn require_room(&self) -> Result<(), HomeError> {
-        let folder = self.chain_data();
-        let log_bytes = bytes_in(&folder, LOG_PREFIX)?;
-        if log_bytes == 0 || !exists(&self.genesis_file())? {
-            return Ok(());
-        }
-        let (genesis, chain) = (self.genesis()?, self.settings()?.chain);
-        let is_producer = Seats::new(&genesis).latest().id_of(self.key()?.address()).is_some();
-        let is_archive = chain.archive.unwrap_or(chain.keep_blocks.is_none());
-        let has_pieces = marrowgate_replica::has_pieces(Seats::new(&genesis).latest());
-        let keeping = Keeping {
-            log_bytes,
-            window_bytes: if chain.keep_blocks.is_some() { 0 } else { chain.window_bytes },
-            index_bytes: bytes_in(&self.history_data(), "")?,
-            keeps_wholes: is_archive || is_producer && !has_pieces,
-            keeps_pieces: is_producer && has_pieces,
-            is_archive,
-        };
-        let free = FsDisk::new(&folder).map_err(at(&folder))?.free_bytes();
-        let lacking = free.map_or(0, |free| keeping.needed_bytes().saturating_sub(free));
-        if lacking == 0 {
-            return Ok(());
-        }
-        let why = format!(
-            "the upgrade needs {} MiB more of free room, or a lower `chain.keep_blocks`. Nothing \
-             has been changed, so the release that wrote this data still runs on it",
-            lacking.div_ceil(MIB)
-        );
-        Err(at(&self.data())(io::Error::new(StorageFull, why)))
-    }
-}
-
-/// The size of the files in `folder` whose names begin with `prefix`.
-fn bytes_in(folder: &Path, prefix: &str) -> Result<u64, HomeError> {
-    let add = || {
-        let mut bytes = 0;
-        for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
-            let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) {
-                bytes += entry.metadata()?.len();
-            }
-        }
-        Ok(bytes)
-    };
-    add().map_err(at(folder))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::ErrorKind::StorageFull;
+    use std::path::Path;
+
     use super::*;
 
     const OLD_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/data/format-1/node0");
@@ -227,7 +153,9 @@ mod tests {
         assert_eq!(fs::read_to_string(home.data().join("FORMAT")).unwrap(), "1\n");
         assert!(exists(&home.history_data()).unwrap());
 
-        fs::write(home.settings_file(), "[chain]\nkeep_blocks = 10").unwrap();
+        for number in 0..8 {
+            fs::remove_file(home.chain_data().join(format!("{LOG_PREFIX}{number}"))).unwrap();
+        }
         assert!(home.is_upgraded().unwrap());
     }
 }
