@@ -1,11 +1,13 @@
 # F142: backtraces slow blocks
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** A flood of calls that overflow the stack makes blocks take longer than their slot.
+**How it showed.** A flood of calls that overflow the stack made blocks take longer than their slot.
 
-**Cause, as far as known.** `crates/ledger/src/execution.rs` builds all 1,024 named frames and keeps 16, and effort counts none.
+**Cause.** A failure built all 1,024 named frames and kept 16, and effort counted none.
 
-**Test.** It has none yet.
+**Fix.** `Machine::backtrace` gives an iterator, so only the frames that are kept are built.
 
-It is open, as there has been no time to try a fix.
+**Test.** `crates/vm/tests/backtrace.rs` counts the allocations. The flood itself has no script, and was not run again.
+
+**Cost.** None.

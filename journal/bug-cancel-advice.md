@@ -1,4 +1,4 @@
-# F79: a cancel advises its own cancel, and a repeated one says "too late" (the commands' part)
+# F79: a cancel advises its own cancel, and a repeated one says "too late"
 
 **Found by** independent, model-run tests of the API and of edge cases.
 
@@ -13,4 +13,8 @@ again failed, though the first had cancelled the call.
 `crates/cli/tests/nodes/api/payments.rs` failed with the released commands. So did the last line of a test in
 `commands.rs`, which had demanded "too late" and demands success.
 
-**Cost, and what is left.** A cancel of a cancel in one block is the ledger's matter.
+**The ledger's part.** A cancel of a cancel lost in the same block, since it moved only before the place from which its target had moved away. Under rules 3
+each transaction is preceded by whatever names it, to any depth. `the_last_of_a_chain_of_cancels_wins_in_any_order_within_one_block` in
+`crates/ledger/tests/ledger/second_thoughts.rs` failed before.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
 # F49: genesis with slow blocks
 
-An independent, model-run test of the ledger, the VM, the state and the SDK found it.
+**Found by** an independent, model-run test of the ledger, the VM, the state and the SDK.
 
-**How it shows.** An accepted genesis gives blocks of 4 to 17 s in a 2 s slot.
+**How it showed.** An accepted genesis gave blocks of 4 to 17 s in a 2 s slot.
 
-**Cause, as far as known.** `crates/types/src/genesis.rs` does not hold `step_units` against the slot.
+**Cause.** Nothing cuts a first run or a guaranteed step short, and no check held `step_units` against the slot.
 
-**Test.** `known-bugs/cases/engine/slow_genesis.py`, which `known-bugs/run F49` runs.
+**Fix.** `genesis assemble` and `devnet` refuse such a genesis. The script now ends well if that happens.
 
-It is open, as there has been no time to try a fix.
+**Test.** `no_new_genesis_has_steps_that_outlast_its_slot_and_an_old_one_still_opens` in `crates/types/tests/encodings.rs`.
+
+**Cost, and what is left.** A chain that an earlier release began with such a genesis still opens, and is as slow as it was.

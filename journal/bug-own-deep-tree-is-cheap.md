@@ -1,11 +1,13 @@
 # F120: own deep tree is cheap
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** One cheap long call can make every node keep over 100 MB a block.
+**How it showed.** One cheap long call made every node keep over 100 MB a block.
 
-**Cause, as far as known.** `crates/ledger/src/stores.rs` prices a write's depth by the storage as it was when the call started.
+**Cause.** A write's depth is priced by the storage as it was when the call started, since a price may not depend on cuts.
 
-**Test.** `known-bugs/cases/core/own_deep_tree.py`, which `known-bugs/run F120` runs.
+**Fix.** The price stays. A block's effort counts [the bytes](bug-block-makes-gigabytes.md) and [the far chunks](../docs/ledger.md#depth) of each 250 units of a step, and ends the step.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_long_call_that_makes_its_own_tree_deep_is_cut_and_steps_in_every_block` in `crates/ledger/tests/ledger/memory.rs`, and `known-bugs/run F120`.
+
+**Cost.** Such a call spans more blocks. What it keeps in all still costs less than it pins, which is F34.

@@ -1,11 +1,13 @@
 # F48: reservation without a place
 
-An independent, model-run test of the ledger, the VM, the state and the SDK found it.
+**Found by** an independent, model-run test of the ledger, the VM, the state and the SDK.
 
-**How it shows.** A new reservation gets no place while an ended one's computation lives.
+**How it showed.** A new reservation got no place while an ended one's computation lived.
 
-**Cause, as far as known.** `crates/ledger/src/rules2/places.rs` allows `max_live` and the number of reservations, which the older computation still fills.
+**Cause.** Places were capped at `max_live` and the number of reservations, which the older computation still filled.
 
-**Test.** `known-bugs/cases/engine/reservation_without_place.py`, which `known-bugs/run F48` runs.
+**Fix.** Under rules 3 the only cap on a reservation's place is the room for its guaranteed step, as the docs say.
 
-It is open, as there has been no time to try a fix.
+**Test.** `and_so_while_the_computations_of_ended_reservations_live` in `crates/ledger/tests/ledger/fairness.rs`.
+
+**Cost.** A steward who reserves and unreserves again and again can have 800 computations live, where it was 508.

@@ -1,11 +1,13 @@
 # F121: second section ignored
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** A module's second `marrowgate.caps` section is ignored, where it should be refused.
+**How it showed.** A module's second `marrowgate.caps` section was ignored, so a stranger could lock a contract through a method that it capped.
 
-**Cause, as far as known.** Only the first section of that name is read.
+**Cause.** Only the first section of a name was read.
 
-**Test.** `known-bugs/cases/core/second_section_ignored.py`, which `known-bugs/run F121` runs.
+**Fix.** Under rules 3 a deployment fails if it has the section of the board, the caps or the types twice. Contracts that exist keep their first.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_module_that_declares_a_section_twice_is_refused_from_rules_3_on` in `crates/ledger/tests/ledger/versions.rs`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
 # F122: simulation omits a module's fee
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** A simulation leaves out what a tipped call that cannot start pays for its module's size.
+**How it showed.** A simulation left out what a tipped call that cannot start pays for its module's size.
 
-**Cause, as far as known.** Not traced.
+**Cause.** That rule was written only where a block runs a call.
 
-**Test.** `known-bugs/cases/core/simulation_omits_module_fee.py`, which `known-bugs/run F122` runs.
+**Fix.** Both use `least_fuel` in `crates/ledger/src/prepaid.rs`.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_simulation_gives_the_fee_of_a_call_that_cannot_start` in `crates/ledger/tests/ledger/estimates.rs`.
+
+**Cost.** None.

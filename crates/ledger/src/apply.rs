@@ -70,7 +70,7 @@ impl std::fmt::Debug for Begun {
     }
 }
 
-fn rulebook(rules: Rules) -> Result<&'static Rulebook> {
+pub(crate) fn rulebook(rules: Rules) -> Result<&'static Rulebook> {
     let all = [&rules1::RULEBOOK, &rules2::RULEBOOK, &rules3::RULEBOOK];
     all.into_iter().find(|it| it.rules == rules).ok_or(BAD_RULES)
 }

@@ -8,6 +8,7 @@ use marrowgate_types::{
     Address, Amount, Continuation, Fuel, Hash, Params, Rules, Timestamp, Transaction, Units,
 };
 
+use crate::charter::Charter;
 use crate::contracts::{BadModule, HeldCode, Modules};
 use crate::costs::TRANSFER;
 use crate::effort::{Effort, Rates};
@@ -38,6 +39,9 @@ pub(crate) struct Rulebook {
     pub(crate) mend: fn(&mut World, Address, Hash) -> Result<()>,
     /// What work counts as.
     pub(crate) rates: &'static Rates,
+    /// Whether a call that pinned these prices pays for the depth of every entry of a snapshot that
+    /// it scans, and not only of an iterator's first.
+    pub(crate) prices_scanned_depth: bool,
     /// The most that a block folds, beside what the last one staged.
     pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.
@@ -48,6 +52,8 @@ pub(crate) struct Rulebook {
     pub(crate) ahead: fn(&mut Block) -> Result<()>,
     /// All that follows once the block's time and transactions are known.
     pub(crate) finish: fn(&mut Block, Vec<&Transaction>) -> Result<()>,
+    /// The most computations that may be live, with those that reservations have beyond `max_live`.
+    pub(crate) most_live: fn(&Charter) -> u64,
     /// Judges a module, given the contract's address and its deployer.
     pub(crate) accept: fn(&Modules, &[u8], Address, Address) -> Accepted,
     /// Runs or parks a call that a block holds for the first time.

@@ -3,7 +3,7 @@
 //! Until it lands, a call changes no balance and no storage. While it is live its contract is
 //! locked, so the balance that it pinned can only have grown, and the landing cannot overdraw.
 
-use marrowgate_types::{Address, Amount, Fuel, Hash, Nonce, TxId};
+use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
 
 use crate::block::Block;
 use crate::execution::{Ending, Execution, frozen_effects};
@@ -11,7 +11,7 @@ use crate::host::{Effects, Host};
 use crate::layers::{MAX_DIRECT_CREDITS, Stage};
 use crate::lines::{Lane, NO_LINE, Turn};
 use crate::parked::Parked;
-use crate::prepaid::{Prepaid, Progress};
+use crate::prepaid::{Prepaid, Progress, least_fuel};
 use crate::schedule::{Group, Live};
 use crate::table::numbered;
 use crate::world::Location;
@@ -38,9 +38,8 @@ impl Block {
         let mut for_size = Fuel::ZERO;
         let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
             for_size = code.least_fuel();
-            // A tip may have moved it up a queue, so it pays for the loading even if it cannot start.
-            if call.pins.is_some() && call.tip > Amount::ZERO {
-                progress.fuel = for_size.min(call.max_units.to_fuel());
+            if call.pins.is_some() {
+                progress.fuel = least_fuel(code, call.tip, call.max_units);
             }
             self.code.module(self.ledger.modules(), code, &mut self.effort)
         })?;

@@ -7,6 +7,8 @@
 //! go past its offer by one.
 //!
 //! From rules 3 on it bounds a block's memory too: a run counts as no less than the bytes that it makes.
+//! And it counts the *far* chunks, which lookups take only where keys were chosen to lie deep. Fees do
+//! not cover all of those, so a run or a slice that has taken more than its fuel could pay for ends early.
 
 use hashbrown::HashSet;
 use marrowgate_types::{Fuel, Transaction, Units};
@@ -14,6 +16,9 @@ use marrowgate_vm::Spent;
 
 use crate::footprint::Footprint;
 use crate::lookups::{Lookups, Mark};
+
+/// A call that pays for all its depth uses more fuel than this for each far chunk.
+const FUEL_PER_FAR_LOAD: u64 = 40;
 
 /// The nanoseconds that each kind of work counts as. They are part of the rules: changing one
 /// changes the block in which a call runs.
@@ -38,6 +43,8 @@ pub(crate) struct Rates {
     pub(crate) page: u64,
     /// For each byte of storage that a run or a slice makes, if that is more than all its other work.
     pub(crate) byte: u64,
+    /// For each far chunk. If this is 0, they end no run either.
+    pub(crate) far_load: u64,
 }
 
 /// A count of effort, and the offer to the part of the block that is running.
@@ -56,13 +63,16 @@ pub(crate) struct Effort {
     pub(crate) footprint: Option<Footprint>,
     /// What the bytes so far count as.
     on_bytes: u64,
+    /// The far chunks of the run or slice that is to be counted next.
+    pub(crate) far_loads: u64,
 }
 
 impl Effort {
     /// A count that begins at `spent`, with nothing on offer.
     pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
         let (seen, footprint) = (HashSet::new(), (rates.byte > 0).then(Footprint::default));
-        Self { rates, spent, until: 0, offered: 0, loading: 0, seen, footprint, on_bytes: 0 }
+        let (until, offered, loading, on_bytes, far_loads) = Default::default();
+        Self { rates, spent, until, offered, loading, seen, footprint, on_bytes, far_loads }
     }
 
     pub(crate) fn spent(&self) -> u64 {
@@ -96,6 +106,11 @@ impl Effort {
         Fuel(self.left() / self.rates.instruction)
     }
 
+    /// The far chunks after which a run or a slice of this much fuel ends.
+    pub(crate) fn most_far_loads(&self, offer: Fuel) -> u64 {
+        if self.rates.far_load == 0 { u64::MAX } else { offer.0 / FUEL_PER_FAR_LOAD }
+    }
+
     pub(crate) fn is_on_offer(&self) -> bool {
         self.left() > 0
     }
@@ -105,12 +120,13 @@ impl Effort {
     }
 
     /// Counts the time of a run or a slice, or else the bytes that it has made, and says whether
-    /// it was the bytes.
+    /// the bytes or the far chunks were the most of it.
     fn spend_time_or_bytes(&mut self, nanoseconds: u64) -> bool {
         let on_bytes = self.rates.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
         self.on_bytes += on_bytes;
-        self.spend(nanoseconds.max(on_bytes));
-        on_bytes > nanoseconds
+        let on_depth = self.rates.far_load * std::mem::take(&mut self.far_loads);
+        self.spend((nanoseconds + on_depth).max(on_bytes));
+        on_bytes.max(on_depth) > nanoseconds
     }
 
     pub(crate) fn spend_on_run(&mut self, spent: Spent, for_size: Fuel, lookups: &Lookups) {

@@ -7,10 +7,11 @@ mod pages;
 mod patch;
 
 use marrowgate_state::{Tree, Value};
-use marrowgate_types::{Fuel, Hash, Units, encode};
+use marrowgate_types::{Fuel, Hash, Rules, Units, encode};
 use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES};
 
 use self::pages::SavedPages;
+use crate::apply::rulebook;
 use crate::contracts::Code;
 use crate::costs::RECORD;
 use crate::effort::Effort;
@@ -95,6 +96,7 @@ impl Execution {
             Outlook { origin, cap, facts: world.facts.clone() }
         });
         let host = Host {
+            prices: rulebook(request.prices.unwrap_or(world.charter.rules))?,
             outlook,
             context: Context { caller, contract, deployer, value, balance, height, time, held_at },
             input: request.input.to_vec(),
@@ -103,12 +105,14 @@ impl Execution {
             is_view: false,
             lookups: Lookups::default(),
             footprint: None,
+            most_far_loads: u64::MAX,
         };
         Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
     }
 
     pub(crate) fn thaw(
         frozen: &Tree,
+        prices: Rules,
         module_of: impl FnOnce(Hash) -> Result<Module>,
     ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
@@ -125,6 +129,7 @@ impl Execution {
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
         let host = Host {
+            prices: rulebook(prices)?,
             outlook,
             context,
             input,
@@ -133,6 +138,7 @@ impl Execution {
             is_view: false,
             lookups: Lookups::default(),
             footprint: None,
+            most_far_loads: u64::MAX,
         };
         Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
     }
@@ -166,8 +172,8 @@ impl Execution {
         effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
     }
 
-    /// Counts the effort of the slice of a step that it has just run, and says whether its bytes
-    /// decided that.
+    /// Counts the effort of the slice of a step that it has just run, and says whether its bytes or
+    /// its far chunks decided that.
     pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) -> bool {
         effort
             .spend_on_slice(self.machine.last_step(), &std::mem::take(&mut self.host.lookups.marks))
@@ -177,7 +183,7 @@ impl Execution {
         self.machine.fuel_used()
     }
 
-    /// [`Self::run`], with the bytes that it makes counted towards `effort`.
+    /// [`Self::run`], with the bytes that it makes and the far chunks that it reads noted in `effort`.
     pub(crate) fn run_in_block(
         &mut self,
         offer: Fuel,
@@ -185,8 +191,10 @@ impl Execution {
         effort: &mut Effort,
     ) -> Result<Option<Ending>> {
         self.host.footprint = effort.footprint.take();
+        self.host.most_far_loads = effort.most_far_loads(offer);
         let ending = self.run(offer, max_units);
         effort.footprint = self.host.footprint.take();
+        effort.far_loads = std::mem::take(&mut self.host.stores.far_loads);
         ending
     }
 
@@ -198,7 +206,7 @@ impl Execution {
         self.pages.check()?;
         let cause = match outcome.map_err(Fault::UnderContract)? {
             Outcome::Returned(_) => return Ok(Some(Ok(()))),
-            Outcome::OutOfFuel if offer < prepaid => return Ok(None),
+            Outcome::OutOfFuel if offer < prepaid || self.host.is_winded() => return Ok(None),
             Outcome::OutOfFuel => {
                 cap.map_or(Cause::OutOfUnits { max_units }, |cap| Cause::OverCap { cap })
             }
@@ -212,7 +220,7 @@ impl Execution {
     fn failure(&self, cause: Cause) -> Failure {
         let allowance = Fuel(self.fuel_used().0 / 2) + RECORD.of_bytes(FREE_STACK_BYTES);
         let mut bytes = 0;
-        let frames = self.machine.backtrace().into_iter().take(MAX_STACK_FRAMES);
+        let frames = self.machine.backtrace().take(MAX_STACK_FRAMES);
         let stack = frames.take_while(|frame| {
             bytes += FRAME_BYTES + frame.name.as_ref().map_or(0, String::len);
             RECORD.of_bytes(bytes) <= allowance

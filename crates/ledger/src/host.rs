@@ -1,7 +1,7 @@
 //! The functions that a contract imports.
 //!
 //! Each one checks its limits, charges, and only then has an effect, so one that does not fit the
-//! step is simply made again in the next. Nothing here can see the step, its budget or the block.
+//! step is simply made again in the next. No result here depends on the step or the block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ethnum::U256;
@@ -9,6 +9,7 @@ use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, Units, e
 use marrowgate_vm::{Guest, Import, Interrupt};
 
 use crate::answer::Answer;
+use crate::block::Rulebook;
 use crate::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
 use crate::facts::Facts;
 use crate::footprint::Footprint;
@@ -70,6 +71,8 @@ pub(crate) struct Effects {
 
 /// The host's side of one call.
 pub(crate) struct Host {
+    /// The rules whose prices of fuel it pays.
+    pub(crate) prices: &'static Rulebook,
     pub(crate) outlook: Option<Outlook>,
     pub(crate) context: Context,
     pub(crate) input: Vec<u8>,
@@ -81,6 +84,8 @@ pub(crate) struct Host {
     pub(crate) lookups: Lookups,
     /// The block's, while it runs in one that counts bytes.
     pub(crate) footprint: Option<Footprint>,
+    /// Past this many far chunks it is *winded*: its next call to the host waits for the next step.
+    pub(crate) most_far_loads: u64,
 }
 
 /// Lists each import once, for both the loader and the dispatch.
@@ -132,6 +137,9 @@ impl marrowgate_vm::Host for Host {
         args: &[u32],
         guest: &mut Guest<'_>,
     ) -> Result<u32, Interrupt<Cause>> {
+        if self.is_winded() {
+            return Err(Interrupt::OutOfFuel);
+        }
         FUNCTIONS[import](self, args, guest).map_err(|stop| stop.0)
     }
 }
@@ -148,6 +156,10 @@ fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
 }
 
 impl Host {
+    pub(crate) fn is_winded(&self) -> bool {
+        self.stores.far_loads > self.most_far_loads
+    }
+
     /// Charges for the call, and takes the key that it is about.
     fn take_key(
         &mut self,
@@ -297,9 +309,11 @@ impl Host {
         self.lookups.count += 1;
         let price = if self.stores.is_on_own(handle)? { costs::READ } else { costs::SCAN };
         guest.charge(price.base)?;
-        guest.charge(READ_PER_BRANCH.times(self.stores.excess_depth_of_next(handle)?))?;
-        let (cursor, tree) = self.stores.cursor(handle)?;
-        let Some(entry) = cursor.peek(tree)? else { return Ok(ABSENT) };
+        guest.charge(
+            READ_PER_BRANCH.times(self.stores.excess_depth_of_next(handle, self.prices)?),
+        )?;
+        let cursor = self.stores.filled_cursor(handle)?;
+        let Some(entry) = cursor.peek() else { return Ok(ABSENT) };
         let len = entry.len();
         guest.charge(price.of_bytes(len))?;
         if len <= cap as usize {

@@ -9,6 +9,7 @@ use marrowgate_types::{
     Units,
 };
 
+use crate::contracts::Code;
 use crate::request::Request;
 use crate::table::numbered;
 use crate::{CallReceipt, Entry, Kind, Receipt, Status};
@@ -23,6 +24,11 @@ pub(crate) fn reserve(unit_price: Amount, call: &Call) -> Option<Amount> {
     unit_price.checked_add(call.tip)?.checked_times(call.max_units)?.checked_add(call.value)
 }
 
+/// A tip may have moved a call up a queue, so it pays for its module's size even if it cannot start.
+pub(crate) fn least_fuel(code: &Code, tip: Amount, max_units: Units) -> Fuel {
+    if tip > Amount::ZERO { code.least_fuel().min(max_units.to_fuel()) } else { Fuel::ZERO }
+}
+
 /// How far a call has run.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
@@ -35,7 +41,7 @@ pub(crate) struct Progress {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pins {
     pub(crate) unit_price: Amount,
-    /// The rules whose prices of fuel it pays. Those of rules 1 to 3 are the same.
+    /// The rules whose prices of fuel it pays.
     pub(crate) prices: Rules,
     /// Its contract's code then. If a move replaces that while the call waits, it runs the new.
     pub(crate) code_hash: Hash,
@@ -106,8 +112,23 @@ impl Prepaid {
     pub(crate) fn request<'a>(&'a self, input: &'a [u8]) -> Request<'a> {
         let &Self { sender: caller, nonce, contract, value, held, held_at, pins, .. } = self;
         let cancels_when_held = Some(pins.map_or(0, |pins| pins.cancels));
-        let method = &self.method;
-        Request { caller, nonce, contract, method, input, value, held, held_at, cancels_when_held }
+        let (method, prices) = (&self.method, Some(self.prices()));
+        Request {
+            caller,
+            nonce,
+            contract,
+            method,
+            input,
+            value,
+            held,
+            held_at,
+            cancels_when_held,
+            prices,
+        }
+    }
+
+    pub(crate) fn prices(&self) -> Rules {
+        self.pins.map_or(Rules::FIRST, |pins| pins.prices)
     }
 
     fn unit_price(&self, genesis: &Genesis) -> Amount {
@@ -143,8 +164,9 @@ impl Prepaid {
     ) -> Receipt {
         let used = progress.fuel.to_units();
         let entry_fee = plain_fee(self.unit_price(genesis), self.entry_units);
-        let fee = entry_fee + self.cost(genesis, used);
-        let prepaid = entry_fee + self.cost(genesis, self.max_units);
+        // The fee account gets its entry fee back, and can reserve that money again by a top-up.
+        let with_entry = |units| Amount(entry_fee.0.saturating_add(self.cost(genesis, units).0));
+        let (fee, prepaid) = (with_entry(used), with_entry(self.max_units));
         let open = matches!(status, Status::Waiting(_) | Status::Running);
         let kind = Kind::Call(Box::new(CallReceipt {
             contract: self.contract,
@@ -154,7 +176,7 @@ impl Prepaid {
             steps: progress.steps,
             used,
             prepaid,
-            refund: if open { Amount::ZERO } else { prepaid - fee },
+            refund: if open { Amount::ZERO } else { self.cost(genesis, self.max_units - used) },
             output: Vec::new(),
             events: Vec::new(),
         }));

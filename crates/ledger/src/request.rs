@@ -1,6 +1,6 @@
 //! What a caller asks of a contract, whether a block holds the call or it is only tried.
 
-use marrowgate_types::{Address, Amount, Height, Nonce, Timestamp};
+use marrowgate_types::{Address, Amount, Height, Nonce, Rules, Timestamp};
 
 pub(crate) struct Request<'a> {
     pub(crate) caller: Address,
@@ -13,4 +13,6 @@ pub(crate) struct Request<'a> {
     pub(crate) held_at: Timestamp,
     /// The contract's cancelled computations when a block first held it, if one has.
     pub(crate) cancels_when_held: Option<u64>,
+    /// The rules whose prices of fuel it pinned then.
+    pub(crate) prices: Option<Rules>,
 }

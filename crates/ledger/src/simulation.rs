@@ -11,7 +11,7 @@ use marrowgate_types::{
 use crate::execution::{Ending, Execution};
 use crate::forecast::Forecast;
 use crate::host::Effects;
-use crate::prepaid::plain_fee;
+use crate::prepaid::{least_fuel, plain_fee};
 use crate::request::Request;
 use crate::world::World;
 use crate::{Event, Failure, Fault, Result, State};
@@ -78,7 +78,8 @@ impl State {
         // No block holds a view. By that a contract can refuse to run a long one as a call.
         let request =
             Request { held_at: Timestamp::ZERO, ..self.request(caller, contract, method, input) };
-        let run = self.dry_run(self.current_world()?, &request, max_units, true, hold)?;
+        let run =
+            self.dry_run(self.current_world()?, &request, (max_units, Amount::ZERO), true, hold)?;
         Ok(run.ending.map(|()| run.effects.output))
     }
 
@@ -119,6 +120,7 @@ impl State {
             held: self.height(),
             held_at: self.time(),
             cancels_when_held: None,
+            prices: None,
         }
     }
 
@@ -133,7 +135,7 @@ impl State {
         let &Call { contract, ref method, ref input, value, max_units, tip } = call;
         let request = Request { nonce, value, ..self.request(sender, contract, method, input) };
         let DryRun { ending, effects, units, blocks } =
-            self.dry_run(world, &request, max_units, false, hold)?;
+            self.dry_run(world, &request, (max_units, tip), false, hold)?;
         let params = self.params();
         let price = params.unit_price.0.saturating_add(tip.0);
         let size_fee = plain_fee(params.unit_price, self.size_units(sender, call));
@@ -161,17 +163,20 @@ impl State {
         &self,
         mut world: World,
         request: &Request<'_>,
-        max_units: Units,
+        (max_units, tip): (Units, Amount),
         is_view: bool,
         mut hold: impl FnMut(u64) -> Outer<(), E>,
     ) -> Outer<DryRun, E> {
-        let modules = self.ledger().modules();
-        let started = Execution::start(&mut world, request, |code| modules.of(code))?;
+        let mut least_units = Units::ZERO;
+        let started = Execution::start(&mut world, request, |code| {
+            least_units = least_fuel(code, tip, max_units).to_units();
+            self.ledger().modules().of(code)
+        })?;
         let mut execution = match started {
             Ok(execution) => execution,
             Err(cause) => {
                 let (ending, effects) = (Err(cause.into()), Effects::default());
-                return Ok(DryRun { ending, effects, units: Units::ZERO, blocks: 1 });
+                return Ok(DryRun { ending, effects, units: least_units, blocks: 1 });
             }
         };
         execution.host.is_view = is_view;
@@ -181,7 +186,7 @@ impl State {
         loop {
             let before = execution.fuel_used();
             if let Some(ending) = execution.run(left.min(slice), max_units)? {
-                let units = execution.fuel_used().to_units();
+                let units = execution.fuel_used().to_units().max(least_units);
                 return Ok(DryRun { ending, effects: execution.host.effects, units, blocks });
             }
             // Nothing needs these, and millions of them would fill the memory.

@@ -85,7 +85,7 @@ impl Block {
         is_timed: bool,
     ) -> Result<Stepped> {
         let row = self.world.contract(live.call.contract)?;
-        let mut execution = Execution::thaw(&live.frozen, |hash| {
+        let mut execution = Execution::thaw(&live.frozen, live.call.prices(), |hash| {
             self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
         })?;
         let (ending, is_cut_short) = if is_timed {
@@ -121,11 +121,11 @@ impl Block {
             let (left, left_of_slice) = (offer - taken, slice_end - taken);
             let fuel = piece.min(left).min(left_of_slice);
             let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
-            let by_bytes = execution.spend_on_slice(&mut self.effort);
+            let is_dear = execution.spend_on_slice(&mut self.effort);
             if ending.is_some() || fuel == left {
                 return Ok((ending, false));
             }
-            if (fuel == left_of_slice || by_bytes) && !self.effort.is_on_offer() {
+            if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {
                 return Ok((None, true));
             }
             if fuel == left_of_slice {

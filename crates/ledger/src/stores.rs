@@ -10,11 +10,19 @@ use marrowgate_state::{Iter, Reader, Tree, Value};
 use marrowgate_types::encode;
 
 use crate::answer::Answer;
+use crate::block::Rulebook;
 use crate::costs::FREE_BRANCHES;
 use crate::table::decode;
 use crate::{Cause, Limit, Result};
 
 pub(crate) const OWN_STORE: u32 = 0;
+
+/// The chunks that one lookup takes among ten million ordinary keys. Any more are *far*.
+const NEAR_LOADS: u64 = 6;
+
+fn far(loads: u64) -> u64 {
+    loads.saturating_sub(NEAR_LOADS)
+}
 
 /// A contract's storage has two key spaces.
 #[derive(Clone, Copy)]
@@ -62,6 +70,8 @@ pub(crate) struct Stores {
     has_flushed: bool,
     /// Whether the call is past its first run.
     pub(crate) is_thawed: bool,
+    /// The far chunks that lookups have taken, whether or not a cache had them.
+    pub(crate) far_loads: u64,
     /// Scratch space for a key with its space.
     key: Vec<u8>,
 }
@@ -81,6 +91,7 @@ impl Stores {
             readers,
             has_flushed,
             is_thawed,
+            far_loads: 0,
             key,
         }
     }
@@ -161,8 +172,9 @@ impl Stores {
             Some(reader) => (reader, false),
             none => (none.insert(tree.reader()?), true),
         };
-        let has_loaded = reader.seek(&self.key)?;
-        Ok((reader, has_loaded || is_new))
+        let loads = reader.seek(&self.key)?;
+        self.far_loads += far(loads);
+        Ok((reader, loads > 0 || is_new))
     }
 
     /// Does all the lookups that reading a key takes, and says whether they loaded anything.
@@ -213,6 +225,7 @@ impl Stores {
 
     pub(crate) fn open_snapshot(&mut self, key: &[u8]) -> Answer<Option<u32>> {
         let (key, own) = (Space::Snapshots.key(key), &self.trees[OWN_STORE as usize]);
+        self.far_loads += far(own.reader()?.seek(&key)?);
         let link = self.writes.get(&key).map_or_else(|| own.get(&key), |it| Ok(it.clone()))?;
         let Some(link) = link else { return Ok(None) };
         self.opened_snapshots += 1;
@@ -241,30 +254,41 @@ impl Stores {
 
     /// Whether a cursor reads store 0, which it then finds with all the writes so far.
     pub(crate) fn is_on_own(&mut self, handle: u32) -> Answer<bool> {
-        let is_on_own = self.cursor(handle)?.0.store == OWN_STORE;
+        let is_on_own = self.cursor(handle)?.store == OWN_STORE;
         if is_on_own {
             self.flush()?;
         }
         Ok(is_on_own)
     }
 
-    /// The cursor, and the tree that it reads.
-    pub(crate) fn cursor(&mut self, handle: u32) -> Answer<(&mut Cursor, &Tree)> {
+    pub(crate) fn cursor(&mut self, handle: u32) -> Answer<&mut Cursor> {
+        let cursor = self.cursors.get_mut(handle as usize).and_then(Option::as_mut);
+        Ok(cursor.ok_or(Cause::BadHandle)?)
+    }
+
+    /// The cursor, once it has looked its next entry up.
+    pub(crate) fn filled_cursor(&mut self, handle: u32) -> Answer<&mut Cursor> {
         let cursor = self.cursors.get_mut(handle as usize).and_then(Option::as_mut);
         let cursor = cursor.ok_or(Cause::BadHandle)?;
-        let tree = &self.trees[cursor.store as usize];
-        Ok((cursor, tree))
+        self.far_loads += far(cursor.fill(&self.trees[cursor.store as usize])?);
+        Ok(cursor)
     }
 
     /// The excess depth of the lookups that a cursor's next entry may need: of `from`, and of its key.
-    pub(crate) fn excess_depth_of_next(&mut self, handle: u32) -> Answer<u64> {
-        let (cursor, tree) = self.cursor(handle)?;
+    pub(crate) fn excess_depth_of_next(&mut self, handle: u32, prices: &Rulebook) -> Answer<u64> {
+        let cursor = self.cursor(handle)?;
         let store = cursor.store;
-        // Going on through a snapshot passes fewer branches than entries.
+        // Going on through a snapshot does not look `from` up.
         if store != OWN_STORE && cursor.has_advanced {
-            return Ok(0);
+            if !prices.prices_scanned_depth {
+                return Ok(0);
+            }
+            let found = self.filled_cursor(handle)?.position.as_ref();
+            let depth = found.filter(|it| !it.next.is_empty()).map_or(0, |it| it.rest.depth());
+            return Ok(depth.saturating_sub(FREE_BRANCHES) as u64);
         }
-        let next = cursor.peek(tree)?.map(|entry| Space::Data.key(key_of(entry)));
+        let cursor = self.filled_cursor(handle)?;
+        let next = cursor.peek().map(|entry| Space::Data.key(key_of(entry)));
         let mut depth = 0;
         for key in [(&cursor.from).max(&cursor.prefix).clone(), next.unwrap_or_default()] {
             self.key = key;
@@ -280,8 +304,8 @@ fn key_of(entry: &[u8]) -> &[u8] {
 }
 
 impl Cursor {
-    /// The next entry as a contract gets it, without moving on.
-    pub(crate) fn peek(&mut self, tree: &Tree) -> Answer<Option<&[u8]>> {
+    /// Looks the next entry up, unless that is done, and says how many chunks it took.
+    fn fill(&mut self, tree: &Tree) -> Answer<u64> {
         let seek = || Position { rest: tree.range(&self.prefix, &self.from), next: Vec::new() };
         let Position { rest, next } = self.position.get_or_insert_with(seek);
         if next.is_empty()
@@ -292,7 +316,12 @@ impl Cursor {
             next.extend_from_slice(value);
             rest.pass();
         }
-        Ok(Some(&next[..]).filter(|next| !next.is_empty()))
+        Ok(rest.take_loads())
+    }
+
+    /// The entry that was looked up, as a contract gets it.
+    pub(crate) fn peek(&self) -> Option<&[u8]> {
+        self.position.as_ref().map(|it| &it.next[..]).filter(|next| !next.is_empty())
     }
 
     /// Moves past the entry that `peek` gave.

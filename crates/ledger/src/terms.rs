@@ -17,6 +17,12 @@ const MAX_TYPES_BYTES: usize = 255 * 8;
 /// Where a contract's storage holds that section, so that every snapshot has it.
 pub(crate) const TYPES_KEY: &[u8] = b"\0types";
 
+/// Refuses a module that has one of these sections twice, by its name.
+pub(crate) fn check_declared_once(module: &Module) -> Result<(), &'static str> {
+    let mut names = [BOARD_SECTION, CAPS_SECTION, TYPES_SECTION].into_iter();
+    names.find(|name| module.repeats_section(name)).map_or(Ok(()), Err)
+}
+
 /// What the module says of the types that it stores, or the name of a section that is too long.
 pub(crate) fn declared_types(module: &Module) -> Result<Option<Vec<u8>>, &'static str> {
     let Some(section) = module.custom_section(TYPES_SECTION) else { return Ok(None) };

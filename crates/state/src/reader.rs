@@ -21,16 +21,16 @@ impl Tree {
 }
 
 impl Reader {
-    /// Moves to `key`, and says whether that took any chunk which was not on its path. The answer
+    /// Moves to `key`, and says how many chunks that took which were not on its path. The answer
     /// depends on the tree and on the keys alone, and on no cache.
-    pub fn seek(&mut self, key: &[u8]) -> Result<bool> {
-        let (store, mut has_loaded) = (self.tree.store(), false);
+    pub fn seek(&mut self, key: &[u8]) -> Result<u64> {
+        let (store, mut loads) = (self.tree.store(), 0);
         let sought = self.finder.seek(&self.key, key, |link| {
-            has_loaded = true;
+            loads += 1;
             store.load_tree(link)
         });
         key.clone_into(&mut self.key);
-        sought.map(|()| has_loaded)
+        sought.map(|()| loads)
     }
 
     /// The key that was sought.

@@ -214,7 +214,7 @@ impl Tree {
 
     /// The entries whose keys start with `prefix` and are not less than `from`, in key order.
     pub fn range(&self, prefix: &[u8], from: &[u8]) -> Iter {
-        Iter { tree: self.clone(), scan: Scan::new(self.link().clone(), prefix, from) }
+        Iter { tree: self.clone(), scan: Scan::new(self.link().clone(), prefix, from), loads: 0 }
     }
 }
 
@@ -232,13 +232,28 @@ impl fmt::Debug for Tree {
 pub struct Iter {
     tree: Tree,
     scan: Scan,
+    loads: u64,
 }
 
 impl Iter {
     /// The next key and its value's bytes, without copying them or moving on.
     pub fn peek(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         let store = self.tree.store();
-        Ok(self.scan.peek(|link| store.load_listed(link))?.map(|entry| (entry.key, entry.bytes)))
+        let load = |link: &Link| {
+            self.loads += 1;
+            store.load_listed(link)
+        };
+        Ok(self.scan.peek(load)?.map(|entry| (entry.key, entry.bytes)))
+    }
+
+    /// How many branches lie above the entry that [`Self::peek`] gave last.
+    pub fn depth(&self) -> usize {
+        self.scan.depth()
+    }
+
+    /// How many chunks [`Self::peek`] has taken since this was last asked, cached or not.
+    pub fn take_loads(&mut self) -> u64 {
+        std::mem::take(&mut self.loads)
     }
 
     /// Moves past the entry that [`Self::peek`] gave.

@@ -18,6 +18,10 @@ use crate::{
 pub const MAX_PRODUCERS: usize = 256;
 
 const WASM_PAGE_BYTES: u64 = 64 * 1024;
+/// Work that nothing cuts short may take a quarter of a slot, in the slowest code.
+const UNCUT_UNITS_PER_MS: u64 = 55;
+/// Or 54 ms however short the slot: a first run and the 40 steps that fill a default block.
+const LEAST_UNCUT_UNITS: Units = Units(12_000);
 
 /// The budgets, prices and timing of a chain.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -115,6 +119,12 @@ pub enum BadGenesis {
          {block_units}: raise it or `step_gap_blocks`, or lower `max_live`"
     )]
     StepsDoNotFit { steps: u64, needed: Units, block_units: Units },
+    #[error(
+        "a first run and the steps that can be due in one block take {needed} units, which nothing \
+         cuts short, and a slot has time for {most}: lower `step_units` or `max_live`, or raise \
+         `step_gap_blocks` or `block_time_ms`"
+    )]
+    StepsTooSlow { needed: Units, most: Units },
     #[error("`max_memory_bytes` must be a multiple of {WASM_PAGE_BYTES}")]
     PartialPage,
     #[error("{key} is listed twice among the {list}")]
@@ -201,6 +211,16 @@ impl Genesis {
         let mut balances = self.allocations.iter().map(|allocation| allocation.balance);
         balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(BadGenesis::TooMuchMoney)?;
         Ok(())
+    }
+
+    /// [`Self::check`], and what only a genesis that is being made must pass: earlier releases took
+    /// others, and their chains still open.
+    pub fn check_new(&self) -> Result<(), BadGenesis> {
+        self.check()?;
+        let params = &self.params;
+        let needed = Units(params.group_size() * params.step_units.0) + params.first_run_units();
+        let most = Units(UNCUT_UNITS_PER_MS * params.block_time_ms).max(LEAST_UNCUT_UNITS);
+        (needed <= most).then_some(()).ok_or(BadGenesis::StepsTooSlow { needed, most })
     }
 
     /// The hash that operators compare, which is also the hash of block 0.

@@ -155,6 +155,20 @@ fn a_genesis_whose_due_steps_overflow_a_block_is_refused() {
 }
 
 #[test]
+fn no_new_genesis_has_steps_that_outlast_its_slot_and_an_old_one_still_opens() {
+    let with = |block_time_ms, step_units| {
+        let (step_units, block_units) = (Units(step_units), Units(100_000_000));
+        let params = Params { block_time_ms, step_units, block_units, ..Params::default() };
+        Genesis { params, ..genesis(4) }
+    };
+    assert_eq!([with(20, 250).check_new(), with(2_000, 3_000).check_new()], [Ok(()), Ok(())]);
+    for slow in [with(200, 3_000), with(2_000, 4_000), with(60_000, 1_000_000)] {
+        assert!(matches!(slow.check_new(), Err(BadGenesis::StepsTooSlow { .. })));
+        assert_eq!(slow.check(), Ok(()));
+    }
+}
+
+#[test]
 fn coins_are_read_exactly_or_refused() {
     assert_eq!(Amount::from_coins("12.50", 6), Ok(Amount(12_500_000)));
     assert_eq!(Amount::from_coins("0.0000010", 6), Ok(Amount(1)));

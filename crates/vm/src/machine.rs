@@ -223,9 +223,9 @@ impl Machine {
     }
 
     /// The functions on the stack, innermost first.
-    pub fn backtrace(&self) -> Vec<StackFrame> {
+    pub fn backtrace(&self) -> impl Iterator<Item = StackFrame> {
         let parts = &*self.module.0;
-        let describe = |frame: &Frame, is_caller: bool| {
+        let describe = move |frame: &Frame, is_caller: bool| {
             let function = parts.code.function_at(frame.site);
             let entry = entry_frame(parts.code.functions[function], 0).site;
             // A caller waits at the site after its call, unless it waits for the start function.
@@ -236,8 +236,8 @@ impl Machine {
                 offset: parts.code.sites[site as usize].offset,
             }
         };
-        let callers = self.callers.iter().rev().map(|frame| describe(frame, true));
-        [describe(&self.top, false)].into_iter().chain(callers).collect()
+        let callers = self.callers.iter().rev().map(move |frame| describe(frame, true));
+        [describe(&self.top, false)].into_iter().chain(callers)
     }
 }
 

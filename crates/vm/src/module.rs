@@ -51,7 +51,8 @@ pub(crate) struct Parts {
     pub(crate) elements: Vec<Segment<u32>>,
     pub(crate) passive_segments: usize,
     pub(crate) exports: BTreeMap<Box<str>, u32>,
-    pub(crate) custom_sections: BTreeMap<Box<str>, Box<[u8]>>,
+    /// The first of each name, and whether there is another.
+    pub(crate) custom_sections: BTreeMap<Box<str>, (Box<[u8]>, bool)>,
     pub(crate) function_names: BTreeMap<u32, Box<str>>,
     pub(crate) wasm_bytes: usize,
 }
@@ -112,7 +113,12 @@ impl Module {
 
     /// The contents of the first custom section called `name`.
     pub fn custom_section(&self, name: &str) -> Option<&[u8]> {
-        self.0.custom_sections.get(name).map(|bytes| &**bytes)
+        self.0.custom_sections.get(name).map(|(bytes, _)| &**bytes)
+    }
+
+    /// Whether it has more than one custom section called `name`.
+    pub fn repeats_section(&self, name: &str) -> bool {
+        self.0.custom_sections.get(name).is_some_and(|&(_, is_repeated)| is_repeated)
     }
 
     /// What every call pays before its first instruction, for the code, memory and tables.
@@ -124,7 +130,7 @@ impl Module {
     pub fn heap_bytes(&self) -> usize {
         let parts = &*self.0;
         let names = parts.exports.keys().chain(parts.function_names.values()).map(|it| it.len());
-        let sections = parts.custom_sections.iter().map(|(name, bytes)| name.len() + bytes.len());
+        let sections = parts.custom_sections.iter().map(|(name, it)| name.len() + it.0.len());
         size_of::<Parts>()
             + vec_bytes(&parts.code.sites)
             + vec_bytes(&parts.code.jumps)

@@ -9,21 +9,21 @@ and the default step_units.
 import itertools
 import time
 
-from harness.case import CONTROL, say, verdict
+from harness.case import CONTROL, WORK, say, verdict
 from harness.modules import module
 from harness.net import Net
 from harness.signing import Account, call
 
-net = Net(
-    3,
-    block_time="2s",
-    sets=[
-        "block_units=100000000",
-        "max_live=100",
-        "step_gap_blocks=1",
-        f"step_units={250 if CONTROL else 1_000_000}",
-    ],
-)
+sets = [
+    "block_units=100000000",
+    "max_live=100",
+    "step_gap_blocks=1",
+    f"step_units={250 if CONTROL else 1_000_000}",
+]
+tried = Net(start=False).attempt("devnet", "--dir", WORK / "tried", "--hosts=127.0.0.1", "--producers=1", *(f"--set={it}" for it in sets))
+if tried.returncode != 0 and "lower `step_units`" in tried.stderr:
+    verdict(False, "the genesis was refused")
+net = Net(3, block_time="2s", sets=sets)
 owner = Account(net)
 code = module("""(memory 1) (func (export "count") (local $i i32)
   (loop $again (i32.store (i32.const 4093)

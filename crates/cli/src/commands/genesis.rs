@@ -108,7 +108,7 @@ fn assemble(args: Assemble, global: &Global) -> anyhow::Result<()> {
         allocations: args.fund.iter().map(allocate).collect::<Result<_, _>>()?,
         params,
     };
-    genesis.check()?;
+    genesis.check_new()?;
     // An old genesis may repeat a name, so this is no part of the check that every start makes.
     let mut named = BTreeMap::new();
     for (path, Card { name, .. }) in args.cards.iter().zip(&cards) {

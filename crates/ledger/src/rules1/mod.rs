@@ -38,6 +38,7 @@ static RATES: Rates = Rates {
     loading: 100,
     page: 10_000,
     byte: 0,
+    far_load: 0,
 };
 
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
@@ -45,11 +46,13 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     successor: |_| None,
     mend: |_, _, _| Ok(()),
     rates: &RATES,
+    prices_scanned_depth: false,
     most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,
     ahead,
     finish,
+    most_live: |charter| charter.params.max_live,
     accept,
     hold: release::hold,
     refile: release::refile,

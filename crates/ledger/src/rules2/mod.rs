@@ -13,6 +13,7 @@ mod treasury;
 use std::collections::BTreeMap;
 
 use marrowgate_types::{Action, Address, Params, Rules, Transaction};
+use marrowgate_vm::Module;
 
 use crate::Result;
 use crate::block::{Accepted, Block, Rulebook};
@@ -29,28 +30,31 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     successor: treasury::successor,
     mend: treasury::mend,
     rates: &rates::RATES,
+    prices_scanned_depth: false,
     most_folded: shares::most_folded,
     first_run: Params::first_run_units,
     queue: places::queue,
     ahead: shares::ahead,
-    finish,
-    accept,
+    finish: |block, transactions| finish(block, &with_cancels_first(transactions)),
+    most_live: |charter| charter.params.max_live + charter.reservations.len() as u64,
+    accept: |modules, code, contract, deployer| {
+        accept(modules, &modules.load(code, &IMPORTS)?, contract, deployer)
+    },
     hold: release::hold,
     refile: |world, contract, _| queues::refile(world, contract, 0),
 };
 
-fn finish(block: &mut Block, mut transactions: Vec<&Transaction>) -> Result<()> {
+pub(crate) fn finish(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
     if let Some(from) = block.parent_time {
         let gap = Halt { from, until: block.world.time };
         block.world.facts.note_gap(gap, &block.world.charter.params)?;
     }
-    put_cancels_first(&mut transactions);
-    shares::apply_new(block, &transactions)
+    shares::apply_new(block, transactions)
 }
 
 /// Moves each cancel to just before the first transaction that has the nonce which it names, if
 /// that is earlier. It then still follows whatever funded that transaction.
-fn put_cancels_first(transactions: &mut Vec<&Transaction>) {
+fn with_cancels_first(transactions: Vec<&Transaction>) -> Vec<&Transaction> {
     let target = |transaction: &Transaction| match transaction.body().action {
         Action::Cancel { nonce } => Some((transaction.body().sender, nonce)),
         _ => None,
@@ -58,22 +62,26 @@ fn put_cancels_first(transactions: &mut Vec<&Transaction>) {
     let mut first: BTreeMap<_, _> =
         transactions.iter().filter_map(|it| target(it)).map(|key| (key, usize::MAX)).collect();
     if first.is_empty() {
-        return;
+        return transactions;
     }
     for (position, transaction) in transactions.iter().enumerate().rev() {
         let body = transaction.body();
         first.entry((body.sender, body.nonce)).and_modify(|first| *first = position);
     }
-    let mut ranked = Vec::from_iter(transactions.drain(..).enumerate());
+    let mut ranked = Vec::from_iter(transactions.into_iter().enumerate());
     ranked.sort_by_cached_key(|&(position, transaction)| match target(transaction) {
         Some(key) if first[&key] < position => (first[&key], false),
         _ => (position, true),
     });
-    transactions.extend(ranked.into_iter().map(|(_, transaction)| transaction));
+    ranked.into_iter().map(|(_, transaction)| transaction).collect()
 }
 
-fn accept(modules: &Modules, code: &[u8], contract: Address, deployer: Address) -> Accepted {
-    let module = modules.load(code, &IMPORTS)?;
-    let standing = Standing::new(contract, modules.board_of(&module)?, Some(deployer));
-    Ok((Some(standing), declared_types(&module).map_err(BadModule::Section)?))
+pub(crate) fn accept(
+    modules: &Modules,
+    module: &Module,
+    contract: Address,
+    deployer: Address,
+) -> Accepted {
+    let standing = Standing::new(contract, modules.board_of(module)?, Some(deployer));
+    Ok((Some(standing), declared_types(module).map_err(BadModule::Section)?))
 }

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use marrowgate_types::{Address, Amount, Units};
 
 use crate::Result;
+use crate::apply::rulebook;
 use crate::block::Block;
 use crate::prepaid::Prepaid;
 use crate::schedule::Live;
@@ -67,7 +68,7 @@ fn is_idle(world: &mut World, position: usize) -> Result<bool> {
 pub(super) fn is_kept_free(world: &mut World, contract: Address) -> Result<bool> {
     let Some(position) = world.charter.reservation(contract) else { return Ok(false) };
     let params = &world.charter.params;
-    let most = params.max_live + world.charter.reservations.len() as u64;
+    let most = (rulebook(world.charter.rules)?.most_live)(&world.charter);
     Ok(world.schedule.count() < most
         && world.schedule.has_room(params)
         && is_idle(world, position)?)

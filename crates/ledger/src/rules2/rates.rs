@@ -23,6 +23,7 @@ pub(crate) static RATES: Rates = Rates {
     // Reading a saved page, and hashing it again.
     page: 10_000,
     byte: 0,
+    far_load: 0,
 };
 
 /// A call's refund and receipt, and taking it out of a line. A call that never waited counts the

@@ -3,17 +3,42 @@
 //! The modules here are part of them: other bytes would give stored blocks other roots. So they are
 //! copies, which `contracts/build` does not write.
 
-use marrowgate_types::{Hash, Rules};
+mod cancels;
 
-use crate::block::Rulebook;
+use marrowgate_types::{Address, Hash, Rules};
+
+use crate::block::{Accepted, Rulebook};
+use crate::contracts::{BadModule, Modules};
 use crate::effort::Rates;
+use crate::host::IMPORTS;
+use crate::terms::check_declared_once;
 use crate::{rules1, rules2};
 
-/// A slot of 2 s then makes 62 MB, which is a quarter of what an ordinary disk writes meanwhile.
-static RATES: Rates = Rates { byte: 32, ..rules2::rates::RATES };
+static RATES: Rates = Rates {
+    // A slot of 2 s then makes 62 MB, which is a quarter of what an ordinary disk writes meanwhile.
+    byte: 32,
+    // A branch that is read from a file, checked and decoded.
+    far_load: 5_000,
+    ..rules2::rates::RATES
+};
 
-pub(crate) static RULEBOOK: Rulebook =
-    Rulebook { rules: Rules::CURRENT, successor, rates: &RATES, ..rules2::RULEBOOK };
+pub(crate) static RULEBOOK: Rulebook = Rulebook {
+    rules: Rules::CURRENT,
+    successor,
+    rates: &RATES,
+    prices_scanned_depth: true,
+    finish: |block, transactions| rules2::finish(block, &cancels::first(transactions)),
+    // Computations of reservations that have ended may hold any number of places beyond `max_live`.
+    most_live: |_| u64::MAX,
+    accept,
+    ..rules2::RULEBOOK
+};
+
+fn accept(modules: &Modules, code: &[u8], contract: Address, deployer: Address) -> Accepted {
+    let module = modules.load(code, &IMPORTS)?;
+    check_declared_once(&module).map_err(BadModule::Section)?;
+    rules2::accept(modules, &module, contract, deployer)
+}
 
 const MODULES: [&[u8]; 3] =
     [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];

@@ -107,7 +107,7 @@ fn keys_chosen_to_lie_deep_pay_for_their_depth_wherever_the_call_is_cut() {
         (script().get(0, &DEEP_KEY), READ_PER_BRANCH),
         (script().get(1, &DEEP_KEY), READ_PER_BRANCH),
         (script().open(0, b"", b"").next(0), READ_PER_BRANCH),
-        (script().open(1, b"", b"").next(0).times(9), READ_PER_BRANCH),
+        (script().open(1, b"", b"").next(0).times(9), READ_PER_BRANCH.times(9)),
         (script().set(&DEEP_KEY, b"v"), WRITE_PER_BRANCH),
         (script().remove(&DEEP_KEY), WRITE_PER_BRANCH),
     ];

@@ -46,3 +46,14 @@ fn a_senders_open_calls_are_listed_by_nonce() {
     let listed = chain.state().open_calls_of(bob()).map(|receipt| receipt.unwrap().id);
     assert!(listed.eq([ids[0], ids[2]]));
 }
+
+#[test]
+fn a_simulation_gives_the_fee_of_a_call_that_cannot_start() {
+    let (mut chain, contract) = one_puppet(0);
+    for (method, max_units, tip) in [("absent", 9, 0), ("absent", 9, 7), ("run", 1, 7)] {
+        let mut call = tipped(capped(script().on(contract), max_units), tip);
+        call.method = method.into();
+        let simulated = chain.state().simulate(bob(), &call).unwrap();
+        assert_eq!(simulated.fee, chain.call(bob(), call).fee, "{method} with a tip of {tip}");
+    }
+}

@@ -126,6 +126,22 @@ fn a_reservation_made_while_every_place_is_held_has_one_beyond_them_until_one_is
 }
 
 #[test]
+fn and_so_while_the_computations_of_ended_reservations_live() {
+    let mut chain = Sandbox::with_params(Params { max_live: 4, ..Params::default() });
+    let funds = [(); 3].map(|()| treasury(&mut chain));
+    fill_places(&mut chain, 9);
+    for fund in funds {
+        chain.reserve(&[fund]);
+        let payout = send(&mut chain, alice(), script().forever().on(fund));
+        chain.block();
+        assert_eq!(waited(&chain, payout), Some(0));
+        let steward = chain.state().ledger().genesis().steward();
+        let ending = chain.send(steward, Action::Unreserve { contract: fund });
+        assert_eq!(chain.wait(ending).status, Status::Succeeded);
+    }
+}
+
+#[test]
 fn a_reserved_payout_keeps_its_pace_when_its_sender_leaves_the_board() {
     let (mut chain, register) = one_puppet(0);
     seat(&mut chain, register, &[alice()], 1);

@@ -4,6 +4,7 @@ mod authority;
 mod costs;
 mod crowd;
 mod cuts;
+mod depth;
 mod disks;
 mod effort;
 mod estimates;

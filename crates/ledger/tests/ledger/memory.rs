@@ -110,12 +110,13 @@ fn writes_that_keep_nothing_count_too() {
     assert!(made < MOST_BYTES, "{made}");
 }
 
-/// Otherwise every call would count the top of its contract's tree, and far fewer would run.
+/// Otherwise every call would count the top of its contract's tree, and far fewer would run. The
+/// share has time to read this path 30 times, and room to copy it 13 times.
 #[test]
 fn a_chunk_that_is_written_again_and_again_counts_once() {
     let (mut chain, contract) = chain_under(Rules::CURRENT, true);
     let write = |mark: u32| script().set(&DEEP_KEY, &mark.to_le_bytes()).on(contract);
-    let calls = send_all(&mut chain, (0..40).map(|mark| capped(write(mark), 300)));
+    let calls = send_all(&mut chain, (0..20).map(|mark| capped(write(mark), 300)));
     chain.block();
     assert!(calls.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
 }

@@ -1,8 +1,11 @@
 //! A sender changes their mind: a cancel that races its target, and a top-up.
 
 use marrowgate_ledger::sandbox::{SUPPLY, Sandbox};
-use marrowgate_ledger::{Admission, Cause, Status};
-use marrowgate_types::{Action, Amount, Body, Signature, Transaction, TxId, Units};
+use marrowgate_ledger::{Admission, Cause, Ledger, Outcome, Status};
+use marrowgate_state::Store;
+use marrowgate_types::{
+    Action, Allocation, Amount, Body, Genesis, Signature, Transaction, TxId, Units,
+};
 
 use crate::puppet::*;
 
@@ -33,6 +36,37 @@ fn a_cancel_beats_its_target_in_one_block_and_is_paid_from_what_that_would_have_
             (all - cancel.fee, Amount::ZERO)
         );
     }
+}
+
+#[test]
+fn the_last_of_a_chain_of_cancels_wins_in_any_order_within_one_block() {
+    for (length, order) in (2..5).flat_map(|length| (0..24).map(move |order| (length, order))) {
+        let (mut chain, _) = one_puppet(0);
+        let payment = Action::Transfer { to: member(8), amount: Amount(5) };
+        let mut signed = vec![chain.transaction(bob(), payment)];
+        for _ in 1..length {
+            let nonce = signed.last().unwrap().body().nonce;
+            signed.push(chain.transaction(bob(), Action::Cancel { nonce }));
+        }
+        (1..=length).rev().fold(order, |order, left| {
+            chain.submit(signed.remove(order % left));
+            order / left
+        });
+        chain.block();
+        let paid = Amount(if length == 3 { 5 } else { 0 });
+        assert_eq!(chain.balance(member(8)), paid, "{length} in order {order}");
+    }
+}
+
+#[test]
+fn cancels_that_name_each_other_all_run_once() {
+    let (mut chain, _) = one_puppet(0);
+    let first = chain.state().account(bob()).unwrap().next_nonce.0;
+    for next in (1..20_000).chain([0]) {
+        chain.send(bob(), Action::Cancel { nonce: marrowgate_types::Nonce(first + next) });
+    }
+    let outcome = chain.block();
+    assert_eq!((outcome.receipts.len(), outcome.repeats.len()), (10_000, 10_000));
 }
 
 #[test]
@@ -83,4 +117,28 @@ fn a_top_up_that_cannot_be_paid_changes_nothing() {
     }
     assert_eq!(chain.state().computations().unwrap()[0].tip, Amount::ZERO);
     assert_eq!(chain.state().money().unwrap(), Some(SUPPLY));
+}
+
+#[test]
+fn the_fee_account_can_reserve_all_the_money_that_there_can_be() {
+    let balance = Amount(u128::MAX);
+    let genesis = Genesis {
+        fee_account: bob(),
+        allocations: vec![Allocation { address: bob(), balance }],
+        ..Sandbox::new().state().ledger().genesis().clone()
+    };
+    let mut chain = Sandbox::new();
+    let state = Ledger::new(&genesis, Store::in_memory()).genesis_state().unwrap();
+    chain.adopt((state, Outcome::default()));
+    let contract = chain.deploy(bob(), &CODE, &[]);
+    // Its size costs more than the 2^14 base units that the top-up leaves.
+    let mut call = capped(script().forever().on(contract), 1 << 14);
+    call.input.resize(65_536, 0);
+    let id = send(&mut chain, bob(), call);
+    chain.block();
+    let raise = top_up(&mut chain, id, 0, (1 << 114) - 2);
+    chain.block();
+    assert_eq!(chain.receipt(raise).unwrap().status, Status::Succeeded);
+    assert_eq!(*cause(&chain.wait(id)), Cause::OutOfUnits { max_units: Units(1 << 14) });
+    assert_eq!(chain.balance(bob()), balance);
 }

@@ -113,3 +113,21 @@ fn the_rules_never_fall_and_the_first_know_no_later_import_or_action() {
     }
     assert_eq!(chain.state().contract(contract).unwrap().unwrap().authority, None);
 }
+
+#[test]
+fn a_module_that_declares_a_section_twice_is_refused_from_rules_3_on() {
+    for (name, contents) in [("caps", &[][..]), ("types", &[0; 8]), ("board", &[0; 8])] {
+        let once = with_section(&format!("marrowgate.{name}"), contents);
+        let twice = [&once[..], &once[CODE.len()..]].concat();
+        for (rules, code, is_taken) in [
+            (Rules::CURRENT, &once, true),
+            (Rules::CURRENT, &twice, false),
+            (Rules::SECOND, &twice, true),
+        ] {
+            let mut chain = under(rules, Params::default());
+            chain.fund(alice(), RICH);
+            let id = chain.send(alice(), Action::Deploy { code: code.clone(), reads: Vec::new() });
+            assert_eq!(chain.wait(id).status == Status::Succeeded, is_taken, "{name}");
+        }
+    }
+}

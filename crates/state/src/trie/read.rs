@@ -185,6 +185,11 @@ impl Scan {
         }
     }
 
+    /// The branches above the entry that [`Self::peek`] gave.
+    pub(crate) fn depth(&self) -> usize {
+        self.path.len()
+    }
+
     fn next_subtree(&mut self) -> Option<Link> {
         while let Some((node, slots)) = self.path.last_mut() {
             let branch = Branch::of(node).expect("the path holds only branches");

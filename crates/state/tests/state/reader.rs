@@ -36,6 +36,6 @@ fn keys_in_order_load_each_bucket_once() {
     let keys = Vec::from_iter((0..4096u16).map(u16::to_be_bytes));
     tree.update(keys.iter().map(|key| (key, Some(Value::default())))).unwrap();
     let mut reader = tree.reader().unwrap();
-    assert_eq!(keys.iter().filter(|key| reader.seek(&key[..]).unwrap()).count(), 4096 / 16);
+    assert_eq!(keys.iter().filter(|key| reader.seek(&key[..]).unwrap() > 0).count(), 4096 / 16);
     assert_eq!(reader.depth(), 2);
 }

@@ -122,7 +122,7 @@ pub(super) fn write(dir: &Path, plan: &Plan, places: &[Place]) -> Result<()> {
         allocations: vec![funded],
     };
     // Checked before anything is written, so that a refusal leaves the folder empty.
-    genesis.check()?;
+    genesis.check_new()?;
     if fs::read_dir(dir).map_err(at(dir))?.any(|entry| entry.is_ok_and(is_devnet_file)) {
         return Err(DevnetError::Occupied(dir.into()));
     }

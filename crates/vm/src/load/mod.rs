@@ -233,7 +233,8 @@ impl Loader {
 
     fn custom_section(&mut self, section: &CustomSectionReader<'_>) {
         let sections = &mut self.parts.custom_sections;
-        sections.entry(section.name().into()).or_insert_with(|| section.data().into());
+        let entry = sections.entry(section.name().into()).and_modify(|known| known.1 = true);
+        entry.or_insert_with(|| (section.data().into(), false));
         // A damaged custom section does not make a module invalid: names end where the damage is.
         let KnownCustom::Name(subsections) = section.as_known() else { return };
         for subsection in subsections.map_while(Result::ok) {

@@ -145,7 +145,7 @@ impl Call {
             frozen: (outcome == Outcome::OutOfFuel).then(|| self.machine.freeze()),
             outcome,
             fuel: self.machine.fuel_used().0,
-            backtrace: self.machine.backtrace(),
+            backtrace: self.machine.backtrace().collect(),
             host: self.host,
             pages: self.pages,
         }
