@@ -1,11 +1,20 @@
 # F117: rivals fill blocks for free
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** Transactions that share one nonce fill blocks and disks almost for free, and crowd other people's out.
+**How it showed.** Transactions that shared one nonce filled blocks and disks almost for free, and crowded other people's out.
 
-**Cause, as far as known.** `crates/replica/src/inbox/admit.rs` takes any number of transactions for one nonce, and `crates/ledger/src/transactions.rs` lets the losers pay nothing.
+**Cause.** A node took any number of transactions for one nonce, and the losers pay nothing.
 
-**Test.** `known-bugs/cases/core/rivals_fill_blocks.py`, which `known-bugs/run F117` runs.
+**Fix, in part.** A node takes four transactions for a nonce, of which only the first may be over 2 KiB. It puts any other off as `busy`, and the retry is told `nonce_used`.
+Taking just one was tried first, and failed two tests in which a sender rightly races themselves.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_node_takes_only_a_few_small_rivals_for_a_nonce_and_still_takes_its_cancel` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F117`.
+
+**Cost.** The pool keeps a count for each pending nonce.
+
+**What is open.** One cancel still makes one large transaction free, as `--pairs` shows, and each node takes a rival of its own. Three ways to close that were weighed, and none works:
+
+- A loser cannot pay whenever a block holds it. The state does not say which transaction used a nonce, so anyone could replay old ones at their sender's cost.
+- A cancel could pay for a loser in its own block. The sender would then aim the two at neighbouring blocks.
+- A node could drop what has lost its nonce. It has promised that what it acknowledged reaches a block, and it seals a batch within milliseconds.

@@ -1,11 +1,14 @@
 # F119: top-ups delay a payout
 
-An independent, model-run test of the core found it.
+**Found by** an independent, model-run test of the core.
 
-**How it shows.** A stranger's useless top-ups hold up the start of a reserved payout for 5 to 8 blocks.
+**How it showed.** A stranger's useless top-ups held up the start of a reserved payout for 5 to 8 blocks.
 
-**Cause, as far as known.** They fill the one urgent queue, and `crates/replica/src/inbox/admit.rs` then treats the board's call as an ordinary one.
+**Cause.** Top-ups and a board's calls shared one urgent queue, in the pool, the outbox and the leader's choice.
 
-**Test.** `known-bugs/cases/core/flood_delays_payout.py`, which `known-bugs/run F119` runs.
+**Fix.** What the board of a reserved contract sends has a kind of batch of its own, which goes first. Making only useful top-ups urgent was the first idea,
+and would have left the same flood with cancels.
 
-It is open, as there has been no time to try a fix.
+**Test.** `no_urgent_transactions_of_a_stranger_delay_a_reserved_contracts_board` in `crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F119`.
+
+**Cost.** A batch has a fourth kind, in the protocol and in format 3.

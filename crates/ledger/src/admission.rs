@@ -1,5 +1,7 @@
 //! Whether a node should accept a transaction. This is advice: a block may hold any transaction.
 
+use std::collections::BTreeSet;
+
 use marrowgate_types::{
     Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
 };
@@ -51,12 +53,14 @@ pub struct Admission {
     state: State,
     world: World,
     refused_code_bytes: usize,
+    /// The members of every reserved contract's board, once they have been read.
+    officers: Option<BTreeSet<Address>>,
 }
 
 impl Admission {
     /// Judges against `state`.
     pub fn new(state: &State) -> Self {
-        Self { state: state.clone(), world: state.world(), refused_code_bytes: 0 }
+        Self { state: state.clone(), world: state.world(), refused_code_bytes: 0, officers: None }
     }
 
     /// The state that it judges against.
@@ -86,6 +90,18 @@ impl Admission {
         Ok(self.world.reservation(call.contract, body.sender)?.is_some())
     }
 
+    /// Whether an account is on the board of a reserved contract.
+    pub fn is_officer(&mut self, account: Address) -> Result<bool> {
+        if self.officers.is_none() {
+            let mut officers = BTreeSet::new();
+            for &contract in self.world.charter.clone().reservations.iter().flatten() {
+                officers.extend(self.world.board(contract)?.into_iter().flat_map(|it| it.members));
+            }
+            self.officers = Some(officers);
+        }
+        Ok(self.officers.as_ref().is_some_and(|officers| officers.contains(&account)))
+    }
+
     /// The most that the transaction takes from its sender's balance, of which `reserved` is
     /// spoken for, or why to refuse it.
     ///
@@ -98,6 +114,30 @@ impl Admission {
         now: Timestamp,
         reserved: Amount,
     ) -> Result<std::result::Result<Amount, Refusal>> {
+        let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
+        self.judge(transaction, now, if is_cancel { Amount::ZERO } else { reserved }, false)
+    }
+
+    /// [`Self::admit`] for a cancel that frees nothing which this node has counted: its target is
+    /// not pending, or `is_second` to another cancel. It must be able to pay beside the sender's other
+    /// cancels, which have `reserved`.
+    pub fn admit_spare_cancel(
+        &mut self,
+        transaction: &Transaction,
+        now: Timestamp,
+        reserved: Amount,
+        is_second: bool,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
+        self.judge(transaction, now, reserved, is_second)
+    }
+
+    fn judge(
+        &mut self,
+        transaction: &Transaction,
+        now: Timestamp,
+        reserved: Amount,
+        gets_no_refund: bool,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
         let (ledger, body) = (self.state.ledger(), transaction.body());
         if let Err(refusal) = check_chain(ledger.chain(), transaction) {
             return Ok(Err(refusal));
@@ -109,8 +149,7 @@ impl Admission {
             return Ok(Err(Refusal::Expired { at }));
         }
         let Some(needed) = bill.total else { return Ok(Err(Refusal::AmountOverflow)) };
-        let is_cancel = matches!(body.action, Action::Cancel { .. });
-        let reserved = if is_cancel { Amount::ZERO } else { reserved };
+        let needed = if gets_no_refund { needed.max(bill.fee) } else { needed };
         let accounts = &mut self.world.accounts;
         if accounts.row(body.sender)?.base.saturating_sub(reserved) < needed {
             let available = accounts.balance(body.sender)?.saturating_sub(reserved);

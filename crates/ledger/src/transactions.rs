@@ -23,7 +23,7 @@ use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, 
 pub(crate) struct Bill {
     /// For its size and nonce words.
     units: Units,
-    fee: Amount,
+    pub(crate) fee: Amount,
     /// The fee and all that the action moves or reserves, unless that overflows.
     pub(crate) total: Option<Amount>,
 }

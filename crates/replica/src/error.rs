@@ -4,7 +4,7 @@ use marrowgate_consensus::OwnKeyInUse;
 use marrowgate_disk::DiskError;
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
-use marrowgate_types::{BadCertificate, BlockHash, Hash, Height};
+use marrowgate_types::{BadCertificate, BlockHash, Hash, Height, Nonce};
 
 use crate::{LogError, MAX_MESSAGE_BYTES};
 
@@ -60,6 +60,11 @@ pub enum Refusal {
     NotReady { retry_after_ms: u64 },
     #[error("this node has no room for more transactions: try again in {retry_after_ms} ms")]
     Full { retry_after_ms: u64 },
+    #[error(
+        "this node holds other transactions that use or cancel nonce {nonce}: use another nonce, \
+         or try again in {retry_after_ms} ms, when a block will have decided"
+    )]
+    Contested { nonce: Nonce, retry_after_ms: u64 },
     #[error(
         "this node holds the call, but no second node does yet, so it may or may not run: send the \
          same bytes again in {retry_after_ms} ms, or to another node"

@@ -37,7 +37,7 @@ pub(crate) fn pool_weight(capacity: Units) -> Units {
     Units(2 * capacity.0)
 }
 
-/// Urgent transactions beyond this share of a block are treated as any others.
+/// Urgent transactions beyond this share of a block are treated as any others, and so are reserved ones.
 pub(crate) fn urgent_pool_weight(params: &Params) -> Units {
     Units(params.ordinary_units.0 / 4)
 }
@@ -65,7 +65,7 @@ pub(crate) const HOLD_BLOCKS: u64 = 6;
 /// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
 /// is spread over many blocks.
 pub(crate) const WAITING_SHARE: u64 = 8;
-/// Urgent batches go first, up to one part in this many of a block.
+/// Reserved batches go first and urgent ones next, each up to one part in this many of a block.
 pub(crate) const URGENT_SHARE: u64 = 8;
 
 /// How often a node tells its peers its status.

@@ -19,11 +19,18 @@ pub enum BatchKind {
     Waiting,
     /// Transactions that must not queue behind others, such as a cancel, which races its target.
     Urgent,
+    /// What would be urgent, from the board of a reserved contract. No stranger can fill this share.
+    Reserved,
 }
 
 impl BatchKind {
     /// Every kind, in the order in which a node sends them.
-    pub const ALL: [Self; 3] = [Self::Urgent, Self::Ordinary, Self::Waiting];
+    pub const ALL: [Self; 4] = [Self::Reserved, Self::Urgent, Self::Ordinary, Self::Waiting];
+
+    /// Whether flow control lets it pass.
+    pub fn is_pressing(self) -> bool {
+        matches!(self, Self::Reserved | Self::Urgent)
+    }
 }
 
 /// Transactions that one producer gathered. It needs no signature, because a block names it by

@@ -162,7 +162,7 @@ impl Batches {
         }
         let weight = batch.weight(&self.params);
         let bulk = match kind {
-            BatchKind::Ordinary | BatchKind::Urgent => weight,
+            BatchKind::Ordinary | BatchKind::Urgent | BatchKind::Reserved => weight,
             BatchKind::Waiting => {
                 let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
                 weight.max(Units(WAITING_SHARE * size.0)).min(self.params.ordinary_units)
@@ -255,13 +255,17 @@ impl Batches {
     ) -> Vec<BatchHash> {
         let (chosen, weight, waiting_bulk) = Default::default();
         let mut choice = Choice { batches: self, taken, turn, chosen, weight, waiting_bulk };
-        for (kind, share) in
-            [(BatchKind::Urgent, URGENT_SHARE), (BatchKind::Waiting, WAITING_SHARE)]
-        {
+        for (kind, share) in [
+            (BatchKind::Reserved, URGENT_SHARE),
+            (BatchKind::Urgent, URGENT_SHARE),
+            (BatchKind::Waiting, WAITING_SHARE),
+        ] {
             let most = choice.chosen.len() + MAX_BLOCK_BATCHES / share as usize;
             choice.fill(kind, budget.min(choice.weight + Units(budget.0 / share)), most);
         }
-        for kind in [BatchKind::Ordinary, BatchKind::Urgent, BatchKind::Waiting] {
+        for kind in
+            [BatchKind::Ordinary, BatchKind::Reserved, BatchKind::Urgent, BatchKind::Waiting]
+        {
             choice.fill(kind, budget, MAX_BLOCK_BATCHES);
         }
         choice.chosen.into_values().collect()
@@ -302,7 +306,7 @@ impl Choice<'_> {
             };
             let Entry { weight, bulk, arrival, .. } = entries[&hash];
             let waiting_bulk = match kind {
-                BatchKind::Ordinary | BatchKind::Urgent => self.waiting_bulk,
+                BatchKind::Ordinary | BatchKind::Urgent | BatchKind::Reserved => self.waiting_bulk,
                 BatchKind::Waiting => self.waiting_bulk + bulk,
             };
             let room =

@@ -9,7 +9,7 @@ use marrowgate_types::{
 
 use super::journal::Held;
 use super::pool::Standing;
-use super::{Class, Inbox, Pending, Report};
+use super::{BULKY_BYTES, Class, Inbox, Pending, Report};
 use crate::limits::{pool_weight, urgent_pool_weight};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
@@ -18,6 +18,15 @@ use crate::{Halt, Peer, Refusal};
 const MAX_ASKED_BLOCKS: u16 = 64;
 /// A client that the links have no room for is told to come back this soon, or they would fall idle.
 const LINKS_RETRY_MS: u64 = 100;
+
+/// A crowd of calls to one locked contract must not shut out those to another. So a full pool still
+/// takes calls to a contract that has less than one part in this many of it,
+const SMALL_LINE_SHARE: u64 = 256;
+/// and grows for them by up to one part in this many.
+const SMALL_LINES_SHARE: u64 = 4;
+
+/// Enough for a sender who races themselves, or changes their mind, within one slot.
+const MAX_RIVALS: u32 = 4;
 
 /// How much more the outbox can take.
 #[derive(Debug, Clone, Copy)]
@@ -39,7 +48,7 @@ impl Room {
             Class::Ordinary => Some(&mut self.ordinary_bytes),
             Class::Bulky => Some(&mut self.bulky_bytes),
             Class::Waiting => Some(&mut self.waiting_bytes),
-            Class::Urgent => None,
+            Class::Reserved | Class::Urgent => None,
         }
     }
 }
@@ -170,7 +179,8 @@ impl Inbox {
                 }
                 Source::Keep { .. } => {}
                 // It is safe here either way, and goes out when it is overdue.
-                _ if known.is_some() && self.is_full(before.class.kind(), sitting.room) => {}
+                _ if known.is_some()
+                    && self.is_full(&before, before.class.kind(), sitting.room) => {}
                 _ => {
                     after.standing = Standing::Active;
                     self.send(after.clone(), height, &mut sitting.report);
@@ -185,14 +195,29 @@ impl Inbox {
     }
 
     /// The kinds have separate bounds, so that a crowd of waiting calls shuts nobody else out.
-    fn is_full(&self, kind: BatchKind, room: Room) -> bool {
-        let load = self.pool.lock().load;
+    fn is_full(&self, pending: &Pending, kind: BatchKind, room: Room) -> bool {
+        let pool = self.pool.lock();
         let most = pool_weight(room.capacity).0.min(self.pool_bytes / BYTES_PER_UNIT as u64);
         match kind {
-            BatchKind::Ordinary => room.congested || load.weight(kind).0 >= most,
-            BatchKind::Waiting => load.bytes >= self.pool_bytes,
-            BatchKind::Urgent => false,
+            BatchKind::Ordinary => room.congested || pool.load.weight(kind).0 >= most,
+            BatchKind::Waiting => {
+                let is_small = |it| pool.bytes_awaiting(it) < self.pool_bytes / SMALL_LINE_SHARE;
+                let is_small = pending.awaited().is_some_and(is_small);
+                let spare = if is_small { self.pool_bytes / SMALL_LINES_SHARE } else { 0 };
+                pool.load.bytes >= self.pool_bytes + spare
+            }
+            BatchKind::Reserved | BatchKind::Urgent => false,
         }
+    }
+
+    /// Of the transactions that have or cancel one nonce, all but one take room in a block and pay
+    /// nothing. So it may join only a few, and only if it is small. Those leave a cancel its place.
+    fn is_contested(&self, transaction: &Transaction) -> bool {
+        let body = transaction.body();
+        let claims = self.pool.lock().claims(body.sender, body.nonce);
+        let names_itself = body.action == Action::Cancel { nonce: body.nonce };
+        let rivals = claims.naming + if names_itself { 0 } else { claims.targets + claims.cancels };
+        rivals >= if transaction.size_bytes() > BULKY_BYTES { 1 } else { MAX_RIVALS }
     }
 
     fn judge(
@@ -204,9 +229,8 @@ impl Inbox {
         let mut pending = self.describe(transaction, &mut sitting.admission)?;
         // What is only kept takes memory, and no room in a block.
         let is_kept = matches!(source, Source::Keep { .. });
-        if self
-            .is_full(if is_kept { BatchKind::Waiting } else { pending.class.kind() }, sitting.room)
-        {
+        let kind = if is_kept { BatchKind::Waiting } else { pending.class.kind() };
+        if self.is_full(&pending, kind, sitting.room) {
             return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
         }
         let is_client = matches!(source, Source::Client(_));
@@ -214,7 +238,17 @@ impl Inbox {
         if room_bytes.as_deref() == Some(&0) {
             return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
         }
-        match self.price(transaction, &mut sitting.admission, sitting.now)? {
+        let (nonce, retry_after_ms) = (transaction.body().nonce, self.params.block_time_ms);
+        let price = match self.price(transaction, &mut sitting.admission, sitting.now)? {
+            // Its rival may have reserved the money that it lacks.
+            Ok(_) | Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. }))
+                if self.is_contested(transaction) =>
+            {
+                Err(Refusal::Contested { nonce, retry_after_ms })
+            }
+            price => price,
+        };
+        match price {
             Ok(reserved) => pending.reserved = reserved,
             Err(used @ Refusal::Ledger(ledger::Refusal::NonceUsed { .. })) if is_kept => {
                 return Ok(Err(used));
@@ -245,12 +279,11 @@ impl Inbox {
             Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. } => (false, true),
             _ => (false, false),
         };
-        let has_room = || {
-            let taken = self.pool.lock().load.weight(BatchKind::Urgent);
-            taken < urgent_pool_weight(&self.params)
-        };
+        let has_room = |kind| self.pool.lock().load.weight(kind) < urgent_pool_weight(&self.params);
+        let is_reserved = urgent && admission.is_officer(transaction.body().sender)?;
         let class = match waits {
-            _ if urgent && has_room() => Class::Urgent,
+            _ if is_reserved && has_room(BatchKind::Reserved) => Class::Reserved,
+            _ if urgent && has_room(BatchKind::Urgent) => Class::Urgent,
             true => Class::Waiting,
             false if bulky => Class::Bulky,
             false => Class::Ordinary,
@@ -275,7 +308,17 @@ impl Inbox {
         admission: &mut Admission,
         now: Timestamp,
     ) -> Result<Result<Amount, Refusal>, Halt> {
-        let reserved = self.pool.lock().reserved(transaction.body().sender);
-        Ok(admission.admit(transaction, now, reserved)?.map_err(Refusal::Ledger))
+        let (pool, sender) = (self.pool.lock(), transaction.body().sender);
+        let named = match transaction.body().action {
+            Action::Cancel { nonce } => Some(pool.claims(sender, nonce)),
+            _ => None,
+        };
+        let (reserved, by_cancels) = (pool.reserved(sender), pool.reserved_by_cancels(sender));
+        drop(pool);
+        let price = match named.filter(|it| it.targets == 0 || it.naming > 0) {
+            Some(it) => admission.admit_spare_cancel(transaction, now, by_cancels, it.naming > 0),
+            None => admission.admit(transaction, now, reserved),
+        };
+        Ok(price?.map_err(Refusal::Ledger))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
@@ -32,12 +33,23 @@ pub(crate) struct Pending {
     pub(super) standing: Standing,
 }
 
+impl Pending {
+    /// The locked contract that it calls.
+    pub(crate) fn awaited(&self) -> Option<Address> {
+        match &self.transaction.body().action {
+            Action::Call(call) if self.waits => Some(call.contract),
+            _ => None,
+        }
+    }
+}
+
 /// A transaction above this size is bulky.
 pub(crate) const BULKY_BYTES: usize = 2 << 10;
 
 /// Which queue of the outbox a transaction waits in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
+    Reserved,
     Urgent,
     Ordinary,
     /// Ordinary for a block, but large, or behind a large one of its sender. An import is made of these.
@@ -47,10 +59,12 @@ pub(crate) enum Class {
 
 impl Class {
     /// Every class, the most pressing first.
-    pub(crate) const ALL: [Self; 4] = [Self::Urgent, Self::Ordinary, Self::Bulky, Self::Waiting];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Reserved, Self::Urgent, Self::Ordinary, Self::Bulky, Self::Waiting];
 
     pub(crate) fn kind(self) -> BatchKind {
         match self {
+            Self::Reserved => BatchKind::Reserved,
             Self::Urgent => BatchKind::Urgent,
             Self::Ordinary | Self::Bulky => BatchKind::Ordinary,
             Self::Waiting => BatchKind::Waiting,
@@ -138,13 +152,29 @@ struct Sender {
     transactions: u32,
     bulky: u32,
     reserved: Amount,
+    /// The part of that which cancels have.
+    reserved_by_cancels: Amount,
     next_nonce: Nonce,
+}
+
+/// How many pending transactions have to do with one nonce of a sender.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Claims {
+    /// Those that have it, and are no cancels.
+    pub(super) targets: u32,
+    /// The cancels that have it.
+    pub(super) cancels: u32,
+    /// The cancels that name it.
+    pub(super) naming: u32,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
     by_id: HashMap<TxId, Pending>,
     senders: HashMap<Address, Sender>,
+    claims: HashMap<(Address, Nonce), Claims>,
+    /// The size of the calls to each locked contract.
+    awaiting: HashMap<Address, u64>,
     /// How many pending transactions each record of the inbox's log holds.
     records: BTreeMap<Location, u64>,
     pub(super) load: Load,
@@ -158,6 +188,18 @@ impl Contents {
     /// The most that the sender's pending transactions can take.
     pub(super) fn reserved(&self, sender: Address) -> Amount {
         self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved)
+    }
+
+    pub(super) fn reserved_by_cancels(&self, sender: Address) -> Amount {
+        self.senders.get(&sender).map_or(Amount::ZERO, |sender| sender.reserved_by_cancels)
+    }
+
+    pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
+        self.claims.get(&(sender, nonce)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn bytes_awaiting(&self, contract: Address) -> u64 {
+        self.awaiting.get(&contract).copied().unwrap_or(0)
     }
 
     /// Whether a transaction is large, or must not overtake a large one.
@@ -183,6 +225,7 @@ impl Contents {
     /// Adds a transaction that is not in the pool.
     pub(super) fn insert(&mut self, pending: Pending) {
         self.count(&pending);
+        self.tally(&pending, 1);
         self.by_id.insert(pending.transaction.id(), pending);
     }
 
@@ -208,6 +251,27 @@ impl Contents {
         let removed = transactions.iter().filter_map(|it| Some((it, self.by_id.remove(&it.id())?)));
         let removed: Vec<_> = removed.collect();
         removed.iter().for_each(|(transaction, pending)| self.discount(transaction, pending));
+        removed.iter().for_each(|(_, pending)| self.tally(pending, -1));
+    }
+
+    /// Counts what no update changes, as a transaction comes or goes.
+    fn tally(&mut self, pending: &Pending, sign: i32) {
+        let body = pending.transaction.body();
+        let mut claim = |nonce, count: fn(&mut Claims) -> &mut u32| {
+            change(&mut self.claims, (body.sender, nonce), |it| {
+                *count(it) = count(it).strict_add_signed(sign);
+            });
+        };
+        if let Action::Cancel { nonce } = body.action {
+            claim(body.nonce, |it| &mut it.cancels);
+            claim(nonce, |it| &mut it.naming);
+        } else {
+            claim(body.nonce, |it| &mut it.targets);
+        }
+        if let Some(contract) = pending.awaited() {
+            let bytes = i64::from(sign) * pending.transaction.size_bytes() as i64;
+            change(&mut self.awaiting, contract, |it| *it = it.strict_add_signed(bytes));
+        }
     }
 
     fn count(&mut self, pending: &Pending) -> &mut Sender {
@@ -224,6 +288,7 @@ impl Contents {
         sender.transactions += 1;
         sender.bulky += u32::from(transaction.size_bytes() > BULKY_BYTES);
         sender.reserved += pending.reserved;
+        sender.reserved_by_cancels += reserved_as_cancel(pending);
         let cancelled = if let Action::Cancel { nonce } = body.action { nonce } else { body.nonce };
         for nonce in [body.nonce, cancelled].into_iter().filter(|it| it.0 < COUNTED_NONCES) {
             sender.next_nonce = sender.next_nonce.max(nonce.next());
@@ -237,6 +302,7 @@ impl Contents {
             sender.get_mut().transactions -= 1;
             sender.get_mut().bulky -= u32::from(transaction.size_bytes() > BULKY_BYTES);
             sender.get_mut().reserved -= pending.reserved;
+            sender.get_mut().reserved_by_cancels -= reserved_as_cancel(pending);
             if sender.get().transactions == 0 {
                 sender.remove();
             }
@@ -252,5 +318,26 @@ impl Contents {
                 count.remove();
             }
         }
+    }
+}
+
+fn reserved_as_cancel(pending: &Pending) -> Amount {
+    let is_cancel = matches!(pending.transaction.body().action, Action::Cancel { .. });
+    if is_cancel { pending.reserved } else { Amount::ZERO }
+}
+
+/// Changes a count in a map that keeps none of zero.
+fn change<K: Hash + Eq, V: Default + PartialEq>(
+    counts: &mut HashMap<K, V>,
+    key: K,
+    change: impl FnOnce(&mut V),
+) {
+    let mut entry = match counts.entry(key) {
+        hash_map::Entry::Occupied(entry) => entry,
+        vacant => vacant.insert(V::default()),
+    };
+    change(entry.get_mut());
+    if *entry.get() == V::default() {
+        entry.remove();
     }
 }

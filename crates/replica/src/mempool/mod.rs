@@ -13,6 +13,7 @@ mod custody;
 mod intake;
 mod outbox;
 mod piece;
+mod queue;
 mod receipts;
 mod relay;
 mod spreader;

@@ -6,12 +6,13 @@
 //! nears, and a busy one at every step of the grid, or every third if each batch is many messages. The last seal leaves just enough time for the
 //! batch to reach the leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
+use marrowgate_types::{Batch, BatchHash, Params, Timestamp};
 
 use super::Around;
+use super::queue::Queue;
 use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
 use crate::inbox::{Class, Pending, Room};
@@ -59,44 +60,6 @@ pub(super) struct Outbox {
     forwarded: Allowance,
 }
 
-#[derive(Default)]
-struct Queue {
-    /// Each with the uptime at which it came.
-    queued: VecDeque<(u64, Pending)>,
-    weight: Units,
-    bytes: usize,
-    /// Since when it has had something to send, and the window no room.
-    held_up_ms: Option<u64>,
-}
-
-impl Queue {
-    /// The transactions at the front that fit the limits, and at least one.
-    fn take(&mut self, most_weight: Units, most_bytes: usize) -> Vec<Transaction> {
-        let (mut taken, mut weight, mut bytes) = (Vec::new(), Units::ZERO, 0);
-        while let Some((_, next)) = self.queued.pop_front_if(|(_, next)| {
-            let fits = bytes + next.transaction.size_bytes() <= most_bytes;
-            taken.is_empty() || fits && weight + next.weight <= most_weight
-        }) {
-            (weight, bytes) = (weight + next.weight, bytes + next.transaction.size_bytes());
-            taken.push(Transaction::clone(&next.transaction));
-        }
-        (self.weight, self.bytes) = (self.weight - weight, self.bytes - bytes);
-        taken
-    }
-
-    /// Whether to send now, given whether that is `due` and whether the window has room.
-    fn may_go(&mut self, due: bool, has_room: bool, now_ms: u64) -> bool {
-        let due = due && !self.queued.is_empty();
-        // It stays held up until it has caught up, though each receipt lets something go.
-        self.held_up_ms = self.held_up_ms.or(Some(now_ms).filter(|_| !has_room)).filter(|_| due);
-        due && has_room
-    }
-
-    fn waited_ms(&self, now_ms: u64) -> u64 {
-        self.queued.front().map_or(0, |(since_ms, _)| now_ms - since_ms)
-    }
-}
-
 /// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`. The gaps
 /// double back from the slot, up to `most_steps`.
 fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) -> Timestamp {
@@ -114,16 +77,12 @@ fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) ->
 impl Outbox {
     pub(super) fn extend(&mut self, transactions: Vec<Pending>, uptime_ms: u64) {
         for pending in transactions {
-            let queue = &mut self.queues[pending.class as usize];
-            queue.weight += pending.weight;
-            queue.bytes += pending.transaction.size_bytes();
-            queue.queued.push_back((uptime_ms, pending));
+            self.queues[pending.class as usize].push(pending, uptime_ms);
         }
     }
 
     pub(super) fn take_all(&mut self) -> Vec<Pending> {
-        let queues = std::mem::take(&mut self.queues).into_iter();
-        queues.flat_map(|queue| queue.queued).map(|(_, pending)| pending).collect()
+        std::mem::take(&mut self.queues).into_iter().flat_map(Queue::into_pending).collect()
     }
 
     /// The size of what has yet to be sent.
@@ -223,7 +182,7 @@ impl Outbox {
             while queue.may_go(
                 (all || queue.held_up_ms.is_some() || queue.weight >= limit)
                     && around.batches.may_send(class.kind()),
-                class.kind() == BatchKind::Urgent || window.has_room(class.in_background()),
+                class.kind().is_pressing() || window.has_room(class.in_background()),
                 now_ms,
             ) {
                 let share = window
@@ -256,8 +215,7 @@ impl Outbox {
             while self.forwarded.due_ms() <= now_ms
                 && queue.may_go(
                     true,
-                    class.kind() == BatchKind::Urgent
-                        || self.window.has_room(class.in_background()),
+                    class.kind().is_pressing() || self.window.has_room(class.in_background()),
                     now_ms,
                 )
             {

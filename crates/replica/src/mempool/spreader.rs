@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{BatchHash, BatchKind};
+use marrowgate_types::BatchHash;
 
 use super::piece::{Piece, least_needed};
 use super::window::Window;
@@ -163,7 +163,7 @@ impl Spreader {
         self.sent.insert(batch.hash(), self.joinings);
         let is_small = batch.size_bytes() <= SMALL_BYTES;
         // A busy author's small batches go as pieces too, so that they overtake no earlier ones.
-        let whole = lacking.len() <= BUSY_COPIES || is_small && batch.kind() == BatchKind::Urgent;
+        let whole = lacking.len() <= BUSY_COPIES || is_small && batch.kind().is_pressing();
         let needed = match in_background {
             true => self.pieces_if_busy(around, batch.size_bytes()),
             false => self.pieces_needed(around, batch.size_bytes()),

@@ -1,6 +1,7 @@
 //! What a node takes, and what it then owes.
 
 mod custody;
+mod floods;
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
 use marrowgate_replica::{Message, Refusal, Update};

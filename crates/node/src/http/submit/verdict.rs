@@ -68,7 +68,7 @@ impl Stub {
             Refusal::NotReady { retry_after_ms } => {
                 self.put_off(problem(ErrorCode::NotReady).retry_after_ms(retry_after_ms))
             }
-            Refusal::Full { retry_after_ms } => {
+            Refusal::Full { retry_after_ms } | Refusal::Contested { retry_after_ms, .. } => {
                 self.put_off(problem(ErrorCode::Busy).retry_after_ms(retry_after_ms))
             }
             Refusal::BadSignature => Verdict::Refused(problem(ErrorCode::BadSignature)),
