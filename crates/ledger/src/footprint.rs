@@ -1,4 +1,4 @@
-//! The bytes of contracts' storage that a part of a block makes. No fee depends on them.
+//! The bytes of contracts' storage and of receipts that a part of a block makes. No fee depends on them.
 //!
 //! A write copies every chunk on the path to its key. A later write to the same chunk replaces that
 //! copy, unless something holds on to the version between them. So a chunk counts once, and again
@@ -13,6 +13,9 @@ use marrowgate_types::Address;
 
 /// What a chunk counts beside its content, and an entry too, since it may split a bucket.
 const OVERHEAD_BYTES: u64 = 256;
+
+/// In the block that is begun, in the one that is finished, and encoded for the log.
+const RECORD_COPIES: u64 = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Footprint {
@@ -32,6 +35,11 @@ impl Footprint {
         let sizes = copies.chain([(entry.1.len() + value_bytes) as u64]);
         self.bytes += sizes.map(|size| OVERHEAD_BYTES + size).sum::<u64>();
         self.written.insert(entry);
+    }
+
+    /// Counts an event, an output or a message, of which a node holds several copies for a while.
+    pub(crate) fn count_record(&mut self, bytes: usize) {
+        self.bytes += OVERHEAD_BYTES + RECORD_COPIES * bytes as u64;
     }
 
     /// Notes that something may hold on to any contract's storage as it is now.

@@ -185,6 +185,11 @@ impl Host {
         Ok(())
     }
 
+    /// The same for what goes into the receipt.
+    fn count_record(&mut self, bytes: usize) {
+        self.footprint.iter_mut().for_each(|footprint| footprint.count_record(bytes));
+    }
+
     fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         guest.charge(costs::COPY.base)?;
         if self.input.len() <= cap as usize {
@@ -202,12 +207,14 @@ impl Host {
         };
         guest.charge(price.base)?;
         self.effects.output = take(guest, at, len, limit, price)?;
+        self.count_record(len as usize);
         Ok(0)
     }
 
     fn fail(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         let len = len.min(MAX_MESSAGE_BYTES);
         guest.charge(costs::RECORD.of(len as usize))?;
+        self.count_record(len as usize);
         // The cut may fall inside a character, so the message is what is valid from its start.
         let bytes = guest.read_vec(at, len)?;
         let message = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
@@ -222,6 +229,7 @@ impl Host {
         self.effects.event_bytes += name_len + data_len + EVENT_OVERHEAD_BYTES as u32;
         Limit::AllEventBytes.check(self.effects.event_bytes as usize)?;
         let name = String::from_utf8(name).map_err(|_| Cause::NotUtf8)?;
+        self.count_record(name.len() + data.len());
         self.effects.events.push(Event { name, data });
         Ok(0)
     }

@@ -160,3 +160,18 @@ proptest! {
         prop_assert!(calls.iter().all(|&id| chain.wait(id).status == Status::Succeeded));
     }
 }
+
+#[test]
+fn receipts_count_too() {
+    let (mut chain, contract) = chain_under(Rules::CURRENT, false);
+    send(&mut chain, alice(), script().idle(30_000).on(contract));
+    let call = capped(script().event(b"e", b"d").times(900).on(contract), 2_000);
+    let last = *send_all(&mut chain, vec![call; 500]).last().unwrap();
+    while !chain.receipt(last).is_some_and(Receipt::ended) {
+        let calls = chain.block().receipts.iter().filter_map(Receipt::call);
+        let events = calls.map(|call| call.events.len() as u64).sum::<u64>();
+        // An event of two bytes takes over 100, and the block that is begun has a copy.
+        assert!(200 * events < MOST_BYTES, "{events}");
+    }
+    assert_eq!(chain.wait(last).call().unwrap().events.len(), 900);
+}
