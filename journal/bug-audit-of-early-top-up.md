@@ -1,11 +1,13 @@
 # F153: audit fails on an early top-up
 
-An independent, model-run test of the upgrade and the engine found it.
+**Found by** an independent, model-run test of the upgrade and the engine.
 
-**How it shows.** A top-up between a call's parking and its start in one block makes `audit` fail a good chain for ever.
+**How it showed.** A top-up between a call's parking and its start in one block made `audit` fail a good chain for ever.
 
-**Cause, as far as known.** `crates/testkit/src/audit/rerun.rs` applies top-ups only to calls that it already follows.
+**Cause.** The audit applied top-ups only to calls that it already followed, and so ran this one again with too few units.
 
-**Test.** `known-bugs/cases/upgrade/audit_of_early_top_up.py`, which `known-bugs/run F153` runs.
+**Fix.** It applies the block's earlier top-ups too.
 
-It is open, as there has been no time to try a fix.
+**Test.** `and_be_topped_up_meanwhile` in `crates/testkit/tests/audit/alarms.rs`, which also plants the real fault.
+
+**Cost.** None.

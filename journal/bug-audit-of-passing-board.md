@@ -1,11 +1,13 @@
 # F152: audit fails on a passing board
 
-An independent, model-run test of the upgrade and the engine found it.
+**Found by** an independent, model-run test of the upgrade and the engine.
 
-**How it shows.** A board that is named and replaced within one block makes `audit` fail a good chain for ever.
+**How it showed.** A board that was named and replaced within one block made `audit` fail a good chain for ever.
 
-**Cause, as far as known.** `crates/testkit/src/audit/lines.rs` reads a board only before and after a block.
+**Cause.** The audit read a board only before and after each block.
 
-**Test.** `known-bugs/cases/upgrade/audit_of_passing_board.py`, which `known-bugs/run F152` runs.
+**Fix.** A call that is parked between two landings on the contract that keeps the board may be a member's.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_board_may_last_less_than_a_block_and_nobody_goes_first_without_one` in `crates/testkit/tests/audit/alarms.rs`, which also plants the real fault.
+
+**Cost.** The order of such calls is not checked from the receipts. The replay still checks every root.

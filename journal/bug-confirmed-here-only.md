@@ -1,11 +1,13 @@
 # F149: a block that only one node knows as confirmed
 
-An independent, model-run test of clients' records under faults found it.
+**Found by** an independent, model-run test of clients' records under faults.
 
-**How it shows.** A payment that one producer showed as confirmed, just before it was cut off, can be missing from the others' current reads while no majority votes.
+**How it showed.** One producer had all the votes to confirm a block, and was cut off before its own left. 21 s later the others answered `at=confirmed&max_age_ms=0` without its payment.
 
-**Cause, as far as known.** `crates/replica/src/replica/pulse.rs` leaves a producer's last confirm vote out of its word.
+**Cause.** The fix of F75 took it that a majority knows of every confirmed block. A majority has only voted for it.
 
-**Test.** `known-bugs/cases/record/confirmed_here_only.py`, which `known-bugs/run F149` runs.
+**Fix.** A pulse counts the sender's last vote to confirm, and a node counts its own.
 
-It is open, as there has been no time to try a fix.
+**Test.** `nobody_is_current_while_a_block_may_be_confirmed_at_one_producer_alone` in `crates/sim/tests/cluster/freshness.rs`, and `known-bugs/run F149`.
+
+**Cost.** If blocks stop between a block's two rounds of votes, nodes that still hear a majority are stale until the next block.

@@ -1,11 +1,15 @@
 # F150: one slow clock halves the rate
 
-An independent, model-run test of clients' records under faults found it.
+**Found by** an independent, model-run test of clients' records under faults.
 
-**How it shows.** With a bare majority and one slow clock, a restart can halve the rate of blocks for a long time, and the right clocks are blamed.
+**How it showed.** With three of four producers up and one clock 90 s slow, a restart of 35 s left a block in every other slot, and the right clocks were blamed.
 
-**Cause, as far as known.** `crates/replica/src/replica/clocks.rs` dates the last block from when this run first saw it.
+**Cause.** The fix of F60 passes over a slow clock only for one that is near the chain's time. A node that has just started takes the last block for new, so the right clocks look ahead.
 
-**Test.** `known-bugs/cases/record/slow_clock_halves_rate.py`, which `known-bugs/run F150` runs.
+**Fix.** It also follows a clock that is no later than its own, or that more than a minority has reached. Neither lets a minority move the time forward.
+Without a least count of two, a producer of two followed the other's fast clock, which a unit test caught.
 
-It is open, as there has been no time to try a fix.
+**Test.** `nor_does_it_slow_one_down_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`, and `known-bugs/run F150`.
+
+**Cost, and what is left.** None. In a bare majority of an odd number, the slow producer's own restart still halves the rate for a while. What it sees
+is just what a right clock sees when the chain has run ahead and the others are fast, and there it must not follow them.

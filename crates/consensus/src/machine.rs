@@ -197,6 +197,12 @@ impl Consensus {
         self.sent_votes().next()
     }
 
+    /// The round of the last block that it has voted to confirm, or has heard at its start that another
+    /// has. That block may be confirmed elsewhere, though no certificate shows it.
+    pub fn soft_lock(&self) -> Round {
+        round_of(&self.record.soft_lock)
+    }
+
     /// The round of the last block that it has voted to finalize, or has heard at its start that another
     /// has. That block may be final elsewhere, though no certificate shows it.
     pub fn hard_lock(&self) -> Round {

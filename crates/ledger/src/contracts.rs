@@ -77,6 +77,12 @@ impl ContractRow {
         known.find(|code| code.hash == hash).ok_or(Fault::Corrupt("code hash"))
     }
 
+    /// Where the board is of the `contract` that has this row, and the contract that keeps it.
+    pub(crate) fn board(&self, contract: Address) -> Option<(Option<Address>, &BoardPlace)> {
+        let place = self.standing.as_ref()?.board.as_ref()?;
+        Some(([&contract].into_iter().chain(&self.reads).nth(place.store.into()).copied(), place))
+    }
+
     pub(crate) fn cancels(&self) -> u64 {
         self.standing.as_ref().map_or(0, |standing| standing.cancels)
     }

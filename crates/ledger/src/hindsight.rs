@@ -17,6 +17,16 @@ impl State {
         Self::seal(self.ledger(), world)
     }
 
+    /// The contract in whose storage this one's board lies, if that board goes first in its line.
+    pub fn keeper_of_first(&self, contract: Address) -> Result<Option<Address>> {
+        let mut world = self.world();
+        let row = world.contracts.get(contract.0)?;
+        Ok(row
+            .and_then(|row| row.board(contract))
+            .filter(|(_, it)| it.goes_first)
+            .and_then(|it| it.0))
+    }
+
     /// Whether a call to the contract runs other code in `other`, under each state's own rules.
     pub fn has_other_code_in(&self, other: &Self, contract: Address) -> Result<bool> {
         let hash = |state: &Self| -> Result<_> {

@@ -180,11 +180,10 @@ impl World {
 
     /// The board that a contract declares, as it has landed. One that cannot be read has no members.
     pub(crate) fn board(&mut self, contract: Address) -> Result<Option<Board>> {
-        let Some(row) = self.contracts.get(contract.0)? else { return Ok(None) };
-        let Some(place) = row.standing.as_ref().and_then(|it| it.board.as_ref()) else {
+        let row = self.contracts.get(contract.0)?;
+        let Some((keeper, place)) = row.and_then(|row| row.board(contract)) else {
             return Ok(None);
         };
-        let keeper = [&contract].into_iter().chain(&row.reads).nth(place.store.into()).copied();
         let Some(keeper) = keeper else { return Ok(Some(Board::default())) };
         let (key, skip, goes_first) =
             (Space::Data.key(&place.key), usize::from(place.skip), place.goes_first);

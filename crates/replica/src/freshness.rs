@@ -1,12 +1,12 @@
 //! How old a node's knowledge of the chain may be.
 //!
-//! A peer's *word* says that at some moment the chain had come no further than certain blocks. Every
-//! confirmed block is known to a majority. So a node that has reached the blocks in the words of a
-//! majority lacks nothing that was confirmed before the oldest of them. A follower has only its
+//! A peer's *word* says that at some moment the chain had come no further than certain blocks. A block's
+//! certificate may have reached one node alone, but a majority has voted to confirm it, and a word counts such
+//! a vote. So a node that has reached the blocks in the words of a majority lacks nothing that was confirmed
+//! before the oldest of them. A follower has only its
 //! upstream's word, which carries the age of the upstream's own knowledge.
 //!
-//! A final block is not so known: its certificate may have reached one node alone. But a majority has
-//! voted to finalize it, so a word also names the last such vote. That gives a second date, for the final
+//! Likewise a word names the last vote to finalize. That gives a second date, for the final
 //! state alone, which stands still while the fate of such a vote is unknown.
 //!
 //! A word is dated by an echo of this node's own clock, and never by when it arrives: after a pause

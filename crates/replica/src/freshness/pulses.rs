@@ -25,8 +25,8 @@ pub(crate) struct Around<'a> {
     pub(crate) ours: Reach,
     /// The blocks that it knows of, run or not.
     pub(crate) known: Reach,
-    /// The last round in which it has voted to finalize.
-    pub(crate) voted: Round,
+    /// The last rounds in which it has voted to confirm and to finalize.
+    pub(crate) voted: Reach,
     pub(crate) ready: bool,
     /// Whether it may have forgotten blocks that it helped to confirm.
     pub(crate) has_old_disk: bool,
@@ -55,7 +55,8 @@ pub(crate) struct Pulses {
     pub(crate) as_of: AsOf,
     /// The same for final blocks, of which a node may have seen only votes.
     pub(crate) final_as_of: AsOf,
-    own_votes: Trail,
+    /// To confirm, and to finalize.
+    own_votes: [Trail; 2],
     /// Both dates as the last view had them.
     published: [Option<Moment>; 2],
     /// The date up to which enough peers have given their word, reached or not.
@@ -140,9 +141,13 @@ impl Pulses {
                 self.heard_ms = around.io.uptime_ms;
             }
         }
-        self.own_votes.add(now, Reach { confirmed: Round::ZERO, finalized: around.voted });
-        self.own_votes.advance(around.ours);
-        let dates = [dates.reached, dates.finality.min(self.own_votes.reached)];
+        let votes = [Reach { finalized: Round::ZERO, ..around.voted }, around.voted];
+        let mut dates = [dates.reached, dates.finality];
+        for ((own, vote), date) in self.own_votes.iter_mut().zip(votes).zip(&mut dates) {
+            own.add(now, vote);
+            own.advance(around.ours);
+            *date = own.reached.min(*date);
+        }
         let kept = [&mut self.as_of, &mut self.final_as_of].into_iter().zip(&mut self.published);
         let mut is_news = false;
         for ((as_of, published), date) in kept.zip(dates) {
@@ -170,13 +175,15 @@ impl Pulses {
         }
     }
 
-    /// A producer tells the others what it knows now, run or not. A follower gets what this node
+    /// A producer tells the others what it knows of or has voted for, run or not. A follower gets what this node
     /// has run, and the age of that.
     fn word_for(&self, around: &Around<'_>, peer: Peer) -> Option<Word> {
         match (around.io.me, peer) {
             (Peer::Producer(_), Peer::Producer(_)) => {
-                let finality = Some((around.known.finalized.max(around.voted), 0));
-                (!around.has_old_disk).then_some(Word { reach: around.known, age_ms: 0, finality })
+                let (known, voted) = (around.known, around.voted);
+                let reach = Reach { confirmed: known.confirmed.max(voted.confirmed), ..known };
+                let finality = Some((known.finalized.max(voted.finalized), 0));
+                (!around.has_old_disk).then_some(Word { reach, age_ms: 0, finality })
             }
             _ => {
                 let (reach, now) = (around.ours, around.now.steady);

@@ -16,7 +16,11 @@ impl Replica {
             confirmed: self.target().map_or(ours.confirmed, |it| it.round.max(ours.confirmed)),
             finalized: best_final.map_or(ours.finalized, |round| round.max(ours.finalized)),
         };
-        let voted = self.role.producer().map_or(Round::ZERO, |it| it.consensus.hard_lock());
+        let consensus = self.role.producer().map(|it| &it.consensus);
+        let voted = Reach {
+            confirmed: consensus.map_or(Round::ZERO, |it| it.soft_lock()),
+            finalized: consensus.map_or(Round::ZERO, |it| it.hard_lock()),
+        };
         let mut around = Around {
             has_old_disk: self.has_old_disk(),
             io: io!(self),

@@ -183,3 +183,31 @@ fn nobody_claims_the_final_state_while_a_block_may_be_final_at_one_producer_alon
         net.views().all(|it| it.final_as_of.age_ms(net.clock(0).steady).unwrap() < 1_000)
     });
 }
+
+#[test]
+fn nobody_is_current_while_a_block_may_be_confirmed_at_one_producer_alone() {
+    let mut net = Net::new(4, 1);
+    net.run_slots(5);
+    net.mid_slot();
+    let mut is_mute = false;
+    // Producer 3 gives its word, and no vote, as with a disk that hangs.
+    net.tamper = Some(Box::new(move |from, to, message| {
+        let phase = if let Message::Consensus(Vote(it)) = &message { Some(it.phase) } else { None };
+        is_mute |= from == 0 && phase == Some(Phase::Confirm);
+        let is_lost = from == 0 && is_mute
+            || [from, to].contains(&3) && matches!(message, Message::Consensus(_));
+        (!is_lost).then_some(message)
+    }));
+    let is_ahead = |net: &Net| net.confirmed_height(0) > net.confirmed_height(1);
+    net.until("it alone has confirmed a block", 5_000, is_ahead);
+    let then = net.clock(0).steady;
+    net.run_slots(30);
+    for view in [1, 2].map(|node| net.view(node)) {
+        assert!(view.confirmed.block.height.0 < net.confirmed_height(0));
+        assert!(matches!(view.as_of, AsOf::Time(at) if at <= then), "{:?}", view.as_of);
+    }
+    net.tamper = None;
+    net.until("all are current", 20_000, |net| {
+        net.views().all(|it| it.activity == Activity::Current)
+    });
+}

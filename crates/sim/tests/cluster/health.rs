@@ -113,6 +113,25 @@ fn one_slow_clock_does_not_stop_a_bare_majority_even_after_an_outage() {
 }
 
 #[test]
+fn nor_does_it_slow_one_down_after_a_restart_that_took_half_of_its_error() {
+    for (producers, restarted) in [(3, 0), (4, 0), (4, 1), (5, 2)] {
+        let mut net = at_the_users_pace(producers, 0);
+        net.nodes[1].skew_ms = -90_000;
+        (producers / 2 + 1..producers).for_each(|at| net.kill(at));
+        net.run_slots(10);
+        net.kill(restarted);
+        net.run_ms(45_000);
+        net.start(restarted);
+        net.run_slots(10);
+        let before = net.view(0).confirmed.block.height.0;
+        net.run_slots(20);
+        let last = net.view(0).confirmed;
+        assert!(last.block.height.0 >= before + 19, "{producers}: {}", net.describe());
+        assert!(last.state.time().0.abs_diff(net.now().0) <= 2 * SLOT_MS);
+    }
+}
+
+#[test]
 fn after_clocks_that_ran_ahead_are_set_right_blocks_go_on_and_their_time_comes_right() {
     for producers in [1, 4] {
         let mut net = at_the_users_pace(producers, 0);

@@ -1,6 +1,7 @@
 //! Checks that waiting calls run in their turn, from the receipts alone.
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::ops::Range;
 
 use marrowgate_ledger::{Entry, Receipt, Result, State, Status, Wait};
 use marrowgate_types::{Address, Rules, TxId};
@@ -19,16 +20,44 @@ enum Lane {
     Board,
 }
 
-/// For some contracts, whose calls may go first in one block.
-pub(super) type Boards = BTreeMap<Address, Vec<Address>>;
+/// Whose calls may go first in one block.
+pub(super) struct Boards<'a> {
+    /// Before the block, and after it.
+    states: [&'a State; 2],
+    /// For each contract, the positions of the first and the last receipt of a call that succeeded.
+    landings: BTreeMap<Address, Range<usize>>,
+    /// For some contracts, the board's members in both states, and the contract that keeps the board.
+    known: BTreeMap<Address, (Vec<Address>, Option<Address>)>,
+}
 
-fn who_goes_first(contract: Address, states: [&State; 2]) -> Result<Vec<Address>> {
-    let mut members = Vec::new();
-    for state in states {
-        let board = state.contract(contract)?.and_then(|contract| contract.board);
-        members.extend(board.into_iter().filter(|it| it.goes_first).flat_map(|it| it.members));
+impl<'a> Boards<'a> {
+    pub(super) fn new(states: [&'a State; 2], receipts: &[Receipt]) -> Self {
+        let mut landings = BTreeMap::new();
+        for (at, receipt) in receipts.iter().enumerate() {
+            if let (Some(call), Status::Succeeded) = (receipt.call(), &receipt.status) {
+                landings.entry(call.contract).or_insert(at..at).end = at;
+            }
+        }
+        Self { states, landings, known: BTreeMap::new() }
     }
-    Ok(members)
+
+    /// Between two calls that could have changed it, the board is one that neither state shows.
+    fn may_go_first(&mut self, contract: Address, sender: Address, at: usize) -> Result<bool> {
+        let (members, keeper) = match self.known.entry(contract) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(new) => {
+                let mut members = Vec::new();
+                for state in self.states {
+                    let board = state.contract(contract)?.and_then(|contract| contract.board);
+                    let first = board.into_iter().filter(|it| it.goes_first);
+                    members.extend(first.flat_map(|it| it.members));
+                }
+                new.insert((members, self.states[1].keeper_of_first(contract)?))
+            }
+        };
+        let unseen = keeper.and_then(|keeper| self.landings.get(&keeper));
+        Ok(members.contains(&sender) || unseen.is_some_and(|it| it.contains(&at)))
+    }
 }
 
 /// The lines that the receipts so far imply.
@@ -53,16 +82,15 @@ impl Lines {
         lanes.map(|(_, lane)| lane.len()).sum()
     }
 
-    /// Takes a call's receipt from the block between two `states`.
+    /// Takes a call's receipt, and its position in its block.
     pub(super) fn follow(
         &mut self,
-        receipt: &Receipt,
-        states: [&State; 2],
-        boards: &mut Boards,
+        (at, receipt): (usize, &Receipt),
+        boards: &mut Boards<'_>,
         found: &mut Findings,
     ) -> Result<()> {
         let (id, Some(call)) = (receipt.id, receipt.call()) else { return Ok(()) };
-        let has_lanes = states[1].rules() > Rules::FIRST;
+        let has_lanes = boards.states[1].rules() > Rules::FIRST;
         let is_long = has_lanes && receipt.status == Status::Waiting(Wait::Place);
         let own = self.waiting.get(&id).copied();
         if own != Some(Lane::Board)
@@ -78,11 +106,7 @@ impl Lines {
         if is_long {
             self.join(call.contract, Lane::Long, id);
         } else if receipt.entry == Entry::Parked {
-            let first = match boards.entry(call.contract) {
-                btree_map::Entry::Occupied(known) => known.into_mut(),
-                btree_map::Entry::Vacant(new) => new.insert(who_goes_first(call.contract, states)?),
-            };
-            let is_first = has_lanes && first.contains(&receipt.sender);
+            let is_first = has_lanes && boards.may_go_first(call.contract, receipt.sender, at)?;
             let lane = if is_first { Lane::Board } else { Lane::Plain };
             self.join(call.contract, lane, id);
         }

@@ -42,8 +42,9 @@ impl Promises {
     ) -> Result<Vec<Violation>> {
         let mut found = Findings::at(after.height());
         let mut contracts: BTreeSet<_> = self.locks.keys().copied().collect();
-        let (mut landed, mut new, mut boards) = (BTreeSet::new(), Vec::new(), Boards::new());
-        for receipt in &outcome.receipts {
+        let (mut landed, mut new) = (BTreeSet::new(), Vec::new());
+        let mut boards = Boards::new([before, after], &outcome.receipts);
+        for (at, receipt) in outcome.receipts.iter().enumerate() {
             let id = receipt.id;
             if receipt.entry != Entry::Updated && !self.lines.holds(id) {
                 new.push(receipt);
@@ -56,7 +57,7 @@ impl Promises {
             let settled = receipt.fee.checked_add(call.refund) == Some(call.prepaid);
             let short = format_args!("the fee and refund of {id} are not what it prepaid");
             found.require(settled || !receipt.ended(), Check::P2, short);
-            self.lines.follow(receipt, [before, after], &mut boards, &mut found)?;
+            self.lines.follow((at, receipt), &mut boards, &mut found)?;
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
         check_nonces(&new, before, after, &mut found)?;

@@ -37,9 +37,7 @@ impl Reruns {
         found: &mut Findings,
     ) -> Result<()> {
         for (at, receipt) in outcome.receipts.iter().enumerate() {
-            if let (Kind::TopUp { .. }, Status::Succeeded) = (&receipt.kind, &receipt.status) {
-                self.top_up(receipt, transactions);
-            }
+            self.top_up(receipt, transactions);
             let Some(details) = receipt.call() else { continue };
             if receipt.status == Status::Running && details.held == after.height() {
                 let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
@@ -49,6 +47,10 @@ impl Reruns {
                 {
                     let seen = without_later(after, &outcome.receipts[at..])?;
                     self.live.insert(receipt.id, (seen, sent.body().clone()));
+                    // It may have waited for a part of the block.
+                    let earlier =
+                        outcome.receipts[..at].iter().filter(|it| it.sender == receipt.sender);
+                    earlier.for_each(|it| self.top_up(it, transactions));
                 }
             } else if receipt.entry == Entry::Updated && receipt.ended() {
                 self.conclude(receipt, found)?;
@@ -58,6 +60,9 @@ impl Reruns {
     }
 
     fn top_up(&mut self, receipt: &Receipt, transactions: &[&Transaction]) {
+        let (Kind::TopUp { .. }, Status::Succeeded) = (&receipt.kind, &receipt.status) else {
+            return;
+        };
         let sent = transactions.iter().find(|transaction| transaction.id() == receipt.id);
         let Some(&Action::TopUp { nonce, max_units, .. }) = sent.map(|it| &it.body().action) else {
             return;

@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 
 use marrowgate_ledger::sandbox::{self, FAUCET, SUPPLY, Sandbox};
-use marrowgate_ledger::{Kind, Outcome, State};
+use marrowgate_ledger::{Cause, Kind, Outcome, State, Status};
 use marrowgate_testkit::audit::{Check, Promises};
 use marrowgate_treasury::{ImportPlan, Member, Officers, Treasury};
-use marrowgate_types::{Action, Address, Amount, Nonce, Params};
+use marrowgate_types::{Action, Address, Amount, Call, Nonce, Params, Transaction, Units, encode};
 
 /// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
 const WITNESS: &str = r#"(module
@@ -38,13 +38,21 @@ impl Audited {
         actions: Vec<Action>,
         plant: impl FnOnce(&mut Outcome, &mut State),
     ) -> Vec<Check> {
-        let before = self.sandbox.state().clone();
         let sent =
             Vec::from_iter(actions.into_iter().map(|it| self.sandbox.transaction(FAUCET, it)));
+        self.block_of(&sent, plant)
+    }
+
+    fn block_of(
+        &mut self,
+        sent: &[Transaction],
+        plant: impl FnOnce(&mut Outcome, &mut State),
+    ) -> Vec<Check> {
+        let before = self.sandbox.state().clone();
         sent.iter().for_each(|it| _ = self.sandbox.submit(it.clone()));
         let (mut outcome, mut after) = (self.sandbox.block().clone(), self.sandbox.state().clone());
         plant(&mut outcome, &mut after);
-        let found = self.promises.check(&before, &Vec::from_iter(&sent), &outcome, &after);
+        let found = self.promises.check(&before, &Vec::from_iter(sent), &outcome, &after);
         found.unwrap().into_iter().map(|violation| violation.check).collect()
     }
 }
@@ -92,6 +100,58 @@ fn a_call_may_wait_through_a_cancel_and_start_in_one_block() {
     assert_eq!(audited.block(vec![call, Action::Cancel { nonce: Nonce(1) }], |_, _| ()), []);
     assert_eq!(audited.sandbox.state().computations().unwrap().len(), 1);
     assert_eq!(until_the_end(&mut audited, |_| ()), []);
+}
+
+#[test]
+fn and_be_topped_up_meanwhile() {
+    let plants: [fn(&mut [u8]); 2] = [|_| (), |output| output[0] = 1];
+    let found = plants.map(|plant| {
+        let (mut audited, call) = witness();
+        let Action::Call(whole) = call.clone() else { unreachable!() };
+        let too_few = Action::Call(Call { max_units: Units(5_000), ..whole.clone() });
+        let failing = Action::Call(Call { method: "absent".into(), ..whole.clone() });
+        assert_eq!(audited.block(vec![call, failing], |_, _| ()), []);
+        let top_up = Action::TopUp { nonce: Nonce(4), max_units: whole.max_units, tip: whole.tip };
+        let block = vec![Action::Cancel { nonce: Nonce(1) }, too_few, top_up];
+        assert_eq!(audited.block(block, |_, _| ()), []);
+        until_the_end(&mut audited, plant)
+    });
+    assert_eq!(found, [vec![], vec![Check::P6]]);
+}
+
+/// Its board goes first, and `name` makes its input that board.
+const SEATED: &str = r#"(module
+  (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
+  (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
+  (@custom "marrowgate.board" "\00\00\00\01\01\00\00\00b")
+  (memory (export "memory") 1) (data (i32.const 0) "b")
+  (func (export "spin") (loop (br 0)))
+  (func (export "name")
+    (call $set (i32.const 0) (i32.const 1) (i32.const 1) (call $input (i32.const 1) (i32.const 99)))))"#;
+
+#[test]
+fn a_board_may_last_less_than_a_block_and_nobody_goes_first_without_one() {
+    let found = [false, true].map(|hides_the_naming| {
+        let (mut audited, stranger) = (Audited::of(Sandbox::new()), Sandbox::user(0));
+        let deploy = Action::Deploy { code: wat::parse_str(SEATED).unwrap(), reads: Vec::new() };
+        let funding = Action::Transfer { to: stranger, amount: Amount(1 << 60) };
+        audited.block(vec![deploy, funding], |_, _| ());
+        let contract = Address::of_contract(FAUCET, Nonce(0));
+        let mut sign = |sender, method, board: &[Address]| {
+            let call = sandbox::call(contract, method, encode(&(board, 1u8)));
+            audited.sandbox.transaction(sender, Action::Call(call))
+        };
+        let mut sent = vec![sign(FAUCET, "name", &[FAUCET]), sign(FAUCET, "spin", &[])];
+        sent.extend([sign(stranger, "name", &[]), sign(FAUCET, "name", &[])]);
+        let stop = Action::Stop { contract, computation: sent[1].id() };
+        sent.push(audited.sandbox.transaction(FAUCET, stop));
+        audited.block_of(&sent, |outcome, _| {
+            if hides_the_naming {
+                outcome.receipts[0].status = Status::Failed(Box::new(Cause::NoSuchMethod.into()));
+            }
+        })
+    });
+    assert_eq!(found, [vec![], vec![Check::P3]]);
 }
 
 #[test]
