@@ -1,16 +1,13 @@
-# F43: looking up one transaction killed any node
+# F167: events fill the memory
 
-**Found by** an independent, model-run test of the ledger and the VM.
+**Found by** an independent, model-run test of the upgrade and the engine.
 
-**How it showed.** A call emitted 700 events of four bytes, each of which claimed a list of a million units. A request for its status killed
-a node that had 2 GiB, and did so again after a restart.
+**How it showed.** Short calls that only emit events, for 20 coins, made every producer run out of memory, again at each restart.
 
-**Cause.** Each decoded value might take 64 MiB, but nothing bounded the values of one reply, or those of all replies.
+**Cause.** The fix of F40 counted only storage. An event of two bytes takes over 100 in a receipt, and a leader names as many extensions as it has time for.
 
-**Fix.** A call's result and events share 8 MiB, and those past that come as bytes alone. That depends on the receipt alone, so every node
-gives the same. The memory is also drawn from a budget for all requests as it grows, and there the answer is 429, never a shorter reply.
-A view's result and a call's arguments draw on such a budget too. A name counts with its escapes, which can make it six times as long.
+**Fix.** Events, outputs and messages count among a block's bytes.
 
-**Test.** `memory::events_that_are_huge_as_json_come_as_bytes`, which failed before the fix.
+**Test.** `receipts_count_too` in `crates/ledger/tests/ledger/memory.rs`, and `known-bugs/run F167`.
 
-**Cost.** None that was seen.
+**Cost.** A block's extensions hold about 200,000 events at most.

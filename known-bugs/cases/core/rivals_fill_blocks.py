@@ -31,4 +31,7 @@ net.reach(net.height() + 1)
 paid = 100 * COIN - net.balance(stranger.address)
 say(accepted, "calls of 64 KiB were accepted")
 logged = sum(it.stat().st_size for it in net.files(0, "blocks-*")) >> 20
-verdict(logged > 3 and paid < (10_000 if "--pairs" in sys.argv else 1000), f"final blocks carried {logged} MB for {paid} base units")
+verdict(
+    logged > 3 and paid < (10_000 if "--pairs" in sys.argv else 1000),
+    f"final blocks carried {logged} MB for {paid} base units",
+)

@@ -20,7 +20,9 @@ sets = [
     "step_gap_blocks=1",
     f"step_units={250 if CONTROL else 1_000_000}",
 ]
-tried = Net(start=False).attempt("devnet", "--dir", WORK / "tried", "--hosts=127.0.0.1", "--producers=1", *(f"--set={it}" for it in sets))
+tried = Net(start=False).attempt(
+    "devnet", "--dir", WORK / "tried", "--hosts=127.0.0.1", "--producers=1", *(f"--set={it}" for it in sets)
+)
 if tried.returncode != 0 and "lower `step_units`" in tried.stderr:
     verdict(False, "the genesis was refused")
 net = Net(3, block_time="2s", sets=sets)

@@ -34,10 +34,13 @@ fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
         network.pay_through(0, Wait::FINAL);
         let node = network.devnet.node(0);
         node.kill().unwrap();
+        let killed = marrowgate_node::now();
         shell(node, &format!("{copy}; rm -r data; mv new data"));
         std::fs::write(node.log_file(), "").unwrap();
         node.start().unwrap();
         until_logged(node, "--trust-disk");
+        // Votes that it had saved may still confirm the block that it was killed in, and no later one.
+        std::thread::sleep(5 * BLOCK_TIME);
         let before = network.heights(0);
         std::thread::sleep(5 * BLOCK_TIME);
         assert_eq!(network.heights(0), before);
@@ -45,6 +48,7 @@ fn a_lone_producer_on_a_copy_waits_for_its_operator_and_then_goes_on() {
         node.start_trusting_disk().unwrap();
         until_logged(node, "any later block is lost");
         network.pay_through(0, Wait::FINAL);
+        assert!(block_on(network.client(0).block(before.0)).unwrap().time <= killed);
         network.devnet.node(0).restart().unwrap();
         network.assert_agreement();
     }
