@@ -1,0 +1,53 @@
+"""Once a block holds thousands of calls with many events, four free lookups kill any node, for ever after (as
+F43 did).
+
+F43's fix bounds a receipt's JSON. But to find one receipt a node decodes its block's whole outcome, outside
+every budget, once for each request that is under way, and its cache keeps the last whatever its size.
+
+A lone producer with 2 GiB and four threads runs the calls, and lives. It is restarted, and then asked for
+four transactions' statuses at once, a few times. --control asks for one at a time.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.case import CONTROL, say, verdict, wait_for
+from harness.loopback import http
+from harness.modules import module
+from harness.net import Net
+from harness.signing import COIN, Account, call, cancel
+
+CALLS = 15_000
+CODE = module("""(memory 1) (data (i32.const 0) "e") (func (export "spin") (loop br 0))
+  (func (export "emit") (local $i i32)
+    (loop $again (call $event (i32.const 0) (i32.const 1) (i32.const 0) (i32.const 1))
+      (br_if $again (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 910)))))""")
+net = Net(block_time="2s", settings=["process.threads=4"])
+stranger = Account(net, 20 * COIN)
+contract = stranger.deploy(CODE)
+lock = stranger.sign(call(contract, "spin", units=10**6))
+stranger.post([lock])
+wait_for(lambda: net.status(lock[0]) == "running")
+ids = [
+    id for _ in range(3) for id in stranger.send(*[call(contract, "emit", units=1100) for _ in range(5000)])
+]
+wait_for(lambda: net.get(f"/v1/contracts/{contract}").get("waiting") == CALLS)
+first = stranger.do(cancel(lock[1]["nonce"]))["ended_height"]
+wait_for(lambda: net.get(f"/v1/contracts/{contract}").get("waiting") == 0)
+last = net.height()
+net.reach(last + 3)
+say("calls by block:", [len(net.block(it)[1]["transactions"]) for it in range(first, last + 1)])
+net.stop()
+net.start(0, "prlimit", f"--data={2 << 30}", "--core=0")
+assert net.ready(0, 60) == "ready", net.log(0, 3)
+time.sleep(3)
+say(f"restarted with 2 GiB, of which it uses {net.megabytes()} MB")
+with ThreadPoolExecutor(1 if CONTROL else 4) as pool:
+    paths = [f"{net.api(0)}/v1/transactions/{ids[at]}" for at in (2000, 5000, 8000, 11000) * 3]
+    answers, peak = [pool.submit(http, it, None, 60) for it in paths], 0
+    while not all(it.done() for it in answers):
+        peak = max(peak, net.megabytes())
+        time.sleep(0.02)
+time.sleep(1)
+say([it.result()[0] for it in answers], f"peak {peak} MB;", net.state(0), net.log(0, 2))
+verdict(not net.alive(0), "a few lookups killed the node", "the node lives")
