@@ -21,7 +21,11 @@ from harness.case import BINARY, CONTROL, first_release, say, spawn, until, verd
 from harness.disks import grow, move_to_small_disk, room_asked_for
 from harness.operators import Operators
 
-net = Operators(4, block_time="100ms", settings=["process.threads=2"], binary=first_release())
+net = Operators(4, block_time="100ms", settings=["process.threads=2"], binary=first_release(), start=False)
+# A later move would make the data a copy, which the other producers would wait for.
+data = net.home(3) / "data"
+move_to_small_disk(data, "size=1g")
+net.up()
 (net.dir / "load.toml").write_text(
     "seed = 1\n[network]\nproducers = 4\n"
     "[load]\nrate = 18000\naccounts = 20000\nsenders = 2000\nrequest_size = 200\n"
@@ -41,8 +45,6 @@ assert until(lambda: log_bytes() > 340e6, 400, 1)
 bench.kill()
 time.sleep(2)
 net.stop()
-data = net.home(3) / "data"
-move_to_small_disk(data, "size=1g")
 if not CONTROL:
     subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(data).used}", data], check=True)
 say(f"producer 3 has a log of {log_bytes() // 10**6} MB, and {shutil.disk_usage(data).free // 10**6} MB free")
