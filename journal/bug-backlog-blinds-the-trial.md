@@ -1,11 +1,13 @@
-# F138: backlog blinds the trial
+# F138: the backlog blinds the trial
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** On a fund with over about 330 payments from 0.1.0, dry runs pass payments that must fail, until one succeeds.
+**How it showed.** On a fund with over about 330 payments from 0.1.0, dry runs passed payments that had to fail.
 
-**Cause, as far as known.** Indexing the old ids uses up the 5,000 units of `crates/cli/src/commands/treasury/trial.rs`, and running out counts as no obstacle.
+**Cause.** The first order after the upgrade indexed the old ids, which used up the trial's units before any check.
 
-**Test.** `known-bugs/cases/operators/backlog_blinds_trial.py`, which `known-bugs/run F138` runs.
+**Fix.** The fund and the ballots index their old ids in the move to rules 3, by `take_over`. No order has a backlog.
 
-It is open, as there has been no time to try a fix.
+**Test.** `no_new_id_may_look_like_an_old_one_however_many_those_are` in `crates/treasury/tests/sandbox/upgrade.rs`.
+
+**Cost, and what is left.** The first block of rules 3 writes one record for each old id.

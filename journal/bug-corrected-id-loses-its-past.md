@@ -1,11 +1,19 @@
-# F102: corrected id loses its past
+# F102: a corrected id loses its past
 
-An independent, model-run test of what the project's own records admitted found it.
+**Found by** an independent, model-run test of what the project's own records admitted.
 
-**How it shows.** A member whose id was corrected, and who then left or was moved, has no vote and no statement. Under 0.1.0 they had both.
+**How it showed.** A member whose id 0.1.0 had corrected, and who then left or was moved, had no vote and no statement.
 
-**Cause, as far as known.** `contracts/ballots/src/votes.rs` does not find them, though the kept snapshots still hold the address.
+**Cause.** 0.1.0 kept only the last id to leave each address, so the second change replaced the only record of the
+first.
 
-**Test.** `known-bugs/cases/admitted/upgrade_corrected_id_loses_past.py`, which `known-bugs/run F102` runs.
+**Fix.** In the move to rules 3 the ledger calls the new register's `take_over`, which collects the addresses that each
+id left. A row of an old snapshot whose id has vanished from every record belongs to the member whose id first had its
+address.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_corrected_id_keeps_its_past_whatever_the_first_release_did_next` in
+`crates/treasury/tests/sandbox/heritage.rs`.
+
+**Cost, and what is left.** The first block of rules 3 reads every departure twice and writes up to five records for
+each, in the interpreter. If the corrected id was moved twice, the order of its addresses is unknown, and it gets
+nothing.

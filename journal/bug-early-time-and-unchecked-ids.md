@@ -6,6 +6,7 @@ The project's own records admitted it.
 
 **Cause, as far as known.** A released call sees the earliest time that its block may have, and an order in the old form has prepaid for no index. See [waiting.md](waiting.md) and [lapsing-approvals.md](lapsing-approvals.md).
 
-**Test.** It has none yet.
+**The ids are fixed.** The move to rules 3 indexes them all, as for [F138](bug-backlog-blinds-the-trial.md).
+`no_new_id_may_look_like_an_old_one_however_many_those_are` in `crates/treasury/tests/sandbox/upgrade.rs` tries both forms of an order.
 
-It is open, as there has been no time to try a fix.
+The early time is open, and has no test yet.

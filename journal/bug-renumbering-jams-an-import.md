@@ -1,11 +1,15 @@
 # F98: renumbering jams an import
 
-An independent, model-run test of the treasury, sheets and ballots found it.
+**Found by** an independent, model-run test of the treasury, sheets and ballots.
 
-**How it shows.** The 17th import that shifts ids empties the register, and can never finish.
+**How it showed.** The 17th import that shifted ids emptied the register, and could never finish.
 
-**Cause, as far as known.** Each correction lengthens a list of aliases in `contracts/register/src/members.rs`, and a chunk prepays a fixed amount in `crates/treasury/src/packing.rs`.
+**Cause.** Each correction read and wrote the member's whole list of ids, and a chunk prepays a fixed amount.
 
-**Test.** `known-bugs/cases/treasury/renumbering_jams_import.py`, which `known-bugs/run F98` runs.
+**Fix.** A correction writes two small records: the old id under the revision, and the present id. A snapshot's revision
+then finds the right id with one read. The old lists are only read.
 
-It is open, as there has been no time to try a fix.
+**Test.** `ids_can_shift_any_number_of_times_at_the_same_cost` in `crates/treasury/tests/sandbox/heritage.rs`.
+
+**Cost, and what is left.** None. A chunk of five corrections from the commands of 0.1.0 took 427 to 592 units under
+rules 2, of the 400 that it prepays, and now takes 329 to 384.

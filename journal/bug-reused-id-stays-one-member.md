@@ -1,11 +1,22 @@
-# F11: reused id stays one member
+# F11: a reused id stays one member
 
-The project's own records admitted it.
+**Found by** the project's own records, which admitted it.
 
-**How it shows.** A reused id stays one member: a newcomer with 1 share turns 90 yes into 90 no. An import that was half loaded loses statements.
+**How it showed.** A newcomer with 1 share and a leaver's id turned 90 yes into 90 no. An import that was half loaded at
+the upgrade split members from their past.
 
-**Cause, as far as known.** `contracts/treasury-core/src/identity.rs` has only the id to go by for members of 0.1.0.
+**Cause.** 0.1.0 recorded a reused id exactly as a new address from an import, and the contracts took both for one
+member. It left no trace of those whom an unfinished import had taken out.
 
-**Test.** `known-bugs/cases/admitted/upgrade_reused_id.py`, `known-bugs/cases/admitted/upgrade_half_loaded_import.py`, which `known-bugs/run F11` runs.
+**Fix.** A row of that release is a member's only if its address is tied to theirs: it is the same, only moves lie
+between, or one import alone has run since. Officers settle a doubt by moving the member to the old address and back.
+`take_over` marks those whom an unfinished import may have taken out as awaited, as the present register does.
 
-It is open, as there has been no time to try a fix.
+**Test.** `an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_the_old_address` and
+`an_import_that_was_half_loaded_corrects_an_id_and_gives_no_older_leavers_past_away` in
+`crates/treasury/tests/sandbox/heritage.rs`. The model now tells such stories too, and demands that a member in doubt
+has their own row or none.
+
+**Cost, and what is left.** A true member whose address an import of 0.1.0 changed may lose older rows from their
+statement, and their vote in a ballot that is still open. Equal shares would be a hint, but where everyone holds one
+share they would let any newcomer in.

@@ -1,11 +1,15 @@
-# F10: waiting vote lost in the upgrade
+# F10: a waiting vote is lost in the upgrade
 
-The project's own records admitted it.
+**Found by** the project's own records, which admitted it.
 
-**How it shows.** A waiting vote fails if its member was moved, and the result flips.
+**How it showed.** A vote that waited failed if 0.1.0 had moved its member meanwhile, and the result flipped.
 
-**Cause, as far as known.** `contracts/ballots/src/votes.rs` cannot tell that the vote was held before a move that 0.1.0 made.
+**Cause.** 0.1.0 recorded no time for a move, so the vote looked like one by a key that was already retired.
 
-**Test.** `known-bugs/cases/admitted/upgrade_waiting_vote_lost.py`, which `known-bugs/run F10` runs.
+**Fix.** Such a vote counts if it waited under 0.1.0 and its member has no other vote. The new key can replace it.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_waiting_vote_whose_key_the_first_release_retired_counts_but_replaces_none` in
+`crates/treasury/tests/sandbox/heritage.rs`.
+
+**Cost, and what is left.** It cannot be known which came first. So a thief's vote that waited across the upgrade counts
+for a member who never votes, and a member's true change of mind is refused.

@@ -1,11 +1,17 @@
-# F131: waiting vote runs out of units
+# F131: a waiting vote runs out of units
 
-An independent, model-run test of the operators' and officers' tools found it.
+**Found by** an independent, model-run test of the operators' and officers' tools.
 
-**How it shows.** A vote that waits across the upgrade, or that the commands of 0.1.0 send, runs out of units if the member's long id was once corrected.
+**How it showed.** A vote with the 150 units of 0.1.0 failed if the member's long Cyrillic id had once been corrected,
+and the result flipped.
 
-**Cause, as far as known.** 0.1.0 prepays 150 units, and `names` in `contracts/treasury-core/src/identity.rs` needs more.
+**Cause.** Every read of a row allocated its id and checked it as UTF-8, and a vote read every name that the member had
+had.
 
-**Test.** `known-bugs/cases/operators/upgrade_waiting_vote_out_of_units.py`, which `known-bugs/run F131` runs.
+**Fix.** Stored ids are read as bytes into a fixed array, and a vote stops at the first name that finds its row.
 
-It is open, as there has been no time to try a fix.
+**Test.** `every_vote_fits_the_units_that_the_first_release_prepaid` in `crates/treasury/tests/sandbox/heritage.rs`. The
+dearest of its 19 stories takes about 125 units.
+
+**Cost, and what is left.** Dropping the check of UTF-8 alone left 139 units, too near the limit for a vote that waits.
+The fixed array gave the rest.

@@ -15,11 +15,12 @@ use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Ballot, BallotAction, Basis, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, Proposal, ProposalId, Question, Standing, Tally, Who, check_text, likeness,
+    MAX_QUESTION_BYTES, Proposal, ProposalId, Question, Standing, Tally, Who, check_text, skeleton,
 };
 use treasury_core::approvals::{Approvals, require_no_cancel_meanwhile};
-use treasury_core::labels::{self, UNPAID_BACKLOG};
-use treasury_core::layout::{RECOVERY, Register};
+use treasury_core::labels;
+use treasury_core::layout::{RECOVERY, Register, member};
+use treasury_core::ledger_only;
 
 use crate::votes::Roll;
 
@@ -163,6 +164,12 @@ mod methods {
         recovery.from_ballots
     }
 
+    /// Indexes the ids of the ballots that an earlier release has opened.
+    #[call(guard = ledger_only)]
+    fn take_over() {
+        POLLS.heads::<()>().iter().for_each(|(id, ())| labels::enter(&id));
+    }
+
     #[view]
     fn basis() -> Basis {
         APPROVALS.basis()
@@ -191,8 +198,8 @@ mod methods {
     #[view]
     fn standing(ballot: String, who: Who) -> Option<Standing> {
         let roll = Poll::of(&ballot).roll(&ballot);
-        let member = roll.voter(&who)?;
-        Some(Standing { choice: roll.vote_of(&member).map(|vote| vote.choice), member })
+        let seat = roll.voter(&who)?;
+        Some(Standing { choice: roll.vote_of(&seat).map(|vote| vote.choice), member: member(seat) })
     }
 
     /// When the member's vote was cast. The next one's `cast_ms` should be later.
@@ -226,7 +233,7 @@ fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
                 require!(ballot.question == *question, "{id} asks another question: use a new id");
                 return Decision::AlreadyDone(ballot);
             }
-            labels::check(id, &POLLS.heads(), UNPAID_BACKLOG);
+            labels::check(id);
             check_question(question);
         }
         BallotAction::Close { id } => {
@@ -249,12 +256,12 @@ fn check_question(Question { text, choices, closes_ms }: &Question) {
         if let Err(why) = check_text(choice, MAX_CHOICE_BYTES) {
             fail!("a choice {why}");
         }
-        let likeness = hash(likeness(choice).as_bytes());
+        let look = hash(skeleton(choice).as_bytes());
         require!(
-            !seen.contains(&likeness),
+            !seen.contains(&look),
             "the choice {choice} is listed twice, or looks like another"
         );
-        seen.push(likeness);
+        seen.push(look);
     }
     require!(closes_ms.is_none_or(|ms| ms > context().time_ms), "the deadline has already passed");
 }

@@ -1,10 +1,10 @@
 //! Whose vote a key casts, and which of a member's votes stands.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Member, Tally, Who};
+use marrowgate_treasury_types::{Cause, Tally, Who};
 use treasury_core::Added;
 use treasury_core::identity::Person;
-use treasury_core::layout::{Departure, Register};
+use treasury_core::layout::{Departure, Register, SECOND_RELEASE_UNTIL_MS, Seat};
 
 use crate::REGISTER;
 
@@ -37,8 +37,9 @@ impl Roll {
     pub(crate) fn record(&self, choice: u8, cast_ms: Option<u64>) {
         let context = context();
         let held_ms = Some(context.held_ms).filter(|&held_ms| held_ms < context.time_ms);
-        let Some(voter) = self.voter_with(context.caller, held_ms) else { refuse(&context.caller) };
-        let key_start = context.caller.0.as_chunks().0[0];
+        let (key, key_start) = (context.caller, context.caller.0.as_chunks().0[0]);
+        let voter = self.voter_with(key, held_ms).or_else(|| self.retired_voter(key, key_start));
+        let Some(voter) = voter else { refuse(&key) };
         let last = self.vote_of(&voter).and_then(|vote| Some((vote.choice, vote.cast.0?)));
         let last = last.filter(|(_, cast)| cast.key_start == key_start);
         let last_ms = last.map_or(0, |(_, cast)| cast.time_ms);
@@ -51,15 +52,15 @@ impl Roll {
             "a later vote of this member stands, or one with the same time: vote again to change it"
         );
         let cast = Added(Some(Cast { key_start, time_ms }));
-        VOTES.insert(&(self.ballot, voter.address), &Vote { choice, cast });
+        VOTES.insert(&(self.ballot, voter.0), &Vote { choice, cast });
     }
 
-    pub(crate) fn vote_of(&self, voter: &Member) -> Option<Vote> {
-        VOTES.get(&(self.ballot, voter.address))
+    pub(crate) fn vote_of(&self, (address, _): &Seat) -> Option<Vote> {
+        VOTES.get(&(self.ballot, *address))
     }
 
     /// The row of the member who has this id, or for whom this key votes.
-    pub(crate) fn voter(&self, who: &Who) -> Option<Member> {
+    pub(crate) fn voter(&self, who: &Who) -> Option<Seat> {
         match who {
             Who::Address(key) => self.voter_with(*key, None),
             Who::Id(_) => self.row_of(REGISTER.person(who)?),
@@ -67,37 +68,50 @@ impl Roll {
     }
 
     /// The row of the member for whom `key` votes, in a call that has waited since `held_ms`.
-    fn voter_with(&self, key: Address, held_ms: Option<u64>) -> Option<Member> {
+    fn voter_with(&self, key: Address, held_ms: Option<u64>) -> Option<Seat> {
         // Whoever came to the key while the call waited has no part in it.
         let handover = held_ms.and_then(|held_ms| REGISTER.handover(key, held_ms));
         let holder = handover.is_none().then(|| REGISTER.holding(&Who::Address(key))).flatten();
-        let holder = holder.map(|(_, holding)| holding);
-        if let Some(now) = &holder
-            && let Some((_, then)) = self.register.holding(&Who::Address(key))
-            && then.number() == now.number()
+        let holder = holder.filter(|(_, it)| held_ms.is_none() || it.came_ms.0 < held_ms);
+        if let Some((_, now)) = &holder
+            && let Some(then) = self.register.holding(&Who::Address(key))
+            && then.1.number() == now.number()
         {
-            return Some(Member { id: then.id, address: key, shares: then.shares });
+            return Some(then);
         }
         let last = handover.or_else(|| REGISTER.departure(&key));
-        let left_meanwhile = |it: &&Departure| {
-            it.detail.0.zip(held_ms).is_some_and(|(detail, held_ms)| held_ms <= detail.time_ms)
-        };
+        let leavers_row = || self.row_of(Person::departed(key, last.as_ref()?));
+        let left_ms = last.as_ref().and_then(Departure::time_ms);
+        if let Some(held_ms) = held_ms.filter(|&held_ms| Some(held_ms) <= left_ms)
+            && let Some(seat) = leavers_row()
+        {
+            // They may have come to the key meanwhile too, by a handover that was not recorded.
+            let is_recorded = || SECOND_RELEASE_UNTIL_MS.at(REGISTER.0).get() < Some(held_ms);
+            return (seat.0 == key || is_recorded()).then_some(seat);
+        }
         // Someone who has left keeps their vote, by the key that they left with and no earlier one.
-        let has_no_other_key = |it: &&Departure| match REGISTER.cause(it) {
+        let has_no_other_key = |it: &Departure| match it.cause {
             Cause::Left => true,
             Cause::Removed => it.detail.0.is_some_and(|detail| detail.awaited_in.is_some()),
             Cause::Replaced | Cause::Moved => false,
         };
-        let claims = [
-            last.as_ref().filter(left_meanwhile).map(Person::departed),
-            holder.as_ref().map(Person::holding),
-            last.as_ref().filter(has_no_other_key).map(Person::departed),
-        ];
-        claims.into_iter().flatten().find_map(|person| self.row_of(person))
+        let holders_row = holder.and_then(|seat| self.row_of(Person::seated(seat)));
+        holders_row.or_else(|| last.as_ref().is_some_and(has_no_other_key).then(leavers_row)?)
     }
 
-    fn row_of(&self, person: Person) -> Option<Member> {
-        self.register.find(&REGISTER.names(person))
+    /// The row of the member whose `key` the first release retired, for a vote that waited then.
+    /// Nothing tells which came first, so the vote may be a thief's, and replaces only its like.
+    fn retired_voter(&self, key: Address, key_start: [u8; 8]) -> Option<Seat> {
+        let last =
+            REGISTER.has_waited_since_first_release().then(|| REGISTER.departure(&key))??;
+        let is_undated = last.cause.retires() && last.time_ms().is_none();
+        let seat = is_undated.then(|| self.row_of(Person::departed(key, &last)))??;
+        let is_its_like = |vote: Vote| vote.cast.0.is_some_and(|cast| cast.key_start == key_start);
+        self.vote_of(&seat).is_none_or(is_its_like).then_some(seat)
+    }
+
+    fn row_of(&self, person: Person) -> Option<Seat> {
+        REGISTER.row_in(self.register, &person)
     }
 
     /// This loop may span hundreds of blocks.

@@ -11,8 +11,9 @@ use marrowgate_treasury_types::{
     ProposalId, Row, StatementLine, Who, share_of,
 };
 use treasury_core::approvals::Approvals;
-use treasury_core::labels::{self, UNPAID_BACKLOG};
-use treasury_core::layout::Register;
+use treasury_core::labels;
+use treasury_core::layout::{Register, member};
+use treasury_core::ledger_only;
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
@@ -67,14 +68,19 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
+    /// Indexes the ids that an earlier release has paid.
+    #[call(guard = ledger_only)]
+    fn take_over() {
+        PAYMENTS.heads::<()>().iter().for_each(|(id, ())| labels::enter(&id));
+    }
+
     fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
         if let Some(payment) = PAYMENTS.get(&order.id) {
             let id = &order.id;
             require!(payment.order == order, "{id} was already paid, on other terms: use a new id");
             return Decision::AlreadyDone(payment);
         }
-        // A client that names a basis has also read `backlog`, and prepaid for it.
-        labels::check(&order.id, &PAYMENTS.heads(), basis.map_or(UNPAID_BACKLOG, |_| usize::MAX));
+        labels::check(&order.id);
         require!(order.amount > Amount::ZERO, "the amount is zero");
         let revision = match order.kind {
             PaymentKind::Dividend => Some(REGISTER.weighable().revision),
@@ -96,10 +102,10 @@ mod methods {
         APPROVALS.basis()
     }
 
-    /// How many of the first release's ids the next order must index, to tell look-alikes.
+    /// Always 0. The second release's clients prepay for this many ids that are not indexed yet.
     #[view]
     fn backlog() -> u64 {
-        labels::unentered(&PAYMENTS.heads()).map_or(0, |ids| ids.count() as u64)
+        0
     }
 
     #[view]
@@ -137,10 +143,10 @@ mod methods {
     /// A member's part in each dividend of the same page of `dividends`.
     #[view]
     fn statement(who: Who, skip: u32) -> Vec<StatementLine> {
-        let names = REGISTER.person(&who).map(|person| REGISTER.names(person));
+        let person = REGISTER.person(&who);
         let line = |dividend: Payment| {
-            let member = names.as_ref().and_then(|names| paid_from(&dividend).find(names));
-            let row = member.map(|it| row(it, dividend.order.amount, dividend.total_shares));
+            let seat = person.as_ref().and_then(|it| REGISTER.row_in(paid_from(&dividend), it));
+            let row = seat.map(|it| row(member(it), dividend.order.amount, dividend.total_shares));
             StatementLine { dividend, row }
         };
         dividends(skip).into_iter().map(line).collect()

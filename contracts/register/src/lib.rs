@@ -6,6 +6,7 @@
 
 #![no_std]
 
+mod heritage;
 mod members;
 
 use marrowgate_sdk::is_contract;
@@ -16,8 +17,10 @@ use marrowgate_treasury_types::{
     Proposal, ProposalId, Recovery, RegisterAction, Summary, Who,
 };
 use treasury_core::approvals::Approvals;
-use treasury_core::layout::{Departure, FORMER, RECOVERY, Register, TERM, Term};
-use treasury_core::{Added, page};
+use treasury_core::layout::{
+    ADDRESSES, Departure, FORMER, HOLDINGS, RECOVERY, Register, TERM, Term, key_of,
+};
+use treasury_core::{Added, ledger_only, page};
 
 use crate::members::Edit;
 
@@ -96,6 +99,12 @@ mod methods {
         }
     }
 
+    /// Works out what an earlier release did not record.
+    #[call(guard = ledger_only)]
+    fn take_over() {
+        heritage::take_over();
+    }
+
     /// A page of consecutive pieces, beginning with the index `from`. An empty page is the end.
     #[view]
     fn published(root: Digest, from: u32) -> Vec<Vec<u8>> {
@@ -137,19 +146,25 @@ mod methods {
     /// The addresses that members have left, among them the retired ones.
     #[view]
     fn departures(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
-        let former =
-            |address, it: Departure| Former { address, cause: REGISTER.cause(&it), id: it.id };
+        let former = |address, it: Departure| Former {
+            address,
+            cause: REGISTER.cause(&it),
+            id: it.id.into(),
+        };
         REGISTER.page_of(FORMER, from, limit, former)
     }
 
-    /// The same, where one who has left the register counts as removed.
+    /// The same for the first release's clients, to whom one who has left counts as removed. If their
+    /// id has another address now, this one may be a lost key. It is given as retired, so that those
+    /// clients too refuse a sheet that holds it before they send anything.
     #[view]
     fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
         let mut page = departures(from, limit);
-        page.items
-            .iter_mut()
-            .filter(|it| it.cause == Cause::Left)
-            .for_each(|it| it.cause = Cause::Removed);
+        for left in page.items.iter_mut().filter(|it| it.cause == Cause::Left) {
+            let is_lost =
+                ADDRESSES.contains(&key_of(&left.id)) && !HOLDINGS.contains(&left.address);
+            left.cause = if is_lost { Cause::Replaced } else { Cause::Removed };
+        }
         page
     }
 

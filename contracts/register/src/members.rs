@@ -3,15 +3,17 @@
 //! No member has a retired address, so no later payment can go to a key that was given up.
 
 use marrowgate_sdk::prelude::*;
-use marrowgate_treasury_types::{Cause, Change, Member, NOBODY, Summary, check_name};
-use treasury_core::Added;
-use treasury_core::identity::Person;
-use treasury_core::layout::{
-    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDOVERS, HOLDINGS, Holding, IdKey,
-    Register, SUMMARY, TRACES, Trace, first_number, key_of,
+use marrowgate_treasury_types::{
+    BadName, Cause, Change, MAX_ID_BYTES, Member, NOBODY, Summary, check_name,
 };
+use treasury_core::layout::{
+    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDOVERS, HOLDINGS, Holding, LATEST,
+    PASTS, RENAMES, SUMMARY, Seat, TRACES, Trace, key_of,
+};
+use treasury_core::past::Past;
+use treasury_core::{Added, Id};
 
-const REGISTER: Register = Register::OWN;
+use crate::REGISTER;
 
 /// The register while one call changes it.
 pub(crate) struct Edit {
@@ -76,7 +78,7 @@ impl Edit {
                         is_theirs,
                         "member {id} cannot have a retired address of member {owner}"
                     );
-                    self.hand_over(&address, &last);
+                    hand_over(&address, self.time_ms, &last);
                     FORMER.remove(&address);
                 }
                 self.relocate(&id, address);
@@ -93,29 +95,37 @@ impl Edit {
         let key = key_of(&id);
         require!(!ADDRESSES.contains(&key), "member {id} is already in the register");
         let last = self.vacancy(&id, &address);
-        let number = self.awaited(&key).unwrap_or_else(|| {
-            if let Err(why) = check_name(&id) {
-                fail!("a member's id {why}");
-            }
-            last.and_then(|last| self.returning(&id, &address, &last)).unwrap_or_else(|| {
-                if self.counts.inherited {
-                    return first_number(&id);
-                }
-                self.new_number()
-            })
-        });
+        let (text, id) =
+            (&id, Id::new(&id).unwrap_or_else(|| refuse_id(BadName::Length(MAX_ID_BYTES))));
+        let may_be_back = self.counts.awaits || self.counts.inherited || last.is_some();
+        let trace = may_be_back.then(|| TRACES.get(&key)).flatten();
+        let number = trace
+            .as_ref()
+            .and_then(|trace| self.awaited(trace, &id, &address))
+            .unwrap_or_else(|| {
+                check_name(text).unwrap_or_else(|why| refuse_id(why));
+                let returning =
+                    last.as_ref().and_then(|last| self.returning(&id, trace, &address, last));
+                returning.unwrap_or_else(|| self.new_number())
+            });
+        let came_ms = self.arrival(number, last);
         self.summary.members += 1;
         self.summary.total_shares += u128::from(shares);
         ADDRESSES.insert(&key, &address);
-        HOLDINGS.insert(&address, &Holding { shares, id, number: Added(Some(number)) });
+        HOLDINGS.insert(&address, &Holding { shares, id, number: Added(Some(number)), came_ms });
     }
 
     /// The member whom this spell took out under an id. They have then not left after all.
-    fn awaited(&mut self, key: &IdKey) -> Option<u64> {
-        let trace = self.counts.awaits.then(|| TRACES.get(key))??;
+    fn awaited(&mut self, trace: &Trace, id: &Id, address: &Address) -> Option<u64> {
         trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
-        if trace.is_back {
-            self.part_from(trace.number);
+        if is_back(trace, id) {
+            self.part_from(trace.number, id);
+        }
+        // The first release may have taken this id out long before, and this be a newcomer.
+        if trace.is_guess && trace.address != *address {
+            let past = PASTS.get(&trace.number).unwrap_or_default();
+            let (stayed_at, vacant) = (Some(*address), Vec::new());
+            PASTS.insert(&trace.number, &Past { stayed_at, vacant, was_replaced: true, ..past });
         }
         if let Some(mut last) = FORMER.get(&trace.address)
             && let Some(detail) = last.detail.0.as_mut().filter(|it| it.number == trace.number)
@@ -127,23 +137,24 @@ impl Edit {
     }
 
     /// Makes a new member of the row that was taken for the corrected id of the one with `number`.
-    fn part_from(&mut self, number: u64) {
-        let mut aliases = ALIASES.get(&number).unwrap_or_default();
-        let Some(Person { id, .. }) = aliases.pop() else { return };
-        ALIASES.insert(&number, &aliases);
+    /// That one goes on as `first`.
+    fn part_from(&mut self, number: u64, first: &Id) {
+        let by_alias =
+            || ALIASES.get(&number)?.pop().filter(|it| it.number == number).map(|it| it.id);
+        let Some(id) = RENAMES.get(&(number, LATEST)).or_else(by_alias) else { return };
+        RENAMES.insert(&(number, LATEST), first);
         let own = self.new_number();
-        if let Some((address, holding)) =
-            REGISTER.holding_of(&id).filter(|it| it.1.number() == number)
-        {
-            HOLDINGS.insert(&address, &Holding { number: Added(Some(own)), ..holding });
+        if let Some((address, holding)) = REGISTER.row_of(number, &id) {
+            let (number, came_ms) = (Added(Some(own)), Added(Some(self.time_ms)));
+            HOLDINGS.insert(&address, &Holding { number, came_ms, ..holding });
         }
         // An import that replaced an unfinished one may have taken the row out again.
-        if let Some(trace) = TRACES.get(&key_of(&id)).filter(|it| it.number == number) {
+        if let Some(trace) = TRACES.get(&key_of(id)).filter(|it| it.number == number) {
             if let Some(mut last) = FORMER.get(&trace.address).filter(|it| it.id == id) {
                 last.detail.0.iter_mut().for_each(|detail| detail.number = own);
                 FORMER.insert(&trace.address, &last);
             }
-            TRACES.insert(&key_of(&id), &Trace { number: own, ..trace });
+            TRACES.insert(&key_of(id), &Trace { number: own, ..trace });
         }
     }
 
@@ -153,10 +164,16 @@ impl Edit {
     }
 
     /// The member who comes back if `id` is added at an address that `last` was the last to leave.
-    fn returning(&self, id: &String, address: &Address, last: &Departure) -> Option<u64> {
-        if REGISTER.cause(last) != Cause::Left {
+    fn returning(
+        &self,
+        id: &Id,
+        trace: Option<Trace>,
+        address: &Address,
+        last: &Departure,
+    ) -> Option<u64> {
+        if last.cause_in(|| self.counts.spell) != Cause::Left {
             // Others may have passed through the address since this id left from it.
-            let own = TRACES.get(&key_of(id)).filter(|it| it.address == *address && !it.is_back);
+            let own = trace.filter(|it| it.address == *address && !is_back(it, id));
             // The first release's clients correct an id with a `Remove`, so this may be a correction
             // until the old id is added again.
             let is_awaited =
@@ -165,13 +182,14 @@ impl Edit {
                 return own.map(|trace| trace.number);
             }
         }
-        let leaver = Person::departed(last);
-        let (number, old_key) = (leaver.number, key_of(&leaver.id));
-        if leaver.id != *id {
-            if let Some(trace) = TRACES.get(&old_key).filter(|it| it.number == number) {
-                TRACES.insert(&old_key, &Trace { is_back: true, ..trace });
+        let number = last.number();
+        if last.id != *id {
+            // No snapshot has an id that came and went within one call.
+            let has_stood_empty = last.time_ms() < Some(self.time_ms);
+            if has_stood_empty || !RENAMES.contains(&(number, self.summary.revision)) {
+                RENAMES.insert(&(number, self.summary.revision), &last.id);
             }
-            add_aliases(number, [leaver, Person { number, id: id.clone() }]);
+            RENAMES.insert(&(number, LATEST), id);
         }
         Some(number)
     }
@@ -188,15 +206,12 @@ impl Edit {
             !last.as_ref().is_some_and(|last| last.cause.retires()),
             "member {id} cannot have a retired address: give another, or undo what retired it"
         );
-        last.map(|last| traced(address, last)).inspect(|last| self.hand_over(address, last))
+        last
     }
 
-    /// Of several handovers in one block, a vote that waits goes by the first.
-    fn hand_over(&self, address: &Address, last: &Departure) {
-        let key = (*address, self.time_ms);
-        if !HANDOVERS.contains(&key) {
-            HANDOVERS.insert(&key, last);
-        }
+    /// The `came_ms` of the member with `number` at an address that `last` left.
+    fn arrival(&self, number: u64, last: Option<Departure>) -> Added<u64> {
+        Added(last.filter(|last| last.number() != number).map(|_| self.time_ms))
     }
 
     fn take_out(&mut self, id: &str, cause: Cause, awaited_in: Option<u64>) {
@@ -212,10 +227,10 @@ impl Edit {
     fn relocate(&mut self, id: &str, to: Address) {
         let (from, holding) = find(id);
         if from != to {
-            self.vacancy(id, &to);
+            let came_ms = self.arrival(holding.number(), self.vacancy(id, &to));
             let number = Added(Some(self.vacate(&from, &holding, Cause::Moved, None)));
             ADDRESSES.insert(&key_of(id), &to);
-            HOLDINGS.insert(&to, &Holding { number, ..holding });
+            HOLDINGS.insert(&to, &Holding { number, came_ms, ..holding });
         }
     }
 
@@ -228,53 +243,35 @@ impl Edit {
         awaited_in: Option<u64>,
     ) -> u64 {
         let number = holding.number();
-        // The record that this replaces may be all that tells of an earlier id, or of a leaver.
-        if let Some(earlier) = REGISTER.corrected_from(from, holding) {
-            trace_leaver(&earlier, from, true);
-            add_aliases(number, [earlier, Person::holding(holding)]);
+        if holding.number.0.is_none() && !PASTS.contains(&number) {
+            PASTS.insert(&number, &Past { stayed_at: Some(*from), ..Past::default() });
+        }
+        if let Some(came_ms) = holding.came_ms.0
+            && let Some(last) = FORMER.get(from)
+        {
+            hand_over(from, came_ms, &last);
         }
         let detail = Added(Some(Detail { number, time_ms: self.time_ms, awaited_in }));
         HOLDINGS.remove(from);
-        FORMER.insert(from, &Departure { cause, id: holding.id.clone(), detail });
+        FORMER.insert(from, &Departure { cause, id: holding.id, detail });
         number
     }
 }
 
-/// Gives one of the first release's leavers a trace, before the address's next holder leaves it and
-/// replaces the only record of them.
-fn traced(address: &Address, last: Departure) -> Departure {
-    if last.detail.0.is_some() || REGISTER.cause(&last) != Cause::Left {
-        return last;
-    }
-    trace_leaver(&Person::departed(&last), address, false);
-    let left = Departure { cause: Cause::Left, ..detailed(last) };
-    FORMER.insert(address, &left);
-    left
-}
-
-fn trace_leaver(&Person { number, ref id }: &Person, &address: &Address, is_guess: bool) {
-    let key = key_of(id);
-    if TRACES.get(&key).is_none_or(|trace| trace.is_guess) {
-        TRACES.insert(&key, &Trace { number, address, awaited_in: None, is_back: false, is_guess });
+/// Of several handovers in one block, a vote that waits goes by the first.
+fn hand_over(address: &Address, time_ms: u64, last: &Departure) {
+    if last.time_ms() < Some(time_ms) || !HANDOVERS.contains(&(*address, time_ms)) {
+        HANDOVERS.insert(&(*address, time_ms), last);
     }
 }
 
-/// Without a detail, a departure is judged as the first release's.
-fn detailed(departure: Departure) -> Departure {
-    let blank = Detail { number: departure.number(), time_ms: 0, awaited_in: None };
-    Departure { detail: Added(Some(departure.detail.0.unwrap_or(blank))), ..departure }
+/// Whether the member who was taken out as `id` has come back under another.
+fn is_back(trace: &Trace, id: &Id) -> bool {
+    RENAMES.get(&(trace.number, LATEST)).map_or(trace.is_back, |latest| latest != *id)
 }
 
-/// The `new` name comes last even if it is known, so that taking it back loses no earlier one.
-fn add_aliases(number: u64, [old, new]: [Person; 2]) {
-    let mut aliases = Vec::new();
-    for name in ALIASES.get(&number).unwrap_or_default().into_iter().chain([old]) {
-        if !aliases.contains(&name) {
-            aliases.push(name);
-        }
-    }
-    aliases.push(new);
-    ALIASES.insert(&number, &aliases);
+fn refuse_id(why: BadName) -> ! {
+    fail!("a member's id {why}")
 }
 
 fn mark(address: &Address, cause: Cause) {
@@ -283,9 +280,9 @@ fn mark(address: &Address, cause: Cause) {
         last.cause != Cause::Moved,
         "a move retired this address, and only a move brings it back"
     );
-    FORMER.insert(address, &Departure { cause, ..detailed(last) });
+    FORMER.insert(address, &Departure { cause, ..last });
 }
 
-fn find(id: &str) -> (Address, Holding) {
+fn find(id: &str) -> Seat {
     REGISTER.holding_of(id).unwrap_or_else(|| fail!("member {id} is not in the register"))
 }

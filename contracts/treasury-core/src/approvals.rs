@@ -18,7 +18,7 @@ use marrowgate_treasury_types::{
     RegisterAction, proposal_id,
 };
 
-use crate::layout::{Register, Term};
+use crate::layout::{Register, Term, waited_since_ms};
 use crate::{Added, page};
 
 const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
@@ -146,10 +146,8 @@ impl Present {
     /// The basis of an approval that names none: the one on which a block first held it. It may have
     /// been signed before any revocation.
     fn when_held<A: Action>(&self) -> Basis {
-        let context = context();
-        // No branch depends on the wait, so that a call costs what its simulation did.
-        let since_ms = if context.held_ms < context.time_ms { context.held_ms } else { u64::MAX };
-        let came_meanwhile = |ms: u64| core::hint::black_box(since_ms) <= ms;
+        let since_ms = waited_since_ms();
+        let came_meanwhile = |ms: u64| since_ms <= ms;
         let term = self.basis.term - u32::from(self.term.since_ms.0.is_some_and(came_meanwhile));
         let register_has_changed = A::WAITS_APART && came_meanwhile(self.changed_ms);
         let revision = self.basis.revision - u64::from(register_has_changed);

@@ -8,8 +8,8 @@ use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Recovery, Summary, Who};
 
-use crate::Added;
-use crate::identity::Person;
+use crate::past::Past;
+use crate::{Added, Id};
 
 /// The members by address.
 pub const HOLDINGS: Map<Address, Holding> = Map::new(b'h');
@@ -18,12 +18,19 @@ pub const ADDRESSES: Map<IdKey, Address> = Map::new(b'a');
 /// The last member to leave each address.
 pub const FORMER: Map<Address, Departure> = Map::new(b'r');
 /// By an address and the time at which a member came to it: who had left it last. A vote that waited
-/// meanwhile goes by that.
+/// meanwhile goes by that. It is written when [`FORMER`] loses that record.
 pub const HANDOVERS: Map<(Address, u64), Departure> = Map::new(b'g');
 /// The last member to be taken out under each id.
 pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
-/// By number: every id that a member has had, if theirs was ever corrected.
-pub const ALIASES: Map<u64, Vec<Person>> = Map::new(b'e');
+/// By a member's number and a revision: the id that they had up to that revision, after which it was
+/// corrected. Their present one is under [`LATEST`].
+pub const RENAMES: Map<(u64, u64), Id> = Map::new(b'j');
+/// Stands for the revisions to come.
+pub const LATEST: u64 = u64::MAX;
+/// By number: the ids that earlier releases corrected, which did not record when.
+pub const ALIASES: Map<u64, Vec<Alias>> = Map::new(b'e');
+/// By number: where a member was under the first release, if they have left any address.
+pub const PASTS: Map<u64, Past> = Map::new(b'q');
 /// The register as a whole.
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
 /// The officers. The ledger reads them too, as the board of all three contracts.
@@ -31,7 +38,9 @@ pub const TERM: Value<Term> = Value::new(b'o');
 /// The latest recovery that the officers have approved, and how many they have.
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 /// The last moment at which the first release may have changed the register. The ledger writes it.
-const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
+pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
+/// When the second release, which recorded no [`HANDOVERS`], last changed the register.
+pub const SECOND_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'Z');
 
 /// The [`key_of`] an id.
 pub type IdKey = [u8; 16];
@@ -42,16 +51,27 @@ pub struct Holding {
     /// Its shares. They come first, so that they can be read alone.
     pub shares: u64,
     /// The member's id.
-    pub id: String,
+    pub id: Id,
     /// The member's number, unless the first release wrote this.
     pub number: Added<u64>,
+    /// When they came to the address, if another had left it last and no earlier release wrote this.
+    pub came_ms: Added<u64>,
 }
 
 impl Holding {
     /// The member's number.
     pub fn number(&self) -> u64 {
-        self.number.0.unwrap_or_else(|| first_number(&self.id))
+        self.number.0.unwrap_or_else(|| first_number(self.id))
     }
+}
+
+/// An id that a member has had.
+#[data]
+pub struct Alias {
+    /// The number that went with it. It is not the member's own if the first release corrected the id.
+    pub number: u64,
+    /// The id.
+    pub id: Id,
 }
 
 /// How a member left an address.
@@ -60,7 +80,7 @@ pub struct Departure {
     /// Why. [`Register::cause`] says what has come of a removal.
     pub cause: Cause,
     /// Their id then.
-    pub id: String,
+    pub id: Id,
     /// The rest, unless the first release wrote this.
     pub detail: Added<Detail>,
 }
@@ -71,7 +91,7 @@ pub struct Departure {
 pub struct Detail {
     /// The member's number.
     pub number: u64,
-    /// When they left.
+    /// When they left, or 0 if that was under the first release.
     pub time_ms: u64,
     /// The spell in which they were taken out, unless they have been added again since.
     pub awaited_in: Option<u64>,
@@ -80,7 +100,19 @@ pub struct Detail {
 impl Departure {
     /// The member's number.
     pub fn number(&self) -> u64 {
-        self.detail.0.map_or_else(|| first_number(&self.id), |detail| detail.number)
+        self.detail.0.map_or_else(|| first_number(self.id), |detail| detail.number)
+    }
+
+    /// Why they left, as it stands in `spell`: a removal that nothing followed is a leaving.
+    pub fn cause_in(&self, spell: impl FnOnce() -> u64) -> Cause {
+        let awaited_in = self.detail.0.and_then(|detail| detail.awaited_in);
+        let has_left = self.cause == Cause::Removed && awaited_in.is_some_and(|it| it != spell());
+        if has_left { Cause::Left } else { self.cause }
+    }
+
+    /// When they left, unless that was under the first release.
+    pub fn time_ms(&self) -> Option<u64> {
+        self.detail.0.map(|detail| detail.time_ms).filter(|&time_ms| time_ms > 0)
     }
 }
 
@@ -93,9 +125,9 @@ pub struct Trace {
     pub address: Address,
     /// The spell in which adding the id brings them back.
     pub awaited_in: Option<u64>,
-    /// Whether they have come back under another id.
+    /// Whether an earlier release brought them back under another id. [`RENAMES`] tells since.
     pub is_back: bool,
-    /// Whether the first release may have taken them out at another address, and not at this one.
+    /// Whether the first release took them out, so that the address and the spell are inferred.
     pub is_guess: bool,
 }
 
@@ -111,7 +143,7 @@ pub struct Counts {
     pub spell: u64,
     /// Whether this spell has taken out anyone who may be added again.
     pub awaits: bool,
-    /// Whether the first release began this spell, and left no traces of those it took out.
+    /// Whether the first release began this spell.
     pub inherited: bool,
 }
 
@@ -143,8 +175,7 @@ impl Register {
 
     /// Whether this call was waiting while the first release could still change the register.
     pub fn has_waited_since_first_release(self) -> bool {
-        let (context, until_ms) = (context(), FIRST_RELEASE_UNTIL_MS.at(self.0).get().unwrap_or(0));
-        (context.held_ms < context.time_ms) & (context.held_ms <= until_ms)
+        waited_since_ms() <= FIRST_RELEASE_UNTIL_MS.at(self.0).get().unwrap_or(0)
     }
 
     /// Fails the call unless an officer made it.
@@ -196,11 +227,11 @@ impl Register {
 
     /// The member with this id or address.
     pub fn member(self, who: &Who) -> Option<Member> {
-        self.holding(who).map(|(address, holding)| member(address, holding))
+        self.holding(who).map(member)
     }
 
     /// The same as it is stored.
-    pub fn holding(self, who: &Who) -> Option<(Address, Holding)> {
+    pub fn holding(self, who: &Who) -> Option<Seat> {
         match who {
             Who::Id(id) => self.holding_of(id),
             Who::Address(address) => Some((*address, HOLDINGS.at(self.0).get(address)?)),
@@ -208,7 +239,7 @@ impl Register {
     }
 
     /// The same by id.
-    pub fn holding_of(self, id: &str) -> Option<(Address, Holding)> {
+    pub fn holding_of(self, id: impl AsRef<[u8]>) -> Option<Seat> {
         let address = ADDRESSES.at(self.0).get(&key_of(id))?;
         Some((address, HOLDINGS.at(self.0).get(&address)?))
     }
@@ -220,7 +251,7 @@ impl Register {
         limit: Option<u32>,
         item: impl Fn(Member) -> T,
     ) -> Page<T> {
-        self.page_of(HOLDINGS, from, limit, |address, holding| item(member(address, holding)))
+        self.page_of(HOLDINGS, from, limit, |address, holding| item(member((address, holding))))
     }
 
     /// The same for any of the register's maps by address.
@@ -240,18 +271,33 @@ impl Register {
     }
 }
 
+/// When a block first held this call, or the end of time if it did not wait. No branch depends on which,
+/// so that a call costs what its simulation did.
+pub(crate) fn waited_since_ms() -> u64 {
+    let context = context();
+    core::hint::black_box(if context.held_ms < context.time_ms {
+        context.held_ms
+    } else {
+        u64::MAX
+    })
+}
+
 /// Half of an id's hash. As keys themselves, ids that extend one another would lie so deep in the
 /// trie that a chunk of them no longer fitted a step, and an import would take a block for each.
-pub fn key_of(id: &str) -> IdKey {
-    hash(id.as_bytes()).as_chunks().0[0]
+pub fn key_of(id: impl AsRef<[u8]>) -> IdKey {
+    hash(id.as_ref()).as_chunks().0[0]
 }
 
 /// The number of the member whom the first release knew by `id`. It can be worked out for a kept
 /// snapshot too, and its top bit keeps it apart from those that are counted out.
-pub fn first_number(id: &str) -> u64 {
+pub fn first_number(id: impl AsRef<[u8]>) -> u64 {
     u64::from_le_bytes(key_of(id).as_chunks().0[0]) | 1 << 63
 }
 
-pub(crate) fn member(address: Address, Holding { shares, id, .. }: Holding) -> Member {
-    Member { id, address, shares }
+/// A member's address, and what it holds.
+pub type Seat = (Address, Holding);
+
+/// A row as callers see it.
+pub fn member((address, Holding { shares, id, .. }): Seat) -> Member {
+    Member { id: id.into(), address, shares }
 }

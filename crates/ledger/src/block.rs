@@ -36,7 +36,7 @@ pub(crate) struct Rulebook {
     pub(crate) successor: fn(Hash) -> Option<&'static [u8]>,
     /// Mends what a replaced module, known by its hash, has stored in a contract. That is done in the
     /// move, and again when a call that was frozen across it lands its own copy of the storage.
-    pub(crate) mend: fn(&mut World, Address, Hash) -> Result<()>,
+    pub(crate) mend: fn(&mut World, &Modules, Address, Hash) -> Result<()>,
     /// What work counts as.
     pub(crate) rates: &'static Rates,
     /// Whether a call that pinned these prices pays for the depth of every entry of a snapshot that

@@ -165,7 +165,7 @@ impl Block {
         let row = self.world.contract_mut(call.contract)?;
         stores.land(&mut row.storage)?;
         if code_hash != row.code.hash {
-            (self.rulebook.mend)(&mut self.world, call.contract, code_hash)?;
+            (self.rulebook.mend)(&mut self.world, self.ledger.modules(), call.contract, code_hash)?;
         }
         let accounts = &mut self.world.accounts;
         if let Some(watcher) = self.ledger.landing_watcher() {

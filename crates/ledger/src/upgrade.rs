@@ -2,7 +2,7 @@
 //!
 //! It runs inside the first block of those rules, on whichever parent that has, and goes there in one
 //! step. It rewrites no account and no open call, and no storage but a little of a treasury's. So its
-//! time follows the number of contracts, lines and pending payments.
+//! time follows the number of contracts and lines, and of treasuries' payments and departures.
 
 use std::sync::Arc;
 
@@ -56,7 +56,9 @@ pub(crate) fn make_move(world: &mut World, to: &Rulebook, modules: &Modules) -> 
         world.contracts.set(address, Some(row));
         addresses.push(Address(address));
     }
-    replaced.into_iter().try_for_each(|(contract, writer)| (to.mend)(world, contract, writer))?;
+    replaced
+        .into_iter()
+        .try_for_each(|(contract, writer)| (to.mend)(world, modules, contract, writer))?;
     if from == Rules::FIRST {
         world.facts.add_contracts(addresses)?;
         // A call that waited for a place tries again, and may now fit its first run.

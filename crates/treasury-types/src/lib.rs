@@ -24,7 +24,7 @@ pub use ballot::{
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,
 };
-pub use name::{BadName, check_label, check_name, check_text, likeness};
+pub use name::{BadName, check_label, check_name, check_text, likeness, skeleton};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,

@@ -1,6 +1,6 @@
 //! Names that people read: the ids of members, payments and ballots, and a ballot's choices.
 //!
-//! Nothing unseen may begin or end a name, and two that look alike have the same [`likeness`].
+//! Nothing unseen may begin or end a name, and two that look alike have the same [`skeleton`].
 //! Unicode's tables of decompositions and of confusable letters would double a module, whose size
 //! every vote pays for. So this joins accents to their letters, and otherwise knows the look-alikes
 //! that keyboards and pasting produce.
@@ -51,7 +51,7 @@ pub fn check_label(id: &str) -> Result<(), BadName> {
     check_text(id, MAX_ID_BYTES)
 }
 
-/// Whether `text` can be told from others by its [`likeness`].
+/// Whether `text` can be told from others by its [`skeleton`].
 pub fn check_text(text: &str, most_bytes: usize) -> Result<(), BadName> {
     check_visible(text, most_bytes)?;
     if is_nfc_quick(text.chars()) == IsNormalized::No { Err(BadName::Irregular) } else { Ok(()) }
@@ -62,7 +62,7 @@ fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
         return Err(BadName::Length(most_bytes));
     }
     // Nearly every id ends here, and an import checks hundreds of thousands.
-    if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+    if is_ascii_graphic(text) {
         return Ok(());
     }
     let steers = |c: char| matches!(c, '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}');
@@ -77,11 +77,90 @@ fn check_visible(text: &str, most_bytes: usize) -> Result<(), BadName> {
     }
 }
 
-/// What is left of `text` without its case, its invisible characters, the width of its spaces,
+/// It takes eight bytes to a turn, since an interpreter pays as much for the turn as for the test.
+fn is_ascii_graphic(text: &str) -> bool {
+    const ONES: u64 = u64::MAX / 0xFF;
+    let (words, rest) = text.as_bytes().as_chunks();
+    // A byte sets its top bit in one of these if it lies below `!`, or above `~`.
+    let strays = |word: u64| word.wrapping_sub(ONES * 0x21) | word.wrapping_add(ONES) | word;
+    words.iter().all(|word| strays(u64::from_le_bytes(*word)) & (ONES * 0x80) == 0)
+        && rest.iter().all(u8::is_ascii_graphic)
+}
+
+/// The [`likeness`] of `text` without spaces, and with each letter as its capital shows it: `ß` is
+/// `ss`, a final sigma is a sigma, and Greek has no accents. Ligatures and styled letters are spelt out.
+pub fn skeleton(text: &str) -> String {
+    let likeness = likeness(text);
+    let mut skeleton = String::with_capacity(likeness.len());
+    for c in likeness.chars().filter(|&c| c != ' ') {
+        match spelt_out(c) {
+            Some(letters) => skeleton.push_str(letters),
+            None if c == '\u{301}' && skeleton.ends_with(['ϊ', 'ϋ']) => {}
+            None if c.is_ascii() => skeleton.push(c),
+            None => skeleton.push(unstyled(c)),
+        }
+    }
+    skeleton
+}
+
+fn spelt_out(c: char) -> Option<&'static str> {
+    const ROMAN: [&str; 12] =
+        ["i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix", "x", "xi", "xii"];
+    Some(match c {
+        'ⅰ'..='ⅻ' => ROMAN[c as usize - 'ⅰ' as usize],
+        'ﬀ'..='ﬆ' => ["ff", "fi", "fl", "ffi", "ffl", "st", "st"][c as usize - 'ﬀ' as usize],
+        'ß' => "ss",
+        'ĳ' => "ij",
+        'և' => "եւ",
+        '№' => "no",
+        '™' => "tm",
+        '…' => "...",
+        // Lowering a dotted capital I leaves this.
+        '\u{307}' => "",
+        _ => return None,
+    })
+}
+
+fn unstyled(c: char) -> char {
+    let nth = |of: u8, first: char, count: u32| {
+        char::from(of + ((c as u32 - first as u32) % count) as u8)
+    };
+    match c {
+        '𝐀'..='𝚣' => nth(b'a', '𝐀', 26),
+        '𝟎'..='𝟿' => nth(b'0', '𝟎', 10),
+        'ⓐ'..='ⓩ' => nth(b'a', 'ⓐ', 26),
+        '①'..='⑨' => nth(b'1', '①', 9),
+        '₀'..='₉' => nth(b'0', '₀', 10),
+        '⁰' | '⁴'..='⁹' => nth(b'0', '⁰', 10),
+        '²' | '³' => nth(b'2', '²', 2),
+        '¹' => '1',
+        'ª' | 'ά' => 'a',
+        'ϐ' => 'b',
+        'έ' | 'ϵ' => 'e',
+        'ή' => 'h',
+        'ı' | 'ί' => 'i',
+        'ϰ' => 'k',
+        'µ' => 'm',
+        'º' | 'ό' => 'o',
+        'ϱ' => 'p',
+        'ſ' => 's',
+        'ύ' => 'y',
+        'ς' => 'σ',
+        'ϑ' => 'θ',
+        'ϕ' => 'φ',
+        'ϖ' => 'π',
+        'ώ' => 'ω',
+        'ΐ' => 'ϊ',
+        'ΰ' => 'ϋ',
+        _ => c,
+    }
+}
+
+/// What is left of `text` without the case of single letters, its invisible characters, the width of its spaces,
 /// dashes and letters, the way in which accents are stored, and the alphabet of letters that
-/// several share.
+/// several share. Released commands derive a named transfer's nonce from this, so it never changes.
 pub fn likeness(text: &str) -> String {
-    if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+    if is_ascii_graphic(text) {
         return text.to_ascii_lowercase();
     }
     let mut likeness = String::with_capacity(text.len());
@@ -132,6 +211,7 @@ fn plain(c: char) -> char {
     let shifted = |by: i32| char::from_u32((c as u32).wrapping_add_signed(by)).unwrap_or(c);
     let small = match c {
         '\0'..='\x7F' => return c.to_ascii_lowercase(),
+        'ß'..='ÿ' | 'а'..='џ' => c,
         '！'..='～' => return shifted(-0xFEE0).to_ascii_lowercase(),
         '\u{2010}'..='\u{2015}' | '\u{2212}' | '\u{FE58}' | '\u{FE63}' => return '-',
         '‘' | '’' | 'ʼ' => return '\'',
@@ -185,6 +265,35 @@ mod tests {
             [("1 23", "12 3"), ("sí", "si"), ("да", "нет"), ("q1", "ql"), ("👍", "👎")]
         {
             assert_ne!(likeness(one), likeness(other));
+        }
+    }
+
+    #[test]
+    fn spacing_and_every_kind_of_capital_leave_one_skeleton() {
+        for (one, twin) in [
+            ("2027 - Q1", "2027-q1"),
+            ("Μάιος", "ΜΆΙΟΣ"),
+            ("Μάιος", "ΜΑΙΟΣ"),
+            ("Kasım izni", "KASIM İZNİ"),
+            ("Straße", "STRASSE"),
+            ("STRAẞE", "strasse"),
+            ("O\u{FB03}ce 10\u{B5}F", "Office 10μF"),
+        ] {
+            assert_eq!(skeleton(one), skeleton(twin));
+        }
+        assert_eq!(skeleton("№ Ⅳ m² 𝐐𝟏 𝐪"), skeleton("No IV m2 Q1 q"));
+        // What is left out is archaic.
+        for c in ('A'..'\u{600}').filter(|c| c.is_alphabetic() && !"ŉǰ\u{345}".contains(*c)) {
+            assert_eq!(skeleton(&c.to_string()), skeleton(&c.to_uppercase().to_string()), "{c}");
+        }
+        assert_ne!(skeleton("sí"), skeleton("si"));
+    }
+
+    #[test]
+    fn the_quick_test_for_plain_text_agrees_with_that_of_each_byte() {
+        for (c, before) in ('\0'..'\u{900}').flat_map(|c| (0..10).map(move |before| (c, before))) {
+            let text = format!("{}{c}~~!!~~!!", "!".repeat(before));
+            assert_eq!(is_ascii_graphic(&text), c.is_ascii_graphic(), "{text:?}");
         }
     }
 

@@ -94,11 +94,6 @@ impl Reader {
         view(&self.client, contract, "basis", &()).await
     }
 
-    /// How many of the first release's payments the next order must index.
-    pub async fn backlog(&self) -> Result<u64> {
-        view(&self.client, self.treasury.fund, "backlog", &()).await
-    }
-
     /// The pieces that an officer has published of the import with this root. They may be anything.
     /// Pieces that are too large for the view to return count as none.
     pub async fn published(&self, root: Digest) -> Result<Vec<Vec<u8>>> {

@@ -17,7 +17,6 @@ pub(crate) const PROPOSAL: Units = Units(2_000);
 pub(crate) const OPENING: Units = Units(4_000);
 pub(crate) const VOTE: Units = Units(250);
 pub(crate) const PIECE: Units = Units(600);
-const PER_OLD_ID: u64 = 120;
 const PER_CHANGE: u64 = 100;
 const PAYOUT_PER_HUNDRED: u64 = 770;
 const TALLY_PER_HUNDRED: u64 = 400;
@@ -25,11 +24,6 @@ const TALLY_PER_HUNDRED: u64 = 400;
 /// The most that a dividend or a grant to this many members takes.
 pub fn payout(members: u64) -> Units {
     PROPOSAL + Units(members.div_ceil(100) * PAYOUT_PER_HUNDRED)
-}
-
-/// What an order takes on top, where it must index this many of the first release's payments.
-pub fn backlog(ids: u64) -> Units {
-    Units(ids * PER_OLD_ID)
 }
 
 /// The most that a tally among this many members takes.

@@ -44,7 +44,7 @@ static RATES: Rates = Rates {
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rules: Rules::FIRST,
     successor: |_| None,
-    mend: |_, _, _| Ok(()),
+    mend: |_, _, _, _| Ok(()),
     rates: &RATES,
     prices_scanned_depth: false,
     most_folded: |_| u64::MAX,

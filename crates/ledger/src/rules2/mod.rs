@@ -28,7 +28,7 @@ pub(crate) use treasury::TREASURY;
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rules: Rules::SECOND,
     successor: treasury::successor,
-    mend: treasury::mend,
+    mend: |world, _, contract, writer| treasury::mend(world, contract, writer),
     rates: &rates::RATES,
     prices_scanned_depth: false,
     most_folded: shares::most_folded,

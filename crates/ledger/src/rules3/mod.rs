@@ -4,6 +4,7 @@
 //! copies, which `contracts/build` does not write.
 
 mod cancels;
+mod treasury;
 
 use marrowgate_types::{Address, Hash, Rules};
 
@@ -25,6 +26,7 @@ static RATES: Rates = Rates {
 pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rules: Rules::CURRENT,
     successor,
+    mend: treasury::mend,
     rates: &RATES,
     prices_scanned_depth: true,
     finish: |block, transactions| rules2::finish(block, &cancels::first(transactions)),
@@ -56,7 +58,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "9fd1cc28bf0ec8fb5ce6574e470b7304cb7246f549dba42a2bebd04a6dc8b73b",
+            "2bc9eb81b2cb62f7b3e4087a325d9148b6f50f6ed40935e5e160e947bec4c170",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

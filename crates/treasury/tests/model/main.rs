@@ -84,27 +84,31 @@ fn the_contracts_do_what_the_docs_say() {
     }
 }
 
-/// Before the upgrade, a step is left out if the old contracts get it wrong, or leave it past
-/// mending.
+/// Before the upgrade, a step is left out if the old contracts give one of its calls a wrong end.
+fn upgraded(world: &World, seed: u64) -> Story {
+    let mut story = begin(world, seed);
+    for _ in 0..seed % 40 {
+        let mut next = story.clone();
+        if next.step().is_ok() && !next.world.runs_a_wrong_call() {
+            story = next;
+        }
+    }
+    story.world.upgrade();
+    story
+}
+
 #[test]
 fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
     let world = World::new(Contracts::ToUpgrade);
     // Those past 80 once went wrong.
-    tell_all(
-        seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_113, 1_144])),
-        |seed| {
-            let mut story = begin(&world, seed);
-            for _ in 0..seed % 40 {
-                let mut next = story.clone();
-                let agrees = next.step().and_then(|()| next.world.check_views()).is_ok();
-                if agrees && !next.world.is_past_mending() {
-                    story = next;
-                }
-            }
-            story.world.upgrade();
-            story
-        },
-    );
+    let seeds = seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_113, 1_144]));
+    tell_all(seeds, |seed| upgraded(&world, seed));
+}
+
+#[test]
+fn so_does_one_of_the_second() {
+    let world = World::new(Contracts::Second);
+    tell_all(seeds(0..40), |seed| upgraded(&world, seed));
 }
 
 #[test]

@@ -70,6 +70,8 @@ pub(crate) struct Model {
     /// The time of the first release's last block.
     upgraded_ms: u64,
     upgraded_term: u64,
+    /// The keys that it had retired, at times that it did not record.
+    undated: BTreeSet<Address>,
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -101,6 +103,7 @@ impl Model {
             revision: 0,
             upgraded_ms: 0,
             upgraded_term: 0,
+            undated: BTreeSet::new(),
             approvals: Approvals::default(),
             fund: Fund::default(),
             ballots: Ballots::default(),
@@ -133,21 +136,16 @@ impl Model {
         }
     }
 
-    /// Each act that has approvals, and what they saw.
-    pub(crate) fn recorded(&self) -> impl Iterator<Item = (Act, Seen)> {
-        let parts = [&self.approvals, &self.fund.approvals, &self.ballots.approvals];
-        let all = parts.into_iter().flat_map(|approvals| &approvals.all);
-        all.filter(|(.., approvers)| !approvers.is_empty())
-            .map(|(act, seen, _)| (act.clone(), *seen))
-    }
-
     /// Lapses what the first release may have cancelled or overtaken, and forgets what it did not record.
     pub(crate) fn upgrade(&mut self, last_ms: u64) {
         (self.upgraded_ms, self.upgraded_term) = (last_ms, self.term);
+        self.register.is_first_release = false;
+        self.undated = self.register.retired.keys().copied().collect();
         self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
         for part in [Part::Fund, Part::Register, Part::Ballots] {
-            let Approvals { all, revoked, .. } = self.approvals(part);
-            all.iter_mut().for_each(|(_, seen, _)| seen.revision = u64::MAX);
+            let Approvals { all, revoked, cancels } = self.approvals(part);
+            all.iter_mut()
+                .for_each(|(_, seen, _)| (seen.revision, seen.cancels) = (u64::MAX, *cancels));
             revoked.clear();
         }
         let votes = self.ballots.opened.values_mut().flat_map(|ballot| ballot.votes.values_mut());
@@ -211,7 +209,7 @@ impl Model {
         }
     }
 
-    pub(crate) fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
+    fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
         require(then.term == now.term, Rule::LapsesWithOfficers)?;
         require(then.revision == now.revision || !act.uses_members(), Rule::LapsesWithRegister)?;
         require(
@@ -376,7 +374,14 @@ impl Model {
         let is_still_theirs = !self.register.has_changed_hands(vote.key, owner);
         let present = self.register.voters(vote.key).filter(|_| is_still_theirs);
         let mut voters = owner.into_iter().chain(present);
-        let voter = voters.find(|it| ballot.roll.contains_key(it)).ok_or(refusal)?;
+        let mut voter = voters.find(|it| ballot.roll.contains_key(it));
+        if at.held_ms <= self.upgraded_ms && self.undated.contains(&vote.key) {
+            let is_its_like = |last: &Vote| last.key == vote.key && last.cast_ms > 0;
+            let holder =
+                self.register.holder_of(vote.key).filter(|it| ballot.roll.contains_key(it));
+            voter = holder.filter(|it| ballot.votes.get(it).is_none_or(is_its_like));
+        }
+        let voter = voter.ok_or(refusal)?;
         let is_later = |last: &Vote| {
             let is_repeat = (last.cast_ms, last.choice) == (vote.cast_ms, vote.choice);
             last.key != vote.key || last.cast_ms < vote.cast_ms || is_repeat

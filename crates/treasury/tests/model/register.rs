@@ -27,6 +27,10 @@ pub(crate) struct Register {
     /// Who last left the register with each id.
     last_with_id: BTreeMap<String, Person>,
     people: usize,
+    /// Whether the first release runs, whose client retires a leaver's address when their id comes back.
+    pub(crate) is_first_release: bool,
+    /// Those of whom that release recorded too little to be sure of their past.
+    pub(crate) doubted: BTreeSet<Person>,
     /// Every id that each has had.
     ids: BTreeSet<(Person, String)>,
 }
@@ -36,10 +40,21 @@ impl Register {
         self.members.iter().find(|(_, member)| member.id == id).map(|(&person, _)| person)
     }
 
-    /// Whether each person has had one id, which nobody else has had.
-    pub(crate) fn ids_name_people(&self) -> bool {
-        let ids: BTreeSet<_> = self.ids.iter().map(|(_, id)| id).collect();
-        ids.len() == self.people && self.ids.len() == self.people
+    /// Who has this key, or had it last, even if it is retired.
+    pub(crate) fn holder_of(&self, key: Address) -> Option<Person> {
+        self.holders.get(&key).copied()
+    }
+
+    /// Whether someone in doubt has this key, or was the last to give it up.
+    pub(crate) fn is_doubted(&self, key: Address) -> bool {
+        let people = self.holders.get(&key).into_iter().chain(self.givers.get(&key));
+        people.into_iter().any(|person| self.doubted.contains(person))
+    }
+
+    /// Takes a member out and puts them back, as an import does that is abandoned.
+    pub(crate) fn pass_through(&mut self, id: &str) {
+        let person = self.with_id(id).unwrap();
+        self.givers.insert(self.members[&person].address, person);
     }
 
     /// Whether a key that someone once gave up is now another's than `owner`'s.
@@ -101,12 +116,21 @@ impl Register {
         for (person, old) in std::mem::take(&mut self.members) {
             if listed.get(&old.address) != Some(&&old.id) {
                 self.givers.insert(old.address, person);
+                self.doubted
+                    .extend((self.is_first_release && staying.contains(&person)).then_some(person));
             }
             if !staying.contains(&person) {
                 self.last_with_id.insert(old.id.clone(), person);
                 self.leavers.insert(person, old);
             } else if !listed.contains_key(&old.address) {
                 self.retired.insert(old.address, Retired::ByImport);
+            }
+        }
+        for (address, person) in self.givers.iter().filter(|_| self.is_first_release) {
+            let is_back =
+                |it: &Member| it.address == *address && sheet.iter().any(|row| row.id == it.id);
+            if self.leavers.get(person).is_some_and(is_back) && !listed.contains_key(address) {
+                self.retired.entry(*address).or_insert(Retired::ByImport);
             }
         }
         for row in sheet {
@@ -117,6 +141,11 @@ impl Register {
                     .is_some_and(|it| (&it.id, it.address) == (&row.id, row.address))
             };
             let returning = returning.or(self.last_with_id.get(&row.id).copied().filter(left_so));
+            // The first release knew no better than that an id at an address of its own is the same member.
+            let had_both = |it: &Person| {
+                self.is_first_release && self.leavers.get(it).is_some_and(|it| it.id == row.id)
+            };
+            let returning = returning.or(self.holder_of(row.address).filter(had_both));
             let person = known.get(&row.id).copied().or(returning).unwrap_or(self.people);
             self.people = self.people.max(person + 1);
             self.retired.remove(&row.address);
@@ -141,6 +170,14 @@ impl Register {
     }
 
     fn seat(&mut self, person: Person, row: Member) {
+        if self.is_first_release {
+            let shares_an_id =
+                |(other, id): &&(Person, String)| (*other == person) != (*id == row.id);
+            let twins = self.ids.iter().filter(shares_an_id).map(|(other, _)| *other);
+            let earlier = self.holder_of(row.address).filter(|&other| other != person);
+            let others: Vec<_> = twins.chain(earlier).collect();
+            self.doubted.extend(others.into_iter().flat_map(|other| [other, person]));
+        }
         self.leavers.remove(&person);
         self.ids.insert((person, row.id.clone()));
         self.holders.insert(row.address, person);

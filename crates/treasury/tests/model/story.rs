@@ -2,8 +2,10 @@
 //!
 //! Each story leaves out some kinds of step, so that the rest meet each other often.
 
+use std::collections::BTreeSet;
+
 use marrowgate_treasury::{
-    Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced, on,
+    Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced, on,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -66,7 +68,7 @@ impl Story {
     }
 
     fn is_current(&self) -> bool {
-        self.world.contracts == Contracts::Current
+        matches!(self.world.contracts, Contracts::Current | Contracts::Second)
     }
 
     fn chance(&mut self, of: f64) -> bool {
@@ -167,6 +169,10 @@ impl Story {
     fn revoke_as(&mut self, officer: Address) -> Checked {
         let Some((act, _)) = self.acts.last().cloned() else { return Ok(()) };
         let Some(id) = self.world.proposal_of(&act) else { return Ok(()) };
+        // The second release leaves no trace of it, which the model would.
+        if self.world.contracts == Contracts::Second {
+            return Ok(());
+        }
         let call = self.world.chain.treasury.revoke(act.part(), id);
         self.world.send(officer, call, Request::Revoke(act));
         self.world.block()
@@ -214,7 +220,10 @@ impl Story {
         let Some(Member { id, address: from, .. }) = others.choose(&mut self.rng) else {
             return Ok(());
         };
-        let goes_back = self.world.model.register.retired.contains_key(&to) && self.chance(0.8);
+        // Going back to an address in doubt is how the officers settle the doubt, either way.
+        let register = &self.world.model.register;
+        let goes_back =
+            register.retired.contains_key(&to) && !register.is_doubted(to) && self.chance(0.8);
         let change = match id.clone() {
             id if goes_back => Change::MoveBack { id, from, address: to },
             id => Change::Move { id, address: to },
@@ -232,7 +241,14 @@ impl Story {
         let register = &self.world.model.register;
         let bystanders = register.members.values().take(BYSTANDERS).cloned();
         let sheet: Vec<_> = bystanders.chain(rows.clone()).collect();
-        let plan = ImportPlan::between(&self.world.chain.register(), &sheet, replaced);
+        let mut read = self.world.chain.register();
+        // A view already runs the present module, and the first release's knew no leaving.
+        for left in
+            read.former.iter_mut().filter(|it| it.cause == Cause::Left && !self.is_current())
+        {
+            left.cause = Cause::Removed;
+        }
+        let plan = ImportPlan::between(&read, &sheet, replaced);
         self.world.log.push(format!("a sheet with {replaced:?} has {rows:?}"));
         let refusal = plan.as_ref().err().map(ToString::to_string);
         if refusal.is_some() != register.refuses(&rows, replaced) {
@@ -248,11 +264,16 @@ impl Story {
         if !self.is_current() && plan.removals().any(|chunk| chunk.changes.iter().any(leaves)) {
             return Ok(());
         }
+        let (act, call) = self.note_import(plan, sheet);
+        self.propose(act, call)
+    }
+
+    fn note_import(&mut self, plan: ImportPlan, sheet: Vec<Member>) -> (Act, Call) {
         let revision = self.world.model.seen(Part::Register).revision;
         let act = Act::Import { plan: Hash::of(&encode(&plan.action())), revision };
         let call = self.world.chain.treasury.begin_import(&plan);
         self.imports.push((act.clone(), plan, sheet));
-        self.propose(act, call)
+        (act, call)
     }
 
     fn edit(&mut self, rows: &mut Vec<Member>) {
@@ -280,7 +301,10 @@ impl Story {
         let is_vote = |request: &Request| matches!(request, Request::Vote { .. });
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
-        if no_vote_waits && self.chance(0.3) {
+        let only_removes = plan.difference().restored == 0 && plan.removals().len() > 0;
+        if no_vote_waits && only_removes && self.is_current() && self.chance(0.2) {
+            return self.abandon(officer, plan);
+        } else if no_vote_waits && self.chance(0.3) {
             let last = chunks.split_off(chunks.len() - 1);
             for chunk in std::mem::replace(&mut chunks, last) {
                 self.world.chain.send(officer, chunk);
@@ -297,6 +321,24 @@ impl Story {
         Ok(())
     }
 
+    /// Loads the removals, and then the board imports the members as they were.
+    fn abandon(&mut self, officer: Address, plan: &ImportPlan) -> Checked {
+        let treasury = self.world.chain.treasury;
+        for chunk in plan.removals() {
+            self.world.chain.send(officer, treasury.load(&chunk));
+            for change in &chunk.changes {
+                let (Change::Remove { id } | Change::Leave { id }) = change else { unreachable!() };
+                self.world.model.register.pass_through(id);
+            }
+        }
+        self.world.block()?;
+        self.world.log.push("the import is abandoned".into());
+        let sheet: Vec<_> = self.world.model.register.members.values().cloned().collect();
+        let (act, call) = self.note_import(self.world.chain.plan(&sheet), sheet);
+        let Officers { addresses, threshold } = self.world.model.officers.clone();
+        addresses[..threshold.into()].iter().try_for_each(|&it| self.approve(it, &act, &call))
+    }
+
     fn open_ballot(&mut self) -> Checked {
         let (id, slots) = (self.name('b', 5), self.rng.random_range(2..25));
         let closes_ms =
@@ -310,6 +352,10 @@ impl Story {
         let retired = self.world.model.register.retired.keys().copied().choose(&mut self.rng);
         let any = self.key();
         let sender = [member, member, retired, None].choose(&mut self.rng).unwrap().unwrap_or(any);
+        let register = &self.world.model.register;
+        if register.is_doubted(sender) && BTreeSet::from_iter(register.voters(sender)).len() > 1 {
+            return Ok(());
+        }
         let (ballot, choice, cast_ms) =
             (self.ballot(), self.rng.random_range(0..2), self.world.next_ms());
         let (treasury, is_dated) =

@@ -11,11 +11,11 @@ use marrowgate_treasury::{
     Decision, ImportPlan, Member, Officers, Part, ProposalId, Standing, StatementLine, Tally,
     Treasury, Who,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units};
 
 use crate::chain::{ANN, BOB, CAT, Chain, STRANGER, WEALTH, by_address};
 use crate::model::{Model, Moment};
-use crate::terms::{Act, Request, Rule, Verdict};
+use crate::terms::{Act, Request, Rule, Seen, Verdict};
 
 pub(crate) const STAFF: [Address; 4] = [ANN, BOB, CAT, STRANGER];
 pub(crate) const SLOT_MS: u64 = 2_000;
@@ -34,6 +34,8 @@ pub(crate) enum Contracts {
     Current,
     /// The first release's, on a chain that will replace them when it is upgraded.
     ToUpgrade,
+    /// The second release's, likewise.
+    Second,
     /// The first release's, under another hash so that they stay.
     Released,
 }
@@ -55,6 +57,8 @@ pub(crate) struct Open {
     /// Set once it has begun.
     judged: Option<(Verdict, Rule, Model)>,
     pub(crate) may_be_ended: bool,
+    /// Whether it is a vote of which an earlier release recorded too little.
+    may_be_refused: bool,
 }
 
 #[derive(Clone)]
@@ -80,7 +84,7 @@ impl World {
     pub(crate) fn new(contracts: Contracts) -> Self {
         let params = Params { block_units: Units(600), max_live: 4, ..Params::default() };
         let mut sandbox = match contracts {
-            Contracts::ToUpgrade => Sandbox::under_first_rules(params),
+            Contracts::ToUpgrade | Contracts::Second => Sandbox::under_first_rules(params),
             _ => Sandbox::with_params(params),
         };
         let payers = || STAFF.into_iter().chain((0..KEYS).map(key));
@@ -90,7 +94,7 @@ impl World {
             let Action::Deploy { code, reads } = action else { unreachable!() };
             let code = match contracts {
                 Contracts::Current => code,
-                Contracts::ToUpgrade => released.next().unwrap().to_vec(),
+                Contracts::ToUpgrade | Contracts::Second => released.next().unwrap().to_vec(),
                 // An empty custom section.
                 Contracts::Released => [released.next().unwrap(), &[0, 1, 0]].concat(),
             };
@@ -109,7 +113,11 @@ impl World {
         let watched = payers().chain([Sandbox::user(0)]);
         let own_money = watched.map(|who| (who, chain.sandbox.balance(who))).collect();
         let (open, proposals, reached, log) = Default::default();
-        let model = Model::new(ANN, &sheet);
+        let mut model = Model::new(ANN, &sheet);
+        model.register.is_first_release = contracts == Contracts::ToUpgrade;
+        if contracts == Contracts::Second {
+            chain.sandbox.go_on_under(Rules::SECOND);
+        }
         Self { contracts, chain, model, open, proposals, reached, log, own_money }
     }
 
@@ -121,8 +129,25 @@ impl World {
     pub(crate) fn upgrade(&mut self) {
         self.log.push("the chain is upgraded".into());
         self.chain.sandbox.upgrade();
-        self.contracts = Contracts::Current;
+        if std::mem::replace(&mut self.contracts, Contracts::Current) == Contracts::Second {
+            // It recorded no handovers.
+            for open in self.open.values_mut() {
+                if let Request::Vote { owner, .. } = &mut open.request {
+                    let now = self.model.register.owner_of(open.at.sender);
+                    (open.may_be_refused, *owner) = (*owner != now, owner.or(now));
+                }
+            }
+            return;
+        }
         let last_ms = self.next_ms() - SLOT_MS;
+        for open in self.open.values_mut() {
+            let counted = self.model.seen(open.request.part()).cancels;
+            if let Request::Approve { seen: Seen { cancels, .. }, .. }
+            | Request::Tally { cancels, .. } = &mut open.request
+            {
+                *cancels = counted;
+            }
+        }
         let coming = self.open.values_mut().filter_map(|open| Some(&mut open.judged.as_mut()?.2));
         coming.chain([&mut self.model]).for_each(|model| model.upgrade(last_ms));
     }
@@ -156,7 +181,10 @@ impl World {
         let at = Moment { sender, held_ms: self.next_ms(), now_ms: self.next_ms() };
         self.log.push(format!("{}: {sender} sends {}: {request:?}", at.held_ms, call.method));
         let id = self.chain.send(sender, call);
-        self.open.insert(id, Open { request, at, judged: None, may_be_ended: false });
+        self.open.insert(
+            id,
+            Open { request, at, judged: None, may_be_ended: false, may_be_refused: false },
+        );
     }
 
     /// Makes a block, and takes the model through it.
@@ -205,6 +233,14 @@ impl World {
         let found = self.verdict(&open.request, receipt);
         let why = receipt.failure().map(ToString::to_string).unwrap_or_default();
         self.log.push(format!("{now_ms}:   the call of {} gives {found:?} {why}", open.at.held_ms));
+        let is_vote = matches!(open.request, Request::Vote { .. });
+        if is_vote && (open.may_be_refused || self.model.register.is_doubted(open.at.sender)) {
+            if found == Verdict::Nothing {
+                return Ok(());
+            }
+            // Nothing shows for whom the first release has counted it.
+            self.expect(rule, self.contracts == Contracts::ToUpgrade, false)?;
+        }
         self.model.land(part, next);
         self.expect(rule, found, right)
     }
@@ -231,29 +267,10 @@ impl World {
         }
     }
 
-    /// Whether the first release has left no record from which the right answers could be told: an
-    /// id was reused or corrected, an approval has lapsed, a waiting vote's key has changed hands, or a
-    /// call runs that should not have begun.
-    pub(crate) fn is_past_mending(&mut self) -> bool {
-        let is_wrong = |open: &Open| match (&open.judged, &open.request) {
-            (Some((verdict, ..)), _) => *verdict == Verdict::Nothing,
-            (None, Request::Vote { owner, .. }) => {
-                *owner != self.model.register.owner_of(open.at.sender)
-            }
-            _ => false,
-        };
-        if !self.model.register.ids_name_people() || self.open.values().any(is_wrong) {
-            return true;
-        }
-        let waiting = self.open.values().filter_map(|open| match &open.request {
-            Request::Approve { act, seen, .. } if open.judged.is_none() => {
-                Some((act.clone(), *seen))
-            }
-            _ => None,
-        });
-        let all: Vec<_> = waiting.chain(self.model.recorded()).collect();
-        all.iter()
-            .any(|(act, seen)| Model::still_holds(act, *seen, self.model.seen(act.part())).is_err())
+    /// Whether an earlier release runs a call that it should not have begun, and will land it.
+    pub(crate) fn runs_a_wrong_call(&self) -> bool {
+        let mut running = self.open.values().filter_map(|open| open.judged.as_ref());
+        running.any(|(verdict, ..)| matches!(verdict, Verdict::Nothing | Verdict::Pending(_)))
     }
 
     /// The proposal of `act`, unless a call that is under way may give it another.
@@ -284,7 +301,8 @@ impl World {
         })
     }
 
-    /// Compares what the views say of the members, and of each who has left.
+    /// Compares what the views say of the members, and of each who has left. One who is in doubt
+    /// may lack a row of theirs, but never has another's.
     pub(crate) fn check_views(&self) -> Checked {
         let (Chain { treasury, .. }, register) = (&self.chain, &self.model.register);
         let sheet: Vec<_> = register.members.values().cloned().collect();
@@ -301,6 +319,9 @@ impl World {
         let members = register.members.iter().skip(BYSTANDERS - 1);
         let by_id = members.clone().map(|(&person, row)| (person, Who::Id(row.id.clone())));
         let keys = (0..KEYS).map(key).chain([Sandbox::user(0)]);
+        // The first release's record cannot tell such a key's owner from whoever has their id now.
+        let keys =
+            keys.filter(|key| !(register.retired.contains_key(key) && register.is_doubted(*key)));
         let by_key = keys.filter_map(|key| Some((register.owner_of(key)?, Who::Address(key))));
         for (person, who) in by_id.chain(by_key) {
             let lines: Vec<StatementLine> =
@@ -310,19 +331,35 @@ impl World {
                 .map(|line| (line.dividend.order.id, line.row.map(|row| (row.member, row.amount))));
             let dividends = self.model.fund.dividends.iter();
             let right = dividends.map(|(id, rows)| (id.clone(), rows.get(&person).cloned()));
-            let (found, right): (Vec<_>, Vec<_>) = (found.collect(), right.collect());
+            let (found, mut right): (Vec<_>, Vec<_>) = (found.collect(), right.collect());
+            let is_doubted = match who {
+                Who::Id(_) => register.doubted.contains(&person),
+                Who::Address(key) => register.is_doubted(key),
+            };
+            // A row with their own key is no stranger's.
+            let is_as_now = |row: &Member| register.owner_of(row.address) == Some(person);
+            for (found, right) in found.iter().zip(&mut right) {
+                if is_doubted && found.1.as_ref().is_none_or(|(row, _)| is_as_now(row)) {
+                    right.1.clone_from(&found.1);
+                }
+            }
             self.expect(Rule::StatementsFollowPeople, (&who, found), (&who, right))?;
             for (id, ballot) in &self.model.ballots.opened {
                 let standing: Option<Standing> =
                     self.chain.view(treasury.ballots, "standing", (id, &who));
+                if is_doubted && standing.as_ref().is_none_or(|it| is_as_now(&it.member)) {
+                    continue;
+                }
                 let found = standing.map(|it| (it.member.shares, it.choice));
                 let voters: Vec<_> = match who {
                     Who::Id(_) => vec![person],
                     Who::Address(key) => register.voters(key).collect(),
                 };
-                let right = voters.iter().find_map(|voter| {
+                let mut rights = voters.iter().filter_map(|voter| {
                     Some((*ballot.roll.get(voter)?, ballot.votes.get(voter).map(|it| it.choice)))
                 });
+                // If the holder's row is lost, the key is still that of whoever left with it.
+                let right = rights.find(|&it| !is_doubted || Some(it) == found);
                 self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;
             }
         }

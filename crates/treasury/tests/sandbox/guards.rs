@@ -23,6 +23,7 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
             let words = match (method.kind, method.name.as_str()) {
                 (Kind::View, _) => "is a view",
                 (Kind::Call, "init") => "only the deployer",
+                (Kind::Call, "take_over") => "only the ledger",
                 (Kind::Call, "vote" | "cast") => "",
                 (Kind::Call, _) => "only an officer",
             };

@@ -272,5 +272,5 @@ fn ids_that_extend_one_another_load_in_short_calls() {
     let (treasury, plan) = (chain.treasury, chain.plan(&members));
     chain.sandbox.call(ANN, treasury.begin_import(&plan));
     let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
-    assert!(units <= Params::default().step_units.0);
+    assert!(units <= Params::default().step_units.0, "{units}");
 }

@@ -6,6 +6,7 @@ mod chain;
 mod dividends;
 mod full_size;
 mod guards;
+mod heritage;
 mod identity;
 mod imports;
 mod lapses;

@@ -7,7 +7,7 @@ use marrowgate_ledger::Status;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
     Ballot, Change, Chunk, Decision, ImportPlan, Member, Officers, Part, Payment, RegisterAction,
-    Row, Summary, Tally, Treasury, Who, units,
+    Row, Summary, Tally, Treasury, Who,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{
@@ -18,11 +18,11 @@ use marrowgate_types::{
 use crate::approvals::first_approval;
 use crate::chain::*;
 
-const OLD: Address = Address([0x11; 32]);
-const NEW: Address = Address([0x12; 32]);
-const NEWER: Address = Address([0x13; 32]);
+pub(crate) const OLD: Address = Address([0x11; 32]);
+pub(crate) const NEW: Address = Address([0x12; 32]);
+pub(crate) const NEWER: Address = Address([0x13; 32]);
 
-fn released(members: &[Member]) -> Chain {
+pub(crate) fn released(members: &[Member]) -> Chain {
     let mut sandbox = Sandbox::under_first_rules(Params::default());
     [ANN, BOB, CAT, OLD, NEW, NEWER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
     let register = sandbox.deploy(ANN, include_bytes!("released/register.wasm"), &[]);
@@ -38,7 +38,7 @@ fn released(members: &[Member]) -> Chain {
 }
 
 /// Member 007 at [`OLD`] has 90 shares and Bob 10. They were paid `d`, and both voted yes in `b`.
-fn paid_and_voted() -> Chain {
+pub(crate) fn paid_and_voted() -> Chain {
     let mut chain = released(&[member("007", OLD, 90), member("bob", BOB, 10)]);
     let treasury = chain.treasury;
     chain.done::<Payment>(ANN, treasury.dividend("d", Amount(100), 2));
@@ -49,7 +49,7 @@ fn paid_and_voted() -> Chain {
 
 /// The member whom `key` is for was paid `d`, and can change their vote.
 #[track_caller]
-fn assert_is_007(chain: &mut Chain, key: Address) {
+pub(crate) fn assert_is_007(chain: &mut Chain, key: Address) {
     assert_eq!(chain.statement(Who::Address(key)), [("d".into(), 90)]);
     chain.run::<()>(key, chain.treasury.cast("b", 1, 1));
     chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
@@ -58,7 +58,7 @@ fn assert_is_007(chain: &mut Chain, key: Address) {
     assert_eq!(rows[0], Row { member: member("007", OLD, 90), amount: Amount(90) });
 }
 
-fn correction(address: Address) -> [Change; 2] {
+pub(crate) fn correction(address: Address) -> [Change; 2] {
     [Change::Remove { id: "007".into() }, Change::Add(member("7", address, 90))]
 }
 
@@ -292,19 +292,25 @@ fn no_new_id_may_look_like_an_old_one_however_many_those_are() {
     let ids = (0..300).map(|number| format!("{number:Ж>30} ")).chain(["Я-Q1 ".into()]);
     chain.run_all(ids.map(|id| (ANN, withdraw(&id))));
     chain.sandbox.upgrade();
-    // A call in the old form has prepaid for none of them.
-    chain.done::<Payment>(ANN, withdraw("plain"));
+    for twin in ["я-Q1", "Я - q¹"] {
+        for call in [withdraw(twin), chain.bound(withdraw(twin))] {
+            let id = chain.send(ANN, call);
+            assert!(chain.fails(id, "looks like").call().unwrap().used < Units(250));
+        }
+    }
+    chain.done::<Payment>(ANN, withdraw("я-Q2"));
+}
 
-    let backlog: u64 = chain.view(treasury.fund, "backlog", ());
-    let prepaid = |chain: &Chain, id| {
-        let call = chain.bound(withdraw(id));
-        Call { max_units: call.max_units + units::backlog(backlog), ..call }
-    };
-    let twin = chain.send(ANN, prepaid(&chain, "я-Q1"));
-    chain.fails(twin, "looks like");
-    chain.done::<Payment>(ANN, prepaid(&chain, "я-Q2"));
-    assert_eq!(chain.view::<u64>(treasury.fund, "backlog", ()), 0);
-    chain.refuses(ANN, withdraw("Я-Q1"), "looks like");
+#[test]
+fn ids_that_the_second_release_took_are_told_from_their_twins_by_the_present_rule() {
+    let mut chain = released(&members(1, 8));
+    chain.sandbox.go_on_under(Rules::SECOND);
+    let treasury = chain.treasury;
+    let both =
+        |id| [treasury.withdraw(id, NEW, Amount(1)), treasury.open_ballot(id, &yes_or_no(None))];
+    chain.run_all(both("Kasım 27").map(|call| (ANN, call)));
+    chain.sandbox.upgrade();
+    both("KASIM27").into_iter().for_each(|call| chain.refuses(ANN, call, "looks like"));
 }
 
 /// Sends an officer's first attempt at the payment `id`, as the first release's commands did.
@@ -376,7 +382,7 @@ fn an_old_treasury_runs_the_modules_that_a_new_one_does() {
     );
 }
 
-/// This is why an id that the first release reused stays one member.
+/// This is why a member whose address the first release's imports changed may have no claim on older rows.
 #[test]
 fn the_first_release_recorded_a_reused_id_as_it_did_a_change_of_address() {
     let (mut moved, bob) = (paid_and_voted(), member("bob", BOB, 10));

@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use marrowgate_treasury::{
-    Ahead, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands, units,
+    Ahead, MAX_ID_BYTES, Order, Part, Payment, PaymentKind, ProposalId, on, strands,
 };
 use marrowgate_types::{Address, Amount, Call, TxId};
 
@@ -148,7 +148,7 @@ pub(super) async fn approval(
     let (reader, treasury) = (&books.reader, books.reader.treasury());
     let basis = reader.basis(treasury.fund).await?;
     let proposing = treasury.pay(order, reader.summary().await?.members);
-    let max_units = proposing.max_units + units::backlog(reader.backlog().await?);
+    let max_units = proposing.max_units;
     let call = proposal.map_or(proposing, |id| treasury.approve(Part::Fund, id, 0));
     Ok(on(Call { max_units, ..call }, basis))
 }

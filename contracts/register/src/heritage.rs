@@ -1,0 +1,94 @@
+//! Works out, once, what the first release's records of departures say of each id.
+//!
+//! Later departures replace those records, and only all of them together tell where an id was last.
+
+use marrowgate_sdk::prelude::*;
+use marrowgate_treasury_types::Cause;
+use treasury_core::Added;
+use treasury_core::layout::{
+    ALIASES, Alias, Departure, Detail, FIRST_RELEASE_UNTIL_MS, FORMER, HOLDINGS, Holding, PASTS,
+    SECOND_RELEASE_UNTIL_MS, TRACES, Trace, key_of,
+};
+use treasury_core::past::Past;
+
+use crate::REGISTER;
+
+/// A vote may have to decode these lists.
+const MOST_ADDRESSES: usize = 6;
+
+pub(crate) fn take_over() {
+    let (summary, counts) = REGISTER.whole();
+    SECOND_RELEASE_UNTIL_MS.set(&counts.changed_ms);
+    if FIRST_RELEASE_UNTIL_MS.get().is_none() {
+        return;
+    }
+    let last_import = summary.import.map(|import| import.revision);
+    for (address, departure) in FORMER.iter().filter(|(_, it)| it.time_ms().is_none()) {
+        note(address, &departure, last_import);
+    }
+    let awaited_in = counts.inherited.then_some(counts.spell);
+    for (address, departure) in FORMER.iter().filter(|(_, it)| it.detail.0.is_none()) {
+        if departure.cause == Cause::Removed {
+            settle(address, departure, awaited_in, last_import);
+        }
+    }
+}
+
+/// Adds a departure to the past of its id.
+fn note(address: Address, departure: &Departure, last_import: Option<u64>) {
+    let number = departure.number();
+    let mut past = PASTS.get(&number).unwrap_or_else(|| {
+        let trace =
+            || TRACES.get(&key_of(departure.id)).filter(|it| it.number == number && !it.is_guess);
+        let present = REGISTER.row_of(number, &departure.id).map(|(address, _)| address);
+        Past {
+            stayed_at: present.or_else(|| Some(trace()?.address)),
+            last_import,
+            ..Past::default()
+        }
+    });
+    let list = match (departure.cause, departure.detail.0) {
+        _ if past.stayed_at == Some(address) => None,
+        (Cause::Moved, _) => Some(&mut past.moved_from),
+        (Cause::Removed, None) if HOLDINGS.contains(&address) => Some(&mut past.passed),
+        (Cause::Removed, None) => Some(&mut past.vacant),
+        _ => {
+            past.was_replaced = true;
+            None
+        }
+    };
+    if let Some(list) = list.filter(|list| list.len() < MOST_ADDRESSES) {
+        list.push(address);
+    }
+    PASTS.insert(&number, &past);
+}
+
+/// Records a removal as a leaving, or as a correction, if its id did not go on elsewhere. An import
+/// that is half loaded may yet add the id again, in the spell `awaited_in`.
+fn settle(
+    address: Address,
+    departure: Departure,
+    awaited_in: Option<u64>,
+    last_import: Option<u64>,
+) {
+    let (number, key) = (departure.number(), key_of(departure.id));
+    let past = PASTS.get(&number).expect("every departure was noted");
+    let (is_home, holder) = (past.home() == Some(address), HOLDINGS.get(&address));
+    // An id that has a past was a member's before it came here, and so corrects nothing.
+    let is_new = |it: &&Holding| it.number.0.is_none() && !PASTS.contains(&it.number());
+    let corrected = holder.as_ref().filter(is_new).filter(|_| is_home).map(Holding::number);
+    if past.stayed_at.is_some() || holder.is_some() && corrected.is_none() {
+        return;
+    }
+    if let Some(new) = corrected {
+        ALIASES.insert(&new, &vec![Alias { number, id: departure.id }]);
+        PASTS.insert(&new, &Past { stayed_at: Some(address), last_import, ..Past::default() });
+    }
+    if is_home && TRACES.get(&key).is_none_or(|trace| trace.is_guess) {
+        let is_back = corrected.is_some();
+        TRACES.insert(&key, &Trace { number, address, awaited_in, is_back, is_guess: true });
+    }
+    let cause = if awaited_in.is_some() { Cause::Removed } else { Cause::Left };
+    let detail = Added(Some(Detail { number, time_ms: 0, awaited_in }));
+    FORMER.insert(&address, &Departure { cause, detail, ..departure });
+}

@@ -1,0 +1,229 @@
+//! Whose the rows of the first release's dividends and ballots are, whichever rules came between.
+
+use marrowgate_treasury::{
+    Ballot, Cause, Change, Chunk, Former, Member, Payment, RegisterAction, Summary, Who,
+};
+use marrowgate_treasury_types::{leaf_of, parent_of};
+use marrowgate_types::{Address, Amount, Call, Rules, Units, encode};
+
+use crate::chain::*;
+use crate::upgrade::{NEW, NEWER, OLD, assert_is_007, correction, paid_and_voted, released};
+
+/// The chain upgraded at once, and by way of the second release.
+fn upgraded(chain: &Chain) -> [Chain; 2] {
+    [Rules::FIRST, Rules::SECOND].map(|between| {
+        let mut chain = chain.clone();
+        chain.sandbox.go_on_under(between);
+        chain.sandbox.block();
+        chain.sandbox.upgrade();
+        chain.sandbox.block();
+        chain
+    })
+}
+
+fn remove(id: &str) -> Change {
+    Change::Remove { id: id.into() }
+}
+
+fn moving(id: &str, address: Address) -> Change {
+    Change::Move { id: id.into(), address }
+}
+
+fn import(chain: &mut Chain, others: &[Member]) {
+    chain.import(&chain.plan(&[others, &[member("bob", BOB, 10)]].concat()));
+}
+
+#[track_caller]
+fn assert_has_no_past(chain: &mut Chain, key: Address) {
+    assert_eq!(chain.statement(Who::Address(key)), []);
+    chain.refuses(key, chain.treasury.vote("b", 1), "nobody who was a member");
+}
+
+#[test]
+fn a_corrected_id_keeps_its_past_whatever_the_first_release_did_next() {
+    let again = vec![remove("7"), Change::Add(member("seven", OLD, 90))];
+    let moves = vec![moving("7", NEWER)];
+    for (next, key) in [(vec![remove("7")], OLD), (again, OLD), (moves, NEWER)] {
+        let mut chain = paid_and_voted();
+        chain.amend(&correction(OLD));
+        chain.amend(&next);
+        upgraded(&chain).iter_mut().for_each(|chain| assert_is_007(chain, key));
+    }
+}
+
+#[test]
+fn a_newcomer_who_was_passed_an_address_has_nothing_of_the_member_who_then_left() {
+    let mut chain = paid_and_voted();
+    chain.amend(&[remove("007"), Change::Add(member("007", NEW, 90))]);
+    chain.amend(&[Change::Add(member("dan", OLD, 1)), remove("007")]);
+    for mut chain in upgraded(&chain) {
+        assert_has_no_past(&mut chain, OLD);
+        chain.amend(&[moving("dan", NEWER)]);
+        assert_has_no_past(&mut chain, NEWER);
+    }
+}
+
+#[test]
+fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_the_old_address() {
+    let mut chain = paid_and_voted();
+    import(&mut chain, &[]);
+    let halves = [Change::Add(member("007", NEW, 1)), Change::Retire { address: OLD }];
+    let rest = half_load(&mut chain, halves.map(|change| vec![change]));
+    chain.run::<()>(ANN, rest);
+    for mut chain in upgraded(&chain) {
+        assert_has_no_past(&mut chain, NEW);
+        assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
+        chain.amend(&[moving("007", NEWER)]);
+        assert_has_no_past(&mut chain, NEWER);
+        for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
+            chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
+        }
+        assert_is_007(&mut chain, NEWER);
+    }
+}
+
+#[test]
+fn an_address_that_the_only_import_since_changed_is_the_same_members() {
+    let mut chain = paid_and_voted();
+    import(&mut chain, &[member("007", NEW, 90)]);
+    upgraded(&chain).iter_mut().for_each(|chain| assert_is_007(chain, NEW));
+}
+
+/// Approves an import with a chunk for each half, and loads the first.
+fn half_load(chain: &mut Chain, halves: [Vec<Change>; 2]) -> Call {
+    let (treasury, leaves) = (chain.treasury, halves.each_ref().map(|it| leaf_of(it)));
+    let (revision, root) = (chain.summary().revision, parent_of(&leaves[0], &leaves[1]));
+    let input = encode(&RegisterAction::Import { revision, root, chunks: 2 });
+    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
+    let [first, second] = [0, 1].map(|index| {
+        let (changes, proof) = (halves[index].clone(), vec![leaves[1 - index]]);
+        treasury.load(&Chunk { index: index as u32, changes, proof })
+    });
+    chain.run::<()>(ANN, first);
+    second
+}
+
+#[test]
+fn ids_that_the_first_release_shifted_do_not_vote_for_one_another() {
+    let mut chain = paid_and_voted();
+    let shifted = [member("0", OLD, 90), member("007", BOB, 10)].map(Change::Add);
+    let rest = half_load(&mut chain, [vec![remove("007"), remove("bob")], shifted.into()]);
+    chain.run::<()>(ANN, rest);
+    for chain in upgraded(&chain) {
+        assert_eq!(chain.statement(Who::Address(BOB)), []);
+    }
+}
+
+#[test]
+fn an_import_that_was_half_loaded_corrects_an_id_and_gives_no_older_leavers_past_away() {
+    let mut chain = paid_and_voted();
+    chain.amend(&[remove("bob")]);
+    let additions = [member("7", OLD, 90), member("bob", NEW, 1)].map(Change::Add);
+    let rest = half_load(&mut chain, [vec![remove("007")], additions.into()]);
+    for mut chain in upgraded(&chain) {
+        chain.run::<()>(ANN, rest.clone());
+        assert_has_no_past(&mut chain, NEW);
+        assert_is_007(&mut chain, OLD);
+    }
+}
+
+#[test]
+fn a_waiting_vote_whose_key_the_first_release_retired_counts_but_replaces_none() {
+    let voters = [member("007", OLD, 90), member("bob", BOB, 10)];
+    let mut chain = released(&[&voters[..], &members(30_000, 8)].concat());
+    let treasury = chain.treasury;
+    for id in ["a", "b"] {
+        chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(None)));
+    }
+    chain.done::<Ballot>(ANN, treasury.close_ballot("a"));
+    chain.run::<()>(BOB, treasury.vote("b", 0));
+    chain.send(ANN, treasury.tally("a", 30_002));
+    let [first, second, replacing] = [(OLD, 0), (OLD, 1), (BOB, 1)].map(|(key, choice)| {
+        chain.send(key, Call { max_units: Units(150), ..treasury.vote("b", choice) })
+    });
+    chain.amend(&[moving("007", NEW), moving("bob", NEWER)]);
+    chain.sandbox.upgrade();
+    let late = chain.send(OLD, treasury.vote("b", 0));
+    for id in [first, second] {
+        assert_eq!(chain.sandbox.wait(id).failure(), None);
+    }
+    [replacing, late].into_iter().for_each(|id| _ = chain.fails(id, "this key was retired"));
+    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
+    let tally: marrowgate_treasury::Tally = chain.run(ANN, treasury.tally("b", 30_002));
+    assert_eq!(tally.shares, [10, 90]);
+}
+
+#[test]
+fn every_vote_fits_the_units_that_the_first_release_prepaid() {
+    let long = |letter: &str| letter.repeat(32);
+    let correct = |from, to, at| vec![remove(&long(from)), Change::Add(member(&long(to), at, 1))];
+    let moves = |id| vec![moving(&long(id), NEW), moving(&long(id), NEWER)];
+    for (steps, key) in [
+        (vec![correct("а", "б", OLD)], OLD),
+        (vec![correct("а", "б", OLD), correct("б", "в", OLD), correct("в", "г", OLD)], OLD),
+        (vec![correct("а", "б", OLD), vec![remove(&long("б"))]], OLD),
+        (vec![correct("а", "б", OLD), moves("б")[1..].into()], NEWER),
+        (vec![moves("а"), correct("а", "б", NEWER)], NEWER),
+        (vec![correct("а", "б", OLD), moves("б")[1..].into(), vec![remove(&long("б"))]], NEWER),
+    ] {
+        for done_before in 0..=steps.len() {
+            let mut chain = released(&[member(&long("а"), OLD, 1)]);
+            let (treasury, ballot) = (chain.treasury, long("я"));
+            chain.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
+            steps[..done_before].iter().for_each(|changes| chain.amend(changes));
+            chain.sandbox.upgrade();
+            steps[done_before..].iter().for_each(|changes| chain.amend(changes));
+            let used = chain.run_all([0, 1].map(|choice| (key, treasury.vote(&ballot, choice))));
+            // A vote that has waited reads a little more.
+            assert!(used <= 140, "{used} units after {steps:?}");
+        }
+    }
+}
+
+#[test]
+fn the_chunks_of_the_first_releases_clients_fit_the_units_that_they_prepay() {
+    // Checking UTF-8 costs most where the widths of the characters alternate.
+    let id = |mark: u8, n: u8| format!("{mark}{n}{}", "aø".repeat(20));
+    let rows = |mark, turn: u8| {
+        (0..5).map(move |n| member(&id(mark, n), Address([1 + (n + turn) % 5; 32]), 1))
+    };
+    let mut chain = released(&Vec::from_iter(rows(0, 0)));
+    chain.sandbox.upgrade();
+    // They correct the ids twice, and then pass the addresses round.
+    for (old, new, turn) in [(0, 1, 0), (1, 2, 0), (2, 2, 1)] {
+        let halves = [
+            (0..5).map(|n| remove(&id(old, n))).collect(),
+            rows(new, turn).map(Change::Add).collect(),
+        ];
+        let rest = half_load(&mut chain, halves);
+        chain.run_all([(ANN, Call { max_units: Units(400), ..rest })]);
+    }
+}
+
+#[test]
+fn ids_can_shift_any_number_of_times_at_the_same_cost() {
+    let sheet = |shift: u64| {
+        let keys = (0..).zip([ANN, BOB, CAT]);
+        Vec::from_iter(keys.map(|(n, key)| member(&format!("{:064}", n + shift), key, n + 1)))
+    };
+    let mut chain = Chain::with(&sheet(0));
+    let treasury = chain.treasury;
+    chain.done::<Ballot>(ANN, treasury.open_ballot("b", &yes_or_no(None)));
+    for shift in 1..=150 {
+        chain.import(&chain.plan(&sheet(shift)));
+        if shift % 50 == 0 {
+            chain.done::<Payment>(ANN, treasury.dividend(&shift.to_string(), Amount(6), 3));
+        }
+    }
+    assert_eq!(chain.statement(Who::Address(BOB)), ["50", "100", "150"].map(|id| (id.into(), 2)));
+    assert!(chain.run_all([(BOB, treasury.vote("b", 0))]) <= 140);
+}
+
+#[test]
+fn the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_retired() {
+    let mut chain = Chain::with(&[member("7", OLD, 1), member("bob", BOB, 10)]);
+    import(&mut chain, &[]);
+    import(&mut chain, &[member("7", NEW, 1)]);
+    let former: Vec<Former> = chain.pages(chain.treasury.register, "former", ());
+    assert_eq!(former, [Former { address: OLD, id: "7".into(), cause: Cause::Replaced }]);
+}
