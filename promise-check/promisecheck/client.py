@@ -37,10 +37,8 @@ class Client:
         self.highest = 0
         """The highest block that any reply has described."""
 
-    async def request(
-        self, node: int, path: str, shape: type[T], body: object = None, may_lack: bool = False
-    ) -> T | None:
-        """The reply, or None if the node is down, not ready or busy."""
+    async def exchange(self, node: int, path: str, body: object) -> tuple[int, bytes] | None:
+        """The status and the body of the reply, or None if there was none."""
         asked = now()
         try:
             async with self.session.request(
@@ -57,14 +55,25 @@ class Client:
                 self.add(rec.Down(node, asked, now()))
             return None
         self.answering.add(node)
-        if response.status in (404, 410) and may_lack:
+        return response.status, data
+
+    async def request(
+        self, node: int, path: str, shape: type[T], body: object = None, may_lack: bool = False
+    ) -> T | None:
+        """The reply, or None if the node is down, not ready or busy."""
+        answer = await self.exchange(node, path, body)
+        if answer and answer[0] in (404, 410) and may_lack:
             raise NotFound(path)
-        if response.status in (429, 503):
+        return self.decode(node, path, shape, answer)
+
+    def decode(self, node: int, path: str, shape: type[T], answer: tuple[int, bytes] | None) -> T | None:
+        if not answer or answer[0] in (429, 503):
             return None
+        status, data = answer
         try:
             reply = msgspec.json.decode(data, type=shape)
         except msgspec.DecodeError as error:
-            self.add(rec.Trouble(node, f"{path} gave {response.status} {data[:300]!r}: {error}"))
+            self.add(rec.Trouble(node, f"{path} gave {status} {data[:300]!r}: {error}"))
             return None
         self.highest = max(self.highest, getattr(reply, "height", 0))
         return reply
@@ -78,7 +87,15 @@ class Client:
 
     async def submit(self, node: int, batch: Sequence[rec.Signed]) -> list[api.Verdict]:
         asked, body = now(), [signed.transaction for signed in batch]
-        if not (reply := await self.request(node, "/v1/transactions", api.Submitted, body)):
+        path, answer, reply = "/v1/transactions", None, None
+        try:
+            answer = await self.exchange(node, path, body)
+            reply = self.decode(node, path, api.Submitted, answer)
+        finally:
+            if not reply:
+                refused = answer is not None and answer[0] in (429, 503) and b'"in_doubt"' not in answer[1]
+                self.add(rec.Offered(node, asked, now(), [signed.id for signed in batch], refused))
+        if not reply:
             return []
         self.add(rec.Verdicts(node, asked, now(), reply))
         if [verdict.id for verdict in reply.transactions] != [signed.id for signed in batch]:

@@ -183,6 +183,13 @@ class Verdicts(Exchange):
     reply: api.Submitted
 
 
+class Offered(Exchange):
+    """A list that got no verdicts. Unless it was `refused` whole, the node may have taken it."""
+
+    ids: list[str]
+    refused: bool
+
+
 class StatusRead(Exchange):
     reply: api.Status
 
@@ -263,7 +270,7 @@ Reply = (
 Clerical = Imported | Shared | Planned | Earned
 Staged = Fault | Rewound | Orphaned | Cancelled
 Report = Trouble | Unserved | Mishap | Finished
-Entry = Setup | Signed | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
+Entry = Setup | Signed | Offered | Archived | Dissent | Exported | Staged | Report | Clerical | Reply
 E = TypeVar("E", bound=Entry)
 
 

@@ -61,7 +61,7 @@ class Sender:
         settled = set()
         for verdict in await self.client.submit(node, batch):
             if verdict.verdict in ("refused", "unknown"):
-                # A node that is a block behind may not have seen the sender's first money.
+                # The sender's first money may still be on its way.
                 if verdict.code not in ("busy", "not_ready", "in_doubt", "cannot_pay"):
                     settled.add(verdict.id)
             elif node not in self.doomed:

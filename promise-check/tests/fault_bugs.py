@@ -6,6 +6,7 @@ from planting import OTHER_HASH, caught_by, last_outcome
 
 from promisecheck import api
 from promisecheck import record as rec
+from promisecheck.checks.faults import confirmed_anywhere
 from promisecheck.checks.statuses import acknowledgements
 from promisecheck.model import Life, Model
 
@@ -82,6 +83,16 @@ def a_funded_key_called_poor(model: Model) -> None:
     )
     add(model, rec.Signed(OTHER_HASH, 0, transaction))
     refuse(model, OTHER_HASH, "cannot_pay")
+
+
+@caught_by("nothing_is_denied_from_an_old_state", FAULTS)
+def a_key_called_poor_just_after_its_funding(model: Model) -> None:
+    funding, key = funding_in_the_pause(model)
+    shown = confirmed_anywhere(model)
+    time = next(time for time in shown.times if shown.before(time + 0.001) >= funding.held) + 0.001
+    add(model, rec.Signed(OTHER_HASH, 0, replace(funding.signed.transaction, sender=key)))
+    refusal = api.Submitted([api.Verdict(OTHER_HASH, "refused", "cannot_pay")])
+    add(model, rec.Verdicts(waking(model)[0], time, time + 1, refusal))
 
 
 @caught_by("accepted_calls_outlive_their_node", FAULTS)

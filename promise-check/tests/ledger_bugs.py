@@ -256,6 +256,39 @@ def a_rich_sender_told_that_it_cannot_pay(model: Model) -> None:
     verdict.verdict, verdict.code = "refused", "cannot_pay"
 
 
+@caught_by("refused_transactions_never_land")
+def a_busy_node_that_pays(model: Model) -> None:
+    id = a_transfer(model).signed.id
+    for read in model.whole_record.all(rec.Verdicts):
+        for verdict in (each for each in read.reply.transactions if each.id == id):
+            verdict.verdict, verdict.code = "refused", "busy"
+
+
+@caught_by("refused_transactions_never_land")
+def a_list_that_is_refused_whole_and_paid(model: Model) -> None:
+    ids = [verdict.id for verdict in acknowledgement(model).reply.transactions]
+    for read in model.whole_record.all(rec.Verdicts):
+        read.reply.transactions = [each for each in read.reply.transactions if each.id not in ids]
+    model.whole_record.entries.append(rec.Offered(0, 1, 2, ids, True))
+
+
+@caught_by("pending_is_true")
+def a_final_transfer_that_is_still_in_the_pool(model: Model) -> None:
+    """It names an old height, of which the status is true."""
+    info = ended_lookup(model, set(model.lives))
+    last = ready_statuses(model)[-1]
+    info = replace(info, status="pending", final=False, height=model.lives[info.id].held - 1)
+    model.whole_record.entries.append(
+        rec.Lookup(last.node, last.answered + 1, last.answered + 2, info.id, info)
+    )
+
+
+@caught_by("pending_is_true")
+def a_pending_transfer_that_the_node_has_dropped(model: Model) -> None:
+    info = replace(ended_lookup(model, set(model.lives)), id=OTHER_HASH, status="pending", final=False)
+    model.whole_record.entries.append(rec.Lookup(acknowledgement(model).node, 1, 2, OTHER_HASH, info))
+
+
 @caught_by("statuses_never_contradict")
 def a_success_reported_as_a_failure(model: Model) -> None:
     ended_lookup(model, set(model.lives)).status = "failed"

@@ -56,7 +56,7 @@ def current_answers_are_fresh(model: Model) -> Evidence:
 
 @check
 def nothing_is_denied_from_an_old_state(model: Model) -> Evidence:
-    """No node calls unknown or unaffordable what blocks settled a window ago, or expired what landed."""
+    """No node calls unknown what blocks settled a window ago, expired what landed, or a funded key poor."""
     record, window, confirmed = model.record, model.setup.genesis.params.window_s, confirmed_anywhere(model)
     starts = HistoryStarts(model)
     for read, id in unknown(model):
@@ -70,7 +70,7 @@ def nothing_is_denied_from_an_old_state(model: Model) -> Evidence:
             if verdict.code == "expired" and model.statuses.at(verdict.id, model.height) == "succeeded":
                 yield f"node {read.node} at {read.asked:.2f} s called {verdict.id} expired, but it landed"
             if verdict.code == "cannot_pay" and sender != model.setup.poor:
-                height = confirmed.before(read.asked - window)
+                height = confirmed.before(read.asked)
                 if model.balances.at(sender, height):
                     yield f"node {read.node} at {read.asked:.2f} s found no money that block {height} has"
 

@@ -71,6 +71,38 @@ def refusals_have_cause(model: Model) -> Evidence:
                 yield f"node {read.node} at {read.asked:.2f} s refused {verdict.id} as {verdict.code}"
 
 
+@check
+def refused_transactions_never_land(model: Model) -> Evidence:
+    """Most transfers are tried only once, so nothing but a node that refused one can have passed it on."""
+    tries = [(id, read.refused) for read in model.whole_record.all(rec.Offered) for id in read.ids]
+    for read in model.whole_record.all(rec.Verdicts):
+        tries += [(each.id, each.verdict == "refused") for each in read.reply.transactions]
+    always_refused = {id for id, _ in tries} - {id for id, refused in tries if not refused}
+    model.reached["transactions that were only ever refused"] = len(always_refused)
+    for id in sorted(always_refused & model.statuses.changes.keys()):
+        yield f"every node refused {id}, but block {model.statuses.changes[id][0][0]} holds it"
+
+
+def called_pending(model: Model) -> Iterator[tuple[rec.Exchange, str]]:
+    for read in model.record.all(rec.Lookup):
+        if read.reply and read.reply.status == "pending":
+            yield read, read.id
+    for many in model.record.all(rec.OutcomesRead):
+        yield from ((many, told.id) for told in many.reply.outcomes if told and told.status == "pending")
+
+
+@check
+def pending_is_true(model: Model) -> Evidence:
+    """What a node calls pending is in none of its final blocks, and reaches a block if its disk lasts."""
+    final = final_at_each_node(model)
+    for read, id in called_pending(model):
+        life, height = model.lives.get(id), final[read.node].before(read.asked)
+        if life and life.held <= height:
+            yield f"node {read.node} had block {height}, but called {id} of block {life.held} pending"
+        elif id not in model.statuses.changes and read.node not in model.setup.doomed:
+            yield f"node {read.node} at {read.asked:.2f} s called {id} pending, but no final block holds it"
+
+
 def lost_at(model: Model, info: api.TransactionInfo, first_height: int) -> int:
     """The first block that held a loser. A node that may lack that block may name a later one that did."""
     held = model.repeats[info.id]

@@ -17,9 +17,6 @@ use super::senders::Senders;
 
 /// How often a sender that resends looks whether it still has anything to watch.
 const WATCH_PAUSE: Duration = Duration::from_secs(3);
-/// A node that lags may not yet know of a sender's money, so "cannot pay" is believed only after
-/// this many answers.
-const MAX_CANNOT_PAY: u32 = 200;
 
 pub(super) struct Outgoing {
     pub(super) due: Ms,
@@ -38,7 +35,7 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
         record.send(transaction.id(), due, senders, effect);
         transactions.push(transaction);
     }
-    let delivery = Delivery { run: run.clone(), senders, node: 0, cannot_pay: 0, in_doubt: false };
+    let delivery = Delivery { run: run.clone(), senders, node: 0, in_doubt: false };
     tokio::spawn(delivery.finish(transactions));
 }
 
@@ -48,7 +45,6 @@ struct Delivery {
     senders: usize,
     /// Which of their client's nodes was in use when the last attempt began.
     node: usize,
-    cannot_pay: u32,
     /// Whether some node may hold what another refuses. Then a sender cannot give up, since the
     /// transaction may still take effect.
     in_doubt: bool,
@@ -107,7 +103,7 @@ impl Delivery {
                 Verdict::Refused(problem) | Verdict::Unknown(problem) => problem,
             };
             // No proxy stands before these nodes, so being turned away leaves no doubt.
-            self.in_doubt |= Refusal::of(Some(problem.code)) == Refusal::InDoubt;
+            self.in_doubt |= Refusal::of(Some(&problem)) == Refusal::InDoubt;
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
                 ErrorCode::Busy if self.run.scenario.load.retry_when_full || self.in_doubt => {
@@ -122,10 +118,6 @@ impl Delivery {
                 ErrorCode::NotReady | ErrorCode::InDoubt => again.push(transaction),
                 // An earlier attempt got through, to a block that this node does not keep.
                 ErrorCode::NonceUsed | ErrorCode::HistoryUnavailable => {}
-                ErrorCode::CannotPay if self.cannot_pay < MAX_CANNOT_PAY => {
-                    self.cannot_pay += 1;
-                    again.push(transaction);
-                }
                 _ => {
                     record.give_up(id);
                     record

@@ -2,7 +2,7 @@
 //!
 //! Final blocks are entered once each, in order. Nothing here does I/O.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use marrowgate_client::api::{BlockOutcomes, BlockSummary, Outcome, TxStatus};
@@ -117,6 +117,10 @@ impl Violations {
     }
 }
 
+fn start_of(id: TxId) -> [u8; 8] {
+    *id.0.first_chunk().expect("an id has 32 bytes")
+}
+
 pub(super) struct Record {
     pub(super) in_flight: HashMap<TxId, InFlight>,
     pub(super) book: Book,
@@ -152,8 +156,8 @@ pub(super) struct Record {
     began: Timestamp,
     /// See `Load::crowded`.
     crowded: bool,
-    /// The last block that the bench's own computations can have crowded, by starting together.
-    crowded_until: Height,
+    /// The first eight bytes of each id that was refused for good, since there may be millions.
+    given_up: HashSet<[u8; 8]>,
 }
 
 impl Record {
@@ -188,7 +192,7 @@ impl Record {
             block_time_ms: params.block_time_ms,
             began: marrowgate_node::now(),
             crowded,
-            crowded_until: Height::ZERO,
+            given_up: HashSet::new(),
         }
     }
 
@@ -206,8 +210,9 @@ impl Record {
         self.in_flight.insert(id, sent);
     }
 
-    /// Forgets a transaction that was refused for good.
+    /// Notes that a transaction was refused for good. No block may hold it.
     pub(super) fn give_up(&mut self, id: TxId) {
+        self.given_up.insert(start_of(id));
         if let Some(sent) = self.in_flight.remove(&id) {
             self.ended(&sent);
         }
@@ -270,7 +275,13 @@ impl Record {
             }
         }
         for outcome in &block.outcomes {
-            let Some(mut sent) = self.in_flight.remove(&outcome.id) else { continue };
+            let Some(mut sent) = self.in_flight.remove(&outcome.id) else {
+                if self.given_up.remove(&start_of(outcome.id)) {
+                    let id = outcome.id;
+                    self.violations.add(format!("{id} was refused, and block {height} holds it"));
+                }
+                continue;
+            };
             if let Err(what) = self.apply(height, outcome, &mut sent) {
                 self.violations.add(format!("{what}: {outcome:?} at height {height}"));
             }
@@ -300,10 +311,6 @@ impl Record {
                 {
                     self.book.credit(account, amount);
                 }
-                if outcome.status == TxStatus::Running {
-                    // Calls that found no effort left form a line, which the next block clears.
-                    self.crowded_until = height.next();
-                }
                 progress.send_modify(|progress| {
                     progress.first.get_or_insert((height, outcome.status));
                     progress.has_begun |= outcome.status != TxStatus::Waiting;
@@ -329,8 +336,7 @@ impl Record {
                     self.longest_line = self.longest_line.max(self.line.len());
                     return Ok(());
                 }
-                let crowded = self.crowded || height <= self.crowded_until;
-                if crowded && outcome.status == TxStatus::Waiting {
+                if self.crowded && outcome.status == TxStatus::Waiting {
                     return Ok(());
                 }
                 self.calls_run[usize::from(waits)] += u64::from(succeeded);
@@ -346,5 +352,34 @@ impl Record {
         }
         let priced = self.unit_price.checked_times(outcome.units) == Some(outcome.fee);
         priced.then_some(()).ok_or("a fee is not its units at the unit price")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use marrowgate_types::{BlockHash, Hash, ProducerId};
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_holds_a_refused_transaction_is_a_violation() {
+        let mut record = Record::new(&Params::default(), Book::new(2), 1, 1, false);
+        let [refused, strangers] = [1, 2].map(|byte| TxId([byte; 32]));
+        record.give_up(refused);
+        let (status, units, fee) = (TxStatus::Succeeded, Units::ZERO, Amount::ZERO);
+        let paid = |id| Outcome { id, status, r#final: true, units, fee };
+        let (height, hash, state_root) = (Height(1), BlockHash::ZERO, Hash::ZERO);
+        let block = BlockOutcomes {
+            block: BlockSummary { height, hash, state_root, time: Timestamp(0) },
+            producer: ProducerId(0),
+            continuations: Vec::new(),
+            outcomes: vec![paid(strangers), paid(refused)],
+            repeats: Vec::new(),
+        };
+        record.enter(0, &block, 0);
+        assert_eq!(
+            record.violations.examples,
+            [format!("{refused} was refused, and block 1 holds it")]
+        );
     }
 }
