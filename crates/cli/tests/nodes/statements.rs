@@ -1,7 +1,9 @@
 //! An archive's history of an account, against the balances that the chain itself gives.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use marrowgate_client::Wait;
-use marrowgate_client::api::{AccountEntry, Change, ErrorCode, Reason};
+use marrowgate_client::api::{AccountEntry, Change, ErrorCode, Event, Reason};
 use marrowgate_treasury::Reader;
 use marrowgate_types::{Action, Address, Amount, Call, Height};
 
@@ -46,7 +48,8 @@ fn a_late_archive_tells_which_transaction_changed_each_balance_and_its_entries_a
         let calls = Reader::open(&network.client, treasury).await.unwrap().treasury();
         let withdrawal = Call { value: Amount(3), ..calls.withdraw("w", payee, Amount(7)) };
         let failing = Call { method: "missing".into(), ..withdrawal.clone() };
-        let calls = [calls.dividend("q1", Amount(5_000_000), 600), withdrawal, failing];
+        let sound = calls.withdraw("x", payee, Amount(7));
+        let calls = [calls.dividend("q1", Amount(5_000_000), 600), withdrawal, failing, sound];
         let sent = calls.map(|call| network.sign(Action::Call(call)));
         network.client.send_all(&sent, Wait::FINAL, drop).await.unwrap();
         sent
@@ -68,6 +71,23 @@ fn a_late_archive_tells_which_transaction_changed_each_balance_and_its_entries_a
     let paid = history(network, 1, members[599].address, 9);
     let paid: Vec<_> = paid.iter().map(|it| (it.transaction, it.reason, it.counterparty)).collect();
     assert_eq!(paid, [(Some(sent[0].id()), Reason::Payment, Some(treasury))]);
+    let payments = history(network, 1, treasury, 9);
+    let payments = payments.iter().filter(|it| it.reason == Reason::Payment);
+    let payees: BTreeMap<_, _> =
+        payments.map(|it| (it.transaction.unwrap(), it.counterparty)).collect();
+    assert_eq!(payees, [(sent[0].id(), None), (sent[3].id(), Some(payee))].into());
+    let listed = block_on(async {
+        let (mut events, mut listed) =
+            (network.client.events_of(&[payee, members[599].address], Height::ZERO), Vec::new());
+        loop {
+            match events.next().await.unwrap() {
+                Event::Outcomes(piece) => listed.extend(piece.outcomes.iter().map(|it| it.id)),
+                Event::Final(block) if block.height == long_after => return listed,
+                _ => {}
+            }
+        }
+    });
+    assert_eq!(BTreeSet::from_iter(listed), payees.into_keys().collect());
 
     // A cursor lasts, through a restart too, and gives only what has happened since.
     let cursor = block_on(network.client(1).account_history(payee, None, 9)).unwrap().cursor;

@@ -1,9 +1,10 @@
 //! The commands, as a user runs them.
 
 use marrowgate_client::api::TxStatus;
+use marrowgate_types::{Action, Amount};
 use serde_json::{Value, json};
 
-use super::harness::{endless, load_wasm, plan, user};
+use super::harness::{FINAL, call, endless, load_wasm, pay, plan, user};
 use crate::support::Network;
 
 fn text(value: &Value) -> &str {
@@ -113,4 +114,23 @@ fn a_file_that_is_no_module_never_leaves_the_machine() {
     let refused = net.run("contract deploy secret.json");
     refused.assert_error("nothing was sent");
     assert!(!refused.err.contains("sending"), "{}", refused.err);
+}
+
+#[tokio::test]
+async fn the_fee_accounts_history_adds_up_while_calls_are_open_and_after_they_end() {
+    let net = Network::start(&plan(1, 0));
+    let (contract, fees) = (net.deploy_load().await, net.devnet.genesis().fee_account);
+    let adds_up = async || {
+        // Once this is final, so is all before it.
+        net.send(pay(user(1).address(), 1)).await;
+        let entries = net.client.account_history(fees, None, 1_000).await.unwrap().entries;
+        let sum: Amount = entries.iter().map(|entry| entry.amount.size()).sum();
+        assert_eq!(sum, net.client.account(fees).await.unwrap().balance);
+    };
+    let lock = net.begin(endless(contract), TxStatus::Running).await;
+    let waiting = net.begin(call(contract, "count", vec![], 1_000), TxStatus::Waiting).await;
+    adds_up().await;
+    net.send(Action::Cancel { nonce: lock.nonce }).await;
+    net.client.wait(waiting.id, FINAL, |_| {}).await.unwrap();
+    adds_up().await;
 }

@@ -13,7 +13,7 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
 use marrowgate_state::{Options, Store, Tree, Value};
-use marrowgate_types::{Address, BlockRef, Genesis, Height, encode};
+use marrowgate_types::{BlockRef, Genesis, Height, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, changes, landed, payment_key};
@@ -21,8 +21,9 @@ use crate::history::HistoryError;
 use crate::history::gaps::Gaps;
 use crate::history::index::{Index, Key, Place};
 
-/// The key in the tree of payments under which the last block is. No account's key is so short.
-const TIP: &[u8] = b"tip";
+/// The key in the tree of payments under which the last block is. No account's key is so short. It
+/// changes with what the books hold, so that an earlier release's are made again.
+const TIP: &[u8] = b"tip 2";
 const CACHE_BYTES: u64 = 64 << 20;
 /// The books are saved when this much has changed, or after this many blocks.
 const DIRTY_BYTES: u64 = 96 << 20;
@@ -38,10 +39,10 @@ type Prepared = (LoggedBlock, Vec<(Key, usize)>);
 fn prepare(
     blocks: &BlockStore,
     height: Height,
-    fee_account: Address,
+    genesis: &Genesis,
 ) -> Result<Option<Prepared>, HistoryError> {
     let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
-    let changed = changes(&block, fee_account);
+    let changed = changes(&block, genesis);
     let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
     keys.dedup();
     Ok(Some((block, keys)))
@@ -70,10 +71,13 @@ impl Books {
             (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
         let watched = landings.clone();
         ledger.watch_landings(move |landing| watched.lock().push(landing));
-        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
         let saved = store.roots().last().and_then(|&root| store.open(root));
         let tip = saved.as_ref().map(|payments| payments.get(TIP)).transpose()?.flatten();
         let tip = tip.and_then(|value| borsh::from_slice::<BlockRef>(&value.bytes).ok());
+        if tip.is_none() {
+            Index::discard(&*hints)?;
+        }
+        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
         let (tip, state, payments) = match tip.filter(|tip| tip.height <= hinted).zip(saved) {
             Some((tip, payments)) => (tip, ledger.open_state(tip.state_root)?, payments),
             None => {
@@ -100,10 +104,10 @@ impl Books {
     ) -> Result<bool, HistoryError> {
         self.check(blocks, target)?;
         let (start, from) = (Instant::now(), self.tip);
-        let fee_account = self.ledger.genesis().fee_account;
+        let ledger = self.ledger.clone();
         let heights = (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < TURN);
         let mut prepared = heights
-            .map_while(move |height| prepare(blocks, Height(height), fee_account).transpose());
+            .map_while(move |height| prepare(blocks, Height(height), ledger.genesis()).transpose());
         if target.0 <= from.height.0 + FEW_BLOCKS {
             prepared.try_for_each(|it| self.enter(it?))?;
         } else {
