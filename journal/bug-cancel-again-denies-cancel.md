@@ -1,11 +1,14 @@
-# F160: a repeated cancel denies itself
+# F160: a repeated cancel denied itself
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients, commands and sheets.
 
-**How it shows.** A repeated `cancel ID` says "nothing was cancelled" of a transfer that it cancelled.
+**How it showed.** `cancel ID`, run again, said "nothing was cancelled" of a transfer that it had cancelled.
 
-**Cause, as far as known.** `crates/cli/src/commands/cancel.rs` does not ask whether the winner is a cancel.
+**Cause.** Any winner of the nonce counted as a rival. A cancel that lost to an earlier cancel failed likewise.
 
-**Test.** `known-bugs/cases/connectors/cancel_again_denies_cancel.py`, which `known-bugs/run F160` runs.
+**Fix.** Every form of the command reports an earlier cancel in one place, with success.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_transfer_that_a_dead_node_holds_is_cancelled_through_another` in `crates/cli/tests/nodes/api/payments.rs` repeats the
+cancel.
+
+**Cost, and what is left.** None.

@@ -1,11 +1,18 @@
-# F148: a refilled key is told that it cannot pay
+# F148: a refilled key was told that it cannot pay
 
-An independent, model-run test of clients' records under faults found it.
+**Found by** an independent, model-run test of clients' records.
 
-**How it shows.** A node that is a block behind refuses a key as `cannot_pay` when that block has freed what its pending transactions had reserved.
+**How it showed.** A follower that was a block behind refused a key as `cannot_pay`, though that block had ended its pending
+payment and left it enough.
 
-**Cause, as far as known.** `crates/node/src/http/submit/funds.rs` compares balances, and ignores the reserve.
+**Cause.** The fix of F15 asked whether the balance had risen by what was lacking, and ignored the reserve that the block had
+freed.
 
-**Test.** `known-bugs/cases/record/refilled_key_cannot_pay.py`, which `known-bugs/run F148` runs.
+**Fix.** A refusal stands only if the balance is unchanged, or is too low by itself. A block that ends a pending transaction takes
+its fee, so it changes the balance. Any other answer is `not_ready`, and the sender's retry is judged anew.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_refusal_stands_unless_a_block_may_have_brought_or_freed_enough` in `crates/node/src/http/submit/funds.rs`. The script
+shows it on a lagging follower.
+
+**Cost, and what is left.** A block that pays a key exactly what it takes from it, fees included, is still missed. That refusal
+has a `retry_after_ms`.

@@ -1,11 +1,13 @@
-# F161: a stale status backdates a vote
+# F161: a stale status backdated a vote
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients, commands and sheets.
 
-**How it shows.** Behind a balancer, a vote can be dated by a node that is behind, so that an earlier one replaces it.
+**How it showed.** Behind a balancer a vote was dated by a node that was behind, and an earlier vote replaced it.
 
-**Cause, as far as known.** Both clients take the chain's time from `/v1/status`, which any node serves whatever its age.
+**Cause.** Both clients took the chain's time from `/v1/status`, which a node serves whatever its age.
 
-**Test.** `known-bugs/cases/connectors/stale_status_backdates_vote.py`, which `known-bugs/run F161` runs.
+**Fix.** A status that is marked stale bounds nothing.
 
-It is open, as there has been no time to try a fix.
+**Test.** `crates/treasury/tests/vote_dates.json` holds both clients to the rule.
+
+**Cost, and what is left.** A wrong clock is then believed, as in release 0.2.0.

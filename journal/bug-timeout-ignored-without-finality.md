@@ -1,11 +1,13 @@
-# F163: a time-out is ignored without finality
+# F163: a time-out was ignored without finality
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients, commands and sheets.
 
-**How it shows.** While finality is stalled, a treasury's paying commands can ignore `--timeout`, and wait in silence.
+**How it showed.** While blocks were confirmed and not final, `treasury approve --timeout 5s` waited for ever.
 
-**Cause, as far as known.** `crates/treasury/src/attempt.rs` waits for an earlier call with no time-out.
+**Cause.** `--timeout` turned off the command's own limit, and left it to each wait to keep the time. One had none.
 
-**Test.** `known-bugs/cases/connectors/timeout_ignored_without_finality.py`, which `known-bugs/run F163` runs.
+**Fix.** Such work now ends 2 s after `--timeout` has passed without progress, whatever it waits for.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_treasurys_command_keeps_its_time_out_while_an_earlier_call_is_not_final` in `crates/cli/tests/nodes/api/finality.rs`.
+
+**Cost, and what is left.** A payment whose earlier call is not final still cannot be approved until it is.

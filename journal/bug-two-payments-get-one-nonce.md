@@ -1,11 +1,19 @@
-# F6: two payments get one nonce
+# F6: two payments got one nonce
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** Two like payments of one key can get one nonce and merge: about 1 in 3,500 after 100,000 runs, and 1 in 9,000 after a million `--id` names.
+**How it showed.** Two like payments of one key could be one transaction, and both succeed: about 1 in 3,500 after 100,000 runs,
+and 1 in 9,000 after a million `--id` names.
 
-**Cause, as far as known.** A signer draws one of 2^44 words, and a name's nonce has 52 bits. See [nonces-in-clients.md](nonces-in-clients.md) and [paying-once.md](paying-once.md).
+**Cause.** A signer draws one of 2^44 words, and a name's nonce has 52 bits. See [nonces-in-clients.md](nonces-in-clients.md).
 
-**Test.** `known-bugs/cases/admitted/two_names_one_nonce.py`, which `known-bugs/run F6` runs. It shows only the names.
+**Fix.** `Client::signer`, in both clients, asks whether its word has been used, and draws again if so. A named payment carries 46
+more bits of its name's hash, as an expiry after the year 6000. Two names with one nonce are then two transactions, and the second
+is refused.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_name_that_shares_its_nonce_with_another_is_refused_and_not_called_paid` in `crates/cli/tests/nodes/api/payments.rs`,
+and `a_word_that_the_key_has_used_is_drawn_again` in `crates/client/src/signer.rs`. TypeScript's second draw has no test.
+
+**Cost, and what is left.** One request for each signer, and 2 units for each named payment. An earlier release that repeats such
+a payment refuses, where it would have reported it. Signers can still meet if both draw before either's payment is in a block, in
+a halt, or if they are made without a client.

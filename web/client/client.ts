@@ -4,12 +4,12 @@ import { addressBytes } from "./address.ts";
 import type * as api from "./api.ts";
 import { Contract } from "./contract.ts";
 import { Delivery, transactionPath, type WaitOptions } from "./delivery.ts";
-import { unlessNotFound } from "./errors.ts";
+import { Refused, unlessNotFound } from "./errors.ts";
 import { chainId } from "./genesis.ts";
 import type { Key } from "./key.ts";
 import { Nodes } from "./nodes.ts";
 import { type VerifiedBalance, verifyBalance } from "./proof.ts";
-import { Signer } from "./transaction.ts";
+import { randomWord, Signer } from "./transaction.ts";
 import { Transport } from "./transport.ts";
 
 const PATIENCE_MS = 30_000;
@@ -121,9 +121,18 @@ export class Client {
     return info && new Contract(info, this.#http, this.#level);
   }
 
-  /** A signer for this chain. */
+  /** A signer for this chain. It draws again if an earlier signer of the key had its word. */
   async signer(key: Key): Promise<Signer> {
-    return new Signer(chainId(await this.genesis()), key);
+    const [chain, first] = [chainId(await this.genesis()), randomWord()];
+    // In a halt no node can tell, and signing must not wait for that.
+    const signal = AbortSignal.timeout(2_000);
+    const isUsed = await this.#http
+      .request(`/v1/accounts/${key.address}/nonces/${first}`, { signal })
+      .then(
+        () => true,
+        (error) => error instanceof Refused && error.code === "history_unavailable",
+      );
+    return new Signer(chain, key, isUsed ? randomWord() : first);
   }
 
   /** Gives the transaction's id once a node has it on disk. */

@@ -1,9 +1,10 @@
 // The date that a vote carries, which decides which of a member's votes stands.
 //
-// It is that of the moment at which the member asked, however long the node then took to answer.
+// It is the device's clock at the asking, which orders one device's votes whatever the network does.
+// The chain's time only bounds a clock that is out. Both only rise, so the date does too.
 // The Rust client has the same rule, and both are held to `crates/treasury/tests/vote_dates.json`.
 
-/** The latest block is about this old at most. */
+/** A clock is believed within this many slots of the latest block's time. */
 const CLOCK_SLOTS = 2;
 /** A vote that is read within this time of the asking was cast before it. */
 const PROMPT_MS = 2_000;
@@ -11,8 +12,8 @@ const PROMPT_MS = 2_000;
 export interface Dating {
   /** The device's clock, which may be wrong, at the asking. */
   asked_ms: number;
-  /** The time of the latest block, read after the asking. */
-  chain_ms: number;
+  /** The time of the latest block, read after the asking, unless that node was not current. */
+  chain_ms: number | null;
   slot_ms: number;
   /** The date of the member's vote that stands, or 0, read after the asking too. */
   last_ms: number | string;
@@ -20,16 +21,13 @@ export interface Dating {
   elapsed_ms: number;
 }
 
-/** The date, or null if the vote that stands may have been cast since the asking. */
-export function castMs({
-  asked_ms,
-  chain_ms,
-  slot_ms,
-  last_ms,
-  elapsed_ms,
-}: Dating): bigint | null {
-  const earliest = Math.max(0, chain_ms - elapsed_ms);
-  const date = BigInt(Math.min(Math.max(asked_ms, earliest), earliest + CLOCK_SLOTS * slot_ms));
-  if (date > BigInt(last_ms)) return date;
-  return elapsed_ms <= PROMPT_MS ? BigInt(last_ms) + 1n : null;
+/** The date, or null if it would have to pass a vote that may have been cast since the asking. */
+export function castMs(dating: Dating): bigint | null {
+  const [chainMs, slack] = [dating.chain_ms ?? dating.asked_ms, CLOCK_SLOTS * dating.slot_ms];
+  const isPrompt = dating.elapsed_ms <= PROMPT_MS;
+  // After a slow answer, a right clock seems to be behind.
+  const earliest = isPrompt ? chainMs - slack : 0;
+  const date = BigInt(Math.min(Math.max(dating.asked_ms, earliest), chainMs + slack));
+  if (date > BigInt(dating.last_ms)) return date;
+  return isPrompt ? BigInt(dating.last_ms) + 1n : null;
 }

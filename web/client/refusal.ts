@@ -32,5 +32,8 @@ const REFUSALS: Record<Problem["code"], Refusal> = {
 };
 
 export function refusalOf(error: unknown): Refusal {
-  return error instanceof Refused ? REFUSALS[error.code] : "in doubt";
+  if (!(error instanceof Refused)) return "in doubt";
+  // The sender is short only by what this node holds pending.
+  if (error.code === "cannot_pay" && error.retryAfterMs) return "turned away";
+  return REFUSALS[error.code];
 }

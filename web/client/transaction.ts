@@ -92,7 +92,7 @@ function whole(value: Whole | bigint): Whole {
   return exact > Number.MAX_SAFE_INTEGER ? `${exact}` : Number(exact);
 }
 
-function randomWord(): number {
+export function randomWord(): number {
   const { start, end } = FIRST_NONCES;
   const nonce = start + Number(new borsh.Reader(randomBytes(8)).unsigned(8) % BigInt(end - start));
   return nonce - (nonce % NONCES_PER_WORD);

@@ -196,7 +196,7 @@ export class Treasury {
     ]);
     const cast_ms = castMs({
       asked_ms: nowMs,
-      chain_ms: status.confirmed?.time ?? nowMs,
+      chain_ms: status.stale ? null : (status.confirmed?.time ?? null),
       slot_ms: params.block_time_ms,
       last_ms: lastMs ?? 0,
       elapsed_ms: Math.round(performance.now() - asked),

@@ -8,7 +8,7 @@ import { gateway } from "./proxies.ts";
 
 interface Case {
   /** The last repeats. One with no code is a proxy's. */
-  answers: { status: number; code?: string }[];
+  answers: { status: number; code?: string; retry_after_ms?: number }[];
   outcome: string;
 }
 
@@ -24,8 +24,9 @@ test("each run of answers gives the outcome that both clients agree on", async (
     let tries = 0;
     const url = await gateway(t, async ({ method }) => {
       if (method !== "POST") return new Response("<html>", { status: 404 });
-      const { status, code } = answers[Math.min(tries++, answers.length - 1)] ?? assert.fail();
-      if (code) return Response.json({ code, message: "no" }, { status });
+      const { status, ...problem } =
+        answers[Math.min(tries++, answers.length - 1)] ?? assert.fail();
+      if (problem.code) return Response.json({ ...problem, message: "no" }, { status });
       const taken = { transactions: [{ id: mg.transactionId(transaction) }] };
       return status === 200 ? Response.json(taken) : new Response("<html>", { status });
     });

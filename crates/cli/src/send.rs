@@ -4,6 +4,7 @@
 //! command, its user can look the outcome up instead of paying twice.
 
 mod connect;
+mod named;
 mod payment;
 mod unresolved;
 
@@ -26,6 +27,8 @@ use crate::{Global, show};
 /// Without `--timeout`, a command gives up after this long or this many slots without progress.
 const STALL_MS: u64 = 120_000;
 const STALL_SLOTS: u64 = 30;
+/// Work that keeps `--timeout` itself can say more of the cause, and gets this long to do so.
+const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Until {
@@ -83,6 +86,11 @@ pub(crate) fn parse_coins(coins: &str, params: &Params) -> anyhow::Result<Amount
         .with_context(|| format!("`{coins}` is not an amount"))
 }
 
+/// Returns when nothing has `moved` for as long as `limit`.
+async fn stall(moved: &Notify, limit: Duration) {
+    while timeout(limit, moved.notified()).await.is_ok() {}
+}
+
 /// For a call that waits or runs, every block above the `highest` so far is progress.
 fn is_progress(info: &TransactionInfo, highest: &mut Height) -> bool {
     let is_new =
@@ -118,6 +126,13 @@ impl<'a> Session<'a> {
     /// Whether `--wait` lets a command end before a block holds its transaction.
     pub(crate) fn is_hasty(&self) -> bool {
         self.args.wait == Until::None
+    }
+
+    /// Overrules `--wait none`.
+    pub(crate) fn wait_for_a_block(&mut self) {
+        if self.is_hasty() {
+            self.args.wait = Until::Held;
+        }
     }
 
     fn wait_until(&self, until: Until) -> Wait {
@@ -242,7 +257,7 @@ impl<'a> Session<'a> {
         tokio::select! {
             ended = ending => return ended,
             info = held.wait(), if until == Until::Held => return Ok(info.clone()),
-            () = self.stall(&moved) => {}
+            () = stall(&moved, self.usual_stall()), if self.args.timeout.is_none() => {}
         }
         let last_seen = self
             .client
@@ -260,19 +275,18 @@ impl<'a> Session<'a> {
         moved: &Notify,
         work: impl Future<Output = Result<T, E>>,
     ) -> anyhow::Result<T> {
+        let limit = self.args.timeout.map_or(self.usual_stall(), |it| it.saturating_add(GRACE));
         tokio::select! {
             done = work => done.map_err(Into::into),
-            () = self.stall(moved) => bail!(
+            () = stall(moved, limit) => bail!(
                 "it has stopped making progress, and what was sent may still take effect: \
                  see `marrowgate status`"
             ),
         }
     }
 
-    /// Returns when nothing has `moved` for too long, unless `--timeout` says how long to wait.
-    async fn stall(&self, moved: &Notify) {
-        let limit = Duration::from_millis(STALL_MS.max(STALL_SLOTS * self.params.block_time_ms));
-        while timeout(limit, moved.notified()).await.is_ok() || self.args.timeout.is_some() {}
+    fn usual_stall(&self) -> Duration {
+        Duration::from_millis(STALL_MS.max(STALL_SLOTS * self.params.block_time_ms))
     }
 
     /// Prints the transaction as the API shows it, with the fields of `extra` added to the JSON.

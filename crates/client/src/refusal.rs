@@ -3,7 +3,7 @@
 //! A node speaks only for the request that it got. An earlier try, or a proxy that repeated this one,
 //! may have left a copy at another node. `tests/refusals.json` holds the TypeScript client to this too.
 
-use marrowgate_api::ErrorCode;
+use marrowgate_api::{ErrorCode, Problem};
 
 /// How much an answer that is no acknowledgement shows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,10 +19,14 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// That of a node's answer with this code, or of a try that no node answered.
-    pub fn of(code: Option<ErrorCode>) -> Self {
+    /// That of a node's answer with this problem, or of a try that no node answered.
+    pub fn of(problem: Option<&Problem>) -> Self {
         use ErrorCode::*;
-        match code {
+        match problem.map(|it| it.code) {
+            // The sender is short only by what this node holds pending.
+            Some(CannotPay) if problem.is_some_and(|it| it.retry_after_ms.is_some()) => {
+                Self::TurnedAway
+            }
             Some(BadSignature | BadModule | Expired) => Self::Hopeless,
             Some(CannotPay | NonceUsed | WrongChain | TooLarge | BadRequest) => Self::Declined,
             Some(Busy | NotReady) => Self::TurnedAway,

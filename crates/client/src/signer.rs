@@ -2,19 +2,22 @@
 //!
 //! Two programs that both ask a node for the next nonce get the same one. If their transactions
 //! differ, one fails. If they are alike, they are one transaction, and both programs see success
-//! while one payment is lost. So a signer asks nobody: it counts upward from the start of a word
+//! while one payment is lost. So a signer counts upward from the start of a word
 //! of nonces that it draws at random, which costs one word's storage fee.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use marrowgate_types::{Action, Address, Body, ChainId, Nonce, Oversized};
-use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Transaction, Units};
+use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
-use crate::{Client, Result};
+use crate::{Client, NonceUse, Result};
 
 /// Above those who count from zero, and far enough below 2^53 to stay exact in JavaScript.
 const FIRST_NONCES: Range<u64> = COUNTED_NONCES..1 << 52;
+/// How long a node gets to say that a drawn word has been used. In a halt it cannot tell.
+const CHECK_TIME: Duration = Duration::from_secs(2);
 
 /// Signs transactions with one key, each with a nonce of its own.
 #[derive(Debug)]
@@ -27,8 +30,7 @@ pub struct Signer {
 impl Signer {
     /// A signer that is safe beside any number of others with the same key.
     pub fn new(chain: ChainId, key: SecretKey) -> Self {
-        let random = getrandom::u64().expect("the operating system has a source of randomness");
-        Self::starting_at(chain, key, start_of_word(random))
+        Self::starting_at(chain, key, random_word())
     }
 
     /// A signer that counts from `first`, for a key's only user.
@@ -59,16 +61,39 @@ impl Signer {
 
     /// The same with a given nonce, for transactions of which only one may take effect.
     pub fn sign_with(&self, nonce: Nonce, action: Action) -> Result<Transaction, Oversized> {
-        Body { chain: self.chain, sender: self.address(), nonce, expires: None, action }
-            .sign(&self.key)
+        self.sign_until(nonce, None, action)
+    }
+
+    /// The same with the latest time at which a block may first hold it.
+    pub fn sign_until(
+        &self,
+        nonce: Nonce,
+        expires: Option<Timestamp>,
+        action: Action,
+    ) -> Result<Transaction, Oversized> {
+        Body { chain: self.chain, sender: self.address(), nonce, expires, action }.sign(&self.key)
     }
 }
 
 impl Client {
-    /// A signer for this node's chain.
+    /// A signer for this node's chain. It draws again if an earlier signer of the key had its word.
     pub async fn signer(&self, key: SecretKey) -> Result<Signer> {
-        Ok(Signer::new(self.genesis().await?.chain(), key))
+        let chain = self.genesis().await?.chain();
+        let first = self.unused_word(key.address(), random_word).await;
+        Ok(Signer::starting_at(chain, key, first))
     }
+
+    async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {
+        let (first, once) = (draw(), self.clone().with_patience(Duration::ZERO));
+        match tokio::time::timeout(CHECK_TIME, once.nonce_use(sender, first)).await {
+            Ok(Ok(NonceUse::By(_) | NonceUse::Forgotten)) => draw(),
+            _ => first,
+        }
+    }
+}
+
+fn random_word() -> Nonce {
+    start_of_word(getrandom::u64().expect("the operating system has a source of randomness"))
 }
 
 /// The first nonce of the word that `draw` picks, among those that nobody counts up to.
@@ -87,9 +112,31 @@ pub fn with_margin(simulated: Units) -> Units {
 mod tests {
     use std::collections::BTreeSet;
 
+    use axum::extract::Path;
+    use axum::http::StatusCode;
+    use axum::routing::get;
+    use marrowgate_api::{ErrorCode, Problem};
     use marrowgate_types::Amount;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_word_that_the_key_has_used_is_drawn_again() {
+        let answer = async |Path((_, nonce)): Path<(String, u64)>| {
+            let code =
+                if nonce == 256 { ErrorCode::HistoryUnavailable } else { ErrorCode::NotFound };
+            (StatusCode::NOT_FOUND, serde_json::to_vec(&Problem::new(code, "")).unwrap())
+        };
+        let node = axum::Router::new().route("/v1/accounts/{sender}/nonces/{nonce}", get(answer));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        tokio::spawn(axum::serve(listener, node).into_future());
+        for draws in [[256, 512], [512, 768]] {
+            let mut draws = draws.into_iter().map(Nonce);
+            let word = client.unused_word(Address([1; 32]), || draws.next().unwrap()).await;
+            assert_eq!(word, Nonce(512));
+        }
+    }
 
     #[test]
     fn every_key_and_no_new_contract_has_an_address_like_a_keys() {

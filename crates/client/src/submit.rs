@@ -148,7 +148,7 @@ impl Client {
                 }
                 Err(error) => vec![error],
             };
-            let refusals: Vec<_> = errors.iter().map(|it| Refusal::of(it.code())).collect();
+            let refusals: Vec<_> = errors.iter().map(|it| Refusal::of(it.problem())).collect();
             in_doubt |=
                 left_a_node || indexes.len() < before || refusals.contains(&Refusal::InDoubt);
             if indexes.len() < before {

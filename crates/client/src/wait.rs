@@ -180,7 +180,10 @@ impl Client {
     ) -> Result<Vec<Outcome>> {
         let (deadline, waiting) = (wait.deadline(self), self.waiting(wait));
         let chunks = chunks(transactions);
-        let mut alarm = Alarm::set(self).await?;
+        let Some(first) = transactions.first().map(Transaction::id) else { return Ok(Vec::new()) };
+        // An earlier call may have sent the same list.
+        let alarm = deadline.run(first, Alarm::set(self)).await;
+        let mut alarm = alarm.map_err(|error| error.leaves_unknown(first))?;
         let mut outcomes = Vec::with_capacity(transactions.len());
         let (mut submitted, mut settled, mut node) = (0, 0, self.node());
         while let Some(oldest) = chunks.get(settled) {

@@ -24,6 +24,7 @@ struct Case {
 struct Answer {
     status: u16,
     code: Option<ErrorCode>,
+    retry_after_ms: Option<u64>,
 }
 
 /// A client of a server that answers submissions with `replies` in turn, and then with the last.
@@ -65,10 +66,14 @@ fn refused(code: ErrorCode) -> Verdict {
 #[tokio::test]
 async fn each_run_of_answers_gives_the_outcome_that_both_clients_agree_on() {
     for case in serde_json::from_str::<Vec<Case>>(include_str!("refusals.json")).unwrap() {
-        let reply = |&Answer { status, code }| match code {
+        let reply = |&Answer { status, code, retry_after_ms }| match code {
             None if status == 200 => verdicts(&[Verdict::Accepted]),
             None => (status, b"<html>".into()),
-            Some(code) => (status, serde_json::to_vec(&Problem::new(code, "no")).unwrap()),
+            Some(code) => (
+                status,
+                serde_json::to_vec(&Problem { retry_after_ms, ..Problem::new(code, "no") })
+                    .unwrap(),
+            ),
         };
         let patience = Duration::from_secs(if case.answers.len() > 1 { 60 } else { 0 });
         let client = client_of(case.answers.iter().map(reply).collect(), patience).await;
@@ -102,4 +107,13 @@ async fn a_client_remembers_what_it_may_have_left_at_a_node() {
     for expected in ["not taken", "not taken", "perhaps taken", "perhaps taken"] {
         assert_eq!(outcome(&client.submit(&transfer).await), expected);
     }
+}
+
+#[tokio::test]
+async fn a_list_that_is_sent_again_to_a_node_that_fails_is_not_called_refused() {
+    let client = client_of(vec![(502, Vec::new())], Duration::ZERO).await;
+    let list = transfers(2);
+    assert_eq!(outcome(&client.submit(&list).await), "perhaps taken");
+    let again = client.send_all(&list, marrowgate_client::Wait::FINAL, drop).await;
+    assert_eq!(outcome(&again.map(drop)), "perhaps taken");
 }

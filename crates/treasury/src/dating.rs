@@ -1,9 +1,10 @@
 //! The date that a vote carries, which decides which of a member's votes stands.
 //!
-//! It is that of the moment at which the member asked, however long the node then took to answer.
+//! It is the device's clock at the asking, which orders one device's votes whatever the network does.
+//! The chain's time only bounds a clock that is out. Both only rise, so the date does too.
 //! `tests/vote_dates.json` holds the TypeScript client to the same rule.
 
-/// The latest block is about this old at most.
+/// A clock is believed within this many slots of the latest block's time.
 const CLOCK_SLOTS: u64 = 2;
 /// A vote that is read within this time of the asking was cast before it.
 const PROMPT_MS: u64 = 2_000;
@@ -13,8 +14,8 @@ const PROMPT_MS: u64 = 2_000;
 pub struct Dating {
     /// The device's clock, which may be wrong, at the asking.
     pub asked_ms: u64,
-    /// The time of the latest block, read after the asking.
-    pub chain_ms: u64,
+    /// The time of the latest block, read after the asking, unless that node was not current.
+    pub chain_ms: Option<u64>,
     /// The length of a slot.
     pub slot_ms: u64,
     /// The date of the member's vote that stands, or 0, read after the asking too.
@@ -24,14 +25,18 @@ pub struct Dating {
 }
 
 impl Dating {
-    /// The date, or nothing if the vote that stands may have been cast since the asking.
+    /// The date, or nothing if it would have to pass a vote that may have been cast since the asking.
     pub fn cast_ms(self) -> Option<u64> {
-        let earliest = self.chain_ms.saturating_sub(self.elapsed_ms);
-        let date = self.asked_ms.clamp(earliest, earliest + CLOCK_SLOTS * self.slot_ms);
+        let (chain_ms, slack) =
+            (self.chain_ms.unwrap_or(self.asked_ms), CLOCK_SLOTS * self.slot_ms);
+        let is_prompt = self.elapsed_ms <= PROMPT_MS;
+        // After a slow answer, a right clock seems to be behind.
+        let earliest = if is_prompt { chain_ms.saturating_sub(slack) } else { 0 };
+        let date = self.asked_ms.clamp(earliest, chain_ms + slack);
         if date > self.last_ms {
             return Some(date);
         }
-        (self.elapsed_ms <= PROMPT_MS).then(|| self.last_ms.saturating_add(1))
+        is_prompt.then(|| self.last_ms.saturating_add(1))
     }
 }
 
@@ -44,9 +49,10 @@ mod tests {
         let cases: Vec<serde_json::Value> =
             serde_json::from_str(include_str!("../tests/vote_dates.json")).unwrap();
         for case in cases {
-            let [asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms] =
-                ["asked_ms", "chain_ms", "slot_ms", "last_ms", "elapsed_ms"]
+            let [asked_ms, slot_ms, last_ms, elapsed_ms] =
+                ["asked_ms", "slot_ms", "last_ms", "elapsed_ms"]
                     .map(|name| case[name].as_u64().unwrap());
+            let chain_ms = case["chain_ms"].as_u64();
             let dating = Dating { asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms };
             assert_eq!(dating.cast_ms(), case["cast_ms"].as_u64(), "{case}");
         }

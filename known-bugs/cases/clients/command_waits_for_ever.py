@@ -2,38 +2,51 @@
 blocks.
 
 docs/api.md: it stops "by default after 2 minutes without progress". cli/src/send.rs counts every look at a
-running or waiting call as progress. The lone producer's clock is set back an hour to stop the blocks. With
---control the command is a pending transfer.
+running or waiting call as progress. It was found with a lone producer whose clock was set back, which no
+longer stops its blocks. So here a cache in front of the node keeps giving the first status in which the call
+runs. With --control it keeps the status in which the call is pending.
 """
 
-import time
+import socket
+import threading
+from contextlib import suppress
 
-from harness.addresses import someone
-from harness.case import CONTROL, say, spawn, until, verdict, wait_for
-from harness.faults import set_clock, with_clock
+from harness.case import CONTROL, spawn, until, verdict, wait_for
+from harness.loopback import OPENER, serve
 from harness.modules import SPIN, module
 from harness.net import Net
 
-net = Net(block_time="500ms", start=False)
-set_clock(0, 3600)
-net.start(0, *with_clock(0))
-assert net.ready(0) == "ready"
+net = Net(block_time="500ms")
 contract = net.deploy(module(SPIN))
-if not CONTROL:
-    child = spawn(*net.command("contract", "call", contract, "main", "--max-units", 10**7))
-    wait_for(lambda: net.get(f"/v1/accounts/{contract}").get("locked"))
-set_clock(0, 0)
-time.sleep(3)
-if CONTROL:
-    child = spawn(*net.command("transfer", someone("a"), 1))
-height = net.height()
-until(lambda: child.poll() is not None, 200)
-say(
-    "blocks made meanwhile:",
-    net.height() - height,
-    "; the command's status:",
-    child.poll(),
-    net.get("/v1/status").get("reason"),
-)
-assert net.height() == height, "the blocks did not stop"
+kept: list[bytes] = []
+
+
+def status(path: str) -> bytes:
+    body: bytes = kept[0] if kept else OPENER.open(net.api(0) + path).read()
+    if CONTROL or b'"running"' in body:
+        kept.append(body)
+    return b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%s" % (len(body), body)
+
+
+def cache(client: socket.socket) -> None:
+    def back() -> None:
+        with suppress(OSError):
+            while data := node.recv(1 << 16):
+                client.sendall(data)
+
+    node = socket.create_connection(("127.0.0.1", net.port))
+    threading.Thread(target=back, daemon=True).start()
+    with suppress(OSError):
+        while data := client.recv(1 << 16):
+            if data.startswith(b"GET /v1/transactions/"):
+                client.sendall(status(data.split()[1].decode()))
+            else:
+                node.sendall(data)
+
+
+api = f"http://127.0.0.1:{serve(cache)}"
+child = spawn(*net.command("contract", "call", contract, "main", "--max-units", 10**7, api=api))
+wait_for(lambda: kept)
+assert not until(lambda: child.poll() is not None, 100), "it ended early"
+until(lambda: child.poll() is not None, 100)
 verdict(child.poll() is None, "it still waits after 200 s without a block", "it gave up")

@@ -38,27 +38,26 @@ pub(crate) async fn run(Args { id, nonce, wait }: Args, global: &Global) -> anyh
         (None, nonce) => nonce.context("name a transaction, or give --nonce")?,
     };
     match client.nonce_use(session.signer.address(), nonce).await {
-        Ok(NonceUse::By(user)) if user.nonce != nonce && id.is_none() => {
-            eprintln!("nonce {nonce} was cancelled before");
-            return report(&session, nonce, &session.join(user.id).await?);
-        }
-        Ok(NonceUse::By(user)) if was_cancelled(&user) => {
+        Ok(NonceUse::By(user)) if user.nonce != nonce || was_cancelled(&user) => {
             return report_earlier(&session, nonce, &user, global).await;
         }
-        Ok(NonceUse::By(user)) => refuse_if_ended(nonce, &user)?,
+        Ok(NonceUse::By(user)) => refuse_if_ended(&user)?,
         Ok(NonceUse::Forgotten) => bail!(
             "it is too late to cancel: nonce {nonce} was used before this node's history begins"
         ),
         Ok(NonceUse::Unused) | Err(_) => {}
     }
     let cancel = session.send(Action::Cancel { nonce }).await?;
-    let reported = report(&session, nonce, &cancel);
+    let mut ended = Ok(());
     if cancel.failure.is_some()
         && let Ok(NonceUse::By(user)) = client.nonce_use(cancel.sender, nonce).await
     {
-        refuse_if_ended(nonce, &user)?;
+        if user.nonce != nonce || was_cancelled(&user) {
+            return report_earlier(&session, nonce, &user, global).await;
+        }
+        ended = refuse_if_ended(&user);
     }
-    reported
+    ended.and(report(&session, nonce, &cancel))
 }
 
 /// The nonce of a transaction of `sender`'s, by the node's word or by this machine's own note.
@@ -71,8 +70,13 @@ async fn nonce_of(
     let (owner, nonce) = match (look_up(client, id).await, Record::of(global, id)?) {
         (Ok(target), _) => {
             if let Some(winner) = target.failure.as_ref().and_then(|failure| failure.winner) {
-                let standing = show::standing(&look_up(client, winner).await?);
-                bail!("nothing was cancelled: transaction {winner} took its place ({standing})");
+                let rival = look_up(client, winner).await?;
+                // Only a cancel uses up a nonce that is not its own.
+                ensure!(
+                    rival.nonce != target.nonce,
+                    "nothing was cancelled: transaction {winner} took its place ({})",
+                    show::standing(&rival)
+                );
             }
             (target.sender, target.nonce)
         }
@@ -88,24 +92,27 @@ fn was_cancelled(call: &TransactionInfo) -> bool {
     call.failure.as_ref().is_some_and(|failure| failure.code == "cancelled")
 }
 
-/// Prints a call that an earlier cancel has ended. Its failure is what this command was asked for.
+/// Prints an earlier cancel that has used `nonce`, or the call that one has ended, whose failure is
+/// what this command was asked for.
 async fn report_earlier(
     session: &Session<'_>,
     nonce: Nonce,
-    call: &TransactionInfo,
+    user: &TransactionInfo,
     global: &Global,
 ) -> anyhow::Result<()> {
     eprintln!("nonce {nonce} was cancelled before");
-    let call = session.join(call.id).await?;
+    if user.nonce != nonce {
+        return report(session, nonce, &session.join(user.id).await?);
+    }
+    let call = session.join(user.id).await?;
     ensure!(was_cancelled(&call), "nothing was cancelled: {}", show::standing(&call));
     let mut json = serde_json::to_value(&call)?;
     json["cancelled"] = true.into();
     global.print(&json, show::transaction(&call, session.params.decimals))
 }
 
-fn refuse_if_ended(nonce: Nonce, user: &TransactionInfo) -> anyhow::Result<()> {
+fn refuse_if_ended(user: &TransactionInfo) -> anyhow::Result<()> {
     let (id, standing) = (user.id, show::standing(user));
-    ensure!(user.nonce == nonce, "transaction {id} has already cancelled it ({standing})");
     ensure!(!user.status.has_ended(), "it is too late to cancel: transaction {id} {standing}");
     if let Some(waiting) = user.progress.as_ref().map(|it| it.waiting).filter(|&calls| calls > 0) {
         eprintln!(

@@ -1,15 +1,13 @@
-//! Payments that running a command again does not repeat.
+//! Payments without a [name](super::named), which running a command again does not repeat.
 //!
-//! One with a name takes its nonce from the name, so the chain itself lets it happen only once. One
-//! without is [noted](super::unresolved) until its sender has seen its outcome.
+//! Each is [noted](super::unresolved) until its sender has seen its outcome.
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use marrowgate_client::api::{TransactionInfo, TxStatus};
+use anyhow::{Context, anyhow, bail};
+use marrowgate_client::api::{ErrorCode, TransactionInfo};
 use marrowgate_client::{Error, NonceUse};
-use marrowgate_treasury::likeness;
-use marrowgate_types::{Action, Hash, Nonce, Transaction, encode};
+use marrowgate_types::{Action, Transaction};
 use tokio::time::sleep;
 
 use super::unresolved::{Payment, Record};
@@ -22,21 +20,6 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(3);
 const USUAL_WAIT: Duration = Duration::from_secs(6);
 const USUAL_SLOTS: u32 = 3;
 
-/// The nonce of an attempt at the payment with this name. Changing this would pay old names again.
-///
-/// It lies from 2^52 up to 2^53: above those that signers draw, and exact in JavaScript.
-fn named_nonce(name: &str, attempt: u32) -> Nonce {
-    let hash = Hash::of(&encode(&("marrowgate.transfer", likeness(name), attempt)));
-    let draw = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-    Nonce(1 << 52 | draw >> 12)
-}
-
-/// Whether `user`, which used `nonce`, shows for good that nothing was paid with it.
-fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
-    let is_cancel = user.nonce != nonce;
-    user.r#final && (user.status == TxStatus::Failed || is_cancel)
-}
-
 impl Session<'_> {
     /// Sends `action`, unless the same `intent` was left unresolved. If that earlier payment turns
     /// out to have been made, this gives it and sends nothing.
@@ -45,7 +28,20 @@ impl Session<'_> {
         intent: &str,
         action: Action,
     ) -> anyhow::Result<TransactionInfo> {
-        self.send_payment_until(intent, self.signer.sign(action)?, self.args.wait).await
+        if let Some(made) = self.earlier_payment(intent).await? {
+            return Ok(made);
+        }
+        // The same nonce makes the same transaction, of which any copy is then this payment.
+        let refused = self
+            .notes_of(intent)
+            .await?
+            .into_iter()
+            .find(|it| it.payment.was_refused && it.take_over());
+        let transaction = match &refused {
+            Some(record) => self.signer.sign_with(record.payment.nonce, action)?,
+            None => self.signer.sign(action)?,
+        };
+        self.send_noted(intent, transaction, self.args.wait).await
     }
 
     /// The same for a transaction that is already signed, as far as `until`.
@@ -58,11 +54,34 @@ impl Session<'_> {
         if let Some(made) = self.earlier_payment(intent).await? {
             return Ok(made);
         }
+        self.send_noted(intent, transaction, until).await
+    }
+
+    async fn notes_of(&self, intent: &str) -> anyhow::Result<Vec<Record>> {
+        let ours = (self.client.genesis().await?.chain(), self.signer.address(), intent);
+        let mut records = Record::all(self.global)?;
+        records.retain(|Record { payment, .. }| {
+            (payment.chain, payment.sender, &*payment.intent) == ours
+        });
+        Ok(records)
+    }
+
+    async fn send_noted(
+        &self,
+        intent: &str,
+        transaction: Transaction,
+        until: Until,
+    ) -> anyhow::Result<TransactionInfo> {
+        let is_transfer = matches!(transaction.body().action, Action::Transfer { .. });
         let record = Record::keep(self.global, &transaction, intent)?;
         let sent = self.send_until(transaction, until).await;
         match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
             Ok(_) => self.global.resolve_once_told(record),
             Err(Some(Error::OutcomeUnknown { .. })) => {}
+            Err(Some(error)) if is_transfer && error.code() == Some(ErrorCode::CannotPay) => {
+                // If that fails the note stays as it is, which is safe.
+                _ = record.note_refusal(self.global);
+            }
             Err(_) => record.resolve(),
         }
         sent
@@ -74,10 +93,9 @@ impl Session<'_> {
         &self,
         intent: &str,
     ) -> anyhow::Result<Option<TransactionInfo>> {
-        let ours = (self.client.genesis().await?.chain(), self.signer.address(), intent);
-        for record in Record::all(self.global)? {
-            let Payment { id, chain, sender, nonce, ref intent } = record.payment;
-            if (chain, sender, intent.as_str()) != ours {
+        for record in self.notes_of(intent).await? {
+            let Payment { id, sender, nonce, was_refused, .. } = record.payment;
+            if was_refused && self.client.nonce_use(sender, nonce).await? == NonceUse::Unused {
                 continue;
             }
             let is_in_hand = self.outlasts_a_usual_wait(&record).await;
@@ -132,52 +150,5 @@ impl Session<'_> {
                 Ok(Some(*user).filter(|it| it.id == payment.id && it.failure.is_none()))
             }
         }
-    }
-
-    /// Sends `action` as the payment with this name, or follows it if that has been done. It is
-    /// tried anew only after it has failed or been cancelled for good. Also says whether it was old.
-    pub(crate) async fn send_named(
-        &self,
-        name: &str,
-        action: Action,
-    ) -> anyhow::Result<(TransactionInfo, bool)> {
-        let mut attempt = 0;
-        loop {
-            let nonce = named_nonce(name, attempt);
-            let transaction = self.signer.sign_with(nonce, action.clone())?;
-            match self.client.nonce_use(self.signer.address(), nonce).await? {
-                NonceUse::Unused => {
-                    return Ok((self.send_until(transaction, self.args.wait).await?, false));
-                }
-                NonceUse::Forgotten => bail!(
-                    "nothing was sent: the id {name:?} was used before this node's history begins. \
-                     A node with an older history knows whether it paid"
-                ),
-                NonceUse::By(user) if paid_nothing(&user, nonce) => attempt += 1,
-                NonceUse::By(user) => {
-                    ensure!(
-                        user.id == transaction.id(),
-                        "nothing was sent: the id {name:?} belongs to another transaction, {} ({}). \
-                         Give this payment an id of its own",
-                        user.id,
-                        show::standing(&user)
-                    );
-                    eprintln!("nothing was sent: {name:?} was sent before, as {}", user.id);
-                    return Ok((self.join(user.id).await?, true));
-                }
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_names_nonce_never_changes_and_is_shared_by_names_that_look_alike() {
-        assert_eq!(named_nonce("Rent 2027-01", 0), Nonce(6_114_912_935_147_477));
-        assert_eq!(named_nonce("rent  2027\u{2010}01\r", 0), named_nonce("Rent 2027-01", 0));
-        assert_ne!(named_nonce("Rent 2027-01", 1), named_nonce("Rent 2027-01", 0));
     }
 }

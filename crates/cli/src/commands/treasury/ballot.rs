@@ -84,17 +84,17 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         Command::Vote { target: Target { send, id }, choice } => {
             let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
-            let desk = send.open(global).await?;
+            let mut desk = send.open(global).await?;
             let choices = find(&desk.books.reader, &id).await?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
             let voter = Who::Address(desk.session.signer.address());
             let last_ms = desk.books.reader.last_cast_ms(&id, &voter).await?.unwrap_or(0);
-            let latest = desk.books.client.status().await?.confirmed;
+            let status = desk.books.client.status().await?;
             let dating = Dating {
                 asked_ms,
-                chain_ms: latest.context("nothing was sent: the node has no block")?.time.0,
+                chain_ms: status.confirmed.filter(|_| !status.stale).map(|block| block.time.0),
                 slot_ms: desk.books.params.block_time_ms,
                 last_ms,
                 elapsed_ms: asked.elapsed().as_millis().try_into()?,
@@ -103,6 +103,10 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 "nothing was sent: the node was slow, and you may have voted elsewhere meanwhile. \
                  To replace that vote, run this again",
             )?;
+            if cast_ms != asked_ms {
+                // The next vote could get the same date, unless it finds this one in a block.
+                desk.session.wait_for_a_block();
+            }
             desk.send(desk.treasury.cast(&id, index.try_into()?, cast_ms), voted).await
         }
         Command::Close(Target { send, id }) => {

@@ -7,7 +7,7 @@ use marrowgate_client::{Error, Wait};
 use marrowgate_types::Amount;
 
 use super::harness::{CONFIRMED, FINAL, pay, plan, until, user};
-use crate::support::Network;
+use crate::support::{Network, Running};
 
 #[tokio::test]
 async fn a_confirmed_transaction_is_not_final_until_a_final_quorum_is_back() {
@@ -57,4 +57,17 @@ async fn a_node_that_has_not_caught_up_serves_only_its_status_and_metrics() {
     net.devnet.node(0).start().unwrap();
     let seen = until(async || once.transaction(paid.id).await.ok()?.filter(|info| info.r#final));
     assert_eq!(seen.await.outcome(), paid.outcome());
+}
+
+#[test]
+fn a_treasurys_command_keeps_its_time_out_while_an_earlier_call_is_not_final() {
+    let net = Network::start(&plan(5, 0));
+    let treasury = super::payments::new_treasury(&net)["treasury"].take();
+    let treasury = treasury.as_str().unwrap();
+    net.json(&format!("transfer {treasury} 10"));
+    [3, 4].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
+    let withdraw = format!("treasury withdraw {treasury} {} 5 --id rent", user(1).address());
+    net.run(&format!("{withdraw} --wait confirmed"));
+    let mut again = Running(net.command(&format!("{withdraw} --timeout 1s")).spawn().unwrap());
+    assert!(!crate::support::until("it to end", || again.0.try_wait().unwrap()).success());
 }

@@ -214,3 +214,21 @@ async fn a_block_that_a_stream_has_given_is_demanded_of_later_reads() {
         assert!(client.height() >= block.height);
     }
 }
+
+#[tokio::test]
+async fn a_sender_who_is_short_only_by_what_one_node_holds_is_told_so() {
+    let (net, payer) = (Network::start(&plan(1, 0)), user(1).address());
+    net.send(pay(payer, 5_000)).await;
+    let spend = |(nonce, amount)| {
+        let body = Body { sender: payer, ..net.body(nonce, pay(user(2).address(), amount)) };
+        body.sign(&user(1)).unwrap()
+    };
+    let verdicts = net.client.try_submit(&[(0, 4_000), (1, 4_000), (2, 6_000)].map(spend)).await;
+    let [Verdict::Accepted, Verdict::Refused(here), Verdict::Refused(anywhere)] =
+        &verdicts.clone().unwrap()[..]
+    else {
+        panic!("{verdicts:?}")
+    };
+    assert_eq!([here.code, anywhere.code], [ErrorCode::CannotPay; 2]);
+    assert!(here.retry_after_ms.is_some() && anywhere.retry_after_ms.is_none());
+}

@@ -4,7 +4,8 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use marrowgate_testkit::devnet::Plan;
-use marrowgate_types::{Address, Amount, TxId};
+use marrowgate_treasury::likeness;
+use marrowgate_types::{Address, Amount, Hash, Transaction, TxId, encode};
 use serde_json::json;
 
 use super::harness::{FINAL, plan, user};
@@ -23,7 +24,7 @@ fn word_after<'a>(ran: &'a Ran, words: &str) -> &'a str {
     rest.split_whitespace().next().unwrap()
 }
 
-fn new_treasury(net: &Network) -> serde_json::Value {
+pub(super) fn new_treasury(net: &Network) -> serde_json::Value {
     let sheet = format!("member,address,shares\na,{},1\n", user(1).address());
     std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
     net.json("treasury create sheet.csv")
@@ -84,6 +85,7 @@ fn a_transfer_that_a_dead_node_holds_is_cancelled_through_another() {
     net.devnet.node(1).start().unwrap();
     let late = block_on(net.client(1).wait(id, FINAL, |_| {})).unwrap();
     assert_eq!((late.failure.unwrap().code.as_str(), net.coins(shop)), ("nonce_used", 10));
+    assert_eq!(net.json(&format!("cancel {id} --api {}", net.apis(&[1])))["cancelled"], true);
     net.run(&format!("cancel --nonce {}", made["nonce"])).assert_error("too late");
 }
 
@@ -193,4 +195,49 @@ fn a_node_that_is_cut_off_takes_a_payment_to_a_key_but_none_to_a_register_that_i
     net.run(&format!("transfer {} {hasty}", register.as_str().unwrap()))
         .assert_error("nothing was sent");
     net.json(&format!("transfer {} {hasty}", user(1).address()));
+}
+
+/// The transfer of 10 coins that releases before 0.3.0 make for this name.
+fn as_released(net: &Network, name: &str, to: Address) -> Transaction {
+    let hash = Hash::of(&encode(&("marrowgate.transfer", likeness(name), 0u32)));
+    let draw = u64::from_le_bytes(*hash.0.first_chunk().unwrap());
+    net.sign_with_nonce(1 << 52 | draw >> 12, super::harness::pay(to, 10_000_000))
+}
+
+#[test]
+fn a_name_pays_once_in_any_spelling_and_with_any_release() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let was_paid =
+        |name| net.json(&format!("transfer {shop} 10 --id {name}"))["sent_before"].take();
+    let released = |name| block_on(net.client.send(&as_released(&net, name, shop), FINAL, |_| {}));
+    assert_eq!(["Straße", "STRASSE", "straße"].map(was_paid), [false, true, true]);
+    assert!(released("Straße").is_err() && released("strasse").is_err());
+    for name in ["Maß", "rent"] {
+        released(name).unwrap();
+        assert_eq!(was_paid(name), true);
+    }
+    assert_eq!(net.coins(shop), 30);
+}
+
+#[test]
+fn a_name_that_shares_its_nonce_with_another_is_refused_and_not_called_paid() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let names = ["rent-8aeffea084913", "rent-a0080a7ca1daa"];
+    assert_eq!(as_released(&net, names[0], shop).id(), as_released(&net, names[1], shop).id());
+    net.json(&format!("transfer {shop} 10 --id {}", names[0]));
+    net.run(&format!("transfer {shop} 10 --id {}", names[1])).assert_error("an id of its own");
+}
+
+#[test]
+fn a_transfer_that_was_refused_for_want_of_money_is_the_same_transaction_when_it_is_run_again() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let payer = net.json("key new payer.json")["address"].take();
+    let pay = format!("transfer {shop} 10 --key payer.json");
+    let refused = net.run(&pay);
+    refused.assert_error("too few coins");
+    net.json(&format!("transfer {} 100", payer.as_str().unwrap()));
+    let made = net.json(&pay)["id"].take();
+    assert_eq!(made, word_after(&refused, "sending transaction"));
+    assert_ne!(net.json(&pay)["id"], made);
+    assert_eq!(net.coins(shop), 20);
 }

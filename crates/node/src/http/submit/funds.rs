@@ -1,6 +1,8 @@
 //! Making sure of `cannot_pay`. It tells a sender not to try again, and even a current node may lack
 //! the block that has just funded them. So it stands only once the node has all that was confirmed
-//! when the request came, and that has not brought the money.
+//! when the request came, and no block has changed the sender's money in a way that may
+//! help. If only what this node holds pending makes the sender short, another node may have taken the
+//! same request. Such a refusal has a `retry_after_ms`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +20,27 @@ use crate::process::moment;
 
 /// A current node has newer word well within this.
 const PATIENCE: Duration = Duration::from_secs(2);
-const RETRY_AFTER_MS: u64 = 100;
+pub(super) const RETRY_AFTER_MS: u64 = 100;
 /// Such requests cost their senders nothing, and hold memory while they wait.
 static WAITING: Semaphore = Semaphore::const_new(32);
+
+/// Where a sender could not have paid.
+#[derive(Debug, PartialEq, Eq)]
+enum Shortage {
+    Anywhere,
+    Here,
+}
+
+impl Shortage {
+    /// That of a sender who was refused at the `old` balance, unless the refusal may be out of date.
+    /// A block that ends one of their pending transactions takes its fee, so it changes the balance.
+    fn of(needed: Amount, old: Amount, new: Amount) -> Option<Self> {
+        if old.max(new) < needed {
+            return Some(Self::Anywhere);
+        }
+        (old == new || new < needed).then_some(Self::Here)
+    }
+}
 
 /// What the node knew before the replica judged a request.
 pub(super) struct Before {
@@ -33,31 +53,37 @@ impl Before {
         Self { came: moment(), snapshot: api.history.latest() }
     }
 
-    /// Turns each `cannot_pay` that may be out of date into a refusal that passes.
+    /// Turns each `cannot_pay` that may be out of date into a refusal that passes. Returns the
+    /// positions of those that stand at this node alone.
     pub(super) async fn reconsider(
         self,
         api: &Arc<Api>,
         senders: impl Iterator<Item = Address>,
         answers: &mut [Result<(), Refusal>],
-    ) {
-        let short = senders.zip(answers).filter_map(|(sender, answer)| match *answer {
-            Err(Refusal::Ledger(CannotPay { needed, available })) => {
-                Some(((sender, needed.saturating_sub(available)), answer))
+    ) -> Vec<usize> {
+        let short =
+            senders.zip(&*answers).enumerate().filter_map(|(at, (sender, answer))| match *answer {
+                Err(Refusal::Ledger(CannotPay { needed, .. })) => Some(((at, needed), sender)),
+                _ => None,
+            });
+        let (needs, senders): (Vec<_>, Vec<_>) = short.unzip();
+        if needs.is_empty() {
+            return Vec::new();
+        }
+        let mut balances = Box::pin(self.balances(api, senders)).await.into_iter().flatten();
+        let mut here_alone = Vec::new();
+        for (at, needed) in needs {
+            match balances.next().and_then(|[old, new]| Shortage::of(needed, old, new)) {
+                Some(Shortage::Anywhere) => {}
+                Some(Shortage::Here) => here_alone.push(at),
+                None => answers[at] = Err(Refusal::NotReady { retry_after_ms: RETRY_AFTER_MS }),
             }
-            _ => None,
-        });
-        let (lacks, answers): (Vec<_>, Vec<_>) = short.unzip();
-        if answers.is_empty() {
-            return;
         }
-        let mut stands = Box::pin(self.still_lack(api, lacks)).await.into_iter().flatten();
-        for answer in answers.into_iter().filter(|_| stands.next() != Some(true)) {
-            *answer = Err(Refusal::NotReady { retry_after_ms: RETRY_AFTER_MS });
-        }
+        here_alone
     }
 
-    /// Whether each sender has gained less than it lacked, if the node can tell.
-    async fn still_lack(self, api: &Arc<Api>, lacks: Vec<(Address, Amount)>) -> Option<Vec<bool>> {
+    /// What each sender had before, and has by the word from after the request came, if any comes.
+    async fn balances(self, api: &Arc<Api>, senders: Vec<Address>) -> Option<Vec<[Amount; 2]>> {
         let (_place, before) = (WAITING.try_acquire().ok()?, self.snapshot?);
         let mut standing = api.standing.subscribe();
         timeout(PATIENCE, standing.wait_for(|it| it.knows_all_as_of(self.came)))
@@ -65,12 +91,26 @@ impl Before {
             .ok()?
             .ok()?;
         let compare = move |_: &Api, after: &Snapshot| {
-            let stands = |(sender, lack): (Address, Amount)| -> Reply<bool> {
+            let both = |sender| -> Reply<_> {
                 let [old, new] = [&*before, after].map(|it| it.confirmed.state.balance(sender));
-                Ok(new?.saturating_sub(old?) < lack.max(Amount(1)))
+                Ok([old?, new?])
             };
-            lacks.into_iter().map(stands).collect()
+            senders.into_iter().map(both).collect()
         };
         api.read(compare).await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_stands_unless_a_block_may_have_brought_or_freed_enough() {
+        let shortage = |old, new| Shortage::of(Amount(400), Amount(old), Amount(new));
+        assert_eq!(shortage(100, 399), Some(Shortage::Anywhere));
+        assert_eq!([shortage(500, 500), shortage(500, 99)], [const { Some(Shortage::Here) }; 2]);
+        // Funded, and then a pending payment that was cancelled or made up for.
+        assert_eq!([shortage(100, 400), shortage(500, 499)], [None, None]);
     }
 }
