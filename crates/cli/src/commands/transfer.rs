@@ -58,14 +58,27 @@ async fn strands_in_a_halt(client: &Client, to: Address) -> Result<Option<&'stat
     }
 }
 
+/// A node notices a halt only after a few slots, and until then gives no fresh answer.
+const HALT_POLL: Duration = Duration::from_millis(250);
+
 async fn refuse_stranding(session: &Session<'_>, to: Address) -> anyhow::Result<()> {
     let client = &session.client;
     let mut found = strands(&client.clone().with_patience(Duration::ZERO), to).await;
-    if found.is_err() && client.status().await?.stale {
-        found = strands_in_a_halt(client, to).await;
-    }
     if found.is_err() {
-        found = strands(client, to).await;
+        let in_a_halt = async {
+            loop {
+                if client.status().await.is_ok_and(|status| status.stale)
+                    && let Ok(found) = strands_in_a_halt(client, to).await
+                {
+                    return Ok(found);
+                }
+                tokio::time::sleep(HALT_POLL).await;
+            }
+        };
+        found = tokio::select! {
+            found = in_a_halt => found,
+            found = strands(client, to) => found,
+        };
     }
     match found
         .context("nothing was sent, because only a current node knows what that address is")?
