@@ -2,10 +2,12 @@
 
 An independent, model-run test of the clients and the network found it.
 
-**How it shows.** A producer with a round trip of 800 ms to the others never links again after a restart.
+**How it showed.** A producer with a round trip of 800 ms to the others never linked again after a restart.
 
-**Cause, as far as known.** A dial takes four round trips, and `crates/node/src/transport/handshake.rs` gives it 3 s.
+**Cause.** A dial takes four round trips, and had 3 s. That was short so that the mesh would soon dial a silent address again.
 
-**Test.** It has none yet.
+**Fix.** Only the first connection has 3 s. A peer that has taken it gets 10 s in all, at both ends.
 
-It is open, as there has been no time to try a fix.
+**Test.** `producers_link_over_a_round_trip_of_a_second` in `crates/node/src/transport/tests/distance.rs`.
+
+**Cost.** A connection that says nothing is held for 10 s in place of 3 s, within the same bound on their number.

@@ -23,11 +23,11 @@ use super::reach::{connect_any, look_up};
 use super::tls::Connection;
 use super::{LANES, Transport};
 
-/// Covers five round trips, and the head starts of a few addresses that are silent.
-const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
-/// The owner turns to another node long before this, and that one is no quicker to reach if it is
-/// the network that is slow. So its dials get longer than the mesh's, which are simply repeated.
-const OWNER_DIAL_TIME: Duration = Duration::from_secs(10);
+/// Covers five round trips of 2 s, or quicker ones and lost packets.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// The mesh dials again if nobody has taken its connection by then. That covers one such round trip,
+/// and the head starts of a few addresses that are silent. The owner turns to another node by itself.
+const MESH_CONNECT_TIME: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Who asked for a dial. The owner is told the endpoint only of its own.
@@ -51,11 +51,10 @@ impl Transport {
         endpoint: &str,
         caller: Caller,
     ) -> Option<Address> {
-        let limit = if caller == Caller::Owner { OWNER_DIAL_TIME } else { HANDSHAKE_TIME };
         let began = Instant::now();
         let attempt = async {
             let addresses = look_up(endpoint).await?;
-            let dial = timeout(limit, self.try_dial(endpoint, &addresses, caller)).await;
+            let dial = timeout(HANDSHAKE_TIME, self.try_dial(endpoint, &addresses, caller)).await;
             dial.unwrap_or(Err(HandshakeError::Silent))
         };
         let note = |error: &HandshakeError| {
@@ -76,7 +75,9 @@ impl Transport {
         caller: Caller,
     ) -> Result<Address, HandshakeError> {
         let dial = self.dials.fetch_add(1, Ordering::Relaxed);
-        let first = connect_any(addresses).await?;
+        let limit = if caller == Caller::Mesh { MESH_CONNECT_TIME } else { HANDSHAKE_TIME };
+        let first = timeout(limit, connect_any(addresses)).await;
+        let first = first.map_err(|_| HandshakeError::Silent)??;
         let (address, mut first) = (first.peer_addr()?, Some(first));
         let open = |lane| {
             let made = first.take();

@@ -13,6 +13,7 @@ use super::greeting::HandshakeError;
 use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
 use super::*;
 
+mod distance;
 mod silence;
 
 const PATIENCE: Duration = Duration::from_secs(60);
