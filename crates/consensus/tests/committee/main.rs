@@ -9,4 +9,5 @@ mod restart;
 mod sim;
 #[path = "../support/mod.rs"]
 mod support;
+mod two_pasts;
 mod watch;

@@ -28,6 +28,13 @@ pub(crate) struct Disk {
     blocks: BTreeMap<BlockHash, u64>,
 }
 
+impl Disk {
+    /// All that a producer can learn from it.
+    pub(crate) fn contents(&self) -> (Option<Record>, Vec<BlockHash>) {
+        (self.record.clone(), self.blocks.keys().copied().collect())
+    }
+}
+
 pub(crate) struct Node {
     pub(crate) id: ProducerId,
     pub(crate) machine: Option<Consensus>,
