@@ -2,10 +2,15 @@
 
 The project's own records admitted it.
 
-**How it shows.** An archive that is a follower has those blocks, and cannot give them back. A stand-in that loses its disk gets back only its own pieces. One damaged dictionary spoils many segments.
+**How it showed.** An archive that was a follower had blocks that the producers had lost, and could not give them back. A stand-in that lost its disk got back only its own pieces. One damaged dictionary spoils many segments.
 
-**Cause, as far as known.** Producers take pieces only from each other, as docs/history.md says.
+**Cause.** Producers took pieces only from each other, and counted a segment's pieces only while they had its blocks.
 
-**Test.** `known-bugs/cases/admitted/wiped_in_turn_lose_history.py --archive`, which `known-bugs/run F7` runs. The damaged dictionary has no test yet.
+**Fix.** A heartbeat says whether its node leads to an archive. What the usual sources cannot give is asked down the tree that way, and checked against the seal as ever. A node that is asked from above asks only further down: otherwise
+two nodes would renew each other's wants for ever. A producer that has fetched its piece counts the pieces again, and stands in for any that nobody holds.
 
-It is open, as there has been no time to try a fix.
+**Left as it is.** A damaged dictionary spoils an archive's wholes, which it then makes again from the pieces. That loses a block only if the pieces are lost too. A follower cannot give back a segment that never got a seal, since nothing proves its outcomes.
+
+**Tests.** `an_archive_deep_in_the_tree_gives_back_what_the_producers_have_lost` and `a_stand_in_that_loses_its_disk_gets_the_absent_seats_pieces_back` in `crates/sim/tests/cluster/rebuilding.rs`, and `known-bugs/run F7`.
+
+**Cost.** One poll of the producers for each segment that is rebuilt.

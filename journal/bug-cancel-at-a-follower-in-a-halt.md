@@ -2,10 +2,13 @@
 
 An independent, model-run test of consensus, storage, catching up and followers found it.
 
-**How it shows.** In a halt, a cancel that a follower accepted loses to a later block.
+**How it showed.** In a halt, a cancel that a follower had accepted lost to a later block.
 
-**Cause, as far as known.** A follower forwards nothing while its producer hears no majority.
+**Cause.** A follower leaves a producer that hears no majority, to look for blocks elsewhere, and it forwarded only to an upstream that had them.
 
-**Test.** `known-bugs/cases/replica/cancel_at_follower_loses_in_halt.py`, which `known-bugs/run F78` runs. It is a race, which one run of two did not show.
+**Fix.** A node without a path now names its *outlet*: the nodes through which transactions still reach a producer. A follower stays a spare of an upstream that has one, or becomes one if its own has died, and forwards there while it goes on searching.
+The console's test of a cancel in a halt demands again that the cancel wins.
 
-It is open, as there has been no time to try a fix.
+**Tests.** `in_a_halt_a_cancel_reaches_a_producer_from_every_follower` in `crates/sim/tests/cluster/halts.rs`, `web/test/cancel.test.ts`, and `known-bugs/run F78`.
+
+**Cost.** What a follower sends to a producer in a minority, and then to the majority, may reach two blocks. Only the first counts.

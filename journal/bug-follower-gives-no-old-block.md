@@ -2,10 +2,12 @@
 
 The project's own records admitted it.
 
-**How it shows.** A follower gives no old block while no majority is connected, and one took 7 minutes for 1,000 old blocks.
+**How it showed.** A follower gave no old block while no majority was connected, and one took 7 minutes for 1,000 old blocks.
 
-**Cause, as far as known.** It gets old blocks through its upstream or its spares, and may have neither then, as docs/history.md says.
+**Cause.** It gets old blocks through its upstream or its spares, and in a halt no node gave it a place. A first try did not show that, since the follower had kept a spare from before. One that starts in the halt shows it.
 
-**Test.** It has none yet. A try at one, with two of four producers down for 20 s, did not reproduce it: the follower kept a link and gave the block.
+**Fix.** That of F78: in a halt a follower is a spare of a node that is linked to a producer.
 
-It is open, as there has been no time to try a fix.
+**Left as it is.** The slow reading was not reproduced or worked on. A producer takes in at most 4 MiB of pieces a second for its clients, which [history.md](../docs/history.md#limits) states.
+
+**Test.** `in_a_halt_a_follower_gives_old_blocks_even_if_it_starts_only_then` in `crates/sim/tests/cluster/halts.rs`.

@@ -2,10 +2,13 @@
 
 The project's own records admitted it.
 
-**How it shows.** A follower loops between state sync, resending and leaving its upstream. Seed 21901 fails.
+**How it showed.** A follower went round between a state sync, sending old transactions again and leaving its upstream. Seed 21901 failed.
 
-**Cause, as far as known.** It sends old transactions again after a sync, and `crates/replica/src/overlay/watch.rs` leaves an upstream that is slow to take them.
+**Cause.** Blocks take transactions with a used nonce at 1/64 of their weight. The follower judged its upstream by the oldest *record* of its inbox, which stays until the last of many has gone. So it left an honest upstream,
+fell behind, jumped over the blocks that held its repeats, and began again.
 
-**Test.** `known-bugs/cases/admitted/follower_sync_loop.py`, which `known-bugs/run F19` runs.
+**Fix.** Each such transaction that a block takes counts as headway. Leaving them out of the wait altogether would have let an upstream keep them back for ever.
 
-It is open, as there has been no time to try a fix.
+**Tests.** `a_follower_stays_with_an_upstream_that_takes_its_used_nonces_slowly` in `crates/sim/tests/cluster/halts.rs`, and `known-bugs/run F19`.
+
+**Cost.** An upstream that lets those through one by one can delay a follower's other transactions until they are gone.

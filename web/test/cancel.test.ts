@@ -152,8 +152,7 @@ test("a pending transfer that is cancelled well before the next block moves no m
   assert.equal(await page.locator(".heading .badge").first().textContent(), "cancelled");
 });
 
-// The first leader after the halt may have the transfer and not yet the cancel.
-test("a cancel in a halt warns that it may lose, and then says what became of the money", async (t) => {
+test("a cancel in a halt warns that it could come too late, and wins", async (t) => {
   const to = Key.generate().address;
   const transfer = signer.sign({ type: "transfer", to, amount: "5" });
   const id = transactionId(transfer);
@@ -173,7 +172,7 @@ test("a cancel in a halt warns that it may lose, and then says what became of th
     return tab;
   });
   await see(DECIDED);
-  const undone = (await net.client.account(to)).balance === "0";
-  await see(undone ? "Your cancel worked" : "Nothing was cancelled");
-  await until(async () => (await badges())[0] === (undone ? "cancelled" : "succeeded"));
+  assert.equal((await net.client.account(to)).balance, "0");
+  await see("Your cancel worked");
+  await until(async () => (await badges())[0] === "cancelled");
 });

@@ -57,9 +57,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = u64)]
     pub height: Height,
-    /// Whether it is current: it has caught up, and has recent word from a majority.
+    /// Whether it is current: it has caught up, and has recent word from a majority. A producer must
+    /// also have its share of history.
     pub ready: bool,
-    /// The opposite of `ready`.
+    /// Whether it is not current.
     #[serde(default)]
     pub stale: bool,
     /// It lacks nothing that was confirmed longer ago than this.

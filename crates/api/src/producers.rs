@@ -37,7 +37,7 @@ pub struct ProducerInfo {
     pub name: String,
     /// Whether it votes in good time.
     pub healthy: bool,
-    /// `healthy`, or else why not: `unreachable`, `recovering`, `behind`, `slow`, `split`,
+    /// `healthy`, or else why not: `unreachable`, `recovering`, `behind`, `rebuilding`, `slow`, `split`,
     /// `absent` or `unknown`.
     pub condition: String,
     /// The last block that it is known to have.

@@ -54,7 +54,10 @@ mod vitals;
 mod votes;
 mod vouching;
 
-pub use archive::{BlockStore, Holding, Item, Lookup, Need, Seal, Supply, Talk, has_pieces};
+pub use archive::{
+    BlockStore, Holding, Incomplete, Item, Lookup, Need, Seal, Supply, Talk, complete_copy,
+    has_pieces,
+};
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};

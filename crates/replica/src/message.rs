@@ -91,6 +91,10 @@ pub enum Message {
     Vouched(Vec<BatchHash>),
     /// Along a link of the follower tree.
     Tending(Tending),
+    /// Between producers, after a gap on their link: send your urgent batches, and then this stamp.
+    Flush(u64),
+    /// The answer, behind those batches.
+    Flushed(u64),
 }
 
 /// What a node says of itself. It is unproven, and only steers whom to ask.
@@ -105,6 +109,13 @@ pub struct Status {
     /// The nodes through which blocks reach it, from a producer to itself. It is empty while the
     /// node is cut off or catching up.
     pub path: Vec<Peer>,
+    /// While it has no path, the nodes through which its transactions still reach a producer, in the
+    /// same order.
+    pub outlet: Vec<Peer>,
+    /// Whether it is an archive or feeds one, however indirectly.
+    pub leads_to_archive: bool,
+    /// Whether it is a producer that has yet to get its share of history back.
+    pub is_rebuilding: bool,
     /// The sum of the round trips of the far links on that path.
     pub way_ms: u16,
     /// How many more followers it could feed, or how many too many it does.
@@ -127,6 +138,8 @@ pub enum Place {
     Spare,
     /// All of that, and every batch and certified block.
     Fed,
+    /// For one that has found no place: a short while in which to hand over what it has acknowledged.
+    Visit,
 }
 
 /// Something that a node lacks.
@@ -196,11 +209,12 @@ impl Message {
     /// Its priority.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Tending(Tending::Proposed(_)) => Lane::Batches,
+            Self::Tending(Tending::Proposed(_)) | Self::Flushed(_) => Lane::Batches,
             Self::Consensus(_)
             | Self::Status(_)
             | Self::Pulse(_)
             | Self::Vouched(_)
+            | Self::Flush(_)
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -226,6 +240,8 @@ impl Message {
             Self::Transactions(_) => "transactions",
             Self::Certified { .. } => "certified",
             Self::UpToDate => "up_to_date",
+            Self::Flush(_) => "flush",
+            Self::Flushed(_) => "flushed",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",
             Self::Placed { .. } => "placed",

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use marrowgate_types::Params;
 
 use crate::limits::heartbeat_ms;
+use crate::replica::Flushes;
 use crate::{Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
 
 /// A node is quiet once it has missed this many heartbeats.
@@ -38,6 +39,7 @@ pub(crate) struct Link {
     pub(crate) requests: VecDeque<(u64, Request)>,
     /// How often it has asked for a place since the last heartbeat.
     pub(crate) joins: u32,
+    pub(crate) flushes: Flushes,
     /// What the driver was last told, if anything.
     pub(crate) pace: Option<Option<Pace>>,
 }
@@ -47,6 +49,9 @@ impl Link {
     pub(crate) fn hear(&mut self, params: &Params, uptime_ms: u64) {
         if self.heard_ms + heartbeat_ms(params) + STALL_MS < uptime_ms {
             self.failed_ms = Some(uptime_ms);
+        }
+        if !self.has_spoken || self.is_quiet(params, uptime_ms) {
+            self.flushes.note_gap(uptime_ms);
         }
         (self.heard_ms, self.has_spoken) = (uptime_ms, true);
     }
@@ -92,6 +97,11 @@ impl Peers {
     /// The followers that this node feeds.
     pub(crate) fn downstream(&self) -> Vec<Peer> {
         self.matching(|_, link| link.gives == Place::Fed)
+    }
+
+    /// Those of them that are archives or lead to one.
+    pub(crate) fn toward_archives(&self) -> Vec<Peer> {
+        self.matching(|_, link| link.gives == Place::Fed && link.status.leads_to_archive)
     }
 
     /// The node that feeds this one.

@@ -71,7 +71,10 @@ impl Verifier {
                 return Ok(message.claims(&self.committee)?);
             }
             Message::Status(status) => {
-                require(status.path.len() <= MAX_DEPTH, "a path is too long")?;
+                require(
+                    status.path.len().max(status.outlet.len()) <= MAX_DEPTH,
+                    "a path is too long",
+                )?;
                 short(&status.endpoint)?;
             }
             Message::Batches(batches) => {
@@ -93,6 +96,9 @@ impl Verifier {
                     allowed && batches.len() <= MAX_VOUCHED,
                     "only producers vouch, for a few batches",
                 )?;
+            }
+            Message::Flush(_) | Message::Flushed(_) => {
+                require(self.is_producer && from.producer().is_some(), "only producers flush")?;
             }
             Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
             Message::Join(_) | Message::Tending(Tending::Move) => {

@@ -33,6 +33,8 @@ pub struct View {
     pub final_as_of: AsOf,
     /// Whether it is a follower that has for a while met only nodes that are full.
     pub lacks_place: bool,
+    /// Whether it is a producer that has yet to get its share of history back.
+    pub is_rebuilding: bool,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
     /// Whether its votes are reaching the latest blocks, and count in full.
@@ -145,6 +147,8 @@ pub enum Condition {
     Recovering,
     /// It is not voting on the latest blocks.
     Behind,
+    /// It votes, but has yet to get its share of history back.
+    Rebuilding,
     /// Its votes or its blocks come late.
     Slow,
     /// It has no link to some other healthy producer, so the two cannot both be counted on.
@@ -163,6 +167,7 @@ impl Condition {
             Self::Unreachable => "unreachable",
             Self::Recovering => "recovering",
             Self::Behind => "behind",
+            Self::Rebuilding => "rebuilding",
             Self::Slow => "slow",
             Self::Split => "split",
             Self::Absent => "absent",
@@ -226,7 +231,7 @@ pub struct Counters {
     pub capacity_units: u64,
     /// The segments of history of which this node lacks its share.
     pub lacking_segments: u64,
-    /// Those that it keeps whole only because some piece of them is not yet held.
+    /// Those of which it does not know every piece to be held.
     pub unshared_segments: u64,
     /// The encoded size of the transactions that have yet to be sealed or forwarded.
     pub outbox_bytes: u64,

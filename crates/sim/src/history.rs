@@ -1,5 +1,10 @@
 //! The last check of a run: that no final block has been lost, whatever was deleted on the way.
+//!
+//! Only the loss of a disk can excuse a block, and only if too little of it is left at that moment.
 
+use std::collections::BTreeSet;
+
+use marrowgate_disk::Disk;
 use marrowgate_replica::{Event, Lookup};
 use marrowgate_types::Height;
 
@@ -19,16 +24,41 @@ impl Cluster {
             Err(_) => Ok(false),
         }
     }
+
+    /// Notes the segments that the disks no longer hold enough of, now that one has been lost or damaged.
+    /// While a final quorum have never lost one, there are none.
+    pub(crate) fn count_forfeits(&mut self) {
+        let (producers, quorum) = (self.setup.producers, self.committee().final_quorum());
+        if self.audit.sound_producers() >= quorum {
+            return;
+        }
+        let keeps_history = |&at: &usize| {
+            let is_archive = self.nodes[at].config.settings.archive == Some(true);
+            (at < producers || is_archive) && !self.audit.is_damaged(at)
+        };
+        let keepers = (0..producers + self.setup.followers).filter(keeps_history);
+        let disks: Vec<_> = keepers.filter_map(|at| self.nodes[at].disk.list().ok()).collect();
+        let needed = producers.div_ceil(3).min(producers - quorum + 1);
+        let survives = |segment: u64| {
+            let name = |kind: &str| format!("{kind}-{segment:09}");
+            let is_sealed =
+                |it: &&Vec<String>| it.contains(&name("seal")) || it.contains(&name("shared"));
+            let (files, piece) = (disks.iter().filter(is_sealed).flatten(), name("piece"));
+            let pieces = files.clone().filter(|it| it.starts_with(&piece) && !it.contains('.'));
+            pieces.collect::<BTreeSet<_>>().len() >= needed || { files }
+                .any(|it| *it == name("whole"))
+        };
+        let begun = self.audit.finalized().height.0.div_ceil(self.setup.segment_blocks);
+        let lost: Vec<_> = (0..begun).filter(|&segment| !survives(segment)).collect();
+        self.forfeits.extend(lost);
+    }
 }
 
 impl Run {
-    /// Every block up to `last` is on some node's disk, or an honest producer gets it from pieces.
-    /// Disks are lost faster here than pieces are fetched again, so that is owed only while as many
-    /// producers have never lost one as make a final quorum.
+    /// Every block up to `last` is on a producer's disk, or an honest one gets it from pieces or an archive.
     pub(crate) fn check_history(&mut self, honest: &[usize], last: Height) -> Checked {
-        let cluster = &mut self.cluster;
-        let is_owed = cluster.audit.sound_producers() >= cluster.committee().final_quorum();
         for height in (1..=last.0).map(Height) {
+            let segment = (height.0 - 1) / self.cluster.setup.segment_blocks;
             let mut is_held = false;
             for at in 0..self.size() {
                 let Some(replica) = &self.cluster.nodes[at].replica else { continue };
@@ -39,10 +69,10 @@ impl Run {
                     self.cluster.audit.served_old(at, &block)?;
                     self.cluster.audit.counts[Seen::Archived] +=
                         u64::from(!store.log().holds(height));
-                    is_held = true;
+                    is_held |= at < self.cluster.setup.producers;
                 }
             }
-            if is_owed && !is_held {
+            if !is_held && !self.cluster.forfeits.contains(&segment) {
                 let mut recalled = Ok(false);
                 let _ = self.await_that("", |run| {
                     recalled = run.cluster.recall(honest[0], height);

@@ -30,6 +30,8 @@ use crate::runtime::NO_PLACE;
 /// How long a request waits for the node to meet its demand.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_MS: u64 = 250;
+const REBUILDING: &str =
+    "this producer is getting its share of history back, so replace no other producer's disk yet";
 
 /// What the node knew when its view or its index last changed.
 #[derive(Debug, Clone, Copy)]
@@ -38,6 +40,7 @@ pub(super) struct Standing {
     activity: Activity,
     hindrance: Option<Hindrance>,
     lacks_place: bool,
+    pub(super) is_rebuilding: bool,
     /// Whether the index has a snapshot to answer from.
     serves: bool,
     height: Height,
@@ -59,6 +62,7 @@ impl Standing {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_rebuilding: view.is_rebuilding,
             serves: false,
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
@@ -142,7 +146,9 @@ impl Standing {
         let still_ms = moment().ms_since(self.confirmed_at);
         let (height, seconds) = (self.height, still_ms / 1_000);
         let stopped = || format!("the chain has stopped: no block since {height}, {seconds} s ago");
-        self.doubt().or_else(|| (still_ms > self.window_ms).then(|| self.with_hindrance(stopped())))
+        self.doubt()
+            .or_else(|| (still_ms > self.window_ms).then(|| self.with_hindrance(stopped())))
+            .or_else(|| self.is_rebuilding.then(|| REBUILDING.into()))
     }
 
     /// Refuses unless the node is current.
@@ -201,6 +207,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
+            is_rebuilding: view.is_rebuilding,
             serves: snapshot.is_some(),
             height: confirmed.block.height,
             final_height: finalized.block.height,

@@ -23,7 +23,7 @@ pub(super) async fn status(api: App) -> Reply {
     let stale = stale || snapshot.is_none();
     Ok(json(&Status {
         height,
-        ready: !stale,
+        ready: !stale && !standing.is_rebuilding,
         stale,
         age_ms,
         reason: standing.ailment(),

@@ -38,7 +38,11 @@ impl Gauges {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
         let (committee, counters) = (&view.committee, view.counters);
         vec![
-            ("ready", "1 while the node is current", (view.activity == Activity::Current).into()),
+            (
+                "ready",
+                "1 while the node is current and, if it is a producer, has its share of history",
+                (view.activity == Activity::Current && !view.is_rebuilding).into(),
+            ),
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
             ("voting", "1 while its votes reach the latest blocks", view.voting.into()),
             ("round", "The node's round", view.round.0),

@@ -3,6 +3,9 @@
 //! A producer asks the others for their pieces, and a follower asks its upstream, which fetches what
 //! it lacks and is asked again. If that takes long, its spares are asked too, one more at a time. A want lapses unless it is renewed, so nobody waits on anybody.
 //!
+//! What those cannot give is also asked of the followers that lead to an archive. A node that is asked
+//! from above asks only further down, so no two nodes keep each other's wants alive.
+//!
 //! A client's want is *urgent*: it goes to every producer at once, so that silent ones cost no time.
 //! The rest ask as few as they must. A producer's links also carry its votes, so it gathers a few
 //! stripes at a time, keeps urgent ones to a rate, and rests after each other one for as long as it took.
@@ -44,6 +47,8 @@ const SPARE_MS: u64 = 20_000;
 /// The pause after everybody has been asked grows by this, up to the longest.
 const PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 500;
+/// A follower that had nothing, and may be fetching it, is asked again after this long.
+const BELOW_PAUSE_MS: u64 = 100;
 /// How many producers are asked for a seal that no client waits for.
 const SEAL_ASKS: usize = 3;
 /// The pieces that a producer is sent for its clients, spare ones included, and the least that a
@@ -55,6 +60,10 @@ struct Want {
     need: Need,
     urgent: bool,
     lapses_ms: u64,
+    /// After this it is wanted only by nodes that have asked this one's sources themselves.
+    wanted_here_ms: u64,
+    /// The followers that have been asked, and when each may be asked again.
+    asked_below: BTreeMap<Peer, u64>,
     begun_ms: Option<u64>,
     /// Who has been asked in this round of all, and until when each is waited for.
     asked: BTreeMap<Peer, u64>,
@@ -77,11 +86,19 @@ pub(super) struct Gatherer {
 
 impl Gatherer {
     pub(super) fn want(&mut self, need: Need, urgent: bool, now_ms: u64) {
+        self.want_from_below(need, urgent, now_ms);
+        self.wants.entry(need.item).and_modify(|want| want.wanted_here_ms = want.lapses_ms);
+    }
+
+    /// Wants it only of the followers that lead to an archive.
+    pub(super) fn want_from_below(&mut self, need: Need, urgent: bool, now_ms: u64) {
         if self.wants.len() < MAX_WANTS || self.wants.contains_key(&need.item) {
             let want = self.wants.entry(need.item).or_insert_with(|| Want {
                 need,
                 urgent,
                 lapses_ms: 0,
+                wanted_here_ms: 0,
+                asked_below: BTreeMap::new(),
                 begun_ms: None,
                 asked: BTreeMap::new(),
                 rounds: 0,
@@ -94,9 +111,16 @@ impl Gatherer {
     }
 
     /// Takes in an answer, and says whether it could have come from an honest peer.
-    pub(super) fn take(&mut self, shelf: &Shelf, from: Peer, item: Item, supply: Supply) -> bool {
+    pub(super) fn take(
+        &mut self,
+        shelf: &Shelf,
+        from: Peer,
+        (item, supply): (Item, Supply),
+        now_ms: u64,
+    ) -> bool {
         let Some(want) = self.wants.get_mut(&item) else { return true };
         want.asked.entry(from).and_modify(|until_ms| *until_ms = 0);
+        want.asked_below.entry(from).and_modify(|due_ms| *due_ms = now_ms + BELOW_PAUSE_MS);
         match (supply, want.need.stripe) {
             (Supply::Nothing, _) => return true,
             (Supply::Seal(seal), None) => shelf.cache.keep_seal(seal),
@@ -121,7 +145,7 @@ impl Gatherer {
         &mut self,
         io: &mut Io<'_>,
         shelf: &Arc<Shelf>,
-        sources: &[Peer],
+        (sources, below): (&[Peer], &[Peer]),
         random: &mut ChaCha8Rng,
     ) {
         let (now_ms, is_producer) = (io.uptime_ms, shelf.me.is_some());
@@ -165,6 +189,7 @@ impl Gatherer {
                 want.begun_ms.get_or_insert(now_ms);
                 want.join(io, shelf);
                 want.ask(io, shelf, sources, random);
+                want.ask_below(io, below);
             }
         }
     }
@@ -207,8 +232,19 @@ impl Want {
         &sources[..count]
     }
 
+    fn ask_below(&mut self, io: &mut Io<'_>, below: &[Peer]) {
+        let has_no_other_source = self.rounds > 0 || self.wanted_here_ms <= io.uptime_ms;
+        if has_no_other_source && !self.joining && self.need.item.block.is_none() {
+            let is_due = |peer: &Peer| self.asked_below.get(peer).is_none_or(|&ms| io.reached(ms));
+            let to: Vec<_> = below.iter().copied().filter(is_due).collect();
+            self.asked_below.extend(to.iter().map(|&it| (it, io.uptime_ms + UPSTREAM_TIMEOUT_MS)));
+            let (item, urgent) = (self.need.item, self.urgent);
+            io.send(to, &Message::Archive(Talk::Ask { item, whole: true, urgent }));
+        }
+    }
+
     fn ask(&mut self, io: &mut Io<'_>, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
-        if self.joining || !io.reached(self.next_round_ms) {
+        if self.joining || self.wanted_here_ms <= io.uptime_ms || !io.reached(self.next_round_ms) {
             return;
         }
         let is_follower = shelf.me.is_none();

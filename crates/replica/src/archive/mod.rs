@@ -22,9 +22,11 @@
 mod build;
 mod cache;
 mod code;
+mod copy;
 mod dictionary;
 mod files;
 mod gather;
+mod rebuild;
 mod share;
 mod shelf;
 mod store;
@@ -41,6 +43,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::code::{Seal, has_pieces};
+pub use self::copy::{Incomplete, complete_copy};
 use self::files::{Part, Stage};
 use self::gather::Gatherer;
 use self::share::{Judge, Sharing};
@@ -146,7 +149,9 @@ impl Archive {
                     survey.take(from, segment, outlines);
                 }
             }
-            Talk::Answer(item, it) => return self.gatherer.take(&self.store.shelf, from, item, it),
+            Talk::Answer(item, it) => {
+                return self.gatherer.take(&self.store.shelf, from, (item, it), self.now_ms);
+            }
             question => self.questions.push((from, question)),
         }
         true
@@ -185,7 +190,12 @@ impl Archive {
                 survey.conclude(io, judge);
             }
         }
-        self.gatherer.pass(io, &self.store.shelf, &sources, &mut self.random);
+        self.gatherer.pass(
+            io,
+            &self.store.shelf,
+            (&sources, &peers.toward_archives()),
+            &mut self.random,
+        );
     }
 
     /// Goes on with a segment whose files a job has tried to write.
@@ -198,14 +208,21 @@ impl Archive {
         let shelf = &self.store.shelf;
         let unshared = shelf.stage(segment).is_some_and(|stage| stage < Stage::Shared);
         let is_here = || shelf.holds(segment, Part::Whole) || self.store.is_logged(segment);
-        if self.judge.is_some() && unshared && is_here() {
+        // A producer that has lost its disk may have held an absent seat's piece too.
+        let has_piece = || {
+            shelf.stage(segment).is_some_and(Stage::is_sealed)
+                && !shelf.sound_pieces(segment).is_empty()
+        };
+        if self.judge.is_some() && unshared && (is_here() || has_piece()) {
             self.sharing.add(segment);
         }
     }
 
     fn answer(&mut self, io: &mut Io<'_>, peers: &Peers, from: Peer, question: Talk) {
         let is_colleague = self.judge.is_some() && from.producer().is_some();
-        let has_place = peers.links.get(&from).is_some_and(|link| link.gives != Place::None);
+        let is_above = peers.upstream().is_some_and(|(upstream, _)| upstream == from);
+        let has_place =
+            is_above || peers.links.get(&from).is_some_and(|link| link.gives != Place::None);
         let followers = self.reads.iter().filter(|(peer, _)| peer.producer().is_none());
         let has_turn = is_colleague
             || has_place
@@ -226,6 +243,8 @@ impl Archive {
             shelf.want(segment, Part::Whole);
         }
         *self.reads.entry(from).or_default() += 1;
+        let is_last_resort = matches!(question, Talk::Ask { whole: true, .. })
+            && !peers.toward_archives().is_empty();
         let key = self.judge.as_ref().and_then(|judge| judge.key.clone());
         // A survey may pack a whole segment, which no client is to wait behind.
         let kind =
@@ -238,6 +257,12 @@ impl Archive {
                 }
                 Talk::Ask { item, whole, urgent } => {
                     match talk::supply(&shelf, item, whole, is_colleague) {
+                        Ok(pieces @ Supply::Pieces(_)) if whole => {
+                            let need = item
+                                .stripe
+                                .and_then(|it| Need::stripe(&*shelf.seal(segment).ok()?, it));
+                            (Talk::Answer(item, pieces), need.map(|need| (need, urgent)))
+                        }
                         Ok(supply) => (Talk::Answer(item, supply), None),
                         Err(need) => (Talk::Answer(item, Supply::Nothing), Some((need, urgent))),
                     }
@@ -254,9 +279,15 @@ impl Archive {
             if !is_colleague {
                 let bytes = borsh::object_length(&answer).unwrap_or(0) as u64;
                 archive.served.spend(archive.now_ms, bytes, FOLLOWER_BYTES_PER_S);
-                if let Some((need, urgent)) = lacking {
+            }
+            match lacking {
+                Some((need, urgent)) if !is_colleague && !is_above => {
                     archive.gatherer.want(need, urgent, archive.now_ms);
                 }
+                Some((need, urgent)) if is_last_resort => {
+                    archive.gatherer.want_from_below(need, urgent, archive.now_ms);
+                }
+                _ => {}
             }
             archive.answers.push((from, answer));
         });

@@ -68,13 +68,13 @@ enum Verdict {
 }
 
 impl Sharing {
-    /// Sees to a segment whose blocks are here.
+    /// Sees to a segment that is not known to be shared.
     pub(super) fn add(&mut self, segment: u64) {
         self.pending.entry(segment).or_default();
         self.idle_until_ms = 0;
     }
 
-    /// The segments that are whole here only because they are not yet safe elsewhere.
+    /// The segments of which some piece is not known to be held.
     pub(super) fn count(&self) -> usize {
         self.pending.len()
     }

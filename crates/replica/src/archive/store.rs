@@ -10,7 +10,7 @@ use super::code::{STRIPE_BYTES, Seal};
 use super::files::{Part, Stage};
 use super::shelf::{Need, Shelf};
 use crate::checkpoints::Manifest;
-use crate::log::packing::unpack;
+use crate::log::packing::{pack, unpack};
 use crate::log::{Window, intact};
 use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 
@@ -118,6 +118,11 @@ impl BlockStore {
     /// The confirmed block at `height`. One that has left the log has no certificate.
     pub fn block(&self, height: Height) -> Result<Lookup<LoggedBlock>, LogError> {
         self.find(height, self.log.block(height), |block| block)
+    }
+
+    /// A block's bytes in its segment, with its outcome.
+    pub fn pack(&self, block: &LoggedBlock) -> Vec<u8> {
+        pack(self.shelf.chain, block)
     }
 
     /// The same without its batches, which is quicker while it is in the log.

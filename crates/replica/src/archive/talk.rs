@@ -72,7 +72,6 @@ impl Talk {
             Self::Holding(_, Some(Holding { digest, signature, .. })) => colleague
                 .and_then(|signer| code::claim(committee, *digest, (signer, *signature)))
                 .map(|claim| vec![claim]),
-            Self::Answer(..) if is_producer && colleague.is_none() => None,
             Self::Answer(item, Supply::Seal(seal)) => {
                 seal.claims(committee).filter(|_| Need::seal(seal.table.segment).item == *item)
             }

@@ -12,6 +12,7 @@ use marrowgate_types::Height;
 use super::build::{Draft, Fill, scrub};
 use super::files::Part;
 use super::gather::{Gatherer, MOST_STRIPES};
+use super::rebuild::Rebuild;
 use super::shelf::Need;
 use super::store::BlockStore;
 use super::survey::{Patch, Survey};
@@ -92,6 +93,7 @@ pub(super) struct Upkeep {
     unfilled: BTreeMap<u64, Retry>,
     filling: Option<Filling>,
     pub(super) survey: Option<Survey>,
+    pub(super) rebuild: Rebuild,
     /// No fill is due before this.
     idle_until_ms: u64,
     next_to_scrub: u64,
@@ -116,7 +118,10 @@ impl Upkeep {
         let frontier = self.frontier.max(shelf.segment_of(finalized.next()));
         let new = std::mem::replace(&mut self.frontier, frontier)..frontier;
         let changed = shelf.take_changed().into_iter().filter(|&segment| segment < frontier);
-        self.untried.extend(new.chain(changed).filter(|&segment| shelf.lacks_any(segment)));
+        for segment in new.chain(changed).filter(|&segment| shelf.lacks_any(segment)) {
+            self.untried.insert(segment);
+            self.rebuild.consider(store, segment);
+        }
         self.grow(io, store, finalized);
         let busy = [
             self.filling.as_ref().map(|it| it.segment),
@@ -190,6 +195,7 @@ impl Upkeep {
     }
 
     pub(super) fn fill_if_lacking(&mut self, store: &BlockStore, segment: u64) {
+        self.rebuild.review(store, segment);
         if store.shelf.lacks_any(segment) {
             self.unfilled.entry(segment).or_default();
             self.idle_until_ms = 0;
@@ -258,6 +264,7 @@ impl Upkeep {
             *waiting = Some((way, needs));
             return;
         }
+        self.rebuild.failed(segment, patience_ms);
         let retry = self.unfilled.entry(segment).or_default();
         retry.due_ms = now_ms + (RETRY_MS << retry.failures.min(16)).min(LONGEST_RETRY_MS);
         retry.failures += 1;

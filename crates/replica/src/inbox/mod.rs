@@ -43,6 +43,7 @@ pub(crate) struct Report {
     pub(crate) load: Load,
     /// The first record that holds a pending transaction.
     pub(crate) oldest: Option<Location>,
+    pub(crate) repeats_taken: u64,
 }
 
 pub(crate) struct Inbox {
@@ -63,6 +64,8 @@ pub(crate) struct Inbox {
     unpaid_left: Units,
     /// Whether the pool holds every acknowledged transaction that may still take effect.
     is_complete: bool,
+    /// How many transactions that were written off blocks have taken.
+    repeats_taken: u64,
 }
 
 fn is_nonce_used(price: &Result<Amount, Refusal>) -> bool {
@@ -89,6 +92,7 @@ impl Inbox {
             turn: me.producer().map_or(committee.size(), |id| id.index()) as u64,
             unpaid_left: Units::ZERO,
             is_complete: false,
+            repeats_taken: 0,
         })
     }
 
@@ -123,7 +127,12 @@ impl Inbox {
 
     fn finish(&self, report: Report) -> Report {
         let pool = self.pool.lock();
-        Report { load: pool.load, oldest: pool.first_record(), ..report }
+        Report {
+            load: pool.load,
+            oldest: pool.first_record(),
+            repeats_taken: self.repeats_taken,
+            ..report
+        }
     }
 
     /// Stores the transactions of blocks that are about to be undone, for [`Self::rewind`] to find.
@@ -149,6 +158,10 @@ impl Inbox {
 
     /// Drops from the pool what a newly confirmed block holds.
     pub(crate) fn settle(&mut self, block: &LoggedBlock) -> Result<(), Halt> {
+        for repeat in &block.outcome.repeats {
+            let standing = self.pool.lock().get(repeat.id).map(|pending| pending.standing);
+            self.repeats_taken += u64::from(standing == Some(Standing::WrittenOff));
+        }
         for batch in &block.batches {
             let mut pool = self.pool.lock();
             if pool.load.transactions > 0 {

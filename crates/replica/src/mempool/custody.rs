@@ -39,6 +39,8 @@ const MAX_TRIES: usize = 5;
 pub(super) struct Custody {
     consignments: Vec<Consignment>,
     last_id: u64,
+    /// Whether keepers took all of a visit's hand-over, once that has ended.
+    pub(super) visit_ended: Option<bool>,
 }
 
 /// An answer that waits for a keeper.
@@ -99,13 +101,13 @@ impl Custody {
     }
 
     /// Looks for keepers of all that a stopping node holds, for as long as it is given. What no other
-    /// node has a copy of goes first.
-    pub(super) fn hand_over(&mut self, ticket: u64, mut pending: Vec<Pending>) {
+    /// node has a copy of goes first. A visitor does the same, and has no `ticket` to answer.
+    pub(super) fn hand_over(&mut self, ticket: Option<u64>, mut pending: Vec<Pending>) {
         pending.sort_by_key(|pending| pending.waits);
         let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
-        let answer = Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
+        let answer = |ticket| Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
         let terms = Terms { blocks: 0, until_ms: u64::MAX, forwards: false };
-        self.consign(transactions, vec![answer], terms);
+        self.consign(transactions, ticket.map(answer).into_iter().collect(), terms);
     }
 
     fn consign(
@@ -165,6 +167,9 @@ impl Custody {
         }
         let retry_after_ms = around.io.params.block_time_ms.min(PATIENCE_MS);
         for ended in self.consignments.extract_if(.., |it| it.failed || it.requests.is_empty()) {
+            if ended.answers.is_empty() {
+                self.visit_ended = Some(ended.requests.is_empty());
+            }
             for Withheld { ticket, mut verdicts, provisional } in ended.answers {
                 for at in provisional.into_iter().filter(|_| !ended.requests.is_empty()) {
                     verdicts[at] = Err(Refusal::Unshared { retry_after_ms });

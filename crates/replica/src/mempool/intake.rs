@@ -1,5 +1,7 @@
 //! The way to the inbox. Whatever is submitted while one sync runs shares the next.
 
+mod visit;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use hashbrown::HashSet;
 use marrowgate_types::{BlockHash, Height, Transaction, Units};
 use parking_lot::Mutex;
 
+use self::visit::Visit;
 use super::custody::Withheld;
 use super::{Around, Exchange, Mempool};
 use crate::batches::waiting_bytes_per_block;
@@ -40,6 +43,8 @@ pub(super) struct Intake {
     pub(super) load: Load,
     /// Where the oldest transaction is that this node has acknowledged and no confirmed block holds.
     pub(super) oldest: Option<Location>,
+    repeats_taken: u64,
+    visit: Visit,
 }
 
 /// How far the inbox is with storing the transactions of blocks that are about to be undone.
@@ -68,6 +73,8 @@ impl Intake {
             reading_back,
             load,
             oldest,
+            repeats_taken: 0,
+            visit: Visit::default(),
         }
     }
 }
@@ -141,7 +148,7 @@ impl Mempool {
             JobKind::Settle,
             move || Ok(pool.all()),
             move |mempool, _, pending| {
-                mempool.custody.hand_over(ticket, pending);
+                mempool.custody.hand_over(Some(ticket), pending);
             },
         );
     }
@@ -204,18 +211,25 @@ impl Mempool {
         });
     }
 
+    /// How many of its transactions whose nonce was known to be used have reached a block.
+    pub(crate) fn repeats_taken(&self) -> u64 {
+        self.intake.repeats_taken
+    }
+
     /// Whether the pool holds all that this node has acknowledged and that may still take effect.
     pub(crate) fn knows_its_inbox(&self) -> bool {
         self.intake.reading_back == Some(0)
     }
 
     fn act_on(&mut self, around: &mut Around<'_>, report: Report) {
-        let Report { answers, mut send, load, oldest } = report;
+        let Report { answers, mut send, load, oldest, repeats_taken } = report;
+        self.intake.repeats_taken = repeats_taken;
         (self.intake.load, self.intake.oldest) = (load, oldest);
         // No other node could see a lone producer's calls into a block.
         let alone = around.io.producers == 1 && around.io.me.producer().is_some();
         let (mut calls, mut withheld) = (Vec::new(), Vec::new());
         for Answer { source, verdicts, waiting } in answers {
+            self.intake.visit.note_arrival();
             match source {
                 Source::Client(ticket) if !waiting.is_empty() && !alone => {
                     let provisional = waiting.iter().map(|(at, _)| *at).collect();

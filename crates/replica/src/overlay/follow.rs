@@ -7,6 +7,9 @@
 //! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. With
 //! no upstream, a spare that can feed it is asked at once, whatever else is under way. With
 //! one, it may move to a better spare, and leaves the old upstream only when the new one has agreed.
+//!
+//! Its transactions do not wait for an upstream. In a halt it stays a spare of a node that is linked to
+//! a producer, and where every node is full it *visits* one, to have them kept.
 
 use marrowgate_types::{Block, BlockRef, Round};
 use rand::RngExt;
@@ -55,6 +58,8 @@ pub(crate) struct Follower {
     proposals: (Round, u8),
     /// Whether the upstream has sent the certificates that it held when it took this node on.
     pub(crate) up_to_date: bool,
+    /// Whether it has acknowledged transactions that no other node is known to keep.
+    has_unkept: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -97,8 +102,17 @@ impl Follower {
 
     /// Does what is due.
     pub(crate) fn pass(&mut self, around: &mut Around<'_>, feed: &Feed, waiting: Waiting) {
-        if let Some(upstream) = self.watch.upstream_to_leave(around, waiting) {
-            self.leave(around, upstream);
+        self.has_unkept = waiting.has_unkept;
+        match self.watch.upstream_to_leave(around, waiting) {
+            Some(upstream) if around.position().is_outlet(&around.peers.links[&upstream]) => {
+                Self::keep_as_spare(around, upstream);
+            }
+            Some(upstream) => self.leave(around, upstream),
+            None => {}
+        }
+        let is_done = !self.has_unkept || around.peers.upstream().is_some();
+        for host in around.peers.matching(|_, link| link.gets == Place::Visit && is_done) {
+            self.leave(around, host);
         }
         let position = around.position();
         let useless = |link: &Link| position.is_quiet(link) || position.shares_fate(link);
@@ -179,7 +193,7 @@ impl Follower {
 
     fn ask(&mut self, around: &mut Around<'_>, feed: &Feed, peer: Peer, place: Place) {
         let moves = place == Place::Fed && around.peers.upstream().is_some();
-        self.up_to_date &= place == Place::Spare || moves;
+        self.up_to_date &= place != Place::Fed || moves;
         if place == Place::Fed && around.ready {
             around.io.send(vec![peer], &Message::Tending(Tending::Holds(feed.holds())));
         }
@@ -193,8 +207,7 @@ impl Follower {
     fn take(&mut self, around: &mut Around<'_>, peer: Peer, place: Place) {
         if let Some((old, _)) = around.peers.upstream().filter(|_| place == Place::Fed) {
             tracing::info!(from = %old, to = %peer, "moving to a better upstream");
-            around.peers.links.entry(old).and_modify(|link| link.gets = Place::Spare);
-            around.io.send(vec![old], &Message::Join(Place::Spare));
+            Self::keep_as_spare(around, old);
         }
         let took_ms = around.io.uptime_ms - self.asked_ms;
         around.peers.links.entry(peer).and_modify(|link| {
@@ -202,6 +215,11 @@ impl Follower {
             link.round_trip_ms = Some(link.round_trip_ms.map_or(took_ms, |ms| ms.min(took_ms)));
         });
         self.enter(around, State::Resting, 0);
+    }
+
+    fn keep_as_spare(around: &mut Around<'_>, peer: Peer) {
+        around.peers.links.entry(peer).and_modify(|link| link.gets = Place::Spare);
+        around.io.send(vec![peer], &Message::Join(Place::Spare));
     }
 
     fn fail(&mut self, around: &mut Around<'_>) {
@@ -216,7 +234,7 @@ impl Follower {
         link.gets = Place::None;
         match link.gives {
             Place::None => around.disconnect(peer, "it has no place to give that this node needs"),
-            Place::Spare | Place::Fed => around.io.send(vec![peer], &Message::Join(Place::None)),
+            _ => around.io.send(vec![peer], &Message::Join(Place::None)),
         }
     }
 
@@ -248,6 +266,7 @@ impl Follower {
     pub(crate) fn placed(
         &mut self,
         around: &mut Around<'_>,
+        feed: &Feed,
         peer: Peer,
         place: Place,
         referrals: Vec<Endpoint>,
@@ -258,6 +277,12 @@ impl Follower {
             return;
         }
         let (has_blocks, dependent) = (position.can_feed(link), position.shares_fate(link));
+        let is_first_outlet = position.is_outlet(link) && position.way_up().is_none();
+        let was_refused_feed = self.awaits_feed_from(peer) && place == Place::None;
+        if granted && place == Place::Visit {
+            around.peers.links.entry(peer).and_modify(|link| link.gets = place);
+            return self.fail(around);
+        }
         if !granted && place == Place::Spare && link.gets == Place::Spare {
             // It cannot feed this node now, and is a spare as before.
             around
@@ -288,7 +313,20 @@ impl Follower {
         if taken {
             return self.take(around, peer, place);
         }
-        self.leave(around, peer);
+        let is_visiting = around.peers.links.values().any(|link| link.gets == Place::Visit);
+        if was_refused_feed
+            && has_blocks
+            && self.has_unkept
+            && self.lacks_place(now_ms)
+            && !is_visiting
+        {
+            return self.ask(around, feed, peer, Place::Visit);
+        }
+        if place == Place::Spare && is_first_outlet {
+            around.peers.links.entry(peer).and_modify(|link| link.gets = place);
+        } else {
+            self.leave(around, peer);
+        }
         if asked {
             self.fail(around);
         }

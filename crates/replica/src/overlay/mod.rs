@@ -26,7 +26,7 @@ pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
-use crate::{Action, Config, Endpoint, Peer};
+use crate::{Action, Config, Endpoint, Peer, Place};
 
 /// What the two ends of a link in the tree say besides asking for places and granting them.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -118,6 +118,36 @@ impl Position<'_> {
             _ if self.me.producer().is_some() && self.hears_a_majority() => vec![self.me],
             Some((_, link)) if self.is_rooted() => [&link.status.path[..], &[self.me]].concat(),
             _ => Vec::new(),
+        }
+    }
+
+    /// Whether a peer that gets no blocks can still take transactions to a producer.
+    fn is_outlet(self, link: &Link) -> bool {
+        let outlet = &link.status.outlet;
+        (1..MAX_DEPTH).contains(&outlet.len()) && !outlet.contains(&self.me) && !self.is_quiet(link)
+    }
+
+    /// Where a follower sends transactions: to its upstream, or while no blocks reach it, to a node
+    /// that is linked to a producer all the same. In a halt, a cancel must get to where its target is.
+    pub(crate) fn way_up(self) -> Option<Peer> {
+        let upstream = self.peers.upstream().filter(|_| self.is_rooted());
+        let held = || {
+            let links = self.peers.links.iter().map(|(&peer, link)| (peer, link));
+            let outlets = links.filter(|(_, it)| {
+                matches!(it.gets, Place::Fed | Place::Spare) && self.is_outlet(it)
+            });
+            outlets.min_by_key(|(_, link)| link.status.outlet.len())
+        };
+        upstream.or_else(held).map(|(peer, _)| peer)
+    }
+
+    /// The nodes from a producer to this one along its way up, if it has that and no path.
+    pub(crate) fn outlet(self) -> Vec<Peer> {
+        match self.way_up() {
+            _ if !self.ready || !self.path().is_empty() => Vec::new(),
+            _ if self.me.producer().is_some() => vec![self.me],
+            Some(peer) => [&self.peers.links[&peer].status.outlet[..], &[self.me]].concat(),
+            None => Vec::new(),
         }
     }
 

@@ -18,6 +18,8 @@ const LEAST_FAN_OUT: usize = 2;
 const LEAF_PLACES: usize = 16;
 /// A follower has at least this many places for spares, since each follower looks for several.
 const SPARE_PLACES: usize = 8;
+/// How many followers without a place may hand over their transactions at once.
+const MAX_VISITORS: usize = 2;
 /// The most other producers that a referral names.
 const REFERRED_PRODUCERS: usize = 2;
 /// A follower that asks for a place more often than this in a heartbeat loses its link, since each
@@ -58,8 +60,13 @@ pub(crate) fn join(
     let held = link.gives;
     let is_welcome = asked != Place::None && (!can_wait || status.vacancies > 0);
     let place = match (asked, held) {
+        (Place::Visit, _) if may_visit(around, status) => Place::Visit,
+        (Place::Visit, _) | (_, Place::Visit) => Place::None,
         _ if is_welcome && make_room(around, status, peer, held, asked) => asked,
         (Place::Fed, Place::Spare) => Place::Spare,
+        // With no blocks to give, it still takes transactions and gives old blocks.
+        (Place::Spare, Place::Fed | Place::Spare) if !status.outlet.is_empty() => Place::Spare,
+        (Place::Fed, _) if is_outlet_for(around, status, peer) => Place::Spare,
         _ => Place::None,
     };
     around.peers.links.entry(peer).and_modify(|link| link.gives = place);
@@ -67,6 +74,31 @@ pub(crate) fn join(
         tell_place(around, status, peer, asked, place);
     }
     place == Place::Fed && held != Place::Fed
+}
+
+fn may_visit(around: &Around<'_>, status: &Status) -> bool {
+    let visitors = around.peers.matching(|_, link| link.gives == Place::Visit);
+    !status.path.is_empty() && visitors.len() < MAX_VISITORS
+}
+
+fn is_outlet_for(around: &Around<'_>, status: &Status, peer: Peer) -> bool {
+    let (most, spares) = capacity(around, peer);
+    let leads_up = (1..MAX_DEPTH).contains(&status.outlet.len()) && !status.outlet.contains(&peer);
+    leads_up && placed(around) < most + spares
+}
+
+fn placed(around: &Around<'_>) -> usize {
+    around.peers.matching(|_, link| matches!(link.gives, Place::Spare | Place::Fed)).len()
+}
+
+/// How many followers this node feeds, and how many it takes as spares, if the next is `peer`.
+fn capacity(around: &Around<'_>, peer: Peer) -> (usize, usize) {
+    let (settings, producers) = (&around.config.settings, around.io.producers);
+    let is_leaf = around.peers.links[&peer].status.endpoint.is_none();
+    let for_leaves = LEAF_PLACES.div_ceil(producers).min(settings.max_followers.into());
+    let most = fan_out(settings, around.io.me, producers).max(if is_leaf { for_leaves } else { 0 });
+    let is_relay = around.io.me.producer().is_none() && most > 0;
+    (most, if is_relay { most.max(SPARE_PLACES) } else { most })
 }
 
 /// A spare is always fed when it asks.
@@ -81,15 +113,9 @@ fn make_room(
     if path.is_empty() || path.len() >= MAX_DEPTH || path.contains(&peer) {
         return false;
     }
-    let (settings, producers) = (&around.config.settings, around.io.producers);
     let (fed, peers) = (around.peers.downstream(), &around.peers);
     let can_feed = |peer| peers.links[&peer].status.endpoint.is_some();
-    let for_leaves = LEAF_PLACES.div_ceil(producers).min(settings.max_followers.into());
-    let most =
-        fan_out(settings, around.io.me, producers).max(if can_feed(peer) { 0 } else { for_leaves });
-    let placed = peers.matching(|_, link| link.gives != Place::None).len();
-    let is_relay = around.io.me.producer().is_none() && most > 0;
-    let spares = if is_relay { most.max(SPARE_PLACES) } else { most };
+    let ((most, spares), placed) = (capacity(around, peer), placed(around));
     let has_room = if asked == Place::Fed { fed.len() < most } else { placed - fed.len() < spares };
     if held != Place::None || has_room && placed < most + spares {
         return true;

@@ -28,8 +28,11 @@ const SILENT_MS: u64 = 500;
 pub(crate) struct Waiting {
     /// How far it has come, while its requests go unmet.
     pub(crate) headway: Option<Headway>,
-    /// The oldest transaction that it answers for.
-    pub(crate) oldest: Option<Location>,
+    /// The oldest transaction that it answers for, and how many with a used nonce blocks have taken. They
+    /// take those slowly and in any order, so each one is headway.
+    pub(crate) oldest: Option<(Location, u64)>,
+    /// Whether it has acknowledged transactions that no other node is known to keep.
+    pub(crate) has_unkept: bool,
     /// The uptime at which it last had word of the chain.
     pub(crate) word_ms: u64,
     pub(crate) confirmed: Height,
@@ -47,7 +50,7 @@ pub(crate) struct Headway {
 #[derive(Default)]
 pub(super) struct Watch {
     replies: Wait<Headway>,
-    transactions: Wait<Location>,
+    transactions: Wait<(Location, u64)>,
     word: Wait<(Peer, u64)>,
     /// Since when the upstream has given cause to leave it.
     faltering_ms: Option<u64>,
@@ -112,7 +115,7 @@ impl Watch {
     }
 
     fn is_starved(&mut self, around: &mut Around<'_>, waiting: Waiting) -> bool {
-        let Waiting { headway, oldest, word_ms, confirmed } = waiting;
+        let Waiting { headway, oldest, word_ms, confirmed, .. } = waiting;
         let word = around.peers.upstream().map(|(upstream, _)| (upstream, word_ms));
         let wordless_ms = self.word.since(word, around.io.uptime_ms);
         let headway = headway.filter(|_| around.peers.upstream().is_some());

@@ -12,6 +12,8 @@ use crate::{Action, Endpoint, Message, Pace, Peer, Place, Status, Tending};
 const SILENT_MS: u64 = 8_000;
 /// A link that serves neither end is closed at this age.
 const UNUSED_MS: u64 = 3_000;
+/// A visitor's link is closed at this age, so that others get a turn.
+const VISIT_MS: u64 = 30_000;
 /// A peer that sent bad data is not asked again for this long.
 const SHUNNED_MS: u64 = 30_000;
 /// The most peers that are shunned at once.
@@ -74,6 +76,10 @@ impl Replica {
             oldest: self.chain.log_start(),
             checkpoint: self.chain.manifest().final_height(),
             path: self.position().path(),
+            outlet: self.position().outlet(),
+            leads_to_archive: self.archive.store.is_archive()
+                || !self.peers.toward_archives().is_empty(),
+            is_rebuilding: self.archive.is_rebuilding(&self.peers),
             way_ms: self
                 .peers
                 .upstream()
@@ -91,9 +97,11 @@ impl Replica {
         for (&peer, link) in self.peers.links.range_mut(Peer::Follower(Address([0; _]))..) {
             let pace = match (link.gets, link.gives) {
                 (Place::Fed, _) => None,
-                (Place::Spare, _) => Some(Pace::spare(&self.params)),
+                (Place::Spare | Place::Visit, _) => Some(Pace::spare(&self.params)),
                 _ if self.role.is_asking(peer) => Some(Pace::spare(&self.params)),
-                (_, Place::Spare | Place::Fed) => Some(Pace::downstream(&self.params)),
+                (_, Place::Spare | Place::Fed | Place::Visit) => {
+                    Some(Pace::downstream(&self.params))
+                }
                 (_, Place::None) => Some(Pace::STRANGER),
             };
             if link.pace.replace(pace) != Some(pace) {
@@ -133,6 +141,12 @@ impl Replica {
         for peer in self.peers.matching(|_, link| link.heard_ms + SILENT_MS <= now_ms) {
             self.counters.dropped_peers += 1;
             self.disconnect(peer, "it has gone silent");
+        }
+        for peer in self
+            .peers
+            .matching(|_, link| link.gives == Place::Visit && link.since_ms + VISIT_MS <= now_ms)
+        {
+            self.disconnect(peer, "its visit is over");
         }
         for peer in self.peers.matching(|peer, link| {
             let mesh = self.role.is_producer() && peer.producer().is_some();

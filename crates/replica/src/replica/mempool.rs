@@ -35,7 +35,7 @@ impl Replica {
         &mut self,
         work: impl FnOnce(&mut Mempool, &mut Around<'_>) -> T,
     ) -> T {
-        let upstream = self.peers.upstream().filter(|_| self.is_rooted()).map(|(peer, _)| peer);
+        let upstream = self.position().way_up();
         let mut around = Around {
             io: io!(self),
             peers: &self.peers,

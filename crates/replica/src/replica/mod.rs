@@ -24,6 +24,7 @@ mod chain;
 mod clocks;
 mod conflict;
 mod fetch;
+mod flush;
 mod health;
 mod links;
 mod mempool;
@@ -44,6 +45,7 @@ use marrowgate_types::{Params, Seats, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use self::flush::Flushes;
 use self::role::Role;
 use crate::archive::Archive;
 use crate::batches::Batches;
@@ -76,8 +78,6 @@ pub struct Replica {
     now: Timestamp,
     /// A clock for time-outs. It is the steady one without this node's pauses.
     uptime_ms: u64,
-    /// The uptime at which it last woke from a pause that its peers may have noticed.
-    woke_ms: Option<u64>,
     /// The uptime by which the next pass is due.
     wake_ms: u64,
     pass_due: bool,
@@ -150,7 +150,6 @@ impl Replica {
             now,
             upstream_time: None,
             uptime_ms: 0,
-            woke_ms: None,
             wake_ms: 0,
             pass_due: true,
             halted: false,
@@ -177,7 +176,8 @@ impl Replica {
             (now.steady.ms_since(self.clocks.steady), heartbeat_ms(&self.params));
         self.uptime_ms += passed_ms.min(beat_ms);
         if passed_ms > 2 * beat_ms {
-            self.woke_ms = Some(self.uptime_ms);
+            // Its peers may have noticed the pause.
+            self.peers.links.values_mut().for_each(|link| link.flushes.note_gap(self.uptime_ms));
         }
         self.clocks = now;
         self.read_time();
@@ -235,6 +235,7 @@ impl Replica {
             as_of: self.pulses.as_of,
             final_as_of: self.pulses.final_as_of,
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.uptime_ms)),
+            is_rebuilding: self.archive.is_rebuilding(&self.peers),
             producer: self.me.producer(),
             voting: self.is_voting(),
             committee: self.verifier.committee.clone(),
@@ -283,6 +284,7 @@ impl Replica {
             return Ok(());
         }
         self.with_mempool(Mempool::pass);
+        self.with_mempool(Mempool::use_visit);
         loop {
             if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
@@ -302,6 +304,7 @@ impl Replica {
         self.fetch();
         self.serve_followers();
         self.tend_archive();
+        self.ask_for_flushes();
         self.beat();
         self.pace_links();
         Ok(())
@@ -346,6 +349,8 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
             Message::Vouched(_) => {}
+            Message::Flush(asked_ms) => self.flush(from, asked_ms),
+            Message::Flushed(asked_ms) => self.flushed(from, asked_ms),
             Message::Archive(talk) => self.hear_of_archive(from, talk),
             Message::Join(place) => self.join(from, place, false),
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),

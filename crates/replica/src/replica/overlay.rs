@@ -74,7 +74,8 @@ impl Replica {
         });
         let waiting = Waiting {
             headway,
-            oldest: self.mempool.oldest(),
+            oldest: self.mempool.oldest().map(|at| (at, self.mempool.repeats_taken())),
+            has_unkept: self.mempool.has_unkept(),
             word_ms: self.pulses.heard_ms,
             confirmed,
         };
@@ -88,7 +89,9 @@ impl Replica {
     }
 
     pub(super) fn placed(&mut self, peer: Peer, place: Place, referrals: Vec<Endpoint>) {
-        self.with_follower(|follower, _, around| follower.placed(around, peer, place, referrals));
+        self.with_follower(|follower, feed, around| {
+            follower.placed(around, feed, peer, place, referrals)
+        });
         if place == Place::Fed {
             // A new upstream can date its word only once it has had a pulse.
             self.pulses.hurry();

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::Replica;
 use super::clocks::Clocks;
-use crate::limits::{blocks_in, heartbeat_ms};
+use crate::limits::blocks_in;
 use crate::stages::Stages;
 use crate::tree::Tree;
 use crate::votes::{VoteFile, load_proofs, save_proofs};
@@ -287,8 +287,7 @@ impl Replica {
         let budget = Units(self.batches.capacity().0 >> failed.min(MAX_HALVINGS));
         let mut batches =
             self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
-        // Nothing is sent to a producer that is quiet, so it may hold a transaction and lack its cancel.
-        if self.woke_ms.is_some_and(|at_ms| self.uptime_ms < at_ms + heartbeat_ms(&self.params)) {
+        if !self.has_heard_of_cancels(time) {
             batches.clear();
         }
         let (height, parent) = (parent.height.next(), parent.hash);

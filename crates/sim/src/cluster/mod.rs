@@ -8,7 +8,7 @@ mod node;
 mod processor;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use marrowgate_replica::{
@@ -67,6 +67,8 @@ pub struct Cluster {
     pub audit: Audit,
     /// The source of all chance.
     pub random: ChaCha8Rng,
+    /// The segments of history that were lost with disks.
+    pub(crate) forfeits: BTreeSet<u64>,
     committee: Committee,
     identities: BTreeMap<Peer, usize>,
     now_ms: u64,
@@ -96,6 +98,7 @@ impl Cluster {
             weather: Weather::default(),
             tamper: None,
             random: ChaCha8Rng::seed_from_u64(seed),
+            forfeits: BTreeSet::new(),
             now_ms: 0,
             agenda: BTreeMap::new(),
             redial_ms: 0,

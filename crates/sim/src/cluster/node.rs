@@ -176,6 +176,7 @@ impl Cluster {
         self.kill(at);
         self.nodes[at].disk = disk;
         self.audit.lost_disk(at);
+        self.count_forfeits();
     }
 
     /// Freezes a running node. Its links stay up.

@@ -61,6 +61,7 @@ impl Run {
         tracing::info!(at, name, "damaging");
         disk.spoil(&name, cluster.random.random_range(0..size));
         cluster.audit.damaged(at);
+        cluster.count_forfeits();
         if name == "votes" {
             cluster.audit.may_vote_twice(at);
         }

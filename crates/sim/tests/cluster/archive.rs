@@ -11,7 +11,7 @@ use crate::ALICE;
 use crate::net::Net;
 
 /// Nodes that keep as little as they can, with segments of 4 blocks and some traffic.
-fn frugal(producers: usize, followers: usize) -> Net {
+pub(crate) fn frugal(producers: usize, followers: usize) -> Net {
     let mut net = Net::set_up(producers, followers, |setup| {
         (setup.segment_blocks, setup.settings.checkpoint_blocks) = (4, 2);
         (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(1), 4);
@@ -52,7 +52,7 @@ pub(crate) fn recall_all(net: &mut Net, at: usize, last: u64) {
     (1..=last).for_each(|height| _ = recall_ms(net, at, height));
 }
 
-fn until_settled(net: &mut Net, at: usize) {
+pub(crate) fn until_settled(net: &mut Net, at: usize) {
     let has_share = |net: &Net| net.view(at).ready && net.view(at).counters.lacking_segments == 0;
     net.until("it is ready", 30_000, |net| net.view(at).ready);
     net.run_slots(1);
@@ -194,9 +194,11 @@ fn rot_in_a_piece_or_a_seal_is_found_and_mended_without_any_read() {
     disk.flip_bit(&pieces[1], 200);
     disk.remove(&pieces[2]).unwrap();
     disk.spoil(&seals[3], 60);
+    let spoilt = disk.read(&seals[3]).unwrap();
     net.until("all is mended", 120_000, |net| {
         pieces[..4].iter().map(|name| disk.read(name).unwrap()).eq(good.clone())
-            && count(net, 1, "seal-000000003") == 1
+            && net.files(1, "shared-").get(3) == Some(&seals[3])
+            && disk.read(&seals[3]).unwrap() != spoilt
     });
     [0, 3].into_iter().for_each(|at| net.kill(at));
     recall_all(&mut net, 1, 16);

@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "0ae8d49887e078d4c51cd13087eb8eb2d90834478c5b2f38678d303c06e1e623"
+        "07fcac6f6a2afbf5f5981aec2cf8ae157a4c1692d305cb54b882b4968063aba4"
     );
 }

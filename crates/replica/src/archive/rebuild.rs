@@ -1,0 +1,84 @@
+//! Whether a producer is still getting its share of history back, so that no other disk may be lost yet.
+//!
+//! That follows from its files alone, so a restart in the middle changes nothing. It ends when the share
+//! is here, or nobody has given what is lacking for a while.
+
+use std::collections::BTreeMap;
+
+use marrowgate_types::Height;
+
+use super::Archive;
+use super::files::Part;
+use super::store::BlockStore;
+use crate::peers::Peers;
+
+/// A segment is no longer awaited once tries at it have waited this long in vain.
+const SEGMENT_PATIENCE_MS: u64 = 12_000;
+/// Nor is any, while the tries since the last success have. Disk format 1 may have lost thousands.
+const TOTAL_PATIENCE_MS: u64 = 30_000;
+
+#[derive(Default)]
+pub(super) struct Rebuild {
+    /// The segments of which the share must come from others, each with the time spent in vain.
+    awaited: BTreeMap<u64, u64>,
+    fruitless_ms: u64,
+}
+
+impl Rebuild {
+    /// Takes a final segment that has come to lack something.
+    pub(super) fn consider(&mut self, store: &BlockStore, segment: u64) {
+        if lacks_share(store, segment) {
+            self.awaited.entry(segment).or_default();
+        }
+    }
+
+    /// Takes a segment whose files may have been written.
+    pub(super) fn review(&mut self, store: &BlockStore, segment: u64) {
+        if !lacks_share(store, segment) && self.awaited.remove(&segment).is_some() {
+            self.fruitless_ms = 0;
+        }
+    }
+
+    /// Notes that nobody has given anything of a segment for so long.
+    pub(super) fn failed(&mut self, segment: u64, waited_ms: u64) {
+        let Some(spent_ms) = self.awaited.get_mut(&segment) else { return };
+        *spent_ms += waited_ms;
+        self.fruitless_ms += waited_ms;
+        if *spent_ms >= SEGMENT_PATIENCE_MS {
+            tracing::warn!(
+                segment,
+                "no node that is linked can give this producer its share of a segment"
+            );
+            self.awaited.remove(&segment);
+        }
+    }
+}
+
+/// Whether this is a producer whose disk has neither the segment's blocks nor its own piece of them.
+fn lacks_share(store: &BlockStore, segment: u64) -> bool {
+    let (shelf, held) = (&store.shelf, store.shelf.parts(segment));
+    let is_held = |me| held.contains(&Part::Piece(me)) || held.contains(&Part::Whole);
+    shelf.me.is_some_and(|me| !is_held(me)) && !store.is_logged(segment)
+}
+
+impl Archive {
+    pub(crate) fn is_rebuilding(&self, peers: &Peers) -> bool {
+        let (shelf, Rebuild { awaited, fruitless_ms }) = (&self.store.shelf, &self.upkeep.rebuild);
+        let first = |segment| Height(*shelf.heights_of(segment).start());
+        // The newest blocks can be fetched only once their segment is sealed. They are safe meanwhile
+        // if as many others have them in their logs as make a seal, and more than one.
+        let is_at_risk = |segment: u64| {
+            let holders = || {
+                peers.matching(|peer, link| {
+                    let held = link.status.oldest..=link.status.confirmed;
+                    peer.producer().is_some() && held.contains(&first(segment))
+                })
+            };
+            segment + 1 < self.frontier || holders().len() < shelf.code.vouchers.max(2)
+        };
+        let has_skipped = *self.store.log.heights().start() > first(self.frontier);
+        shelf.me.is_some()
+            && (has_skipped && is_at_risk(self.frontier)
+                || *fruitless_ms < TOTAL_PATIENCE_MS && awaited.keys().any(|&it| is_at_risk(it)))
+    }
+}

@@ -1,0 +1,125 @@
+//! What still gets through while a node gets no blocks, or just after.
+
+use marrowgate_replica::{Lane, Relation, Settings};
+use marrowgate_types::{Action, Nonce, Units};
+
+use crate::ALICE;
+use crate::archive::{frugal, recall_all};
+use crate::followers::{depth, related};
+use crate::net::Net;
+
+fn root(net: &Net, follower: usize) -> usize {
+    let upstream = |&node: &usize| related(net, node, Relation::Upstream).pop();
+    std::iter::successors(Some(follower), upstream).last().unwrap()
+}
+
+#[test]
+fn in_a_halt_a_cancel_reaches_a_producer_from_every_follower() {
+    for (followers, keeps_root) in [(1, true), (1, false), (20, true), (20, false)] {
+        let mut net = Net::set_up(4, followers, |setup| setup.seeds = 4);
+        net.run_slots(10);
+        let deepest = (4..4 + followers).max_by_key(|&at| depth(&net, at)).unwrap();
+        let root = root(&net, deepest);
+        let gone = [root + 1, root + if keeps_root { 2 } else { 0 }].map(|at| at % 4);
+        gone.into_iter().for_each(|at| net.kill(at));
+        net.run_ms(10_000);
+        for at in 4..4 + followers {
+            let cancel = net.sign(Action::Cancel { nonce: Nonce(1_000 + at as u64) });
+            assert_eq!(net.submit(at, vec![cancel.clone()]), [Ok(())]);
+            let has_it = |net: &Net, at| net.replica(at).pool().contains(cancel.id());
+            net.until("a producer has it", 500, |net| {
+                (0..4).any(|at| !gone.contains(&at) && has_it(net, at))
+            });
+        }
+        gone.into_iter().for_each(|at| net.start(at));
+        net.pay(deepest, ALICE, 1);
+        net.until_paid(ALICE, 1);
+    }
+}
+
+#[test]
+fn in_a_halt_a_follower_gives_old_blocks_even_if_it_starts_only_then() {
+    let mut net = frugal(4, 1);
+    [2, 3, 4].into_iter().for_each(|at| net.kill(at));
+    net.run_ms(5_000);
+    net.start(4);
+    recall_all(&mut net, 4, 16);
+}
+
+#[test]
+fn what_a_follower_acknowledged_reaches_a_block_though_it_never_gets_a_place_again() {
+    for restarts in [false, true] {
+        let mut net = Net::with(1, 4, |_, it| it.max_followers = Settings::default().max_followers);
+        (1..5).for_each(|at| net.kill(at));
+        (1..5).for_each(|at| net.nodes[at].config.advertise = None);
+        (1..4).for_each(|at| net.start(at));
+        net.until("all are ready", 10_000, |net| net.views().all(|view| view.ready));
+        net.partition([3]);
+        net.pay(3, ALICE, 5);
+        net.run_ms(10_000);
+        net.start(4);
+        net.until("the newcomer is ready", 10_000, |net| net.view(4).ready);
+        if restarts {
+            net.kill(3);
+            net.start(3);
+        }
+        net.partition([]);
+        let paid = |net: &Net| net.view(0).finalized.state.balance(ALICE).unwrap().0;
+        net.until("it is paid", 30_000, |net| paid(net) == 5);
+        if !restarts {
+            net.pay(3, ALICE, 1);
+            net.until("a later one is paid", 30_000, |net| paid(net) == 6);
+        }
+        assert!(related(&net, 3, Relation::Upstream).is_empty());
+    }
+}
+
+#[test]
+fn a_follower_stays_with_an_upstream_that_takes_its_used_nonces_slowly() {
+    let mut net = Net::with(1, 1, |params, settings| {
+        (params.ordinary_units, settings.checkpoint_blocks) = (Units(70_000), 2);
+        settings.sync_gap_blocks = 1;
+    });
+    net.partition([1]);
+    let transfers = net.transfers(ALICE, 2_500);
+    for at in [1, 0] {
+        assert!(net.submit(at, transfers.clone()).iter().all(Result::is_ok));
+    }
+    net.run_slots(40);
+    net.partition([]);
+    net.until_paid(ALICE, 2_500);
+    net.until("it owes nothing", 300_000, |net| {
+        assert_eq!(related(net, 1, Relation::Upstream), [0]);
+        net.view(1).counters.pool_transactions == 0
+    });
+}
+
+#[test]
+fn a_leader_whose_votes_come_back_before_its_batches_proposes_nothing_that_was_cancelled_meanwhile()
+{
+    for turn in 0..8 {
+        let mut net = Net::new(4, 0);
+        net.kill(3);
+        net.run_slots(4 + turn);
+        net.mid_slot();
+        net.tamper = Some(Box::new(|from, to, it| (from != 2 && to != 2).then_some(it)));
+        net.run_ms(2_000);
+        let payment = net.transfers(ALICE, 1).remove(0);
+        let cancel = net.sign(Action::Cancel { nonce: payment.body().nonce });
+        assert_eq!(
+            [net.submit(2, vec![payment]), net.submit(0, vec![cancel])],
+            [[Ok(())], [Ok(())]]
+        );
+        net.run_ms(2_000);
+        net.tamper = Some(Box::new(|from, to, it| {
+            (from != 2 && to != 2 || it.lane() != Lane::Batches).then_some(it)
+        }));
+        net.run_ms(3_000);
+        net.tamper = None;
+        net.until("both have ended", 30_000, |net| {
+            net.views().all(|it| it.counters.pool_transactions == 0)
+        });
+        net.run_slots(2);
+        net.until_paid(ALICE, 0);
+    }
+}
