@@ -48,6 +48,13 @@ impl Global {
         self.api.as_deref().unwrap_or("http://127.0.0.1:7400")
     }
 
+    /// A client of the nodes at `url`, which trusts what `--ca` names.
+    pub(crate) fn client_of(&self, url: &str) -> anyhow::Result<Client> {
+        let read = |file| std::fs::read(file).with_context(|| format!("cannot read {file:?}"));
+        let roots = self.ca.as_ref().map(read).transpose()?;
+        Ok(Client::trusting(url, roots.as_deref())?)
+    }
+
     /// The key that `--key` names.
     pub(crate) fn secret_key(&self) -> anyhow::Result<SecretKey> {
         let path = self.key.as_deref().context(

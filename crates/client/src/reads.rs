@@ -75,6 +75,11 @@ impl Client {
         self.get_binary(&format!("/v1/blocks/{height}/raw")).await
     }
 
+    /// A final block with its outcome, in the encoding of the archive.
+    pub async fn packed_block(&self, height: Height) -> Result<Vec<u8>> {
+        self.get_binary(&format!("/v1/blocks/{height}/packed")).await
+    }
+
     /// An account.
     pub async fn account(&self, address: Address) -> Result<Account> {
         self.get(&format!("/v1/accounts/{address}")).await

@@ -4,18 +4,24 @@
 //! readable after it is deleted. So the copy opens a folder's files at a moment when the lists that
 //! name them stand still, and then takes its time. Old blocks have too many files to hold open. They
 //! are deleted only once another file stands in for them, so they are copied until no new one appears.
+//!
+//! Most nodes keep only a piece of old blocks, or none. Pieces of different ages restore nothing, so the
+//! copy is then completed with blocks that a running node fetches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use marrowgate_disk::{
-    COPY_MARK, PACED_SYNC_BYTES, create_folder, if_found, is_folder, is_vacant, replace_file,
-    sync_name,
+    COPY_MARK, Disk, FsDisk, PACED_SYNC_BYTES, create_folder, if_found, is_folder, is_vacant,
+    replace_file, sync_name,
 };
+use marrowgate_replica::{Config, Incomplete, complete_copy};
+use marrowgate_types::Height;
 
-use crate::{Home, raise_open_file_limit};
+use crate::{Home, HomeError, raise_open_file_limit};
 
 /// Exists in a copy until it is complete.
 pub(crate) const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
@@ -29,6 +35,12 @@ const LISTED: [&str; 3] = ["state-", "run-", "inbox-"];
 const LOG: [&str; 2] = ["blocks-", "index-"];
 const LAST_LOG_FILES: usize = 256;
 const ATTEMPTS: usize = 1_000;
+/// The folders that are copied. The receipt index must not be ahead of the blocks, and the index by account
+/// is made again.
+const PARTS: [&str; 3] = ["", "history", "chain"];
+
+/// Gives a block in the archive's encoding as soon as it is final, or else the cause.
+type Fetch<'a> = &'a mut dyn FnMut(Height) -> std::result::Result<Vec<u8>, String>;
 
 /// Why no backup was made.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +60,13 @@ pub enum BackupError {
     Io { path: PathBuf, source: io::Error },
     #[error("cannot copy {from} to {to}, so the backup is incomplete")]
     Copy { from: PathBuf, to: PathBuf, source: io::Error },
+    #[error(
+        "{0}, so the backup is incomplete. Make another while the node runs, or name a running node with \
+         --api. With --partial it holds only what is on this disk"
+    )]
+    Incomplete(Incomplete),
+    #[error(transparent)]
+    Home(#[from] HomeError),
 }
 
 /// What a backup holds.
@@ -57,6 +76,8 @@ pub struct Backup {
     pub files: u64,
     /// Their size.
     pub bytes: u64,
+    /// It holds every block up to this one, unless it is partial.
+    pub final_height: Option<Height>,
 }
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -65,8 +86,9 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |source| BackupError::Io { path: path.into(), source }
 }
 
-/// Makes `folder` a copy of the home's `data`, which a node will know for a copy.
-pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
+/// Makes `folder` a copy of the home's `data`, which a node will know for a copy. Without `fetch`
+/// it is partial: it has only the blocks and pieces that the home has.
+pub fn backup(home: &Home, folder: &Path, fetch: Option<Fetch<'_>>) -> Result<Backup> {
     raise_open_file_limit();
     let data = home.data();
     if !is_folder(&data.join("chain")).map_err(at(&data))?
@@ -83,18 +105,43 @@ pub fn backup(home: &Home, folder: &Path) -> Result<Backup> {
     if existing.unwrap_or_default().starts_with(data.canonicalize().map_err(at(&data))?) {
         return Err(BackupError::Inside(folder.into()));
     }
-    let (unfinished, chain) = (folder.join(UNFINISHED_MARK), folder.join("chain"));
-    create_folder(&chain).map_err(at(folder))?;
-    for mark in [&unfinished, &chain.join(COPY_MARK)] {
-        replace_file(mark, &[]).map_err(at(mark))?;
-    }
-    let mut copy = Backup::default();
-    // The receipt index must not be ahead of the blocks. The index by account is made again.
-    for part in ["", "history", "chain"] {
-        copy.folder(&data.join(part), &folder.join(part))?;
-    }
+    let unfinished = folder.join(UNFINISHED_MARK);
+    let copy = match fetch {
+        Some(fetch) => copy_in_full(home, folder, fetch)?,
+        None => copy_files(&data, folder)?,
+    };
     fs::remove_file(&unfinished).and_then(|()| sync_name(&unfinished)).map_err(at(&unfinished))?;
     Ok(copy)
+}
+
+fn copy_files(data: &Path, folder: &Path) -> Result<Backup> {
+    let chain = folder.join("chain");
+    create_folder(&chain).map_err(at(folder))?;
+    for mark in [folder.join(UNFINISHED_MARK), chain.join(COPY_MARK)] {
+        replace_file(&mark, &[]).map_err(at(&mark))?;
+    }
+    let mut copy = Backup::default();
+    PARTS.iter().try_for_each(|part| copy.folder(&data.join(part), &folder.join(part)))?;
+    Ok(copy)
+}
+
+fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> {
+    let (mut copy, chain) = (copy_files(&home.data(), folder)?, folder.join("chain"));
+    // The copy is read as by a follower, so whoever makes it needs no access to the key.
+    let config = Config::new(Arc::new(home.genesis()?), marrowgate_keyfile::generate(), [0; 32]);
+    let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
+    let mut last = complete_copy(&disk, &config, fetch);
+    if let Err(Incomplete::TooEarly { height, ends }) = last {
+        tracing::info!("the node has skipped block {height}, so the backup waits for block {ends}");
+        let unfetched = |cause| BackupError::Incomplete(Incomplete::Unfetched { height, cause });
+        fetch(ends).map_err(unfetched)?;
+        for part in PARTS[1..].iter().map(|part| folder.join(part)) {
+            if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
+        }
+        copy = copy_files(&home.data(), folder)?;
+        last = complete_copy(&disk, &config, fetch);
+    }
+    Ok(Backup { final_height: Some(last.map_err(BackupError::Incomplete)?), ..copy })
 }
 
 impl Backup {

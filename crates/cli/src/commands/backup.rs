@@ -1,30 +1,103 @@
 //! `marrowgate backup`.
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use marrowgate_client::Client;
+use marrowgate_client::api::ErrorCode;
 use marrowgate_node::{Backup, Home};
+use marrowgate_types::Height;
 use serde_json::json;
 
 use crate::Global;
+
+/// A block is given up when it has not come for this long, and four slots, while none became final.
+const PATIENCE: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The folder with the node's key, genesis, settings and data
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
+    /// Copy only what is on the disk, and fetch no old block. Those that the node has only a piece of,
+    /// or none, can then be restored only with other nodes' help
+    #[arg(long)]
+    partial: bool,
     /// A new or empty folder, which becomes a copy of the home's data folder
     folder: PathBuf,
 }
 
-pub(crate) fn run(Args { home, folder }: Args, global: &Global) -> anyhow::Result<()> {
-    let home = Home::new(home);
-    let Backup { files, bytes } = marrowgate_node::backup(&home, &folder)?;
+pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyhow::Result<()> {
+    let (home, runtime) = (Home::new(home), tokio::runtime::Runtime::new()?);
+    let (mut source, mut fetched) = (None, 0_u64);
+    let mut fetch = |height| {
+        let block = runtime.block_on(async {
+            let client = match &source {
+                Some(client) => client,
+                None => &*source.insert(reach(&home, global).await?),
+            };
+            fetch_block(client, height).await
+        });
+        fetched += 1;
+        block.map_err(|error| format!("{error:#}"))
+    };
+    let Backup { files, bytes, final_height } =
+        marrowgate_node::backup(&home, &folder, if partial { None } else { Some(&mut fetch) })?;
+    let holds = match final_height {
+        Some(last) => format!("It holds every block up to {last}, of which {fetched} were fetched"),
+        None => "It is partial, and may lack old blocks".into(),
+    };
     let text = format!(
         "Copied {files} files, {bytes} bytes, to {}. The key, genesis and settings are not among \
-         them.\nTo restore it, stop the node and put a copy of that folder in the place of {}.",
+         them.\n{holds}.\nTo restore it, stop the node and put a copy of that folder in the place of {}.",
         folder.display(),
         home.data().display()
     );
     let folder = folder.to_string_lossy();
-    global.print(&json!({ "folder": folder, "files": files, "bytes": bytes }), text)
+    let value =
+        json!({ "folder": folder, "files": files, "bytes": bytes, "final_height": final_height });
+    global.print(&value, text)
+}
+
+/// The node that the command line names, or else the home's own.
+async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
+    let own = || {
+        let mut address = home.settings()?.api.listen;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        anyhow::Ok(format!("http://{address}"))
+    };
+    let url = if global.api_is_typed { global.url().to_owned() } else { own()? };
+    let client = global.client_of(&url)?;
+    let status = client.clone().with_patience(Duration::from_secs(2)).status().await?;
+    anyhow::ensure!(status.chain == home.genesis()?.chain(), "{url} is a node of another chain");
+    // A final block is the same however far behind the node is.
+    Ok(client.allow_stale())
+}
+
+async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Vec<u8>> {
+    let patience =
+        PATIENCE + 4 * Duration::from_millis(client.genesis().await?.params.block_time_ms);
+    let (mut since, mut reached) = (Instant::now(), Height::ZERO);
+    loop {
+        let error = match client.packed_block(height).await {
+            Ok(block) => return Ok(block),
+            Err(error) => error,
+        };
+        let last = client.status().await?.final_height.min(height);
+        if last > std::mem::replace(&mut reached, last) {
+            since = Instant::now();
+        }
+        let may_come = matches!(
+            error.code(),
+            Some(ErrorCode::NotFound | ErrorCode::NotReady | ErrorCode::HistoryUnavailable)
+        );
+        if !may_come || since.elapsed() > patience {
+            return Err(error.into());
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }

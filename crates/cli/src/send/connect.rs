@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use marrowgate_client::Client;
 use marrowgate_client::api::Status;
 
@@ -37,9 +36,7 @@ pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
 }
 
 async fn greet(global: &Global) -> anyhow::Result<(Client, Status)> {
-    let read = |file| std::fs::read(file).with_context(|| format!("cannot read {file:?}"));
-    let roots = global.ca.as_ref().map(read).transpose()?;
-    let client = Client::trusting(global.url(), roots.as_deref())?;
+    let client = global.client_of(global.url())?;
     let status = match client.clone().with_patience(FIRST_PATIENCE).status().await {
         // A gateway that limits the rate of requests is no wrong address.
         Err(marrowgate_client::Error::Gateway { status: 429 | 503, .. }) => client.status().await,

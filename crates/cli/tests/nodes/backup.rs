@@ -82,3 +82,36 @@ fn a_node_does_not_start_on_a_backup_that_never_finished() {
     fs::write(node.home().join("data/BACKUP-UNFINISHED"), "").unwrap();
     assert!(refusal(network.dir.path(), "node --home node0").contains("never finished"));
 }
+
+#[test]
+fn a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails() {
+    let network = Network::launch(4, 0, |plan| {
+        plan.params.block_time_ms = 100;
+        let chain = &mut plan.settings.chain;
+        (chain.archive, chain.keep_blocks, chain.checkpoint_blocks) = (Some(false), Some(1), 2);
+    });
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    let has = |name: &str| node.home().join("data/chain").join(name).try_exists().unwrap();
+    until("the first blocks to go", || {
+        let is_trimmed = node.status()?.first_height > Height(64);
+        (is_trimmed && has("shared-000000000") && !has("whole-000000000")).then_some(())
+    });
+    let (first, finalized) =
+        (block_on(network.client(0).raw_block(Height(1))).unwrap(), network.heights(0).1);
+    let made = json(dir, "backup --home node0 full");
+    assert!(made["final_height"].as_u64().unwrap() >= finalized.0);
+
+    network.devnet.nodes().iter().for_each(|node| node.kill().unwrap());
+    assert!(refusal(dir, "backup --home node0 failed").contains("does not hold final block"));
+    assert!(dir.join("failed/BACKUP-UNFINISHED").try_exists().unwrap());
+    assert!(json(dir, "backup --home node0 --partial part")["final_height"].is_null());
+
+    // Every other disk is lost.
+    for node in network.devnet.nodes() {
+        fs::remove_dir_all(node.home().join("data")).unwrap();
+    }
+    fs::rename(dir.join("full"), node.home().join("data")).unwrap();
+    network.devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+    let again = until("the first block", || block_on(network.client(3).raw_block(Height(1))).ok());
+    assert_eq!(again.block, first.block);
+}

@@ -110,6 +110,19 @@ pub(super) async fn raw(
     .await
 }
 
+/// A final block with its outcome, in the encoding of the archive, as a byte string in borsh. `backup` reads it.
+#[utoipa::path(get, path = "/v1/blocks/{height}/packed", params(("height" = u64, Path)),
+    responses((status = OK, content(("application/octet-stream")))))]
+pub(super) async fn packed(api: App, Path(height): Path<Height>) -> Reply {
+    api.read(move |api, snapshot| {
+        has_reached(snapshot, height, Level::Final)?;
+        let logged = api.node.blocks().block(height)?;
+        let logged = logged.ok_or_else(|| unavailable(snapshot, height))?;
+        Ok(binary(&api.node.blocks().store.pack(&logged)))
+    })
+    .await
+}
+
 /// The block at `height`, if it has reached `level`.
 pub(super) fn read(snapshot: &Snapshot, height: Height, level: Level) -> Reply<Arc<Summary>> {
     has_reached(snapshot, height, level)?;

@@ -200,6 +200,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::outcomes))
         .routes(routes!(blocks::raw))
+        .routes(routes!(blocks::packed))
         .routes(routes!(events::events))
         .routes(routes!(accounts::next_nonce))
         .routes(routes!(accounts::open_calls))
