@@ -57,13 +57,14 @@ def replace_disk(i: int) -> None:
     shutil.rmtree(net.home(i) / "data")
     net.start(i)
     wait_for(
-        lambda: net.metrics(i).get("voting") == 1 and net.get("/v1/status", i).get("ready"),
+        # With an archive nobody waits for the pieces, so that they are lost and only it can give them.
+        lambda: net.metrics(i).get("voting") == 1 and (ARCHIVE or net.get("/v1/status", i).get("ready")),
         60,
         f"node {i} voting",
     )
     if CONTROL:
         wait_for(lambda: net.metrics(i).get("lacking_segments") == 0, 60)
-    say(f"node {i} is ready and votes, and lacks", net.metrics(i).get("lacking_segments"), "segments")
+    say(f"node {i} votes, and lacks", net.metrics(i).get("lacking_segments"), "segments")
 
 
 for i in range(3):
