@@ -215,7 +215,11 @@ impl Outbox {
             while self.forwarded.due_ms() <= now_ms
                 && queue.may_go(
                     true,
-                    class.kind().is_pressing() || self.window.has_room(class.in_background()),
+                    class.kind().is_pressing()
+                        || match class {
+                            Class::Bulky => self.window.has_room_for_bulk(),
+                            _ => self.window.has_room(class.in_background()),
+                        },
                     now_ms,
                 )
             {

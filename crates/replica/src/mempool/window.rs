@@ -90,11 +90,17 @@ impl Window {
     /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
     /// always has one flight.
     pub(super) fn has_room(&self, in_background: bool) -> bool {
-        if !in_background {
-            return self.room_bytes() > 0;
-        }
+        if in_background { self.leaves_free(1) } else { self.room_bytes() > 0 }
+    }
+
+    /// The same for a follower's bulky transactions. The rest queues behind them on its one link.
+    pub(super) fn has_room_for_bulk(&self) -> bool {
+        self.leaves_free(2)
+    }
+
+    fn leaves_free(&self, flights: usize) -> bool {
         let bytes: usize = self.flights.iter().map(|flight| flight.bytes).sum();
-        bytes + self.flight_bytes(true) < self.size_bytes
+        bytes + flights * self.flight_bytes(true) < self.size_bytes
             || !self.flights.iter().any(|it| it.in_background)
     }
 
