@@ -47,13 +47,10 @@ impl Reads {
         Self { disk: disk.clone(), failed_before: disk.failed_reads(), is_only_copy }
     }
 
-    fn have_failed(&self) -> bool {
-        self.disk.failed_reads() > self.failed_before
-    }
-
     /// Stops the start if going on would do without the only copy of something.
     pub(crate) fn check(&self) -> Result<(), Halt> {
-        if self.is_only_copy && self.have_failed() { Err(unread()) } else { Ok(()) }
+        let has_failed = self.disk.failed_reads() > self.failed_before;
+        if self.is_only_copy && has_failed { Err(unread()) } else { Ok(()) }
     }
 }
 
@@ -69,14 +66,13 @@ pub(crate) fn recover(
 ) -> Result<Recovered, Halt> {
     let Config { genesis, settings, pack_bytes, .. } = config;
     let saved = Manifest::load(&**disk, genesis)?;
-    let is_manifest_unread = reads.have_failed();
     let checkpoints = saved.iter().flat_map(Manifest::all);
     let last_segment = checkpoints.map(|it| it.segment).max().unwrap_or(0);
     let needed = saved.as_ref().map_or(0, Manifest::needed_segment);
     let (log, bodies) = BlockLog::open(disk, config, needed, last_segment)?;
     reads.check()?;
     // With neither, nothing says how much of the archive is final.
-    if is_manifest_unread && log.is_partial() {
+    if saved.is_none() && log.is_partial() {
         return Err(unread());
     }
     let blocks = BlockStore::open(disk, log.clone(), config)?;

@@ -100,6 +100,24 @@ fn read_errors_at_every_producer_at_once_cost_nothing_once_they_pass() {
 }
 
 #[test]
+fn history_is_not_set_aside_because_nothing_readable_shows_it_to_be_final() {
+    let mut net = busy(4);
+    net.run_slots(70);
+    let pieces = net.files(0, "piece-");
+    net.kill(0);
+    net.nodes[0].disk.remove("checkpoints").unwrap();
+    for kind in ["index-", "blocks-"] {
+        net.files(0, kind).iter().for_each(|it| net.nodes[0].disk.fail_reads(it, 0..u64::MAX));
+    }
+    net.audit.damaged(0);
+    net.start(0);
+    assert!(net.nodes[0].halt.is_some());
+    restart_mended(&mut net, 0);
+    assert!(!pieces.is_empty() && net.files(0, "piece-") == pieces);
+    net.until_paid(ALICE, 100);
+}
+
+#[test]
 fn transfers_in_an_unreadable_inbox_are_made_once_it_can_be_read() {
     for bytes in &PLACES {
         let mut net = Net::new(4, 0);
