@@ -140,8 +140,10 @@ fn an_index_by_account_that_a_restore_left_in_place_is_not_believed() {
     std::fs::remove_dir_all(&data).unwrap();
     std::fs::rename(dir.join("copy"), data).unwrap();
     node.start_trusting_disk().unwrap();
-    let balance = block_on(network.client(0).account(sender)).unwrap().balance;
-    assert_eq!(sum(&history(&network, 0, sender, 1_000)), balance);
+    let payee = Address([9; 32]);
+    let transfer = network.sign(Action::Transfer { to: payee, amount: Amount(11) });
+    block_on(network.client(0).send(&transfer, Wait::FINAL, |_| ())).unwrap();
+    assert_eq!(sum(&history(&network, 0, payee, 9)), Amount(11));
 }
 
 #[test]
