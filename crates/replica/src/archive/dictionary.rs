@@ -1,7 +1,8 @@
 //! How an archive keeps a whole in a third less room: each address is its number in a *dictionary*.
 //!
 //! This is the node's own affair. Stripes come back as they were, and are checked by their hashes.
-//! A damaged dictionary spoils many wholes, so only a chain whose pieces can restore them has any.
+//! A lost dictionary spoils many wholes, so each of its files is written twice, and only a chain whose
+//! pieces can restore them has any.
 //!
 //! A dictionary only grows, by files `addresses-D-N` that hold its addresses from number `N` on. A
 //! new one begins at each start, and when the last is large.
@@ -38,8 +39,9 @@ struct Dictionary {
     saved: Mutex<usize>,
 }
 
-fn name(dictionary: u64, first: usize) -> String {
-    format!("{PREFIX}{dictionary:06}-{first}")
+/// A file of a dictionary, and its twin.
+fn names(dictionary: u64, first: usize) -> [String; 2] {
+    ["", "-twin"].map(|twin| format!("{PREFIX}{dictionary:06}-{first}{twin}"))
 }
 
 /// The dictionaries that are in memory.
@@ -103,12 +105,19 @@ impl Dictionaries {
         let mut loaded = Dictionary { number, ..Dictionary::default() };
         let addresses = loaded.addresses.get_mut();
         let mut is_settled = true;
-        // What follows a damaged file is of no use, and the wholes that need it are made again.
-        while let Ok(Some(file)) = load_record(disk, &name(number, addresses.len()), FORMAT)
-            .inspect_err(|error| {
-                is_settled = !matches!(error, DiskError::Io { .. } | DiskError::Unreadable { .. })
-            })
-        {
+        let mut load = |first| {
+            let mut may_pass = false;
+            let file = names(number, first).iter().find_map(|name| {
+                let loaded = load_record(disk, name, FORMAT);
+                may_pass |=
+                    matches!(loaded, Err(DiskError::Io { .. } | DiskError::Unreadable { .. }));
+                loaded.ok()?
+            });
+            is_settled = file.is_some() || !may_pass;
+            file
+        };
+        // What follows a lost file is of no use, and the wholes that need it are made again.
+        while let Some(file) = load(addresses.len()) {
             let before = addresses.len();
             addresses.extend(file.as_chunks().0);
             if addresses.len() == before {
@@ -158,7 +167,9 @@ impl Numbering {
         let mut saved = saved.lock();
         let new: Vec<_> = addresses.read().as_slice()[*saved..].iter().copied().collect();
         if !new.is_empty() {
-            save_record(disk, &name(*number, *saved), FORMAT, new.as_flattened())?;
+            for name in names(*number, *saved) {
+                save_record(disk, &name, FORMAT, new.as_flattened())?;
+            }
             *saved += new.len();
         }
         Ok(*number)

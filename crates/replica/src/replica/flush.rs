@@ -4,7 +4,7 @@
 //! that of batches. So after each gap on a link a producer asks the other to *flush*: to send its urgent
 //! batches, and behind them an answer. Until enough have, its blocks name no batch.
 
-use marrowgate_types::{BatchKind, Timestamp};
+use marrowgate_types::Timestamp;
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
@@ -60,8 +60,7 @@ impl Replica {
         flushes.answer_ms = self.uptime_ms + heartbeat_ms(&self.params) / 2;
         // A cancel may still wait in the outbox.
         self.seal_for_block();
-        let urgent: Vec<_> =
-            self.batches.own(0).filter(|it| it.kind() == BatchKind::Urgent).collect();
+        let urgent: Vec<_> = self.batches.own(0).filter(|it| it.kind().is_pressing()).collect();
         urgent.into_iter().for_each(|batch| self.send(vec![to], &Message::Batches(vec![batch])));
         self.send(vec![to], &Message::Flushed(asked_ms));
     }

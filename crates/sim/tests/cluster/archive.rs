@@ -367,8 +367,14 @@ fn an_archive_that_loses_its_dictionary_makes_its_wholes_again() {
     net.pay(0, ALICE, 50);
     net.run_slots(24);
     net.kill(3);
-    let lost = net.files(3, "addresses-").remove(0);
-    net.nodes[3].disk.spoil(&lost, 40);
+    let twins = net.files(3, "addresses-000000-0");
+    net.nodes[3].disk.spoil(&twins[0], 40);
+    net.partition([3]);
+    net.start(3);
+    assert!((1..=16).all(|it| net.recall(3, Height(it)).unwrap()), "one of the two is enough");
+    net.kill(3);
+    net.partition([]);
+    net.nodes[3].disk.spoil(&twins[1], 40);
     net.start(3);
     net.run_slots(100);
     assert!(net.files(3, "addresses-").iter().any(|it| it.starts_with("addresses-000001")));
