@@ -15,5 +15,5 @@ address.
 `crates/treasury/tests/sandbox/heritage.rs`.
 
 **Cost, and what is left.** The first block of rules 3 reads every departure twice and writes up to five records for
-each, in the interpreter. If the corrected id was moved twice, the order of its addresses is unknown, and it gets
+each, in the interpreter. That took 6.6 s for 100,000 departures, in one run on a loaded machine. If the corrected id was moved twice, the order of its addresses is unknown, and it gets
 nothing.

@@ -62,6 +62,20 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
 
 #[test]
 #[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_by_cargo_alone_a_contract_with_storage_is_checked_but_not_built() {
+    built("plain", "const N: Value<u8> = Value::new(1);", "N.set(&n); n").unwrap();
+    let cargo = |verb| {
+        let mut command = std::process::Command::new("cargo");
+        command.args([verb, "--target=wasm32-unknown-unknown"]);
+        command.current_dir(Path::new(env!("CARGO_TARGET_TMPDIR")).join("plain")).output().unwrap()
+    };
+    assert!(cargo("check").status.success());
+    let refusal = String::from_utf8(cargo("build").stderr).unwrap();
+    assert!(refusal.contains("build this contract with `marrowgate contract build`"), "{refusal}");
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
 fn compiled_sums_that_overflow_fail_the_call_whatever_the_profile() {
     let mut chain = Chain::new();
     let user = chain.user(0);

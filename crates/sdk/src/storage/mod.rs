@@ -40,7 +40,20 @@ fn read<V: BorshDeserialize, const WHOLE: bool>(store: u32, key: &[u8]) -> Optio
     })))
 }
 
+/// Whether something checks that this module's collections are apart. `marrowgate_checked` is for a
+/// project that has its own build, and calls the devkit's `check_storage`.
+const IS_CHECKED: bool =
+    cfg!(any(not(target_arch = "wasm32"), marrowgate_survey, marrowgate_typed, marrowgate_checked));
+
 fn write(key: &[u8], value: &impl BorshSerialize) {
+    // This fails a build, and not `cargo check`.
+    const {
+        assert!(
+            IS_CHECKED,
+            "build this contract with `marrowgate contract build`: nothing else checks that no two \
+             collections have one prefix"
+        );
+    }
     with_encoding(value, |value| host::storage_set(key, value));
 }
 
