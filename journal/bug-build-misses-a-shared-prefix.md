@@ -1,11 +1,18 @@
-# F99: build misses a shared prefix
+# F99: the build misses a shared prefix
 
-An independent, model-run test of the ledger, the VM, the state and the SDK found it.
+**Found by** an independent, model-run test of the ledger, the VM, the state and the SDK.
 
-**How it shows.** `contract build` accepts two collections under one prefix, and a debt reads as a deposit.
+**How it showed.** `contract build` accepted two collections under one prefix, made by a trait's constant or by one call
+of a `const fn`, and a debt read as a deposit.
 
-**Cause, as far as known.** `crates/devkit/src/survey.rs` tells collections apart by the place that declares them.
+**Cause.** The check told collections apart by the place that declares them, and took any text after `const` for a
+single constant.
 
-**Test.** `known-bugs/cases/engine/shared_prefix.py`, which `known-bugs/run F99` runs.
+**Fix.** The source is now parsed, and a collection in a constant of a trait or of a generic type is refused. The
+survey's module keeps each constant in its own segment, so two equal records in one constant are two collections.
 
-It is open, as there has been no time to try a fix.
+**Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`.
+
+**Cost, and what is left.** Sound constants of traits are refused too. Two equal records are still one if the contract
+uses them only through further constants that each take one field of the pair, or if one file is included as two
+modules.

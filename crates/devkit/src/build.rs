@@ -22,9 +22,15 @@ const TARGET: &str = "wasm32-unknown-unknown";
 const DEPLOY: [&str; 3] =
     ["-Clink-arg=-zstack-size=32768", "-Coverflow-checks=on", "--cfg=marrowgate_typed"];
 const TYPES_SECTION: &str = "marrowgate.types";
-/// Optimising would drop the records that the survey reads. Warnings have been shown once already.
-const SURVEY: [&str; 4] =
-    ["--cfg=marrowgate_survey", "-Copt-level=0", "-Cdebug-assertions=off", "-Awarnings"];
+/// Optimising would drop the records that the survey reads. Each constant needs a segment of its
+/// own, to show what it holds. Warnings have been shown once already.
+const SURVEY: [&str; 5] = [
+    "--cfg=marrowgate_survey",
+    "-Copt-level=0",
+    "-Cdebug-assertions=off",
+    "-Clink-arg=--no-merge-data-segments",
+    "-Awarnings",
+];
 
 /// A module that is ready to deploy.
 #[derive(Debug, Clone)]
@@ -91,7 +97,8 @@ pub fn check_storage(dir: &Path) -> Result<(), BuildError> {
 }
 
 fn survey(dir: &Path) -> Result<Vec<u8>, BuildError> {
-    Ok(survey::check(&std::fs::read(compile(dir, Purpose::Survey)?)?, dir)?)
+    let module = std::fs::read(compile(dir, Purpose::Survey)?)?;
+    Ok(survey::check(&survey::constants(&module)?, dir)?)
 }
 
 /// The module of the project under test, built from its present source once for each test program.

@@ -12,6 +12,7 @@
 
 mod build;
 mod chain;
+mod declaration;
 mod survey;
 mod tidy;
 

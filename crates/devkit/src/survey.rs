@@ -4,9 +4,14 @@
 //! It reads the records that the SDK's `storage/site.rs` leaves in a module built for the survey.
 //! The compiler has worked out each prefix, so it does not matter how or where one is written.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
+
+use proc_macro2::LineColumn;
+use wasmparser::{BinaryReaderError, Parser, Payload};
+
+use crate::declaration::sole_constant;
 
 const RECORD: &[u8] = b"marrowgate.site:";
 const MADE_AT_RUN_TIME: &[u8] = b"marrowgate.made-at-run-time";
@@ -29,13 +34,14 @@ pub enum BadStorage {
     MadeAtRunTime,
     #[error(
         "the code at {0} may make several collections, whose prefixes cannot be checked: write \
-         `const NAME: … = …::new(PREFIX)` for each, or mark the `const fn` `#[track_caller]`"
+         `const NAME: … = …::new(PREFIX)` for each, outside any trait or generic type, or mark \
+         the `const fn` `#[track_caller]`"
     )]
     Indirect(String),
 }
 
 /// Where a collection is declared.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Site<'a> {
     prefix: u8,
     file: &'a str,
@@ -44,28 +50,43 @@ struct Site<'a> {
     fingerprint: [u8; 8],
 }
 
-/// Checks the module that was built for the survey from the project in `dir`, and gives the
-/// fingerprints of its collections.
-pub(crate) fn check(module: &[u8], dir: &Path) -> Result<Vec<u8>, BadStorage> {
-    let after = |mark| (0..module.len()).filter_map(move |at| module[at..].strip_prefix(mark));
-    if after(MADE_AT_RUN_TIME).next().is_some() {
-        return Err(BadStorage::MadeAtRunTime);
+/// The bytes of each constant in a module that was built for the survey.
+pub(crate) fn constants(module: &[u8]) -> Result<Vec<&[u8]>, BinaryReaderError> {
+    for payload in Parser::new(0).parse_all(module) {
+        if let Payload::DataSection(segments) = payload? {
+            return segments.into_iter().map(|segment| Ok(segment?.data)).collect();
+        }
     }
-    let sites = Vec::from_iter(after(RECORD).filter_map(Site::read).collect::<BTreeSet<_>>());
-    // Two collections that one place makes with one prefix would leave the same record.
-    if let Some(site) =
-        sites.iter().find(|it| it.source(dir).is_some_and(|it| name_in(&it).is_none()))
-    {
+    Ok(Vec::new())
+}
+
+/// Checks the [`constants`] of the project in `dir`, and gives the fingerprints of its collections.
+pub(crate) fn check(constants: &[&[u8]], dir: &Path) -> Result<Vec<u8>, BadStorage> {
+    // A constant is there once for each part of the module that uses it.
+    let mut most_in_one = BTreeMap::new();
+    for bytes in constants {
+        let after = |mark| (0..bytes.len()).filter_map(move |at| bytes[at..].strip_prefix(mark));
+        if after(MADE_AT_RUN_TIME).next().is_some() {
+            return Err(BadStorage::MadeAtRunTime);
+        }
+        let own = Vec::from_iter(after(RECORD).filter_map(Site::read));
+        for &site in &own {
+            let most = most_in_one.entry(site).or_insert(0);
+            *most = own.iter().filter(|&&other| other == site).count().max(*most);
+        }
+    }
+    let sites = Vec::from_iter(most_in_one.into_iter().flat_map(|(site, count)| vec![site; count]));
+    // Two constants that one place makes with one prefix would leave the same record.
+    if let Some(site) = sites.iter().find(|site| site.name(dir) == Some(None)) {
         return Err(BadStorage::Indirect(site.to_string()));
     }
     let shared = sites.chunk_by(|a, b| a.prefix == b.prefix).find(|sites| sites.len() > 1);
     let fingerprints = sites.iter().flat_map(|site| site.fingerprint).collect();
     shared.map_or(Ok(fingerprints), |sites| {
-        let collections =
-            sites.iter().map(|site| match site.source(dir).as_deref().and_then(name_in) {
-                Some(name) => format!("{name} ({site})"),
-                None => format!("the collection at {site}"),
-            });
+        let collections = sites.iter().map(|site| match site.name(dir).flatten() {
+            Some(name) => format!("{name} ({site})"),
+            None => format!("the collection at {site}"),
+        });
         Err(BadStorage::SharedPrefix {
             prefix: sites[0].prefix,
             collections: collections.collect(),
@@ -84,25 +105,14 @@ impl<'a> Site<'a> {
         Some(Self { prefix, file, line, column, fingerprint })
     }
 
-    /// Its file up to the site, if that can be read.
-    fn source(&self, dir: &Path) -> Option<String> {
+    /// If its file can be read: the name of its constant, unless it may make several.
+    fn name(&self, dir: &Path) -> Option<Option<String>> {
         // The path is relative to the workspace, which may begin above the project.
         let read = |root: &Path| std::fs::read_to_string(root.join(self.file)).ok();
         let source = dir.canonicalize().ok()?.ancestors().find_map(read)?;
-        let mut lines = source.split_inclusive('\n');
-        let mut before: String = lines.by_ref().take(self.line as usize - 1).collect();
-        before.extend(lines.next()?.chars().take(self.column as usize - 1));
-        Some(before)
+        let place = LineColumn { line: self.line as usize, column: self.column as usize - 1 };
+        Some(syn::parse_file(&source).ok().and_then(|file| sole_constant(&file, place)))
     }
-}
-
-/// The name of the `const` or `static` whose value is being written where `source` ends.
-fn name_in(source: &str) -> Option<&str> {
-    let declaration = &source[source.rfind("const ").max(source.rfind("static "))?..];
-    let (head, value) = declaration.split_once('=')?;
-    let name = head.split_once(' ')?.1.split_once(':')?.0.trim();
-    let is_name = name.chars().all(|c| c.is_alphanumeric() || c == '_');
-    (is_name && !value.contains(';')).then_some(name)
 }
 
 impl fmt::Display for Site<'_> {

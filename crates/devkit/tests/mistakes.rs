@@ -51,10 +51,25 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
         "const fn make(p: u8) -> Value<u8> { Value::new(p) }
          const A: Value<u8> = make(1); const B: Value<u8> = make(1);",
         "macro_rules! all { ($($n:ident)*) => { $(const $n: Value<u8> = Value::new(1);)* } } all!(A B);",
+        "trait Book { const P: u8; const ROWS: Value<u8> = Value::new(Self::P); }
+         impl Book for u8 { const P: u8 = 1; } impl Book for i8 { const P: u8 = 1; }
+         const A: Value<u8> = u8::ROWS; const B: Value<u8> = i8::ROWS;",
+        "struct Book<T>(T); impl<T> Book<T> { const ROWS: Value<u8> = Value::new(1); }
+         const A: Value<u8> = Book::<u8>::ROWS; const B: Value<u8> = Book::<i8>::ROWS;",
     ] {
         let refusal = with(maker, "A.set(&n); B.set(&n)").unwrap_err().to_string();
         assert!(refusal.contains("may make several collections"), "{refusal}");
     }
+    let pair = "#[track_caller] const fn pair(a: u8, b: u8) -> [Value<u8>; 2] { [Value::new(a), Value::new(b)] }";
+    let books = |second| {
+        let items = format!(
+            "{pair} struct Bank; impl Bank {{ const BOOKS: [Value<u8>; 2] = pair(1, {second}); }}"
+        );
+        with(&items, "Bank::BOOKS[0].set(&n); Bank::BOOKS[1].set(&n)")
+    };
+    books(2).unwrap();
+    let refusal = books(1).unwrap_err().to_string();
+    assert!(refusal.starts_with("BOOKS (src/lib.rs:4) and BOOKS"), "{refusal}");
     let apart = "const BIDS: Value<u8> = Value::new(b'c');
         const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
     with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();
