@@ -1,11 +1,15 @@
-# F126: balances behind a balancer
+# F126: balances could not be read behind a balancer
 
-An independent, model-run test of the clients and the network found it.
+**Found by** an independent, model-run test of the clients and the network.
 
-**How it shows.** The Rust client's `balances` of very many addresses fails behind a round-robin balancer. Ask one node.
+**How it showed.** The Rust client's `balances` of 400,000 addresses began again for 30 s behind a round-robin balancer, and
+failed.
 
-**Cause, as far as known.** `crates/client/src/reads.rs` needs many requests at one height, and only the first node holds that state.
+**Cause.** It needs many requests at one height, and only the first node holds that state. Each miss threw all away.
 
-**Test.** `known-bugs/cases/clients/balances_behind_balancer.py`, which `known-bugs/run F126` runs.
+**Fix.** A request that misses is repeated, up to 64 times, until the balancer picks that node again.
 
-It is open, as there has been no time to try a fix.
+**Test.** `crates/client/tests/balances.rs`.
+
+**Cost, and what is left.** Behind a balancer of N nodes the addresses are sent about N times. After a fork, 64 requests are
+wasted before it begins again.

@@ -1,11 +1,15 @@
-# F172: a repeated `send_all` denies a paid list
+# F172: a repeated `send_all` denied a paid list
 
-An independent, model-run test of the clients and sheets found it.
+**Found by** an independent, model-run test of the clients and sheets.
 
-**How it shows.** Rust's `send_all`, run again while its node is down, gives an error that says that nothing can take effect, and the list is paid.
+**How it showed.** A list whose outcome was unknown was sent again while the node was down. The error said that nothing could take
+effect, and the list was paid.
 
-**Cause, as far as known.** `crates/client/src/wait.rs` makes its first request before it asks what is already abroad.
+**Cause.** `send_all` first asked for the node's status, outside both its time-out and the rule that makes errors unknown
+outcomes.
 
-**Test.** `known-bugs/cases/connectors/send_all_again_denies_list.py`, which `known-bugs/run F172` runs.
+**Fix.** That request is under both.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_list_that_is_sent_again_to_a_node_that_fails_is_not_called_refused` in `crates/client/tests/refusals.rs`.
+
+**Cost, and what is left.** A first `send_all` to a node that is down is an unknown outcome too, as `send` has it.

@@ -15,6 +15,8 @@ use crate::{Client, Result};
 
 /// So many fit the 1 MiB that a proxy allows by default.
 const BALANCE_ADDRESSES: usize = 30_000;
+/// The most nodes that a balancer is taken to have.
+const BALANCED_NODES: usize = 64;
 /// A simulation runs a whole long call at low priority.
 const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -27,6 +29,10 @@ pub enum NonceUse {
     By(Box<TransactionInfo>),
     /// It was used by a transaction that ended before this node's history begins.
     Forgotten,
+}
+
+fn is_not_held(read: &Result<Balances>) -> bool {
+    read.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::HistoryUnavailable))
 }
 
 impl Client {
@@ -102,10 +108,8 @@ impl Client {
         let start = Instant::now();
         loop {
             let read = self.balances_of_one_state(addresses).await;
-            // A fork has replaced that state, or another node has answered, which does not hold it.
-            let is_lost =
-                read.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::HistoryUnavailable));
-            if !is_lost || start.elapsed() >= self.patience {
+            // A fork has replaced that state, or the node that held it has gone.
+            if !is_not_held(&read) || start.elapsed() >= self.patience {
                 return read;
             }
         }
@@ -115,7 +119,7 @@ impl Client {
         let (first, rest) = addresses.split_at(addresses.len().min(BALANCE_ADDRESSES));
         let mut all = self.balances_at(None, first).await?;
         for chunk in rest.chunks(BALANCE_ADDRESSES) {
-            let more = self.balances_at(Some(all.height), chunk).await?;
+            let more = self.held_balances(all.height, chunk).await?;
             if more.state_root != all.state_root {
                 let message = format!("a fork has replaced block {}: ask again", all.height);
                 return Err(Problem::new(ErrorCode::HistoryUnavailable, message).into());
@@ -123,6 +127,18 @@ impl Client {
             all.balances.extend(more.balances);
         }
         Ok(all)
+    }
+
+    /// Only one node holds the state at `height`, and a balancer may try others first.
+    async fn held_balances(&self, height: Height, addresses: &[Address]) -> Result<Balances> {
+        let mut tries = 1;
+        loop {
+            let read = self.balances_at(Some(height), addresses).await;
+            if !is_not_held(&read) || tries == BALANCED_NODES {
+                return read;
+            }
+            tries += 1;
+        }
     }
 
     async fn balances_at(&self, height: Option<Height>, addresses: &[Address]) -> Result<Balances> {

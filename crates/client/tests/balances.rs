@@ -1,0 +1,33 @@
+//! Many balances are read from one state, whichever nodes a balancer picks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use marrowgate_client::Client;
+use marrowgate_client::api::{Balances, BalancesRequest, ErrorCode, Problem};
+use marrowgate_types::{Address, Amount, Hash, Height, encode};
+
+#[tokio::test]
+async fn a_balancer_is_asked_until_it_picks_the_node_that_holds_the_state() {
+    // Each of five nodes, in turn, holds only a height of its own.
+    let turns = Arc::new(AtomicUsize::new(0));
+    let answer = async move |body: Bytes| {
+        let own = Height(turns.fetch_add(1, Ordering::Relaxed) as u64 % 5);
+        let BalancesRequest { height, addresses } = borsh::from_slice(&body).unwrap();
+        if height.is_some_and(|height| height != own) {
+            let problem = Problem::new(ErrorCode::HistoryUnavailable, "not held");
+            return (StatusCode::GONE, serde_json::to_vec(&problem).unwrap());
+        }
+        let balances = vec![Amount(own.0.into()); addresses.len()];
+        (StatusCode::OK, encode(&Balances { height: own, state_root: Hash::ZERO, balances }))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let addresses = vec![Address([1; 32]); 70_000];
+    let read = client.with_patience(Duration::ZERO).balances(&addresses).await.unwrap();
+    assert!(read.balances == vec![Amount::ZERO; addresses.len()]);
+}
