@@ -8,4 +8,8 @@ The project's own records admitted it.
 
 **Test.** `known-bugs/cases/admitted/outcome_unknown_to_all.py`, which `known-bugs/run F37` runs.
 
-It is open, as there has been no time to try a fix.
+**What is known.** The outcome is not lost. Among four producers with a window of 16 blocks and no archive, the id of a transfer in block 23 was unknown
+at height 700, and `/v1/blocks/23/outcomes` gave it, from the producers' pieces. The node says "unknown" and where its history begins, and never `failed`.
+
+It is open, and no fix was tried. Finding any id needs an index of 14 bytes a transaction for ever, twice what a producer among 60 keeps of the history
+itself. That index is what an archive is.

@@ -1,17 +1,16 @@
-# F146: a stream missed a contract's payments
+# F146: a stream misses a contract's payments
 
-**Found by** an independent, model-run test of the clients and the network.
+An independent, model-run test of the clients and the network found it.
 
-**How it showed.** A stream of one `address` listed nothing when a withdrawal or a dividend paid it.
+**How it shows.** A stream of one `address` lists nothing when a contract pays that address. Read the account's history.
 
-**Cause.** No block says whom a contract paid, and the stream's filter read only the block.
+**Cause.** No block says whom a contract paid. The filter lists what the address sent, was transferred or was called for, as docs/api.md has it.
 
-**Fix.** An archive that has every block adds the calls that its index by account shows, and waits for that index.
+**A fix that was undone.** An archive added the calls that its index by account shows, and the script passed. But two checkers that were written from
+the released docs then failed, since they were given outcomes that those docs rule out. Archives and other nodes gave different streams behind one balancer,
+and a stream ended whenever the index was behind. Other nodes cannot know at all: they cannot run an old block again, and noting payees as blocks
+run would read a whole payout on the critical path. A real fix puts the payees in the block's outcome.
 
-**Test.** `a_late_archive_tells_which_transaction_changed_each_balance_and_its_entries_add_up` in
-`crates/cli/tests/nodes/statements.rs`.
+**Test.** `known-bugs/cases/clients/stream_misses_contract_payments.py`, which `known-bugs/run F146` runs.
 
-**Cost, and what is left.** Such a stream starts the index, and ends at a block with calls while the index is over 5 s behind.
-**Any other node still lists no such payment.** It cannot run an old block again. Listing every call that might have paid would
-tell a shop of deposits that it never got, and noting payees as blocks run would read a whole payout on the critical path, and be
-lost at a restart.
+It is open.

@@ -1,9 +1,9 @@
 //! An archive's history of an account, against the balances that the chain itself gives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use marrowgate_client::Wait;
-use marrowgate_client::api::{AccountEntry, Change, ErrorCode, Event, Reason};
+use marrowgate_client::api::{AccountEntry, Change, ErrorCode, Reason};
 use marrowgate_treasury::Reader;
 use marrowgate_types::{Action, Address, Amount, Call, Height};
 
@@ -76,18 +76,6 @@ fn a_late_archive_tells_which_transaction_changed_each_balance_and_its_entries_a
     let payees: BTreeMap<_, _> =
         payments.map(|it| (it.transaction.unwrap(), it.counterparty)).collect();
     assert_eq!(payees, [(sent[0].id(), None), (sent[3].id(), Some(payee))].into());
-    let listed = block_on(async {
-        let (mut events, mut listed) =
-            (network.client.events_of(&[payee, members[599].address], Height::ZERO), Vec::new());
-        loop {
-            match events.next().await.unwrap() {
-                Event::Outcomes(piece) => listed.extend(piece.outcomes.iter().map(|it| it.id)),
-                Event::Final(block) if block.height == long_after => return listed,
-                _ => {}
-            }
-        }
-    });
-    assert_eq!(BTreeSet::from_iter(listed), payees.into_keys().collect());
 
     // A cursor lasts, through a restart too, and gives only what has happened since.
     let cursor = block_on(network.client(1).account_history(payee, None, 9)).unwrap().cursor;

@@ -29,7 +29,7 @@ use marrowgate_types::{BlockHash, ChainId, Height};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
-pub(crate) use self::accounts::{Accounts, Statements};
+pub(crate) use self::accounts::Accounts;
 use self::index::Index;
 use self::indexer::{Indexer, Progress};
 pub(crate) use self::library::Library;

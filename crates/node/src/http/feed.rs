@@ -2,7 +2,7 @@
 //!
 //! Thousands of streams want the same block at the same moment. Those that take it whole share its
 //! text, and go a few at a time, so that other requests never queue behind them all. Those that name
-//! addresses share an index of it. No block says whom a contract paid, so only an archive adds that.
+//! addresses share an index of it.
 
 use std::collections::HashMap;
 use std::iter::successors;
@@ -11,7 +11,6 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use marrowgate_api::{BlockOutcomes, Event, Level};
-use marrowgate_ledger::Status;
 use marrowgate_replica::Summary;
 use marrowgate_types::{Action, Address, Height};
 use quick_cache::Weighter;
@@ -20,7 +19,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use super::reply::Reply;
-use super::{Api, blocks, describe, statement};
+use super::{Api, blocks, describe};
 use crate::history::Snapshot;
 
 const RECORDS_PER_EVENT: usize = 250;
@@ -64,8 +63,6 @@ impl Weighter<(Height, usize), Piece> for ByLength {
 struct Indexed {
     block: Arc<Summary>,
     records: Vec<(Address, usize)>,
-    /// Whether a call succeeded in it, which may have paid anyone.
-    has_landings: bool,
 }
 
 pub(super) struct Feed {
@@ -140,21 +137,7 @@ impl Feed {
         let index = api.read_from(snapshot.clone(), move |api, snapshot| {
             Indexed::read(api, snapshot, height).map(Arc::new)
         });
-        let indexed = self.indexes.get_or_insert_async(&height, index).await?;
-        let mut paid = Vec::new();
-        // The index by account needs every block from the first.
-        if indexed.has_landings
-            && api.node.blocks().store.is_archive()
-            && snapshot.first_height() <= Height(1)
-        {
-            let (books, addresses) = (statement::reaching(api, height).await?, addresses.to_vec());
-            let look_up = move |api: &Api, _: &Snapshot| {
-                let each = addresses.into_iter().map(|it| books.calls_that_moved(it, height));
-                each.collect::<Result<Vec<_>, _>>().map_err(|error| statement::refusal(api, error))
-            };
-            paid = api.read_from(snapshot.clone(), look_up).await?.concat();
-        }
-        Ok(indexed.piece(start, addresses, paid))
+        Ok(self.indexes.get_or_insert_async(&height, index).await?.piece(start, addresses))
     }
 }
 
@@ -179,16 +162,10 @@ impl Indexed {
             records.extend(other.into_iter().chain([sender]).map(|address| (address, position)));
         }
         records.sort_unstable();
-        let has_landings = block
-            .outcome
-            .receipts
-            .iter()
-            .any(|it| it.call().is_some() && it.status == Status::Succeeded);
-        Ok(Self { block, records, has_landings })
+        Ok(Self { block, records })
     }
 
-    /// `paid` has the positions of further records that concern them.
-    fn piece(&self, start: usize, addresses: &[Address], paid: Vec<usize>) -> Option<Piece> {
+    fn piece(&self, start: usize, addresses: &[Address]) -> Option<Piece> {
         let of = |&address: &Address| {
             let first = self.records.partition_point(|&record| record < (address, start));
             let own = self.records[first..].iter().take_while(move |it| it.0 == address);
@@ -196,7 +173,6 @@ impl Indexed {
             own.map(|&(_, position)| position).take(2 * RECORDS_PER_EVENT + 1)
         };
         let mut positions: Vec<_> = addresses.iter().flat_map(of).collect();
-        positions.extend(paid.into_iter().filter(|&position| position >= start));
         positions.sort_unstable();
         positions.dedup();
         let next = positions.get(RECORDS_PER_EVENT).copied();

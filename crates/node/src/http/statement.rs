@@ -1,18 +1,16 @@
 //! An account's history, from an archive's index by account.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use marrowgate_api::limits::PAGE_ENTRIES;
 use marrowgate_api::{AccountHistory, ErrorCode, Level, schema};
-use marrowgate_types::{Address, Height};
+use marrowgate_types::Address;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::reply::{Refused, Reply, json};
 use super::request::{Path, Query};
-use super::{Api, App, freshness};
-use crate::history::{HistoryError, Statements};
+use super::{App, freshness};
 
 const USUAL_LIMIT: usize = 100;
 /// How long a request waits for the index to reach the final block.
@@ -44,29 +42,22 @@ pub(super) async fn history(
         let message = "this node has no index by account: ask one that has `chain.archive = true`";
         return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
     }
-    let statements = reaching(&api, api.snapshot()?.height(Level::Final)).await?;
+    let target = api.snapshot()?.height(Level::Final);
+    let statements = api.accounts.reaching(target, PATIENCE).await.map_err(|height| {
+        freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
+    })?;
     api.read(move |api, _| {
-        let page = statements.page(api.node.blocks(), address, cursor.unwrap_or(0), limit);
-        let (entries, cursor, more) = page.map_err(|error| refusal(api, error))?;
-        let (height, cursor) = (statements.height, cursor.to_string());
-        Ok(json(&AccountHistory { height, address, entries, cursor, more }))
+        match statements.page(api.node.blocks(), address, cursor.unwrap_or(0), limit) {
+            Ok((entries, cursor, more)) => {
+                let (height, cursor) = (statements.height, cursor.to_string());
+                Ok(json(&AccountHistory { height, address, entries, cursor, more }))
+            }
+            Err(error) if error.spoils_accounts() => {
+                api.accounts.rebuild();
+                Err(freshness::not_ready("the index by account is being made again").into())
+            }
+            Err(error) => Err(error.into()),
+        }
     })
     .await
-}
-
-/// The index by account, once it has the block at `target`.
-pub(super) async fn reaching(api: &Api, target: Height) -> Reply<Arc<Statements>> {
-    api.accounts.reaching(target, PATIENCE).await.map_err(|height| {
-        freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
-            .into()
-    })
-}
-
-/// The answer when reading that index has failed.
-pub(super) fn refusal(api: &Api, error: HistoryError) -> Refused {
-    if !error.spoils_accounts() {
-        return error.into();
-    }
-    api.accounts.rebuild();
-    freshness::not_ready("the index by account is being made again").into()
 }

@@ -24,10 +24,6 @@ pub(super) fn payment_key(address: Address, place: Place) -> Vec<u8> {
     [&address.0[..], &place.pack().to_be_bytes()].concat()
 }
 
-fn place_in(key: &[u8]) -> Option<Place> {
-    key.last_chunk().map(|&place| Place::unpack(u64::from_be_bytes(place)))
-}
-
 /// What reached the fee account in a block. A call pays for its size when a block first holds it,
 /// and for the rest when it ends.
 fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
@@ -124,7 +120,8 @@ impl Statements {
         let mut paid = BTreeMap::new();
         for row in self.payments.range(&address.0, &payment_key(address, start)).take(limit + 1) {
             let (key, value) = row?;
-            let row = place_in(&key).zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
+            let place = key.last_chunk().map(|&place| Place::unpack(u64::from_be_bytes(place)));
+            let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
             paid.extend([row.ok_or(HistoryError::Diverged(self.height))?]);
         }
         let mut places: BTreeSet<_> = self.hints.from(Key::Account(address), start, limit + 1)?;
@@ -165,23 +162,6 @@ impl Statements {
             }
         }
         Ok((entries, rest.unwrap_or(end).pack().max(from), rest.is_some()))
-    }
-
-    /// The positions of the receipts of the calls that moved money of `address` in one block.
-    pub(crate) fn calls_that_moved(
-        &self,
-        address: Address,
-        height: Height,
-    ) -> Result<Vec<usize>, HistoryError> {
-        let (start, mut positions) =
-            (payment_key(address, Place { height, ordinal: 0 }), Vec::new());
-        for row in self.payments.range(&address.0, &start) {
-            match place_in(&row?.0).filter(|place| place.height == height) {
-                Some(place) => positions.push(place.ordinal),
-                None => break,
-            }
-        }
-        Ok(positions)
     }
 
     fn allocations(&self, address: Address) -> Vec<AccountEntry> {
