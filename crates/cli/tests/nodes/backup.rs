@@ -115,3 +115,19 @@ fn a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails() {
     let again = until("the first block", || block_on(network.client(3).raw_block(Height(1))).ok());
     assert_eq!(again.block, first.block);
 }
+
+#[test]
+fn a_backup_just_after_a_state_sync_waits_for_the_skipped_blocks() {
+    let network = Network::launch(1, 1, |plan| {
+        (plan.params.block_time_ms, plan.settings.chain.checkpoint_blocks) = (100, 2);
+    });
+    let node = network.devnet.node(1);
+    node.kill().unwrap();
+    fs::remove_dir_all(node.home().join("data")).unwrap();
+    until("a chain that is worth a sync", || (network.heights(0).1 > Height(72)).then_some(()));
+    node.start().unwrap();
+    let synced =
+        until("the sync", || node.status().filter(|it| it.ready && it.height > Height(72)));
+    let made = json(network.dir.path(), "backup --home node1 copy");
+    assert!(made["final_height"].as_u64().unwrap() >= synced.final_height.0);
+}
