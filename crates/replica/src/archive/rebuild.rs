@@ -77,7 +77,10 @@ impl Archive {
             segment + 1 < self.frontier || holders().len() < shelf.code.vouchers.max(2)
         };
         let has_skipped = *self.store.log.heights().start() > first(self.frontier);
+        // A lone producer has no other to wait for, so only an archive's word is worth waiting for.
+        let has_sources = shelf.code.pieces > 1 || !peers.toward_archives().is_empty();
         shelf.me.is_some()
+            && has_sources
             && (has_skipped && is_at_risk(self.frontier)
                 || *fruitless_ms < TOTAL_PATIENCE_MS && awaited.keys().any(|&it| is_at_risk(it)))
     }

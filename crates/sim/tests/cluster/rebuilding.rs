@@ -122,3 +122,19 @@ fn producers_jump_at_once_on_the_word_of_a_peer_whose_only_copy_of_their_next_bl
     net.until("it votes again", 15_000, |net| net.view(3).voting);
     assert_eq!((net.view(3).counters.state_syncs, net.files(3, "aside-")), (1, vec![]));
 }
+
+#[test]
+fn a_lone_producer_does_not_wait_for_history_that_nobody_could_give() {
+    let mut net = Net::with(1, 0, |_, settings| {
+        (settings.keep_blocks, settings.checkpoint_blocks) = (Some(8), 8);
+    });
+    net.run_slots(200);
+    net.kill(0);
+    for name in [net.files(0, "whole-").remove(0), net.files(0, "shared-").remove(0)] {
+        marrowgate_disk::Disk::remove(&net.nodes[0].disk, &name).unwrap();
+    }
+    net.audit.damaged(0);
+    net.start(0);
+    net.run_slots(3);
+    assert!(net.view(0).counters.lacking_segments > 0 && !net.view(0).is_rebuilding);
+}
