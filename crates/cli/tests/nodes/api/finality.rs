@@ -11,19 +11,26 @@ use crate::support::{Network, Running};
 
 #[tokio::test]
 async fn a_confirmed_transaction_is_not_final_until_a_final_quorum_is_back() {
-    let (net, to) = (Network::start(&plan(5, 0)), user(1).address());
-    net.send(pay(user(2).address(), 1)).await;
-    [3, 4].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
-    let transfer = net.signer.sign(pay(to, 5)).unwrap();
-    let info = net.client.send(&transfer, CONFIRMED, |_| {}).await.unwrap();
-    assert_eq!((info.status, info.r#final), (TxStatus::Succeeded, false));
-
+    let net = Network::start(&plan(5, 0));
+    // The two may die with the last votes on a block, and nobody then knows the final state.
+    let mut payees = (10..20).map(|index| user(index).address());
+    let (to, info) = loop {
+        let to = payees.next().expect("the final state is known after some loss of the quorum");
+        net.send(pay(user(2).address(), 1)).await;
+        [3, 4].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
+        let transfer = net.signer.sign(pay(to, 5)).unwrap();
+        let info = net.client.send(&transfer, CONFIRMED, |_| {}).await.unwrap();
+        assert_eq!((info.status, info.r#final), (TxStatus::Succeeded, false));
+        match net.client(0).with_patience(Duration::from_secs(5)).account(to).await {
+            Ok(account) => {
+                assert_eq!(account.balance, Amount(0));
+                break (to, info);
+            }
+            Err(error) => assert!(error.to_string().contains("may be final"), "{error}"),
+        }
+        [3, 4].iter().for_each(|&node| net.devnet.node(node).start().unwrap());
+    };
     let (height, confirmed) = (info.ended_height.unwrap(), net.client.at(Level::Confirmed));
-    match net.client(0).with_patience(Duration::from_secs(5)).account(to).await {
-        Ok(account) => assert_eq!(account.balance, Amount(0)),
-        // The two may have died with the last votes on a block.
-        Err(error) => assert!(error.to_string().contains("may be final"), "{error}"),
-    }
     assert_eq!(confirmed.account(to).await.unwrap().balance, Amount(5));
     assert_eq!(net.client.block(height).await.unwrap_err().code(), Some(ErrorCode::NotFound));
     assert!(!confirmed.block(height).await.unwrap().r#final);
