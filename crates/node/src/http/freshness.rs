@@ -237,6 +237,16 @@ pub(super) async fn guard(
     hold_to(&api, (demand, Level::Confirmed), request, next).await
 }
 
+/// Wraps those that describe the final state, whatever level is asked for.
+pub(super) async fn guard_final(
+    api: App,
+    Query(demand): Query<Demand>,
+    request: Request,
+    next: Next,
+) -> Reply {
+    hold_to(&api, (demand, Level::Final), request, next).await
+}
+
 /// Wraps those that describe the latest state of a level.
 pub(super) async fn guard_state(
     api: App,

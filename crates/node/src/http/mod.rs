@@ -209,10 +209,12 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(transactions::by_nonce))
         .routes(routes!(transactions::outcomes))
         .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard));
-    let states = OpenApiRouter::new()
-        .routes(routes!(accounts::account))
+    let finals = OpenApiRouter::new()
         .routes(routes!(accounts::proof))
         .routes(routes!(statement::history))
+        .route_layer(middleware::from_fn_with_state(api.clone(), freshness::guard_final));
+    let states = OpenApiRouter::new()
+        .routes(routes!(accounts::account))
         .routes(routes!(accounts::balances))
         .routes(routes!(contracts::computations))
         .routes(routes!(contracts::lines))
@@ -229,7 +231,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(producers::producers))
         .routes(routes!(submit::submit))
         .routes(routes!(metrics::metrics))
-        .merge(freshness::document(reads.merge(states)))
+        .merge(freshness::document(reads.merge(states).merge(finals)))
         .split_for_parts();
     let no_route = || async {
         let remedy = "there is no such route, or it takes another method: see /openapi.json";
