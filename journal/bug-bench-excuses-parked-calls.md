@@ -1,11 +1,11 @@
 # W4: bench excuses parked calls
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** The bench excuses ordinary calls that are parked when computations start, and retries transfers that were refused.
+**How it showed.** The bench excused ordinary calls that were parked when computations started, and retried transfers that were refused.
 
-**Cause, as far as known.** docs/ledger.md promises that such calls are never parked, and the bench was loosened when they were. Its retries hide F8.
+**Cause.** It was loosened when such calls were parked, and its retries hid F8.
 
-**Test.** It has none yet.
+**Fix and test.** Both are gone, and it counts a refused transaction that lands. With 499 computations at slots of 200 and 50 ms none was parked.
 
-It is open, as there has been no time to try a fix.
+**What is left.** The scenarios of 60 producers have not been run with the strict bench.

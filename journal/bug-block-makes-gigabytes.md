@@ -19,7 +19,7 @@ and it binds calls that waited or were frozen before the move.
 **Tests.** `crates/ledger/tests/ledger/memory.rs`. With the rate set to 0, five of its six fail, with 39 to 98 MB against a bound of 20. The first version of the property
 test passed without the fix, and was given more calls that keep snapshots. On four real producers capped at 1 GiB, the first script peaks at 596 MB and the chain goes on.
 
-**Cost.** Calls that write widely in a large tree get fewer extensions. See [docs/performance.md](../docs/performance.md).
+**Cost.** Calls that write widely in a large tree get fewer extensions. See [docs/performance.md](../docs/performance.md#what-the-fixes-of-030-cost).
 
 **Left.**
 - Guaranteed steps are never cut. 25 of them, each writing 24 keys that the computation had spent hours making deep, could make 300 MB. That is worked out, not run.

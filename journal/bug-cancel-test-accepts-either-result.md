@@ -1,11 +1,11 @@
 # W1: cancel test accepts either result
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** The TypeScript test of a cancel in a halt accepts either result.
+**How it showed.** The TypeScript test of a cancel in a halt accepted either result.
 
-**Cause, as far as known.** `web/test/cancel.test.ts` was loosened after it failed, in commit 992d0cb, and never tightened again.
+**Cause.** It was loosened after it failed, in commit 992d0cb. The failure was F78.
 
-**Test.** It has none yet.
+**Fix and test.** With F78 fixed, `web/test/cancel.test.ts` demands that the cancel wins.
 
-It is open, as there has been no time to try a fix.
+**Cost.** None.

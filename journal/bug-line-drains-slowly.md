@@ -10,3 +10,4 @@
 
 **Why it is open.** To keep the promise for any call of 70 units, which is 11 writes to full buckets, a block must be allowed about 190 MB there. That is three times the
 bound, and a stranger can use all of it in every block. Raising the bound by half would mend this script and not its kind. Smaller buckets would mend both, and are another format of the state.
+A model-run review named one more way, which has not been tried: an allowance that quiet blocks save up.

@@ -1,11 +1,11 @@
 # F66: one of two stays behind
 
-A sweep of the simulator found it.
+**Found by** a sweep of the simulator.
 
-**How it shows.** Seed 106574, the one failure among seeds 100,000 to 149,999: of two producers, one stays at final block 1 for ever.
+**How it showed.** In seed 106574, of two producers, one stayed at final block 1 for ever.
 
-**Cause, as far as known.** By its log, the same as F59: the node wants an old block's hash before it jumps.
+**Cause.** By its log, that of F59: the node wanted an old block's hash before it jumped.
 
-**Test.** `known-bugs/run F66` runs seed 106574. It passes, but changes to the replica have moved its draws, so that proves little.
+**Fix and cost.** Those of F59.
 
-It is open, as there has been no time to try a fix.
+**Test.** The directed tests of F59. `known-bugs/run F66` runs the seed, which passes, but changes to the replica have moved its draws, so that proves little.

@@ -1,11 +1,9 @@
 # W5: promise check's excuses
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** The promise check excuses a snapshot's double votes, the refusal of a newly funded key and gaps in a doomed node's history. It covers no liars, overload, upgrade, full disk or wrong clock.
+**How it shows.** The promise check excuses a snapshot's double votes and gaps in a doomed node's history. It covers no liars, overload, upgrade, full disk or wrong clock.
 
-**Cause, as far as known.** The first two are F2 and F15.
+**Fixed so far.** It no longer excuses `cannot_pay` for a funded key. It catches a refused transaction that lands and a false `pending`, each shown by a planted bug.
 
-**Test.** It has none yet.
-
-It is open, as there has been no time to try a fix.
+The rest is open. The double votes are F2, and there has been no time for the other faults.

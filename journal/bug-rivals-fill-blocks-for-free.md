@@ -13,8 +13,10 @@ Taking just one was tried first, and failed two tests in which a sender rightly 
 
 **Cost.** The pool keeps a count for each pending nonce.
 
-**What is open.** One cancel still makes one large transaction free, as `--pairs` shows, and each node takes a rival of its own. Three ways to close that were weighed, and none works:
+**What is open.** One cancel still makes one large transaction free, as `--pairs` shows, and each node takes a rival of its own. Three ways to close that were weighed, and do not work:
 
 - A loser cannot pay whenever a block holds it. The state does not say which transaction used a nonce, so anyone could replay old ones at their sender's cost.
 - A cancel could pay for a loser in its own block. The sender would then aim the two at neighbouring blocks.
 - A node could drop what has lost its nonce. It has promised that what it acknowledged reaches a block, and it seals a batch within milliseconds.
+
+A model-run review named a fourth, which has not been tried: the state could keep, for recent nonces, a short id of the winner and of each loser that has paid.

@@ -1,11 +1,11 @@
 # W3: upgrade model drops stories
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** The model of the upgrade drops every story that the faults of 0.1.0 spoiled.
+**How it showed.** The model of the upgrade dropped every story that the faults of 0.1.0 spoiled, which hid F9 to F11.
 
-**Cause, as far as known.** `is_past_mending` was widened in commit fe44b8e, and so hides F9 to F11.
+**Cause.** `is_past_mending` was widened in commit fe44b8e.
 
-**Test.** It has none yet.
+**Fix and test.** It is gone. After the upgrade a person in doubt must have their own row or none, and the model upgrades from both releases.
 
-It is open, as there has been no time to try a fix.
+**What is left.** A step before the upgrade is still dropped if the old contracts run it wrongly. No story moves a member back to an address in doubt, or votes with a key that has two possible voters.
