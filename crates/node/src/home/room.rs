@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind::StorageFull};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -74,12 +75,13 @@ impl Home {
         let is_producer = committee.id_of(config.key.address()).is_some();
         let is_archive = chain.archive.unwrap_or(chain.keep_blocks.is_none());
         let sizes = || log.values().map(|&(_, bytes)| bytes);
-        let largest_segment =
-            largest_segment(&folder, &log, config.segment_blocks).map_err(at(&folder))?;
+        let list = List::open(&folder, &log).map_err(at(&folder))?;
+        let largest_segment = list.largest_segment(config.segment_blocks).map_err(at(&folder))?;
+        let window = chain.keep_blocks.map_or(Ok(chain.window_bytes), |it| list.bytes_of_last(it));
         let runs = numbered(&index, "run-").map_err(at(&index))?;
         let keeping = Keeping {
             log_bytes: sizes().sum(),
-            window_bytes: if chain.keep_blocks.is_some() { 0 } else { chain.window_bytes },
+            window_bytes: window.map_err(at(&folder))?,
             step_bytes: sizes().max().unwrap_or(0) + largest_segment,
             index_bytes: runs.values().map(|&(_, bytes)| bytes).sum(),
             keeps_wholes: is_archive || is_producer && !has_pieces(&committee),
@@ -91,7 +93,7 @@ impl Home {
         if lacking == 0 {
             return Ok(());
         }
-        let hint = chain.keep_blocks.map_or(", or less with `chain.keep_blocks`", |_| "");
+        let hint = chain.keep_blocks.map_or(", or less with a low `chain.keep_blocks`", |_| "");
         let why = format!(
             "the upgrade needs {} MiB more of free room{hint}. Nothing has been changed, so the \
              release that wrote this data still runs on it",
@@ -116,26 +118,57 @@ fn numbered(folder: &Path, prefix: &str) -> io::Result<Files> {
     Ok(files)
 }
 
-/// The most bytes of `log` that lie between the ends of two segments. What is not listed counts as one.
-fn largest_segment(folder: &Path, log: &Files, segment_blocks: u64) -> io::Result<u64> {
-    let (mut starts, mut log_bytes) = (BTreeMap::new(), 0);
-    for (&number, &(_, bytes)) in log {
-        starts.insert(number, (log_bytes, bytes));
-        log_bytes += bytes;
-    }
-    let mut ends = vec![0, log_bytes];
-    for (first, (path, bytes)) in numbered(folder, LIST_PREFIX)? {
-        let list = File::open(path)?;
-        let heights = first.next_multiple_of(segment_blocks)..first + bytes / ENTRY_BYTES;
-        for height in heights.step_by(segment_blocks as usize) {
-            let mut place = [[0; 8]; 2];
-            list.read_exact_at(place.as_flattened_mut(), (height - first) * ENTRY_BYTES + END_AT)?;
-            let [file, offset] = place.map(u64::from_le_bytes);
-            ends.extend(starts.get(&file).map(|&(start, bytes)| start + offset.min(bytes)));
+/// Where the blocks of format 1 lie in its log, whose files are taken end to end.
+struct List {
+    files: Files,
+    /// The start and the size of each file of the log.
+    starts: BTreeMap<u64, (u64, u64)>,
+    log_bytes: u64,
+}
+
+impl List {
+    fn open(folder: &Path, log: &Files) -> io::Result<Self> {
+        let (mut starts, mut log_bytes) = (BTreeMap::new(), 0);
+        for (&number, &(_, bytes)) in log {
+            starts.insert(number, (log_bytes, bytes));
+            log_bytes += bytes;
         }
+        Ok(Self { files: numbered(folder, LIST_PREFIX)?, starts, log_bytes })
     }
-    ends.sort_unstable();
-    Ok(ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0))
+
+    /// The first height that is listed, and the one after the last.
+    fn heights(&self) -> Range<u64> {
+        let end = self.files.last_key_value().map(|(first, it)| first + it.1 / ENTRY_BYTES);
+        self.files.keys().next().copied().unwrap_or(0)..end.unwrap_or(0)
+    }
+
+    /// Where a block ends, if it is listed and still in the log.
+    fn end_of(&self, height: u64) -> io::Result<Option<u64>> {
+        let file = self.files.range(..=height).next_back();
+        let file = file.filter(|&(first, it)| height - first < it.1 / ENTRY_BYTES);
+        let Some((first, (path, _))) = file else { return Ok(None) };
+        let (mut place, at) = ([[0; 8]; 2], (height - first) * ENTRY_BYTES + END_AT);
+        File::open(path)?.read_exact_at(place.as_flattened_mut(), at)?;
+        let [file, offset] = place.map(u64::from_le_bytes);
+        Ok(self.starts.get(&file).map(|&(start, bytes)| start + offset.min(bytes)))
+    }
+
+    /// The most bytes that lie between the ends of two segments. What is not listed counts as one.
+    fn largest_segment(&self, segment_blocks: u64) -> io::Result<u64> {
+        let (mut ends, Range { start, end }) = (vec![0, self.log_bytes], self.heights());
+        for height in (start.next_multiple_of(segment_blocks)..end).step_by(segment_blocks as usize)
+        {
+            ends.extend(self.end_of(height)?);
+        }
+        ends.sort_unstable();
+        Ok(ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0))
+    }
+
+    /// The size of the last `blocks` that are listed, and of all that follows them.
+    fn bytes_of_last(&self, blocks: u64) -> io::Result<u64> {
+        let before = self.heights().end.saturating_sub(blocks).saturating_sub(1);
+        Ok(self.log_bytes - self.end_of(before)?.unwrap_or(0))
+    }
 }
 
 #[cfg(test)]
@@ -143,13 +176,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_list_of_format_1_shows_where_a_segment_ends() {
+    fn the_list_of_format_1_shows_where_a_segment_ends_and_a_window_begins() {
         let data = "../cli/tests/data/format-1-four-producers/node0/data/chain";
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(data);
         let log = numbered(&folder, LOG_PREFIX).unwrap();
         // Its 107 blocks are two segments.
-        let (all, largest) = (log[&0].1, largest_segment(&folder, &log, 64).unwrap());
+        let list = List::open(&folder, &log).unwrap();
+        let (all, largest) = (log[&0].1, list.largest_segment(64).unwrap());
         assert!(all / 2 <= largest && largest < all - 10_000, "{largest} of {all}");
+        let [few, many, beyond] = [1, 50, u64::MAX].map(|it| list.bytes_of_last(it).unwrap());
+        assert!(0 < few && few < many && many < all && beyond == all, "{few} {many} of {all}");
     }
 
     #[test]
