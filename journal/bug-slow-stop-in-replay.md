@@ -2,10 +2,13 @@
 
 An independent, model-run test of the disks, backups and history found it.
 
-**How it shows.** SIGTERM during a start can take 15 s and more, where 10 s are promised.
+**How it showed.** SIGTERM during a start can take 15 s and more, where 10 s are promised.
 
-**Cause, as far as known.** A node waits for its replay, in order to hand over what it may hold.
+**Cause.** The replay got 15 s, and the requests and the hand-over then got their own 9 s.
 
-**Test.** `known-bugs/cases/disks/slow_stop_in_replay.py`, which `known-bugs/run F177` runs.
+**Fix.** One limit of 9 s runs from the signal, whatever the node is doing, and a node that reaches it warns that it has not handed over. The syncs of a start have left the
+thread that keeps that time.
 
-It is open, as there has been no time to try a fix.
+**Tests.** `known-bugs/run F177`, and `known-bugs/run F56` for the hand-over. No test without root slows a start enough.
+
+**Cost.** A node whose replay needs more than 9 s hands over nothing. Its transactions wait on its disk for its return.

@@ -73,8 +73,8 @@ const CLIENT_GATHER: Gather = Gather::InCompany(Duration::from_millis(20));
 const API_GRACE: Duration = Duration::from_secs(3);
 /// How long other nodes then get to take the transactions that this one holds.
 const PARTING_TIME: Duration = Duration::from_secs(6);
-/// How long a node that is still replaying its log gets to finish, since only then can it hand over.
-const REPLAY_GRACE: Duration = Duration::from_secs(15);
+/// How long a stop may take in all. A node that is starting can hand over only after its replay.
+const STOP_TIME: Duration = API_GRACE.saturating_add(PARTING_TIME);
 const NOT_HANDED_OVER: &str =
     "no other node took this one's pending transactions: some may wait for its return";
 
@@ -135,25 +135,31 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
     let main = Builder::new_current_thread().enable_all().build()?;
     let result = main.block_on(async {
         let stop = stop_token(options)?;
-        let (config, settings) = configure(home, options)?;
-        let (opening, chosen) = (home.clone(), config.clone());
-        let replica = spawn_blocking(move || {
-            Replica::open(chosen, opening.open_disk()?, clocks()).map_err(NodeError::Halt)
+        let opening = home.clone();
+        // Nothing on this thread waits for the disk, which would hold up the stop.
+        let opened = spawn_blocking(move || {
+            let (config, settings) = configure(&opening, options)?;
+            let replica = Replica::open(config.clone(), opening.open_disk()?, clocks());
+            let replica = replica.map_err(NodeError::Halt)?;
+            opening.note_start();
+            Ok::<_, NodeError>((config, settings, replica))
         });
+        let life = async {
+            let (config, settings, replica) = opened.await.map_err(io::Error::from)??;
+            serve(Parts { home, options, config, settings }, replica, stop.clone()).await
+        };
         let overdue = async {
             stop.cancelled().await;
-            tracing::info!("stopping after the replay, to hand over any pending transactions");
-            tokio::time::sleep(REPLAY_GRACE).await;
+            tracing::info!("stopping");
+            tokio::time::sleep(STOP_TIME).await;
         };
-        let replica = tokio::select! {
-            replica = replica => replica.map_err(io::Error::from)??,
+        tokio::select! {
+            result = life => result,
             () = overdue => {
                 tracing::warn!("{NOT_HANDED_OVER}");
-                return Ok(());
+                Ok(())
             }
-        };
-        home.note_start();
-        serve(Parts { home, options, config, settings }, replica, stop).await
+        }
     });
     main.shutdown_background();
     result
