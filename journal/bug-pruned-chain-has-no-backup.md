@@ -2,10 +2,16 @@
 
 An independent, model-run test of the disks, backups and history found it.
 
-**How it shows.** A chain whose early blocks 0.1.0 deleted can have only a `--partial` backup.
+**How it showed.** A chain whose early blocks 0.1.0 deleted can have only a `--partial` backup.
 
-**Cause, as far as known.** `crates/replica/src/archive/copy.rs` demands every block, also those that nobody has.
+**Cause.** `complete_copy` demanded every block down to the first.
 
-**Test.** `known-bugs/cases/disks/pruned_chain_has_no_backup.py`, which `known-bugs/run F175` runs.
+**Fix.** A block counts as gone only if the home began in format 1, the copy has no file of its segment, and a current producer has sought it for 15 s with every other
+in reach and none still rebuilding. The command then says from which block on the copy is complete. Any other block that does not come still fails it. Earlier
+segments are fetched if the copy has a file of them.
 
-It is open, as there has been no time to try a fix.
+A follower that is away may have such blocks, and no producer can know that. So the message speaks of producers alone.
+
+**Tests.** `a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so` in `crates/cli/tests/nodes/backup.rs`, and `known-bugs/run F175`.
+
+**Cost.** Each backup of such a chain waits for 15 s or more, and needs every producer up. That of a follower needs `--api` with a producer, and a home that was itself upgraded.

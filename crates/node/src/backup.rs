@@ -18,7 +18,7 @@ use marrowgate_disk::{
     COPY_MARK, Disk, FsDisk, PACED_SYNC_BYTES, create_folder, if_found, is_folder, is_vacant,
     replace_file, sync_name,
 };
-use marrowgate_replica::{Config, Incomplete, complete_copy};
+use marrowgate_replica::{Config, Fetch, Incomplete, complete_copy};
 use marrowgate_types::Height;
 
 use crate::{Home, HomeError, raise_open_file_limit};
@@ -39,9 +39,6 @@ const ATTEMPTS: usize = 1_000;
 /// is made again.
 const PARTS: [&str; 3] = ["", "history", "chain"];
 
-/// Gives a block in the archive's encoding as soon as it is final, or else the cause.
-type Fetch<'a> = &'a mut dyn FnMut(Height) -> std::result::Result<Vec<u8>, String>;
-
 /// Why no backup was made.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -61,8 +58,8 @@ pub enum BackupError {
     #[error("cannot copy {from} to {to}, so the backup is incomplete")]
     Copy { from: PathBuf, to: PathBuf, source: io::Error },
     #[error(
-        "{0}, so the backup is incomplete. Make another while the node runs, or name a running node with \
-         --api. With --partial it holds only what is on this disk"
+        "{0}, so the backup is incomplete. Make another while the node and all producers run, name a running \
+         producer with --api, or back up another node. With --partial it holds only what is on this disk"
     )]
     Incomplete(Incomplete),
     #[error(transparent)]
@@ -76,7 +73,9 @@ pub struct Backup {
     pub files: u64,
     /// Their size.
     pub bytes: u64,
-    /// It holds every block up to this one, unless it is partial.
+    /// It holds every block from this one on, unless it is partial.
+    pub first_height: Option<Height>,
+    /// The last of those.
     pub final_height: Option<Height>,
 }
 
@@ -130,18 +129,26 @@ fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> 
     // The copy is read as by a follower, so whoever makes it needs no access to the key.
     let config = Config::new(Arc::new(home.genesis()?), marrowgate_keyfile::generate(), [0; 32]);
     let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
-    let mut last = complete_copy(&disk, &config, fetch);
-    if let Err(Incomplete::TooEarly { height, ends }) = last {
-        tracing::info!("the node has skipped block {height}, so the backup waits for block {ends}");
+    let may_have_pruned = home.is_marked_upgraded()?;
+    let fetch = &mut |height| match fetch(height)? {
+        None if !may_have_pruned => Err("no producer gives it".into()),
+        block => Ok(block),
+    };
+    let mut held = complete_copy(&disk, &config, fetch);
+    if let Err(Incomplete::TooEarly { height, ends }) = held {
+        tracing::info!(
+            "block {height} is skipped or damaged, so the backup waits for block {ends}"
+        );
         let unfetched = |cause| BackupError::Incomplete(Incomplete::Unfetched { height, cause });
         fetch(ends).map_err(unfetched)?;
         for part in PARTS[1..].iter().map(|part| folder.join(part)) {
             if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
         }
         copy = copy_files(&home.data(), folder)?;
-        last = complete_copy(&disk, &config, fetch);
+        held = complete_copy(&disk, &config, fetch);
     }
-    Ok(Backup { final_height: Some(last.map_err(BackupError::Incomplete)?), ..copy })
+    let (first, last) = held.map_err(BackupError::Incomplete)?.into_inner();
+    Ok(Backup { first_height: Some(first), final_height: Some(last), ..copy })
 }
 
 impl Backup {

@@ -55,7 +55,7 @@ mod votes;
 mod vouching;
 
 pub use archive::{
-    BlockStore, Holding, Incomplete, Item, Lookup, Need, Seal, Supply, Talk, complete_copy,
+    BlockStore, Fetch, Holding, Incomplete, Item, Lookup, Need, Seal, Supply, Talk, complete_copy,
     has_pieces,
 };
 pub use config::{Config, Settings};

@@ -110,7 +110,7 @@ impl Store {
     }
 
     /// Those of `roots` that a sync would need nothing for.
-    pub(crate) fn whole_among(&self, roots: &[Hash]) -> Result<Vec<Hash>> {
+    pub fn whole_among(&self, roots: &[Hash]) -> Result<Vec<Hash>> {
         let mut sync = self.sync(Hash::ZERO);
         let mut whole = Vec::new();
         for &root in roots {

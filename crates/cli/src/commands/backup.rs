@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use marrowgate_client::Client;
-use marrowgate_client::api::ErrorCode;
+use marrowgate_client::api::{ErrorCode, ProducerInfo};
 use marrowgate_node::{Backup, Home};
 use marrowgate_types::Height;
 use serde_json::json;
@@ -14,6 +14,8 @@ use crate::Global;
 
 /// A block is given up when it has not come for this long, and four slots, while none became final.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// The further wait for producers that have just started, and are still looking for such blocks.
+const REBUILD_PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -40,13 +42,19 @@ pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyh
             };
             fetch_block(client, height).await
         });
-        fetched += 1;
+        fetched += u64::from(matches!(block, Ok(Some(_))));
         block.map_err(|error| format!("{error:#}"))
     };
-    let Backup { files, bytes, final_height } =
+    let Backup { files, bytes, first_height, final_height } =
         marrowgate_node::backup(&home, &folder, if partial { None } else { Some(&mut fetch) })?;
-    let holds = match final_height {
-        Some(last) => format!("It holds every block up to {last}, of which {fetched} were fetched"),
+    let holds = match first_height.zip(final_height) {
+        Some((Height(1), last)) => {
+            format!("It holds every block up to {last}, of which {fetched} were fetched")
+        }
+        Some((first, last)) => format!(
+            "It holds every block from {first} to {last}, of which {fetched} were fetched. It lacks \
+             earlier ones, which no producer gives: `keep_blocks` deleted them under release 0.1.0"
+        ),
         None => "It is partial, and may lack old blocks".into(),
     };
     let text = format!(
@@ -56,8 +64,13 @@ pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyh
         home.data().display()
     );
     let folder = folder.to_string_lossy();
-    let value =
-        json!({ "folder": folder, "files": files, "bytes": bytes, "final_height": final_height });
+    let value = json!({
+        "folder": folder,
+        "files": files,
+        "bytes": bytes,
+        "first_height": first_height,
+        "final_height": final_height,
+    });
     global.print(&value, text)
 }
 
@@ -78,13 +91,16 @@ async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
     Ok(client.allow_stale())
 }
 
-async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Vec<u8>> {
+/// Gives `None` only if a producer has sought the block in vain for the whole wait, with all others
+/// in reach and none still getting its history back.
+async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<Vec<u8>>> {
     let patience =
         PATIENCE + 4 * Duration::from_millis(client.genesis().await?.params.block_time_ms);
     let (mut since, mut reached) = (Instant::now(), Height::ZERO);
+    let mut sought_since = Instant::now();
     loop {
         let error = match client.packed_block(height).await {
-            Ok(block) => return Ok(block),
+            Ok(block) => return Ok(Some(block)),
             Err(error) => error,
         };
         let last = client.status().await?.final_height.min(height);
@@ -95,7 +111,21 @@ async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Vec<u8>>
             error.code(),
             Some(ErrorCode::NotFound | ErrorCode::NotReady | ErrorCode::HistoryUnavailable)
         );
-        if !may_come || since.elapsed() > patience {
+        let is_unavailable = error.code() == Some(ErrorCode::HistoryUnavailable);
+        let seen = if is_unavailable { client.producers().await.ok() } else { None };
+        let seen = seen.filter(|it| it.seen_by.is_some() && !it.stale);
+        let all_are = |conditions: &[&str]| {
+            let is_so = |it: &ProducerInfo| conditions.contains(&it.condition.as_str());
+            seen.as_ref().is_some_and(|seen| seen.producers.iter().all(is_so))
+        };
+        let are_in_reach = all_are(&["healthy", "slow", "rebuilding"]);
+        if !are_in_reach {
+            sought_since = Instant::now();
+        } else if sought_since.elapsed() > patience && all_are(&["healthy", "slow"]) {
+            return Ok(None);
+        }
+        let further = if are_in_reach { REBUILD_PATIENCE } else { Duration::ZERO };
+        if !may_come || since.elapsed() > patience + further {
             return Err(error.into());
         }
         tokio::time::sleep(POLL).await;

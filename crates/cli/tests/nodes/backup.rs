@@ -1,6 +1,8 @@
 //! `marrowgate backup`, and restoring what it makes.
 
 use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use marrowgate_client::Wait;
@@ -130,4 +132,58 @@ fn a_backup_just_after_a_state_sync_waits_for_the_skipped_blocks() {
         until("the sync", || node.status().filter(|it| it.ready && it.height > Height(72)));
     let made = json(network.dir.path(), "backup --home node1 copy");
     assert!(made["final_height"].as_u64().unwrap() >= synced.final_height.0);
+}
+
+fn zero(file: &Path, bytes: Range<u64>) {
+    let zeros = vec![0; (bytes.end - bytes.start) as usize];
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&zeros, bytes.start).unwrap();
+}
+
+#[test]
+fn a_backup_does_not_claim_a_damaged_block_or_state() {
+    let network = Network::launch(1, 0, |plan| {
+        (plan.params.block_time_ms, plan.settings.chain.checkpoint_blocks) = (100, 4);
+    });
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    let chain = node.home().join("data/chain");
+    until("some checkpoints", || has(&chain, "index-000000000002").then_some(()));
+    node.kill().unwrap();
+    // With no seal or whole, nothing stands in for the log.
+    for file in fs::read_dir(&chain).unwrap().map(Result::unwrap) {
+        if file.file_name().to_str().unwrap().starts_with("whole-") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    assert_eq!(json(dir, "backup --home node0 sound")["first_height"], 1);
+    for (name, cause) in [("blocks-000000000000", "final block"), ("state-00000000.pack", "state")]
+    {
+        let (file, sound) = (chain.join(name), fs::read(chain.join(name)).unwrap());
+        zero(&file, sound.len() as u64 / 4..sound.len() as u64);
+        let said = refusal(dir, &format!("backup --home node0 {name}"));
+        assert!(said.contains(cause) && said.contains("incomplete"), "{said}");
+        fs::write(file, sound).unwrap();
+    }
+}
+
+#[test]
+fn a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so() {
+    let network = Network::launch(1, 0, |plan| {
+        plan.params.block_time_ms = 100;
+        let chain = &mut plan.settings.chain;
+        (chain.archive, chain.keep_blocks, chain.checkpoint_blocks) = (Some(false), Some(1), 2);
+    });
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    until("the first blocks to go", || (node.status()?.first_height > Height(64)).then_some(()));
+    node.kill().unwrap();
+    for stem in ["whole", "table", "seal", "shared"] {
+        let file = node.home().join(format!("data/chain/{stem}-000000000"));
+        marrowgate_disk::if_found(fs::remove_file(file)).unwrap();
+    }
+    let mark = node.home().join("FROM-FORMAT-1");
+    fs::write(&mark, "").unwrap();
+    assert!(refusal(dir, "backup --home node0 unreachable").contains("could not be fetched"));
+    node.start().unwrap();
+    until("the start", || node.status().filter(|it| it.ready));
+    assert_eq!(json(dir, "backup --home node0 copy")["first_height"], 65);
 }

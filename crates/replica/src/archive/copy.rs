@@ -1,15 +1,19 @@
 //! Making a copy of a node's files hold every final block, where the node had only a piece of some.
+//! A block counts as held only once it has been read from the copy, and so does the state.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, File, Identity};
-use marrowgate_types::{BlockHash, Height};
+use marrowgate_state::{Options, StateError, Store};
+use marrowgate_types::{BlockHash, Hash, Height};
 
 use super::build::Draft;
 use super::files::Stage;
 use super::store::{BlockStore, Lookup};
 use crate::checkpoints::Manifest;
+use crate::log::intact;
 use crate::log::packing::unpack;
 use crate::{BlockLog, Config, Halt, LogError};
 
@@ -26,57 +30,113 @@ pub enum Incomplete {
     #[error("the blocks that were fetched up to {0} are not those of this node's chain")]
     Foreign(Height),
     #[error(
-        "the node has skipped final block {height}, and can get it only once block {ends} is final"
+        "final block {height} is skipped or damaged, and can be fetched only once block {ends} is final"
     )]
     TooEarly { height: Height, ends: Height },
+    #[error("the node's latest saved state is damaged or cannot be read")]
+    State(#[source] Option<StateError>),
+    #[error("final block {0} is damaged, and the node needs it until it next saves its state")]
+    Unreplayable(Height),
 }
 
-/// Adds to the copy on `disk` the segments that it lacks, of which `fetch` gives each block as it is
-/// [packed](BlockStore::pack). Returns the last final block, up to which the copy now has all.
+/// Gives a block as it is [packed](BlockStore::pack), or `None` if it is known that disk format 1
+/// deleted it from every producer, or else the cause.
+pub type Fetch<'a> = &'a mut dyn FnMut(Height) -> Result<Option<Vec<u8>>, String>;
+
+/// Adds to the copy on `disk` the segments that it lacks or has damaged. Returns the final blocks of
+/// which it now has all.
 pub fn complete_copy(
     disk: &Arc<dyn Disk>,
     config: &Config,
-    fetch: &mut dyn FnMut(Height) -> Result<Vec<u8>, String>,
-) -> Result<Height, Incomplete> {
+    fetch: Fetch<'_>,
+) -> Result<RangeInclusive<Height>, Incomplete> {
     let manifest = Manifest::load(&**disk, &config.genesis);
     let manifest = manifest.map_err(|halt| Incomplete::Unreadable(halt.into()))?;
     let unchanged: Arc<dyn Disk> = Arc::new(Unchanged(disk.clone()));
     let (log, _) = BlockLog::open(&unchanged, config, u64::MAX, 0)?;
-    let last = log.finalized().max(manifest.map_or(Height::ZERO, |it| it.final_height()));
+    let saved = manifest.and_then(|it| Some(it.finals.last()?.block));
+    saved.iter().try_for_each(|it| check_state(&unchanged, config, it.state_root))?;
+    let saved = saved.map_or(Height::ZERO, |it| it.height);
+    let (mut first, last) = (Height(1), log.finalized().max(saved));
     let store = BlockStore::open(disk, log, config)?;
     let shelf = &store.shelf;
     // The newest first, so that each segment's last hash is known from the next.
     for segment in (0..last.0.div_ceil(shelf.segment_blocks)).rev() {
-        let heights = shelf.heights_of(segment).map(Height);
-        let lacking = || heights.clone().find(|&it| it <= last && !store.holds(it));
         let ends = Height(*shelf.heights_of(segment).end());
-        match lacking() {
-            Some(height) if ends > last => return Err(Incomplete::TooEarly { height, ends }),
-            Some(_) => fetch_segment(&store, segment, fetch)?,
-            None => {}
-        }
-        if lacking().is_some() {
-            return Err(Incomplete::Foreign(ends));
+        if let Some(height) = last_lacking(&store, segment, last)? {
+            if ends > last {
+                return Err(Incomplete::TooEarly { height, ends });
+            }
+            // Format 1 deleted the oldest blocks first, so those before one that is gone are gone too.
+            let may_be_gone = shelf.parts(segment).is_empty() && !store.log.holds(height);
+            if may_be_gone && first > Height(1) {
+                continue;
+            }
+            match fetch_segment(&store, segment, fetch)? {
+                Some(_) if may_be_gone => first = height.next(),
+                Some(height) => {
+                    let cause = "no producer gives it".into();
+                    return Err(Incomplete::Unfetched { height, cause });
+                }
+                None if last_lacking(&store, segment, last)?.is_some() => {
+                    return Err(Incomplete::Foreign(ends));
+                }
+                None => {}
+            }
         }
         // Others may be restored from older copies, so the blocks stay until the pieces are counted anew.
         if let Some((seal, Stage::Shared)) = shelf.own_seal(segment) {
             shelf.save_seal(&seal, Stage::Sealed)?;
         }
     }
-    Ok(last)
+    // A start replays these from the log alone.
+    for height in (saved.0 + 1..=last.0).map(Height) {
+        intact(store.log.block(height))?.flatten().ok_or(Incomplete::Unreplayable(height))?;
+    }
+    Ok(first..=last)
 }
 
-/// Writes a segment's whole, unless its seal or this node's chain says otherwise of the blocks.
+/// Reads all of the state `root`.
+fn check_state(disk: &Arc<dyn Disk>, config: &Config, root: Hash) -> Result<(), Incomplete> {
+    let options =
+        Options { cache_bytes: config.settings.cache_bytes, pack_bytes: config.pack_bytes };
+    let read = || {
+        let store = Store::new(disk.clone(), options)?;
+        Ok(store.roots().contains(&root) && store.whole_among(&[root])? == [root])
+    };
+    let is_whole = read().map_err(|error| Incomplete::State(Some(error)))?;
+    is_whole.then_some(()).ok_or(Incomplete::State(None))
+}
+
+/// The last of a segment's blocks up to `last` that cannot be read.
+fn last_lacking(
+    store: &BlockStore,
+    segment: u64,
+    last: Height,
+) -> Result<Option<Height>, LogError> {
+    for height in store.shelf.heights_of(segment).rev().map(Height).filter(|&it| it <= last) {
+        if !matches!(store.block(height)?, Lookup::Found(_)) || !store.holds(height) {
+            return Ok(Some(height));
+        }
+    }
+    Ok(None)
+}
+
+/// Writes a segment's whole, unless its seal or this node's chain says otherwise of the blocks. It
+/// writes nothing if a block is gone, and gives that one.
 fn fetch_segment(
     store: &BlockStore,
     segment: u64,
-    fetch: &mut dyn FnMut(Height) -> Result<Vec<u8>, String>,
-) -> Result<(), Incomplete> {
+    fetch: Fetch<'_>,
+) -> Result<Option<Height>, Incomplete> {
     let (shelf, mut last) = (&store.shelf, None);
     let mut draft = Draft::begin(shelf, segment, true)?;
     for height in shelf.heights_of(segment).map(Height) {
-        let packed = store.packed(height)?.map_or_else(|| fetch(height), Ok);
-        let packed = packed.map_err(|cause| Incomplete::Unfetched { height, cause })?;
+        let packed = store.packed(height)?.map_or_else(|| fetch(height), |it| Ok(Some(it)));
+        let Some(packed) = packed.map_err(|cause| Incomplete::Unfetched { height, cause })? else {
+            draft.discard(shelf)?;
+            return Ok(Some(height));
+        };
         let logged = unpack(shelf.chain, &packed).map_err(|_| Incomplete::Foreign(height))?;
         draft.extend(shelf, &packed)?;
         if !draft.end_block(&logged.block) || logged.reference.height != height {
@@ -88,7 +148,8 @@ fn fetch_segment(
     if known_hash(store, last.height)?.is_some_and(|ours| ours != last.hash) {
         return Err(Incomplete::Foreign(last.height));
     }
-    Ok(draft.finish(shelf)?)
+    draft.finish(shelf)?;
+    Ok(None)
 }
 
 fn known_hash(store: &BlockStore, height: Height) -> Result<Option<BlockHash>, LogError> {

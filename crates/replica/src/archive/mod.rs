@@ -43,7 +43,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::code::{Seal, has_pieces};
-pub use self::copy::{Incomplete, complete_copy};
+pub use self::copy::{Fetch, Incomplete, complete_copy};
 use self::files::{Part, Stage};
 use self::gather::Gatherer;
 use self::share::{Judge, Sharing};
