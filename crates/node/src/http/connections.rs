@@ -33,6 +33,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::bugs::contain_async;
 use super::front::Front;
 use crate::process::open_file_limit;
 
@@ -206,7 +207,9 @@ async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize) {
 /// Serves a connection here until it ends, or until it has asked for a stream.
 async fn attend(stream: TcpStream, house: Arc<House>, seat: Arc<Seat>) {
     let (its_house, its_seat) = (house.clone(), seat.clone());
-    let mut talk = Box::pin(async move { converse(stream, &its_house, &its_seat).await });
+    // A bug in a stream, whose reply has begun, closes the connection.
+    let mut talk =
+        Box::pin(contain_async(async move { converse(stream, &its_house, &its_seat).await }));
     let has_ended = poll_fn(|context| match talk.as_mut().poll(context) {
         Poll::Pending if seat.is_stream.load(Ordering::Relaxed) => Poll::Ready(false),
         polled => polled.map(|_| true),

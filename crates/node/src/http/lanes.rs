@@ -1,15 +1,13 @@
 //! Bounds on the work and the memory that clients can ask for.
 //!
 //! Each kind of work has a lane of its own, so that a flood of one kind delays no other. Work that
-//! has begun keeps its place in the lane until it ends, even if its client has gone. It changes
-//! nothing that the chain depends on, so a bug in it fails its request and leaves the node running.
+//! has begun keeps its place in the lane until it ends, even if its client has gone.
 
-use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::bugs::contain;
 use super::memory::Workspace;
 use super::reply::{Refused, Reply};
 use crate::history::blocking;
@@ -23,22 +21,6 @@ const RUN_BYTES: usize = 256 << 20;
 const ALL_RUNS_BYTES: usize = 320 << 20;
 /// The same for other requests' JSON. It is apart, so that no free run keeps a payment out.
 const JSON_BYTES: usize = 192 << 20;
-
-thread_local! {
-    static IS_IN_LANE: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether a panic on this thread would end only one request.
-pub fn is_panic_contained() -> bool {
-    IS_IN_LANE.get()
-}
-
-fn contain<T>(work: impl FnOnce() -> Reply<T>) -> Reply<T> {
-    IS_IN_LANE.set(true);
-    let reply = catch_unwind(AssertUnwindSafe(work));
-    IS_IN_LANE.set(false);
-    reply.unwrap_or_else(|_| Err(Refused::internal("it met a bug")))
-}
 
 pub(super) struct Lanes {
     pub(super) reads: Lane,
@@ -100,7 +82,7 @@ impl Lane {
         let busy = || Refused::busy(self.activity);
         let _admitted = self.admitted.try_acquire().map_err(|_| busy())?;
         let turn = self.running.clone().acquire_owned().await.map_err(|_| busy())?;
-        let work = move || (contain(work), turn).0;
+        let work = move || (contain(work).unwrap_or_else(|| Err(Refused::bug())), turn).0;
         match self.kind {
             Kind::Pooled => blocking(work).await,
             Kind::Idle => {
@@ -164,6 +146,7 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+    use crate::http::is_panic_contained;
 
     #[tokio::test]
     async fn a_bug_in_a_lane_fails_only_its_request() {

@@ -6,6 +6,7 @@
 mod accounts;
 mod activity;
 mod blocks;
+mod bugs;
 pub(crate) mod connections;
 mod console;
 mod contracts;
@@ -48,9 +49,9 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::bugs::is_panic_contained;
 use self::freshness::Standing;
 use self::lanes::Lanes;
-pub use self::lanes::is_panic_contained;
 use self::reply::{Refused, Reply};
 use crate::ApiSettings;
 use crate::checker::Checker;

@@ -62,6 +62,10 @@ impl Refused {
         Self::new(ErrorCode::Internal, "the node failed, and its log says why: use another node")
     }
 
+    pub(super) fn bug() -> Self {
+        Self::internal("it met a bug")
+    }
+
     /// Refuses a list of more than `limit` `things`.
     pub(super) fn unless_within(count: usize, limit: usize, things: &str) -> Reply<()> {
         let message =
