@@ -4,14 +4,14 @@ F43 did).
 F43's fix bounds a receipt's JSON. But to find one receipt a node decodes its block's whole outcome, outside
 every budget, once for each request that is under way, and its cache keeps the last whatever its size.
 
-A lone producer with 2 GiB and four threads runs the calls, and lives. It is restarted, and then asked for
-four transactions' statuses at once, a few times. --control asks for one at a time.
+A lone producer with four threads runs the calls under rules 2, which let a block grow so large. It is upgraded
+with 2 GiB, and then asked for four transactions' statuses at once, a few times. --control asks for one at a time.
 """
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import CONTROL, say, verdict, wait_for
+from harness.case import BINARY, CONTROL, say, second_release, verdict, wait_for
 from harness.loopback import http
 from harness.modules import module
 from harness.net import Net
@@ -22,7 +22,7 @@ CODE = module("""(memory 1) (data (i32.const 0) "e") (func (export "spin") (loop
   (func (export "emit") (local $i i32)
     (loop $again (call $event (i32.const 0) (i32.const 1) (i32.const 0) (i32.const 1))
       (br_if $again (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 910)))))""")
-net = Net(block_time="2s", settings=["process.threads=4"])
+net = Net(block_time="2s", settings=["process.threads=4"], binary=second_release())
 stranger = Account(net, 20 * COIN)
 contract = stranger.deploy(CODE)
 lock = stranger.sign(call(contract, "spin", units=10**6))
@@ -38,6 +38,7 @@ last = net.height()
 net.reach(last + 3)
 say("calls by block:", [len(net.block(it)[1]["transactions"]) for it in range(first, last + 1)])
 net.stop()
+net.binary = BINARY
 net.start(0, "prlimit", f"--data={2 << 30}", "--core=0")
 assert net.ready(0, 60) == "ready", net.log(0, 3)
 time.sleep(3)

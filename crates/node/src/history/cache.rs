@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use marrowgate_ledger::{CallReceipt, Receipt, Repeat};
 use marrowgate_replica::Summary;
-use marrowgate_types::{BlockHash, Continuation, Height};
+use marrowgate_types::{BlockHash, Height};
 use parking_lot::Mutex;
+
+use super::turn::heap_bytes;
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOCKS: usize = 256;
@@ -42,17 +43,23 @@ impl BlockCache {
         count < READS_ALONE
     }
 
-    pub(super) fn get(&self, name: Name) -> Option<Arc<Summary>> {
+    /// A block, after its size in bytes.
+    pub(super) fn get(&self, name: Name) -> Option<(usize, Arc<Summary>)> {
         let mut blocks = self.blocks.lock();
         let position = blocks.iter().position(|entry| entry.0 == name)?;
         let entry = blocks.remove(position)?;
         blocks.push_front(entry);
-        Some(blocks[0].2.clone())
+        Some((blocks[0].1, blocks[0].2.clone()))
+    }
+
+    /// Frees a block that is above the limit by itself, before another is decoded to take its place.
+    pub(super) fn make_room(&self) {
+        let _freed_without_the_lock = self.blocks.lock().pop_front_if(|entry| entry.1 > MAX_BYTES);
     }
 
     /// The block that was added last stays, whatever its size.
     pub(super) fn insert(&self, name: Name, block: Arc<Summary>) {
-        let bytes = heap_bytes(&block);
+        let bytes = heap_bytes(&block.outcome) + size_of_val(&block.block.continuations[..]);
         let mut blocks = self.blocks.lock();
         blocks.retain(|entry| entry.0 != name);
         blocks.push_front((name, bytes, block));
@@ -67,18 +74,6 @@ impl BlockCache {
         drop(blocks);
         drop(evicted);
     }
-}
-
-fn heap_bytes(block: &Summary) -> usize {
-    let call = |call: &CallReceipt| {
-        let events = call.events.iter().map(|event| size_of_val(event) + event.data.len());
-        size_of_val(call) + call.output.len() + events.sum::<usize>()
-    };
-    let receipts = &block.outcome.receipts;
-    receipts.len() * size_of::<Receipt>()
-        + receipts.iter().filter_map(Receipt::call).map(call).sum::<usize>()
-        + block.outcome.repeats.len() * size_of::<Repeat>()
-        + block.block.continuations.len() * size_of::<Continuation>()
 }
 
 #[cfg(test)]

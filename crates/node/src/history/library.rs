@@ -11,6 +11,7 @@ use marrowgate_replica::{BlockStore, Event, LogError, LoggedBlock, Lookup, Summa
 use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
+use super::turn::{Held, Turn, heap_bytes};
 use super::{Blocks, HistoryError};
 use crate::runtime::Input;
 
@@ -28,8 +29,10 @@ impl Library {
     }
 
     /// The confirmed block at `height`. One that is not final may have been undone.
-    pub(crate) fn block(&self, height: Height) -> Result<Option<LoggedBlock>, HistoryError> {
-        self.fetched(height, self.store.block(height)?)
+    pub(crate) fn block(&self, height: Height) -> Result<Option<Held<LoggedBlock>>, HistoryError> {
+        let turn = Turn::wait();
+        let block = self.fetched(height, self.store.block(height)?)?;
+        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), block)))
     }
 
     /// The same block's hash, root and time.
@@ -38,7 +41,10 @@ impl Library {
         height: Height,
     ) -> Result<Option<(BlockRef, Timestamp)>, HistoryError> {
         match self.store.log().reference(height)? {
-            None => Ok(self.recall(height)?.map(|it| (it.reference, it.block.time))),
+            None => {
+                let _turn = Turn::wait();
+                Ok(self.recall(height)?.map(|it| (it.reference, it.block.time)))
+            }
             found => Ok(found),
         }
     }
@@ -84,6 +90,8 @@ impl Blocks for Library {
         height: Height,
         ordinal: usize,
     ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
+        // This reads the whole outcome too, though it leaves it packed.
+        let _turn = Turn::wait();
         self.store.log().receipt(height, ordinal)
     }
 

@@ -16,6 +16,7 @@ mod recent;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod turn;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use self::indexer::{Indexer, Progress};
 pub(crate) use self::library::Library;
 pub(crate) use self::pins::Pins;
 pub(crate) use self::snapshot::{Found, Snapshot, summarize};
+pub(crate) use self::turn::Held;
 
 /// A fault of this node's storage, met while reading or indexing its history.
 #[derive(Debug, thiserror::Error)]

@@ -18,6 +18,7 @@ use super::gaps::Gaps;
 use super::index::{Hints, Key, Place};
 use super::indexer::nonces_used;
 use super::recent::Recent;
+use super::turn::{Held, LARGE_BYTES, Turn, heap_bytes};
 use super::{Blocks, HistoryError};
 
 type Result<T> = std::result::Result<T, HistoryError>;
@@ -92,29 +93,43 @@ impl Snapshot {
     }
 
     /// This chain's block at `height`, if the log holds it.
-    pub(crate) fn block(&self, height: Height) -> Result<Option<Arc<Summary>>> {
+    pub(crate) fn block(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
         if !self.is_in_range(height) {
             return Ok(None);
         }
         let hash = self.recent(height).map(|block| block.hash);
-        if let Some(block) = self.shared.cache.get((height, hash)) {
-            return Ok(Some(block));
+        let cached = || self.shared.cache.get((height, hash));
+        if let Some((_, block)) = cached().filter(|&(bytes, _)| bytes <= LARGE_BYTES) {
+            return Ok(Some(Held::small(block)));
         }
+        let turn = Turn::wait();
+        // An earlier turn may have read it.
+        if let Some((bytes, block)) = cached() {
+            return Ok(Some(turn.hold(bytes, block)));
+        }
+        self.shared.cache.make_room();
         // The log may have switched forks since this snapshot was taken.
         let is_ours = |block: &Summary| hash.is_none_or(|hash| hash == block.reference.hash);
         let block = self.shared.blocks.summary(height)?.filter(is_ours).map(Arc::new);
         // To pass over a block that has been damaged would deny what it did.
         let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height);
         if block.is_none() && self.is_final(height) && is_kept() {
-            return Ok(self.shared.blocks.recall(height)?.map(Arc::new));
+            return self.recall(height);
         }
-        Ok(block.inspect(|block| self.shared.cache.insert((height, hash), block.clone())))
+        let block = block.inspect(|block| self.shared.cache.insert((height, hash), block.clone()));
+        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), block)))
+    }
+
+    fn recall(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
+        let turn = Turn::wait();
+        let block = self.shared.blocks.recall(height)?;
+        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), Arc::new(block))))
     }
 
     /// The same, or else a final block that only other nodes keep.
-    pub(crate) fn any_block(&self, height: Height) -> Result<Option<Arc<Summary>>> {
+    pub(crate) fn any_block(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
         match self.block(height)? {
-            None if self.is_final(height) => Ok(self.shared.blocks.recall(height)?.map(Arc::new)),
+            None if self.is_final(height) => self.recall(height),
             found => Ok(found),
         }
     }
@@ -209,11 +224,11 @@ impl Snapshot {
             self.hints.find(Key::Repeat(id)).collect::<std::result::Result<Vec<_>, _>>()?;
         places.sort_unstable();
         for Place { height, ordinal } in places {
-            if let Some(block) = self.block(height)?
-                && let Some(repeat) = block.outcome.repeats.get(ordinal).filter(|r| r.id == id)
-            {
+            let repeat =
+                self.block(height)?.and_then(|it| it.outcome.repeats.get(ordinal).copied());
+            if let Some(repeat) = repeat.filter(|repeat| repeat.id == id) {
                 return Ok(match self.winner(repeat.sender, repeat.nonce)? {
-                    Some(winner) if winner != id => Found::Lost { repeat: *repeat, height, winner },
+                    Some(winner) if winner != id => Found::Lost { repeat, height, winner },
                     _ => Found::Forgotten,
                 });
             }

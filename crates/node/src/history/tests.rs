@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_api::Level;
 use marrowgate_disk::MemDisk;
 use marrowgate_ledger::sandbox::{self, FAUCET, Sandbox};
-use marrowgate_ledger::{Kind, Outcome, State, Status};
+use marrowgate_ledger::{Kind, Outcome, Repeat, State, Status};
 use marrowgate_replica::Tip;
 use marrowgate_types::{
     Action, Address, Amount, Block, Body, Call, Nonce, ProducerId, Round, Rules, Signature,
@@ -302,6 +302,30 @@ fn a_snapshot_never_shows_a_block_of_the_fork_that_replaced_its_own() {
     world.abandon_above(1);
     world.busy_block();
     assert!(snapshot.block(Height(2)).unwrap().is_none());
+}
+
+#[test]
+fn many_requests_hold_one_copy_of_a_large_block_at_a_time() {
+    let mut world = World::new(0);
+    // Enough that indexing leaves none of the first in the cache.
+    (0..300).for_each(|_| world.block(&[]));
+    let snapshot = world.snapshot().unwrap();
+    let repeat = Repeat { id: TxId::ZERO, sender: FAUCET, nonce: Nonce(0) };
+    let repeats = vec![repeat; (49 << 20) / size_of::<Repeat>()];
+    let large = Arc::new(Outcome { receipts: Vec::new(), repeats });
+    world.log.0.lock().0.values_mut().for_each(|block| block.outcome = large.clone());
+    // Each read of the log makes one more owner, which stands for a decoded copy.
+    let at_rest = Arc::strong_count(&large);
+    let request = |number: u64| {
+        let _block = snapshot.block(Height(1 + number % 3)).unwrap().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        Arc::strong_count(&large) - at_rest
+    };
+    std::thread::scope(|scope| {
+        let requests: Vec<_> = (0..9).map(|number| scope.spawn(move || request(number))).collect();
+        let copies: Vec<_> = requests.into_iter().map(|it| it.join().unwrap()).collect();
+        assert_eq!(copies, [1; 9]);
+    });
 }
 
 #[test]

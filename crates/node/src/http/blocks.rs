@@ -10,7 +10,7 @@ use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 use super::reply::{Encoding, Refused, Reply, binary, json};
 use super::request::{At, Path, Query};
 use super::{Api, App, describe};
-use crate::history::{Snapshot, summarize};
+use crate::history::{Held, Snapshot, summarize};
 
 /// A block, with the ids of what it included and parked, and its steps.
 #[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path), At),
@@ -124,7 +124,7 @@ pub(super) async fn packed(api: App, Path(height): Path<Height>) -> Reply {
 }
 
 /// The block at `height`, if it has reached `level`.
-pub(super) fn read(snapshot: &Snapshot, height: Height, level: Level) -> Reply<Arc<Summary>> {
+pub(super) fn read(snapshot: &Snapshot, height: Height, level: Level) -> Reply<Held<Arc<Summary>>> {
     has_reached(snapshot, height, level)?;
     snapshot.any_block(height)?.ok_or_else(|| unavailable(snapshot, height))
 }

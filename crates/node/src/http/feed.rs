@@ -61,7 +61,8 @@ impl Weighter<(Height, usize), Piece> for ByLength {
 
 /// A block, and the positions of its records by the addresses that they concern, in order.
 struct Indexed {
-    block: Arc<Summary>,
+    /// A large one is read again for each piece.
+    block: Option<Arc<Summary>>,
     records: Vec<(Address, usize)>,
 }
 
@@ -137,7 +138,16 @@ impl Feed {
         let index = api.read_from(snapshot.clone(), move |api, snapshot| {
             Indexed::read(api, snapshot, height).map(Arc::new)
         });
-        Ok(self.indexes.get_or_insert_async(&height, index).await?.piece(start, addresses))
+        let index = self.indexes.get_or_insert_async(&height, index).await?;
+        let Some(chosen) = index.choose(start, addresses) else { return Ok(None) };
+        if let Some(block) = &index.block {
+            return Ok(Some(chosen.piece(block)));
+        }
+        api.read_from(snapshot.clone(), move |_, snapshot| {
+            let block = blocks::read(snapshot, height, Level::Final)?;
+            Ok(Some(chosen.piece(&block)))
+        })
+        .await
     }
 }
 
@@ -162,10 +172,10 @@ impl Indexed {
             records.extend(other.into_iter().chain([sender]).map(|address| (address, position)));
         }
         records.sort_unstable();
-        Ok(Self { block, records })
+        Ok(Self { block: block.if_small(), records })
     }
 
-    fn piece(&self, start: usize, addresses: &[Address]) -> Option<Piece> {
+    fn choose(&self, start: usize, addresses: &[Address]) -> Option<Chosen> {
         let of = |&address: &Address| {
             let first = self.records.partition_point(|&record| record < (address, start));
             let own = self.records[first..].iter().take_while(move |it| it.0 == address);
@@ -177,17 +187,29 @@ impl Indexed {
         positions.dedup();
         let next = positions.get(RECORDS_PER_EVENT).copied();
         positions.truncate(RECORDS_PER_EVENT);
-        positions.first()?;
-        let mut listed = blocks::some_outcomes(&self.block, true, 0..0);
+        (!positions.is_empty()).then_some(Chosen { positions, next })
+    }
+}
+
+/// The records of one piece, and the first of the next.
+struct Chosen {
+    positions: Vec<usize>,
+    next: Option<usize>,
+}
+
+impl Chosen {
+    fn piece(self, block: &Summary) -> Piece {
+        let Self { positions, next } = self;
+        let mut listed = blocks::some_outcomes(block, true, 0..0);
         let BlockOutcomes { continuations, outcomes, repeats, .. } = &mut listed;
         continuations.clear();
-        let all = &self.block.outcome;
+        let all = &block.outcome;
         for position in positions {
             match all.receipts.get(position..=position) {
                 Some(receipt) => outcomes.extend(describe::changes(receipt, true)),
                 None => repeats.push(all.repeats[position - all.receipts.len()].id),
             }
         }
-        Some(Piece { text: message(&Event::Outcomes(listed), None), next })
+        Piece { text: message(&Event::Outcomes(listed), None), next }
     }
 }
