@@ -1,11 +1,13 @@
 # F171: one call runs the audit out of memory
 
-An independent, model-run test of the upgrade and the engine found it.
+**Found by** an independent, model-run test of the upgrade and the engine.
 
-**How it shows.** One cheap long call makes `audit` run out of memory for ever.
+**How it showed.** One long call, for 0.15 coins, made `audit` run out of memory for ever.
 
-**Cause, as far as known.** `State::rerun` in `crates/ledger/src/simulation.rs` holds every write and kept snapshot.
+**Cause.** Check P6 runs a call again in one piece, and held all that it wrote and kept. Nodes had saved that a step at a time.
 
-**Test.** `known-bugs/cases/upgrade/audit_runs_out_of_memory.py`, which `known-bugs/run F171` runs.
+**Fix.** The run is given up at 256 MiB, and the report does not count it as run again.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_call_that_holds_too_much_in_one_piece_is_not_counted_as_run_again` in `crates/testkit/tests/audit/alarms.rs`, and `known-bugs/run F171`.
+
+**Cost.** Such a call is checked only by the replay of its steps.

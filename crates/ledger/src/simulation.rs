@@ -98,9 +98,20 @@ impl State {
         self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call, hold)
     }
 
-    /// Runs a call that this state's block held, in one piece and under that block's rules.
-    pub fn rerun(&self, sender: Address, nonce: Nonce, call: &Call) -> Result<Simulation> {
-        self.simulate_on(self.world(), sender, nonce, call, unbounded)
+    /// Runs a call that this state's block held, in one piece and under that block's rules, unless
+    /// it comes to hold more than `most_bytes`.
+    pub fn rerun(
+        &self,
+        sender: Address,
+        nonce: Nonce,
+        call: &Call,
+        most_bytes: u64,
+    ) -> Result<Option<Simulation>> {
+        let hold = |bytes| if bytes > most_bytes { Err(None) } else { Ok(()) };
+        match self.simulate_on::<Option<Fault>>(self.world(), sender, nonce, call, hold) {
+            Ok(simulation) => Ok(Some(simulation)),
+            Err(fault) => fault.map_or(Ok(None), Err),
+        }
     }
 
     fn request<'a>(

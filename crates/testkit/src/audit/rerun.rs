@@ -3,7 +3,7 @@
 //! There are states only between blocks. The one after a call's first block shows what the call
 //! saw, once the block's later deployments are taken back. A call is not run again if that block also
 //! changed the contract's balance, its storage or one that it reads, or went on to cancel a call to it,
-//! or if the call had waited and so saw an earlier time of arrival.
+//! or if the call had waited and so saw an earlier time of arrival. One that holds too much is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +12,9 @@ use marrowgate_types::{Action, Address, Body, Transaction, TxId};
 
 use super::Check;
 use super::report::Findings;
+
+/// A call in one piece holds all that it writes, where nodes saved that a step at a time.
+const MAX_HELD_BYTES: u64 = 256 << 20;
 
 /// The live computations that can be run again, each with the state that it saw.
 #[derive(Debug, Default)]
@@ -84,8 +87,10 @@ impl Reruns {
         self.ended += 1;
         let (Some((state, body)), Some(cut)) = (start, receipt.call()) else { return Ok(()) };
         let Action::Call(call) = body.action else { return Ok(()) };
+        let Some(whole) = state.rerun(receipt.sender, receipt.nonce, &call, MAX_HELD_BYTES)? else {
+            return Ok(());
+        };
         self.compared += 1;
-        let whole = state.rerun(receipt.sender, receipt.nonce, &call)?;
         let result = receipt.failure().map_or(Ok(&cut.output), Err);
         let same =
             (whole.result.as_ref(), &whole.events, whole.units) == (result, &cut.events, cut.used);

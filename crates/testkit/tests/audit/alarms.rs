@@ -119,6 +119,36 @@ fn and_be_topped_up_meanwhile() {
     assert_eq!(found, [vec![], vec![Check::P6]]);
 }
 
+#[test]
+fn a_call_that_holds_too_much_in_one_piece_is_not_counted_as_run_again() {
+    let hoarder = r#"(module
+      (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
+      (import "marrowgate" "snapshot_keep" (func $keep (param i32 i32 i32)))
+      (memory (export "memory") 1)
+      (func (export "run") (local $at i32)
+        (loop $bytes
+          (i32.store8 (local.get $at) (i32.const 1))
+          (call $set (i32.const 0) (i32.const 256) (i32.const 0) (i32.const 0))
+          (i32.store8 (local.get $at) (i32.const 0))
+          (br_if $bytes
+            (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 1))) (i32.const 256))))
+        (loop $again
+          (i32.store (i32.const 1024) (i32.add (i32.load (i32.const 1024)) (i32.const 1)))
+          (call $set (i32.const 0) (i32.const 256) (i32.const 1024) (i32.const 4))
+          (call $keep (i32.const 0) (i32.const 0) (i32.const 0))
+          (br $again))))"#;
+    let counts = [5_000, 150_000].map(|units| {
+        let mut audited = Audited::of(Sandbox::new());
+        let deploy = Action::Deploy { code: wat::parse_str(hoarder).unwrap(), reads: Vec::new() };
+        audited.block(vec![deploy], |_, _| ());
+        let call = sandbox::call(Address::of_contract(FAUCET, Nonce(0)), "run", Vec::new());
+        audited.block(vec![Action::Call(Call { max_units: Units(units), ..call })], |_, _| ());
+        assert_eq!(until_the_end(&mut audited, |_| ()), []);
+        audited.promises.computations()
+    });
+    assert_eq!(counts, [(1, 1), (1, 0)]);
+}
+
 /// Its board goes first, and `name` makes its input that board.
 const SEATED: &str = r#"(module
   (import "marrowgate" "input" (func $input (param i32 i32) (result i32)))
