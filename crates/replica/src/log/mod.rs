@@ -152,8 +152,6 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     chain: ChainId,
-    /// It is a lone producer's, so no peer has its blocks.
-    is_alone: bool,
     segments: Segments,
     listings: Numbered,
     hashes: Hashes,
@@ -206,7 +204,6 @@ impl BlockLog {
         Ok((
             Self(Arc::new(Shared {
                 chain: config.genesis.chain(),
-                is_alone: config.is_alone(),
                 segments,
                 listings,
                 hashes,

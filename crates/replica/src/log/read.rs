@@ -235,9 +235,7 @@ impl BlockLog {
     ) -> Result<Arc<Outcome>, LogError> {
         let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
         let outcome = match is_plain {
-            // No hash covers it, so wider damage may have passed for one flipped bit. Peers have a
-            // sure copy. A lone producer can only hold it against its block.
-            true if is_corrected && !self.0.is_alone => None,
+            // No hash covers it, so one that was corrected is held against its block.
             true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, held)),
             false => unpack_outcome(&bytes, held).ok(),
         };
@@ -289,8 +287,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_lone_producer_takes_a_corrected_outcome_of_format_1() {
-        assert!(matches!(read_flipped(1), Ok(Some(_))));
-        assert!(read_flipped(4).is_err_and(|error| error.is_damage()));
+    fn a_flipped_bit_in_an_outcome_of_format_1_is_corrected_with_or_without_peers() {
+        assert!(matches!([read_flipped(1), read_flipped(4)], [Ok(Some(_)), Ok(Some(_))]));
     }
 }

@@ -1,0 +1,13 @@
+# F179: a flipped bit loses the only copy
+
+**Found by** an independent, model-run test of the disks, backups and history.
+
+**How it showed.** One flipped bit in a receipt of format 1 lost a final block, where no peer had another copy.
+
+**Cause.** A fix for F4 refused the correction on any node that has peers.
+
+**Fix.** That fix is undone.
+
+**Test.** `a_flipped_bit_in_an_outcome_of_format_1_is_corrected_with_or_without_peers` in `crates/replica/src/log/read.rs`, and `known-bugs/run F179`.
+
+**Cost.** F4 is open again.
