@@ -1,7 +1,8 @@
 // The date that a vote carries, which decides which of a member's votes stands.
 //
 // It is the device's clock at the asking, which orders one device's votes whatever the network does.
-// The chain's time only bounds a clock that is out. Both only rise, so the date does too.
+// The chain's time only bounds a clock that is out. Both only rise, so the date does too. A slow node
+// shows that time too loosely to correct a clock by, so nothing is then signed with one that is out.
 // The Rust client has the same rule, and both are held to `crates/treasury/tests/vote_dates.json`.
 
 /** A clock is believed within this many slots of the latest block's time. */
@@ -21,13 +22,14 @@ export interface Dating {
   elapsed_ms: number;
 }
 
-/** The date, or null if it would have to pass a vote that may have been cast since the asking. */
+/** The date, or null if the node was slow and that leaves the order of the votes in doubt. */
 export function castMs(dating: Dating): bigint | null {
   const [chainMs, slack] = [dating.chain_ms ?? dating.asked_ms, CLOCK_SLOTS * dating.slot_ms];
   const isPrompt = dating.elapsed_ms <= PROMPT_MS;
-  // After a slow answer, a right clock seems to be behind.
-  const earliest = isPrompt ? chainMs - slack : 0;
-  const date = BigInt(Math.min(Math.max(dating.asked_ms, earliest), chainMs + slack));
-  if (date > BigInt(dating.last_ms)) return date;
-  return isPrompt ? BigInt(dating.last_ms) + 1n : null;
+  // The chain's time at the asking lay between these.
+  const earliest = chainMs - slack - (isPrompt ? 0 : dating.elapsed_ms);
+  const date = Math.min(Math.max(dating.asked_ms, earliest), chainMs + slack);
+  const lastMs = BigInt(dating.last_ms);
+  if (isPrompt) return date > lastMs ? BigInt(date) : lastMs + 1n;
+  return date === dating.asked_ms && lastMs < earliest ? BigInt(date) : null;
 }

@@ -73,7 +73,7 @@ const VOTED_MEANWHILE = {
   winner: null,
   step: null,
   stack: [],
-  message: "you may have voted elsewhere meanwhile. To replace that vote, vote again",
+  message: "this device's clock is wrong, or you may have voted elsewhere meanwhile: vote again",
 };
 
 /** Joins the pages of a view whose argument `skip` counts items. */

@@ -1,7 +1,8 @@
 //! The date that a vote carries, which decides which of a member's votes stands.
 //!
 //! It is the device's clock at the asking, which orders one device's votes whatever the network does.
-//! The chain's time only bounds a clock that is out. Both only rise, so the date does too.
+//! The chain's time only bounds a clock that is out. Both only rise, so the date does too. A slow node
+//! shows that time too loosely to correct a clock by, so nothing is then signed with one that is out.
 //! `tests/vote_dates.json` holds the TypeScript client to the same rule.
 
 /// A clock is believed within this many slots of the latest block's time.
@@ -25,18 +26,18 @@ pub struct Dating {
 }
 
 impl Dating {
-    /// The date, or nothing if it would have to pass a vote that may have been cast since the asking.
+    /// The date, or nothing if the node was slow and that leaves the order of the votes in doubt.
     pub fn cast_ms(self) -> Option<u64> {
-        let (chain_ms, slack) =
-            (self.chain_ms.unwrap_or(self.asked_ms), CLOCK_SLOTS * self.slot_ms);
-        let is_prompt = self.elapsed_ms <= PROMPT_MS;
-        // After a slow answer, a right clock seems to be behind.
-        let earliest = if is_prompt { chain_ms.saturating_sub(slack) } else { 0 };
-        let date = self.asked_ms.clamp(earliest, chain_ms + slack);
-        if date > self.last_ms {
-            return Some(date);
+        let Self { asked_ms, last_ms, elapsed_ms, .. } = self;
+        let (chain_ms, slack) = (self.chain_ms.unwrap_or(asked_ms), CLOCK_SLOTS * self.slot_ms);
+        // The chain's time at the asking lay between these.
+        let is_prompt = elapsed_ms <= PROMPT_MS;
+        let earliest = chain_ms.saturating_sub(slack + if is_prompt { 0 } else { elapsed_ms });
+        let date = asked_ms.clamp(earliest, chain_ms + slack);
+        if is_prompt {
+            return Some(date.max(last_ms.saturating_add(1)));
         }
-        is_prompt.then(|| self.last_ms.saturating_add(1))
+        (date == asked_ms && last_ms < earliest).then_some(date)
     }
 }
 

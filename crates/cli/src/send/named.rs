@@ -10,6 +10,7 @@ use marrowgate_client::api::{TransactionInfo, TxStatus};
 use marrowgate_treasury::likeness;
 use marrowgate_types::{Action, Amount, Hash, Nonce, Timestamp, Transaction, encode};
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
 
 use super::{Session, Until};
 use crate::show;
@@ -24,7 +25,27 @@ fn folded(name: &str) -> String {
         // Letter by letter, since `likeness` sees no look-alike under an accent.
         _ => likeness(letter.encode_utf8(&mut [0; 4])),
     };
-    likeness(&likeness(name).nfkd().default_case_fold().nfkd().map(plain).collect::<String>())
+    likeness(
+        &likeness(&without_greek_accents(name))
+            .nfkd()
+            .default_case_fold()
+            .nfkd()
+            .map(plain)
+            .collect::<String>(),
+    )
+}
+
+/// Greek drops its accents in capitals.
+fn without_greek_accents(name: &str) -> String {
+    let mut is_greek = false;
+    let is_kept = |&it: &char| {
+        // The iota below a letter is one beside its capital.
+        let is_accent = is_combining_mark(it) && it != '\u{345}';
+        is_greek =
+            if is_combining_mark(it) { is_greek } else { ('\u{370}'..='\u{3FF}').contains(&it) };
+        !(is_greek && is_accent)
+    };
+    name.nfd().filter(is_kept).nfc().collect()
 }
 
 /// The nonce of an attempt at the payment with this key, and the expiry that marks it as that key's.
@@ -143,6 +164,7 @@ mod tests {
     fn names_that_look_alike_have_one_key_and_others_do_not() {
         for (one, twin) in [
             ("μισθος", "ΜΙΣΘΟΣ"),
+            ("Μισθός", "ΜΙΣΘΟΣ"),
             ("Straße", "STRASSE"),
             ("maaşı", "MAAŞI"),
             ("İzmir", "izmir"),

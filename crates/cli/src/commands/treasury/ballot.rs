@@ -100,8 +100,8 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 elapsed_ms: asked.elapsed().as_millis().try_into()?,
             };
             let cast_ms = dating.cast_ms().context(
-                "nothing was sent: the node was slow, and you may have voted elsewhere meanwhile. \
-                 To replace that vote, run this again",
+                "nothing was sent: the node was slow, and either this machine's clock is wrong or you \
+                 may have voted elsewhere meanwhile. Check the clock, and to vote so, run this again",
             )?;
             if cast_ms != asked_ms {
                 // The next vote could get the same date, unless it finds this one in a block.
