@@ -93,11 +93,23 @@ impl Replica {
 
     /// Whether blocks will not get this node any further.
     fn is_hopeless(&self) -> bool {
+        let offered = self.is_next_block_offered();
+        self.fetch_failures() >= if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES }
+    }
+
+    fn is_next_block_offered(&self) -> bool {
         let next = self.chain.confirmed().block.height.next();
         let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
-        let offered = self.peers.sources(self.role.is_producer()).any(|(_, it)| logged(&it.status));
-        let patience = if offered { HOPELESS_FAILURES } else { UNOFFERED_FAILURES };
-        self.fetch_failures() >= patience
+        self.peers.sources(self.role.is_producer()).any(|(_, it)| logged(&it.status))
+    }
+
+    /// Whether the peers have blocks to go on with, and no state. The one that had it may be a liar.
+    fn are_only_blocks_left(&self) -> bool {
+        self.sync.download().is_some_and(|sync| {
+            self.is_stalled(sync)
+                && self.state_sources(self.chain.finalized().block.height.next()).is_empty()
+                && self.is_next_block_offered()
+        })
     }
 
     /// The peers that may have the state at `height`.
@@ -210,13 +222,14 @@ impl Replica {
     }
 
     fn import_chunks(&mut self) {
+        let is_given_up = self.are_only_blocks_left();
         let Some(sync) = self.sync.download_mut() else { return };
         let BlockRef { hash, height, .. } = sync.block();
         let chain = &self.chain.tree.trunk;
         // A commit that was under way when the sync began may have reached the target by itself.
         let reached = chain.find(hash).is_some() || height <= chain.finalized().block.height;
         let unfinal = chain.finalized().block.height.0 + 1..chain.confirmed().block.height.0 + 1;
-        if reached && sync.is_idle() {
+        if (reached || is_given_up) && sync.is_idle() {
             (self.sync, self.chain.tree.changed, self.pass_due) = (Sync::Idle, true, true);
         } else if let Some(import) = sync.import() {
             let disk = self.disk.clone();

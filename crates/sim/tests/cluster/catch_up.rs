@@ -71,6 +71,30 @@ fn a_peer_that_sends_bad_chunks_is_dropped_for_another() {
 }
 
 #[test]
+fn a_state_that_only_a_liar_has_is_given_up_for_the_others_blocks() {
+    let mut net = Net::new(4, 0);
+    open_accounts(&mut net, 0..5_000);
+    net.run_slots(80);
+    net.tamper = Some(Box::new(|from, _, mut message| {
+        match &mut message {
+            Message::Status(status) if from != 0 => status.checkpoint = Height::ZERO,
+            Message::Reply { response: Response::Chunks(chunks), .. } => {
+                chunks.iter_mut().for_each(|(_, bytes)| bytes[0] ^= 1);
+            }
+            Message::Reply { response: it @ Response::Checkpoint { .. }, .. } if from != 0 => {
+                *it = Response::Nothing;
+            }
+            _ => {}
+        }
+        Some(message)
+    }));
+    wipe(&mut net, 3);
+    net.until("it is ready", 20_000, |net| net.view(3).ready);
+    let counters = net.view(3).counters;
+    assert!(counters.state_syncs == 0 && counters.dropped_peers >= 1, "{counters:?}");
+}
+
+#[test]
 fn an_old_disk_fetches_only_what_differs_and_keeps_its_old_blocks() {
     let mut net = Net::with(4, 0, |_, settings| settings.sync_gap_blocks = 30);
     open_accounts(&mut net, 0..10_000);
