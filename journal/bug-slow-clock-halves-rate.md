@@ -6,10 +6,10 @@
 
 **Cause.** The fix of F60 passes over a slow clock only for one that is near the chain's time. A node that has just started takes the last block for new, so the right clocks look ahead.
 
-**Fix.** It also follows a clock that is no later than its own, or that more than a minority has reached. Neither lets a minority move the time forward.
+**Fix.** It also follows a clock that more than a minority has reached, which no minority can move forward. Following one that is no later than its own was tried too, and stopped blocks (F189).
 Without a least count of two, a producer of two followed the other's fast clock, which a unit test caught.
 
-**Test.** `nor_does_it_slow_one_down_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`, and `known-bugs/run F150`.
+**Test.** `nor_after_a_restart_that_took_half_of_its_error` in `crates/sim/tests/cluster/health.rs`, and `known-bugs/run F150`.
 
-**Cost, and what is left.** None. In a bare majority of an odd number, the slow producer's own restart still halves the rate for a while. What it sees
+**Cost, and what is left.** None. In a bare majority of an odd number, a restart still halves the rate for a while. What the slow producer sees
 is just what a right clock sees when the chain has run ahead and the others are fast, and there it must not follow them.

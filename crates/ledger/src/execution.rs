@@ -193,6 +193,10 @@ impl Execution {
         self.host.footprint = effort.footprint.take();
         self.host.most_far_loads = effort.most_far_loads(offer);
         let ending = self.run(offer, max_units);
+        // Only the last output is kept.
+        if matches!(ending, Ok(Some(Ok(())))) && !self.host.effects.output.is_empty() {
+            self.host.count_record(self.host.effects.output.len());
+        }
         effort.footprint = self.host.footprint.take();
         effort.far_loads = std::mem::take(&mut self.host.stores.far_loads);
         ending

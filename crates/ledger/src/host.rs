@@ -186,7 +186,7 @@ impl Host {
     }
 
     /// The same for what goes into the receipt.
-    fn count_record(&mut self, bytes: usize) {
+    pub(crate) fn count_record(&mut self, bytes: usize) {
         self.footprint.iter_mut().for_each(|footprint| footprint.count_record(bytes));
     }
 
@@ -207,7 +207,6 @@ impl Host {
         };
         guest.charge(price.base)?;
         self.effects.output = take(guest, at, len, limit, price)?;
-        self.count_record(len as usize);
         Ok(0)
     }
 

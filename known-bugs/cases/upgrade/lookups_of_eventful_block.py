@@ -4,8 +4,9 @@ F43 did).
 F43's fix bounds a receipt's JSON. But to find one receipt a node decodes its block's whole outcome, outside
 every budget, once for each request that is under way, and its cache keeps the last whatever its size.
 
-A lone producer with four threads runs the calls under rules 2, which let a block grow so large. It is upgraded
-with 2 GiB, and then asked for four transactions' statuses at once, a few times. --control asks for one at a time.
+A lone producer with four threads runs the calls under rules 2, which let a block grow so large. It is
+upgraded with 2 GiB, and then asked for four transactions' statuses at once, a few times. --control asks for
+one at a time.
 """
 
 import time

@@ -175,3 +175,12 @@ fn receipts_count_too() {
     }
     assert_eq!(chain.wait(last).call().unwrap().events.len(), 900);
 }
+
+#[test]
+fn but_only_the_last_output_of_a_call() {
+    let (mut chain, contract) = chain_under(Rules::CURRENT, false);
+    let call = capped(script().op(Op::Output, &[0, 1]).times(250).on(contract), 250);
+    let calls = send_all(&mut chain, vec![call; 100]);
+    chain.block();
+    assert!(calls.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use marrowgate_types::{Address, Transaction, Units};
 
-use crate::inbox::Pending;
+use crate::inbox::{Class, Pending};
 
 type Lane = Option<Address>;
 
@@ -27,7 +27,9 @@ pub(super) struct Queue {
 
 impl Queue {
     pub(super) fn push(&mut self, pending: Pending, now_ms: u64) {
-        let (lane, bytes) = (pending.awaited(), pending.transaction.size_bytes());
+        // In a pressing class a top-up must stay behind its call.
+        let lane = pending.awaited().filter(|_| pending.class == Class::Waiting);
+        let bytes = pending.transaction.size_bytes();
         (self.weight, self.bytes) = (self.weight + pending.weight, self.bytes + bytes);
         let queued = self.lanes.entry(lane).or_default();
         if queued.is_empty() {

@@ -159,12 +159,13 @@ impl Clocks {
         let shows = |ahead_ms: i64| Timestamp(now.0.saturating_add_signed(ahead_ms));
         let behind = clocks.partition_point(|&it| chain.ms_since(shows(it)) > slot_ms + BEHIND_MS);
         // It may be the chain's time that is wrong, and the next clock too. So that one has to be no
-        // later than this node's, or than those of over a minority, or far nearer to the chain's time.
+        // later than those of over a minority, or far nearer to the chain's time. Whose clock it is must
+        // not count, or the producers would keep different times.
         let lag_ms = chain.ms_since(shows(clocks[spare]));
         let are_many = clocks.len() - behind > (self.readings.len() - self.majority).max(1);
         let next = clocks.get(behind).filter(|&&it| {
             let is_near = shows(it).ms_since(chain) <= lag_ms / 2;
-            (spare + 1..self.majority).contains(&behind) && (it <= 0 || are_many || is_near)
+            (spare + 1..self.majority).contains(&behind) && (are_many || is_near)
         });
         self.is_behind = behind > spare && next.is_none();
         (self.correction_ms, self.doubts_until_ms) = (*next.unwrap_or(&clocks[spare]), None);

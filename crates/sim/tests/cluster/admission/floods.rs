@@ -1,7 +1,7 @@
 //! What one sender floods a node with is paid for, and holds up nobody else.
 
 use marrowgate_ledger::Refusal::{CannotPay, NonceUsed};
-use marrowgate_replica::Refusal;
+use marrowgate_replica::{Refusal, Update};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Nonce, Transaction, Units};
 
 use crate::ALICE;
@@ -137,4 +137,29 @@ fn no_urgent_transactions_of_a_stranger_delay_a_reserved_contracts_board() {
         let waited_ms = wait_ms(&mut net, transaction);
         assert!(waited_ms <= 2 * SLOT_MS, "{waited_ms}");
     }
+}
+
+#[test]
+fn a_top_up_stays_behind_its_call_to_a_locked_and_reserved_contract() {
+    let mut net = Net::new(4, 0);
+    let Action::Call(call) = net.deploy_loop(Units(10_000_000)) else { unreachable!() };
+    let lock = net.sign(Action::Call(call.clone()));
+    wait_ms(&mut net, lock);
+    fund(&mut net, other(), 1 << 20);
+    let reserve = signed(&net, "fees", 0, Action::Reserve { contracts: vec![call.contract] });
+    wait_ms(&mut net, reserve);
+    net.mid_slot();
+    let first = net.sign(Action::Call(Call { max_units: Units(1), ..call.clone() }));
+    let Call { max_units, tip, .. } = call;
+    let top_up = net.sign(Action::TopUp { nonce: first.body().nonce, max_units, tip });
+    let id = top_up.id();
+    assert_eq!(net.submit(0, vec![first, top_up]), [Ok(()), Ok(())]);
+    net.run_slots(3);
+    let succeeded = |update: &Update| match update {
+        Update::Confirmed(block) => {
+            block.outcome.receipts.iter().any(|it| it.id == id && it.failure().is_none())
+        }
+        _ => false,
+    };
+    assert!(net.updates(0).iter().any(succeeded));
 }
