@@ -1,0 +1,47 @@
+"""After the upgrade from 0.1.0, a member with three moves and corrected ids loses their vote and dividends.
+
+Under 0.1.0 a ballot is open and Q1 is paid. Ann's id is corrected, and she is then moved twice. Bob is moved,
+his id is corrected, and he is moved again. No id or address is ever given to another person.
+
+Right (docs/treasury.md: a member has the row if "only `move`s and corrected ids lie between"): both have Q1
+in their statement, and can vote.
+Wrong: Q1 is missing, and "this key belongs to nobody who was a member when the ballot was opened".
+`Past::origin` gives up when an id has two moves, and `note` keeps Bob's two ids apart, since his second move
+replaced the record of the correction.
+
+--control leaves the last moves out. --previous upgrades to 96606b1 instead.
+"""
+
+import sys
+
+from harness.addresses import sheet, someone
+from harness.case import CONTROL, first_release, second_release, verdict
+from harness.net import Net, ballot
+
+net = Net(4, binary=first_release())
+(ann_key, ann), (bob_key, bob) = net.user(), net.user()
+ann_second, bob_second = (ann, bob) if CONTROL else (someone("ann 2"), someone("bob 2"))
+treasury = net.treasury(sheet([("ann", someone("ann"), 500), ("bob", someone("bob"), 300)]))["treasury"]
+net.json(*ballot(treasury, "open", "agm", "Which?", "--choice", "a", "--choice", "b"))
+net.json("treasury", "dividend", treasury, 800, "--id", "Q1")
+net.json("treasury", "move", treasury, "bob", bob_second)
+net.json("treasury", "import", treasury, sheet([("anne", someone("ann"), 500), ("rob", bob_second, 300)]))
+net.json("treasury", "move", treasury, "anne", ann_second)
+if not CONTROL:
+    net.json("treasury", "move", treasury, "anne", ann)
+    net.json("treasury", "move", treasury, "rob", bob)
+if "--previous" in sys.argv:
+    net.stop()
+    net.binary = second_release()
+    net.up()
+    assert net.reach(net.height() + 2)
+else:
+    net.upgrade()
+
+wrong = []
+for name, key, address in (("Ann", ann_key, ann), ("Bob", bob_key, bob)):
+    if " × " not in net.run("treasury", "statement", treasury, address).stdout:
+        wrong.append(f"{name}'s statement lacks Q1")
+    if net.run(*ballot(treasury, "vote", "agm", "a"), key=key).returncode:
+        wrong.append(f"{name} cannot vote")
+verdict(wrong, ", ".join(wrong), "both have their dividend and their vote")
