@@ -40,7 +40,7 @@ else:
 
 wrong = []
 for name, key, address in (("Ann", ann_key, ann), ("Bob", bob_key, bob)):
-    if " × " not in net.run("treasury", "statement", treasury, address).stdout:
+    if " \N{MULTIPLICATION SIGN} " not in net.run("treasury", "statement", treasury, address).stdout:
         wrong.append(f"{name}'s statement lacks Q1")
     if net.run(*ballot(treasury, "vote", "agm", "a"), key=key).returncode:
         wrong.append(f"{name} cannot vote")
