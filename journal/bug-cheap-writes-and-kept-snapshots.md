@@ -6,6 +6,6 @@ The project's own records admitted it.
 
 **Cause, as far as known.** Nothing bounds the rate of frozen pages but 40 steps of 2 MiB, and a snapshot has a fixed price. See [frozen-pages.md](frozen-pages.md) and [dividend-rows.md](dividend-rows.md).
 
-**Test.** It has none yet.
+**Test.** `known-bugs/cases/admitted/frozen_pages_flood_the_disk.py`, which `known-bugs/run F34` runs. It shows only the pages: 52 MB a block.
 
 It is open, as there has been no time to try a fix.
