@@ -13,7 +13,7 @@ from .wire import raw_address, sized, u64, u128
 
 EMPTY = bytes(32)
 BUCKET, BRANCH = 1, 2
-ACCOUNTS, CREDITS, LAYERS = 0, 1, 2
+ACCOUNTS, CREDITS, LAYERS, NAMESAKES = 0, 1, 2, 10
 PUBLISHED = b"\1"
 FINALIZE = b"\2"
 
@@ -122,7 +122,8 @@ def verify(proof: api.BalanceProof, genesis: api.Genesis) -> int:
     if not (ledger := chunks.get(bytes.fromhex(block.state_root), b"ledger.1")):
         raise Rejected("its root holds no ledger")
     owner, credits = raw_address(proof.address), 0
-    account = chunks.get(ledger.links[ACCOUNTS], owner)
+    namesakes = ledger.links[NAMESAKES] if len(ledger.links) > NAMESAKES else EMPTY
+    account = chunks.get(namesakes, blake3(owner).digest()) or chunks.get(ledger.links[ACCOUNTS], owner)
     base = int.from_bytes(account.value[:16], "little") if account else 0
     for credit in chunks.under(ledger.links[CREDITS], owner):
         layer = chunks.get(ledger.links[LAYERS], credit.key[32:])

@@ -3,6 +3,7 @@
 // The genesis names the producers, their certificate makes a state root final, and a Merkle proof
 // leads from that root to the balance. A node can still show an old balance, so look at the height.
 
+import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressBytes } from "./address.ts";
 import type { Address, Amount, BalanceProof, Genesis, Hex } from "./api.ts";
@@ -13,6 +14,8 @@ import { Chunks, type Entry } from "./merkle.ts";
 
 /** The key of the root's one entry. A new layout of the state gets a new key. */
 const ROOT_KEY = bytesToHex(utf8ToBytes("ledger.1"));
+/** The link to accounts whose addresses begin like an earlier one's, if there are any. */
+const NAMESAKES = 10;
 /** The stage of a layer whose computation has landed. */
 const PUBLISHED = 1;
 const NOT_A_STATE = "the root is not that of a state which this version can read";
@@ -30,10 +33,13 @@ const leadingAmount = ({ bytes }: Entry) => new Reader(bytes).unsigned(16);
 /** The balance in the state `root`: its base, and the credits that have landed but are not folded. */
 export function provenBalance(proof: Hex, root: Hex, address: Address): Amount {
   const chunks = new Chunks(fromHex(proof));
-  const [accounts, credits, layers] = chunks.get(root, ROOT_KEY)?.links ?? [];
+  const links = chunks.get(root, ROOT_KEY)?.links ?? [];
+  const [accounts, credits, layers] = links;
   if (!accounts || !credits || !layers) throw new BadProof(NOT_A_STATE);
   const key = bytesToHex(addressBytes(address));
-  const account = chunks.get(accounts, key);
+  const namesakes = links[NAMESAKES];
+  const namesake = namesakes && chunks.get(namesakes, bytesToHex(blake3(addressBytes(address))));
+  const account = namesake || chunks.get(accounts, key);
   let balance = account ? leadingAmount(account) : 0n;
   for (const credit of chunks.under(credits, key)) {
     const layer = chunks.get(layers, credit.key.slice(key.length));

@@ -42,6 +42,8 @@ pub(crate) struct Rulebook {
     /// Whether a call that pinned these prices pays for the depth of every entry of a snapshot that
     /// it scans, and not only of an iterator's first.
     pub(crate) prices_scanned_depth: bool,
+    /// Whether [`crate::namesakes`] lie in a tree of their own.
+    pub(crate) sets_namesakes_aside: bool,
     /// The most that a block folds, beside what the last one staged.
     pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.

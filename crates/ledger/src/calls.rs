@@ -120,8 +120,11 @@ impl Block {
     /// Moves the credits to the call's layer once they are too many to keep at hand.
     pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
         if effects.credits.merged().len() > MAX_DIRECT_CREDITS {
-            let credits = std::mem::take(&mut effects.credits);
-            effects.layer = Some(self.world.accounts.layers.stage(effects.layer, credits)?);
+            let (layers, mut credits) =
+                (&mut self.world.accounts.layers, std::mem::take(&mut effects.credits));
+            let far_loads = layers.far_loads(effects.layer, &mut credits)?;
+            self.effort.spend(self.rulebook.rates.far_load * far_loads);
+            effects.layer = Some(layers.stage(effects.layer, credits)?);
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
 pub(crate) use self::credits::Credits;
+use crate::stores::far;
 use crate::table::{Table, decode, numbered, plain_row};
 use crate::{Fault, Result};
 
@@ -105,6 +106,13 @@ impl Layers {
         self.header.staged += added;
         self.header.fresh += added;
         Ok(number)
+    }
+
+    /// The far chunks on the way to these credits in a layer, or in a new one.
+    pub(crate) fn far_loads(&self, layer: Option<u64>, credits: &mut Credits) -> Result<u64> {
+        let (number, mut reader) =
+            (layer.unwrap_or(self.header.next_number), self.credits.reader()?);
+        credits.merged().iter().map(|&(to, _)| Ok(far(reader.seek(&numbered(to, number))?))).sum()
     }
 
     /// Adds the credits of a staged layer to `credits`.

@@ -30,6 +30,7 @@ mod layers;
 mod ledger;
 mod lines;
 mod lookups;
+mod namesakes;
 mod parked;
 mod prepaid;
 mod progress;

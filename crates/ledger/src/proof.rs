@@ -10,7 +10,7 @@ use marrowgate_types::{Address, Amount, Hash};
 use crate::accounts::AccountRow;
 use crate::layers::{Layer, Stage, parse_key};
 use crate::world::{Link, ROOT_KEY};
-use crate::{Fault, Result, State};
+use crate::{Fault, Result, State, namesakes};
 
 /// The chunks of state that decide one address's balance.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,12 @@ impl State {
         let mut proof = Proof::default();
         let root = self.tree().prove(ROOT_KEY, &mut proof)?.ok_or(Fault::Corrupt("root"))?;
         let table = |link: Link| root.tree(link as usize);
-        table(Link::Accounts)?.prove(&address.0, &mut proof)?;
+        // A verifier that knows of no namesakes then lacks a chunk, and does not see a base of 0.
+        let is_namesake = root.link_count() > Link::Namesakes as usize
+            && table(Link::Namesakes)?.prove(&namesakes::key(address), &mut proof)?.is_some();
+        if !is_namesake {
+            table(Link::Accounts)?.prove(&address.0, &mut proof)?;
+        }
         for (key, _) in table(Link::Credits)?.prove_prefix(&address.0, &mut proof)? {
             table(Link::Layers)?.prove(&parse_key(&key)?.1, &mut proof)?;
         }
@@ -51,7 +56,13 @@ impl BalanceProof {
         let verifier = self.0.verifier();
         let links = verifier.get(root, ROOT_KEY)?.ok_or(BadProof::NotAState)?.links;
         let table = |link: Link| links.get(link as usize).copied().ok_or(BadProof::NotAState);
-        let mut balance = match verifier.get(table(Link::Accounts)?, &address.0)? {
+        let row = match verifier
+            .get(table(Link::Namesakes).unwrap_or(Hash::ZERO), &namesakes::key(address))?
+        {
+            None => verifier.get(table(Link::Accounts)?, &address.0)?,
+            found => found,
+        };
+        let mut balance = match row {
             Some(row) => read::<AccountRow>(&row.bytes)?.base,
             None => Amount::ZERO,
         };

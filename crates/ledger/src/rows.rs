@@ -6,16 +6,17 @@
 
 use std::hash::BuildHasher;
 use std::hint::black_box;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::BorshSerialize;
 use hashbrown::DefaultHashBuilder;
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
-use crate::Result;
 use crate::accounts::AccountRow;
 use crate::row_index::RowIndex;
 use crate::table::decode;
+use crate::{Result, namesakes};
 
 /// A credit touches only the first of its two cache lines.
 #[derive(Clone)]
@@ -32,6 +33,17 @@ impl Slot {
     fn read(&mut self, stored: Option<AccountRow>) {
         (self.row, self.is_read) = (stored.unwrap_or_default().credited(self.row.base), true);
     }
+
+    /// Adds its new row to `out`, given the one that is stored.
+    fn write(&self, stored: Option<&[u8]>, out: &mut Vec<u8>) -> Option<()> {
+        let row = match stored {
+            Some(bytes) if !self.is_read => {
+                decode::<AccountRow>(bytes).ok()?.credited(self.row.base)
+            }
+            _ => self.row,
+        };
+        row.serialize(out).ok()
+    }
 }
 
 /// How many accounts are brought into the processor's cache together.
@@ -40,6 +52,8 @@ pub(crate) const WARMED_ROWS: usize = 128;
 #[derive(Clone)]
 pub(crate) struct Rows {
     tree: Tree,
+    /// Under rules that set [`namesakes`] aside.
+    namesakes: Option<Tree>,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
     index: RowIndex,
@@ -49,9 +63,20 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
-    pub(crate) fn new(tree: Tree) -> Self {
+    pub(crate) fn new(tree: Tree, namesakes: Option<Tree>) -> Self {
         let (slots, index, hasher) = Default::default();
-        Self { tree, slots, index, hasher, last: 0 }
+        Self { tree, namesakes, slots, index, hasher, last: 0 }
+    }
+
+    /// The tree of namesakes as of the last commit, if there are any.
+    pub(crate) fn namesakes(&self) -> Option<&Tree> {
+        self.namesakes.as_ref().filter(|tree| !tree.is_empty())
+    }
+
+    /// Begins to keep namesakes apart. The rows must be committed.
+    pub(crate) fn set_namesakes_aside(&mut self) -> Result<()> {
+        self.namesakes = Some(namesakes::set_aside(&mut self.tree)?);
+        Ok(())
     }
 
     #[inline]
@@ -93,7 +118,16 @@ impl Rows {
     #[cold]
     fn read_alone(&mut self, at: usize) -> Result<()> {
         let stored = self.tree.get(&self.slots[at].address.0)?;
-        self.slots[at].read(stored.map(|value| decode(&value.bytes)).transpose()?);
+        self.fill(at, stored.map(|value| decode(&value.bytes)).transpose()?)
+    }
+
+    /// Reads a slot, given what the first tree has for it.
+    fn fill(&mut self, at: usize, mut stored: Option<AccountRow>) -> Result<()> {
+        if let (None, Some(tree)) = (stored, self.namesakes()) {
+            let value = tree.get(&namesakes::key(self.slots[at].address))?;
+            stored = value.map(|value| decode(&value.bytes)).transpose()?;
+        }
+        self.slots[at].read(stored);
         Ok(())
     }
 
@@ -139,7 +173,7 @@ impl Rows {
         let unread = self.sorted(unread.into_iter());
         let keys = Vec::from_iter(unread.iter().map(|&at| self.slots[at].address.0));
         for (at, stored) in unread.into_iter().zip(self.tree.read_many(&keys, decode)?) {
-            self.slots[at].read(stored.transpose()?);
+            self.fill(at, stored.transpose()?)?;
         }
         Ok(())
     }
@@ -180,15 +214,27 @@ impl Rows {
         let changed = self.sorted((0..self.slots.len()).filter(|&at| self.slots[at].is_changed));
         let changed = Vec::from_iter(changed.into_iter().map(|at| self.slots[at].clone()));
         (self.slots, self.index) = Default::default();
-        if !changed.is_empty() {
-            let keys = changed.iter().map(|slot| &slot.address.0[..]);
-            self.tree.rewrite(keys, &|number, stored, out| {
-                let Slot { is_read, row, .. } = changed[number];
-                let row = match stored {
-                    Some(bytes) if !is_read => decode::<AccountRow>(bytes).ok()?.credited(row.base),
-                    _ => row,
-                };
-                row.serialize(out).ok()
+        if changed.is_empty() {
+            return Ok(&self.tree);
+        }
+        // A credit does not know where its row lies. So all go into the first tree, and the
+        // namesakes among those that it lacked then come out again.
+        let before = self.tree.clone();
+        let lacked = Vec::from_iter(changed.iter().map(|_| AtomicBool::new(false)));
+        self.tree.rewrite(changed.iter().map(|it| &it.address.0[..]), &|number, stored, out| {
+            lacked[number].store(stored.is_none(), Relaxed);
+            changed[number].write(stored, out)
+        })?;
+        if let Some(tree) = &mut self.namesakes {
+            let new = changed.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
+            let new = Vec::from_iter(new.map(|(slot, _)| (slot.address, slot)));
+            let found = namesakes::among(&before, &new)?;
+            self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
+            let mut found =
+                Vec::from_iter(found.iter().map(|&(it, slot)| (namesakes::key(it), slot)));
+            found.sort_unstable_by_key(|&(key, _)| key);
+            tree.rewrite(found.iter().map(|(key, _)| &key[..]), &|number, stored, out| {
+                found[number].1.write(stored, out)
             })?;
         }
         Ok(&self.tree)
@@ -200,7 +246,8 @@ impl Rows {
 
     /// Every row, as of the last commit.
     pub(crate) fn iter(&self) -> impl Iterator<Item = Result<AccountRow>> + use<> {
-        self.tree.iter().map(|entry| decode(&entry?.1.bytes))
+        let namesakes = self.namesakes().map(Tree::iter).into_iter().flatten();
+        self.tree.iter().chain(namesakes).map(|entry| decode(&entry?.1.bytes))
     }
 }
 
@@ -224,10 +271,14 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
-        fn any_use_gives_the_root_of_plain_writes(moves: Vec<(u8, u16, u16)>) {
+        fn any_use_gives_the_rows_of_plain_writes(moves: Vec<(u8, u16, u16)>, aside_at in 0..150usize) {
             let store = Store::in_memory();
-            let (mut rows, mut model) = (Rows::new(store.tree()), BTreeMap::<_, u128>::new());
-            for (kind, first, count) in moves {
+            let (mut rows, mut model) = (Rows::new(store.tree(), None), BTreeMap::<_, u128>::new());
+            for (number, (kind, first, count)) in moves.into_iter().enumerate() {
+                if number == aside_at {
+                    rows.commit()?;
+                    rows.set_namesakes_aside()?;
+                }
                 let named = (0..count % 2_500).map(|step| address(first.wrapping_add(step)));
                 match kind % 5 {
                     0 => for to in named {
@@ -246,9 +297,19 @@ mod tests {
                 }
             }
             let row = |base| Value::new(encode(&AccountRow::default().credited(Amount(base))));
-            let mut plain = store.tree();
-            plain.update(model.into_iter().map(|(address, base)| (address.0, Some(row(base)))))?;
-            prop_assert_eq!(rows.commit()?.root(), plain.root());
+            let (mut plain, mut aside, first) = (store.tree(), store.tree(), rows.commit()?.clone());
+            for (address, base) in model {
+                if rows.namesakes.is_none() || first.get(&address.0)?.is_some() {
+                    plain.update([(address.0, Some(row(base)))])?;
+                } else {
+                    aside.update([(namesakes::key(address), Some(row(base)))])?;
+                }
+            }
+            prop_assert_eq!(first.root(), plain.root());
+            if let Some(tree) = rows.namesakes {
+                prop_assert_eq!(tree.root(), aside.root());
+                prop_assert!(first.len()? <= 7);
+            }
         }
     }
 }

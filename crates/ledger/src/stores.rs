@@ -20,7 +20,7 @@ pub(crate) const OWN_STORE: u32 = 0;
 /// The chunks that one lookup takes among ten million ordinary keys. Any more are *far*.
 const NEAR_LOADS: u64 = 6;
 
-fn far(loads: u64) -> u64 {
+pub(crate) fn far(loads: u64) -> u64 {
     loads.saturating_sub(NEAR_LOADS)
 }
 

@@ -9,7 +9,7 @@ use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp, TxId};
 
 use crate::accounts::Accounts;
-use crate::apply::BAD_RULES;
+use crate::apply::{BAD_RULES, rulebook};
 use crate::charter::Charter;
 use crate::contracts::ContractRow;
 use crate::facts::Facts;
@@ -40,6 +40,8 @@ pub(crate) enum Link {
     OpenCalls,
     /// From rules 2 on.
     Facts,
+    /// From rules 3 on, once there is one.
+    Namesakes,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -101,7 +103,9 @@ impl World {
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
         Self::assemble(header, charter, |link| match link {
-            Link::Facts if entry.link_count() == link as usize => Ok(root.store().tree()),
+            Link::Facts | Link::Namesakes if entry.link_count() <= link as usize => {
+                Ok(root.store().tree())
+            }
             _ => Ok(entry.tree(link as usize)?),
         })
     }
@@ -112,13 +116,15 @@ impl World {
         tree: impl Fn(Link) -> Result<Tree>,
     ) -> Result<Self> {
         let Header { height, time, group_sizes, layers, lines } = header;
+        let namesakes =
+            rulebook(charter.rules)?.sets_namesakes_aside.then(|| tree(Link::Namesakes));
         Ok(Self {
             charter: Arc::new(charter),
             facts: Facts(tree(Link::Facts)?),
             height,
             time,
             accounts: Accounts {
-                rows: Rows::new(tree(Link::Accounts)?),
+                rows: Rows::new(tree(Link::Accounts)?, namesakes.transpose()?),
                 words: Table::new(tree(Link::NonceWords)?),
                 layers: Layers::new(layers, tree(Link::Layers)?, tree(Link::Credits)?),
             },
@@ -144,6 +150,9 @@ impl World {
         let charter = Some(&*self.charter).filter(|charter| charter.rules != Rules::FIRST);
         if charter.is_some() {
             entry = entry.with_tree(&self.facts.0);
+        }
+        if let Some(namesakes) = self.accounts.rows.namesakes() {
+            entry = entry.with_tree(namesakes);
         }
         let header = Header {
             height: self.height,

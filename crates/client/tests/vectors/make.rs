@@ -265,7 +265,18 @@ fn proofs(id: ChainId) -> Vec<(String, BalanceProof, bool)> {
     let mut hidden: marrowgate_ledger::BalanceProof = borsh::from_slice(&landed.proof).unwrap();
     hidden.0.chunks.pop();
     let hidden = BalanceProof { proof: Bytes(encode(&hidden)), ..claim(&chain, member, 100) };
+    let mut namesake = member;
+    namesake.0[31] = 1;
+    chain.fund(namesake, Amount(5));
+    // Its neighbour's proof has the chunks which show that the first tree lacks it.
+    let denied = BalanceProof { address: namesake, balance: Amount(0), ..claim(&chain, member, 0) };
+    let mut cut: marrowgate_ledger::BalanceProof = borsh::from_slice(&denied.proof).unwrap();
+    cut.0.chunks.remove(1);
+    let denied = BalanceProof { proof: Bytes(encode(&cut)), ..denied };
     let cases = [
+        ("a namesake", claim(&chain, namesake, 5), true),
+        ("a namesake that is hidden", denied, false),
+        ("an account that has a namesake", claim(&chain, member, 107), true),
         ("an unused address", unused.clone(), true),
         ("a credit that is staged", staged, true),
         ("a credit that has just landed", landed.clone(), true),

@@ -47,6 +47,7 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     mend: |_, _, _, _| Ok(()),
     rates: &RATES,
     prices_scanned_depth: false,
+    sets_namesakes_aside: false,
     most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,

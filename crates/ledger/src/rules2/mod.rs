@@ -31,6 +31,7 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     mend: |world, _, contract, writer| treasury::mend(world, contract, writer),
     rates: &rates::RATES,
     prices_scanned_depth: false,
+    sets_namesakes_aside: false,
     most_folded: shares::most_folded,
     first_run: Params::first_run_units,
     queue: places::queue,

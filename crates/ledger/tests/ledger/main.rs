@@ -14,6 +14,7 @@ mod golden;
 mod host;
 mod landing;
 mod memory;
+mod namesakes;
 mod outlook;
 mod payments;
 mod promises;
