@@ -23,5 +23,5 @@ test passed without the fix, and was given more calls that keep snapshots. On fo
 
 **Left.**
 - Guaranteed steps are never cut. 25 of them, each writing 24 keys that the computation had spent hours making deep, could make 300 MB. That is worked out, not run.
-- Accounts are not counted. Addresses that are chosen to lie deep make each transfer copy up to 60 KB. That is read, not run.
+- Accounts are not counted. [F116](bug-deep-accounts-slow-blocks.md) keeps them shallow.
 - What is kept stays on disk for good, at today's price (F34).

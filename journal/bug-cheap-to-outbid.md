@@ -8,4 +8,5 @@ The project's own records admitted it.
 
 **Test.** `known-bugs/cases/admitted/outbid_while_locked.py`, which `known-bugs/run F33` runs. It shows only the outbidding.
 
-It is open, as there has been no time to try a fix.
+**Judged to be no bug.** The promises give the spare units to the highest tip, and each computation one step in 20 blocks. Both hold. A rival who pays more can always pass,
+so what bounds a treasury's payout is its reservation, and a sender can top up or cancel. A call that waits for effort has a bound that later calls cannot raise. It stays among the known issues, since users can meet it.

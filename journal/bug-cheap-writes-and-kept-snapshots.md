@@ -2,10 +2,21 @@
 
 The project's own records admitted it.
 
-**How it shows.** Forty cheap computations can make every node write 40 MiB a second. A kept snapshot is never freed, and its price does not cover what it pins.
+**How it shows.** Computations that change all their memory in every step make every node write 52 MB a block. At the default genesis that takes 500 of them.
+A kept snapshot is never freed, and its price does not cover what it pins.
 
-**Cause, as far as known.** Nothing bounds the rate of frozen pages but 40 steps of 2 MiB, and a snapshot has a fixed price. See [frozen-pages.md](frozen-pages.md) and [dividend-rows.md](dividend-rows.md).
+**Test.** `known-bugs/cases/admitted/frozen_pages_flood_the_disk.py`, which `known-bugs/run F34` runs. It shows only the pages.
 
-**Test.** `known-bugs/cases/admitted/frozen_pages_flood_the_disk.py`, which `known-bugs/run F34` runs. It shows only the pages: 52 MB a block.
+**Why it is not fixed.** The 52 MB are 25 guaranteed steps and one more, each of 2 MiB. The rules that give a call the result of one piece leave no way to lower that:
 
-It is open, as there has been no time to try a fix.
+| Way | Why not |
+| --- | --- |
+| Charge for pages | which pages a step saves depends on where the call is cut, so the fee would too |
+| End a guaranteed step at so many pages | a computation is promised its 250 units in every 20 blocks |
+| Save only the bytes that changed | that mends the script, which changes 400 bytes a page, but `memory.copy` can shift most of a memory within one step |
+| Count pages as bytes of effort | it lowers no guaranteed step, and lets their owner park other people's calls |
+
+It is a fifth of what an ordinary disk writes, and pruning bounds the space. All else that a block makes is bounded by its effort: see [F40](bug-block-makes-gigabytes.md).
+
+A snapshot pins whatever is written after it, so no price at the time of keeping can cover that without rent, and the released clients prepay today's. What it pins is counted in a block's bytes.
+See [frozen-pages.md](frozen-pages.md) and [dividend-rows.md](dividend-rows.md).

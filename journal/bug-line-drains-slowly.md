@@ -1,13 +1,16 @@
 # F168: a line of scattered writes drains slowly
 
-**Found by** an independent, model-run test of the upgrade and the engine.
+**Found by** an independent, model-run test of the upgrade and the engine. 50,000 waiting calls that each change eight of a million balances took 17 blocks.
+The promise is 15, and release 0.2.0 took 4.
 
-**How it shows.** 50,000 waiting calls that each change eight of a million balances take 17 blocks. The promise is 15, and release 0.2.0 took 4.
+**Cause.** The fix of F40 lets a block's helpings make 62 MB, and counted a bucket by its weight, in which an entry is at least 128 bytes. A bucket of balances is under half of that.
 
-**Cause.** It is the price of the fix of F40. Each such write copies 2.6 kB of the tree, and a block's helpings may make 62 MB.
+**Fix, in part.** Every chunk counts its true size, which follows from its content too. The line now takes 10 blocks. The bound on memory and its tests are unchanged.
 
-**Test.** `known-bugs/cases/upgrade/line_drains_slowly.py`, which `known-bugs/run F168` runs.
+**Tests.** `the_sizes_on_a_path_are_those_of_the_chunks_that_prove_its_key` in `crates/state/tests/state/reader.rs`, and `known-bugs/run F168`.
 
-**Why it is open.** To keep the promise for any call of 70 units, which is 11 writes to full buckets, a block must be allowed about 190 MB there. That is three times the
-bound, and a stranger can use all of it in every block. Raising the bound by half would mend this script and not its kind. Smaller buckets would mend both, and are another format of the state.
-A model-run review named one more way, which has not been tried: an allowance that quiet blocks save up.
+**Cost.** None was found.
+
+**What is open.** With rows of 200 bytes the buckets really are full, and `--large` takes 19 blocks. Two promises conflict there. Any 50,000 calls of 70 units can copy 2.9 GB,
+which in 15 blocks is 190 MB each: three quarters of what an ordinary disk writes meanwhile, and half of all the changed state that a node may hold.
+An allowance that quiet blocks save up would lower the mean and not that peak, which is what killed nodes in F40. Smaller buckets would be another format of the state.

@@ -19,4 +19,5 @@ Taking just one was tried first, and failed two tests in which a sender rightly 
 - A cancel could pay for a loser in its own block. The sender would then aim the two at neighbouring blocks.
 - A node could drop what has lost its nonce. It has promised that what it acknowledged reaches a block, and it seals a batch within milliseconds.
 
-A model-run review named a fourth, which has not been tried: the state could keep, for recent nonces, a short id of the winner and of each loser that has paid.
+A model-run review named a fourth: the state could keep, for recent nonces, a short id of the winner and of each loser that has paid.
+That would work, but it breaks the released promise that a transaction whose nonce is used pays nothing, on which every client's retry and cancel rests. So would any other charge for a loser.

@@ -8,4 +8,4 @@ The project's own records admitted it.
 
 **Test.** `known-bugs/cases/admitted/rows_in_memory.py`, which `known-bugs/run F31` runs.
 
-It is open, as there has been no time to try a fix.
+**Judged to be no bug.** The requirements give a frozen state 2 MB, and larger memory would be a feature. The call fails with its cause, changes nothing and is refunded. It stays among the known issues.

@@ -16,6 +16,7 @@ HOST = {
     "snapshot_keep": (3, 0),
     "is_contract": (1, 1),
     "origin": (1, 0),
+    "context": (1, 0),
     "hash": (3, 0),
     "snapshot_open": (2, 1),
     "iter_open": (5, 1),

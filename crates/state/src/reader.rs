@@ -39,7 +39,7 @@ impl Reader {
     }
 
     /// The size of each chunk on the path to that key which is on the path to none of `others`: the
-    /// bytes of a branch's body and links, or a bucket's weight. They depend on the content alone.
+    /// bytes of its body and links. They depend on the content alone.
     pub fn sizes_apart_from<'a>(
         &self,
         others: impl Iterator<Item = &'a [u8]>,

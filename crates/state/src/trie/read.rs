@@ -100,10 +100,9 @@ impl Finder {
     ) -> impl Iterator<Item = u64> {
         let shared = others.map(|other| shared_nibbles(key, other)).max();
         let first = self.path.partition_point(|(chosen_by, _)| Some(*chosen_by) <= shared);
-        self.path[first..].iter().map(|(_, node)| match node.kind {
-            Kind::Branch => (node.body.len() + 32 * node.links().len()) as u64,
-            _ => totals(node).weight,
-        })
+        self.path[first..]
+            .iter()
+            .map(|(_, node)| (node.body.len() + 32 * node.links().len()) as u64)
     }
 
     /// The branches on the path.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use marrowgate_state::{Store, Value};
+use marrowgate_state::{Proof, Store, Value};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
@@ -12,6 +12,24 @@ fn key() -> impl Strategy<Value = Vec<u8>> {
 }
 
 proptest! {
+    #[test]
+    fn the_sizes_on_a_path_are_those_of_the_chunks_that_prove_its_key(
+        entries in btree_map(key(), vec(any::<u8>(), 0..40), 1..400),
+    ) {
+        /// A chunk's kind and its count of links.
+        const HEAD_BYTES: u64 = 3;
+        let mut tree = Store::in_memory().tree();
+        tree.update(entries.iter().map(|(key, bytes)| (key, Some(Value::new(&bytes[..])))))?;
+        for key in entries.keys() {
+            let (mut reader, mut proof) = (tree.reader()?, Proof::default());
+            let loads = reader.seek(key)?;
+            tree.prove(key, &mut proof)?;
+            let sizes = reader.sizes_apart_from([].into_iter()).map(|size| HEAD_BYTES + size);
+            prop_assert!(sizes.eq(proof.chunks.iter().map(|chunk| chunk.len() as u64)));
+            prop_assert_eq!(1 + loads, proof.chunks.len() as u64);
+        }
+    }
+
     #[test]
     fn any_order_of_keys_gives_the_values_and_depths_of_a_new_reader(
         entries in btree_map(key(), vec(any::<u8>(), 0..400), 0..400),
