@@ -34,7 +34,7 @@ plant hard-lock rules.rs '/raise(&mut record.hard_lock, anchor)/d' \
     model final_blocks_agree 'conflicting Finalize'
 plant restart-rule record.rs 's/behind: true/behind: false/' \
     model a_wiped_producer_never 'a double vote'
-plant floor restart.rs 's/= (horizon, false)/= (Round::ZERO, false)/' \
+plant floor restart.rs 's/= (horizon, false, false)/= (Round::ZERO, false, false)/' \
     committee crashes_partitions 'voted again'
 plant remembered-asks machine/rounds.rs '/self.record.reach = /d' \
     model a_wiped_producer_never 'counterexample'
@@ -57,7 +57,7 @@ plant backed-anchors certified.rs 's/let counts = backed || .*/let counts = back
     model of_three_an_old_disk 'conflicting Finalize'
 plant sure-backers machine/recovering.rs 's/is_thin() && self.restart.is_sure()/is_thin()/' \
     model of_three_an_old_disk 'conflicting Finalize'
-plant thin-recovery restart.rs 's/record.behind || committee.is_thin() && !trust_disk/record.behind/' \
+plant thin-recovery restart.rs 's/ || committee.is_thin() && !trust_disk;/;/' \
     model of_three_an_old_disk 'conflicting Finalize'
 plant votes-on-their-way restart.rs 's/State::Trusting | State::Recovered(_) | State::Overruled)/State::Waiting(_) | &/' \
     model in_a_later_round 'conflicting Finalize'
