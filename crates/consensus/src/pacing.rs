@@ -130,8 +130,11 @@ pub(crate) struct Pacing {
     pub(crate) round: Round,
     pub(crate) entered_at: Ms,
     pub(crate) stage: Stage,
-    /// Rises with each round that fails, and halves with each confirmed block.
+    /// Rises with each stride of rounds that fail, and halves with each confirmed block.
     failures: u64,
+    /// The rounds of the current stride that have been passed. Liars can cut any move down to one
+    /// round, so counting moves would let a run of them double the time-outs many times.
+    passed: u64,
     /// The rounds in a row that failed because no majority could lead.
     futile: u64,
     /// The round whose block should be final before the next is proposed, and how long to wait.
@@ -157,6 +160,7 @@ impl Pacing {
             entered_at: 0,
             stage: Stage::Idle,
             failures: 0,
+            passed: 0,
             futile: 0,
             awaited: None,
             wait_doublings: 0,
@@ -171,13 +175,16 @@ impl Pacing {
 
     /// Enters a later round. Failures count only if enough producers were `able` to succeed,
     /// because a longer time-out cannot make up for a missing majority.
-    pub(crate) fn enter(&mut self, entry: Entry, now: Ms, able: bool) {
+    pub(crate) fn enter(&mut self, entry: Entry, now: Ms, able: bool, producers: usize) {
         if matches!(&entry, Entry::Certified(proof) if proof.phase >= Phase::Confirm) {
-            self.failures /= 2;
+            (self.failures, self.passed) = (self.failures / 2, 0);
             self.adapt();
             self.awaited = None;
         } else if self.stage == Stage::TimedOut {
-            self.failures += u64::from(able);
+            self.passed += if able { entry.round().0 - self.round.0 } else { 0 };
+            if self.passed >= self.stride(producers) {
+                (self.failures, self.passed) = (self.failures + 1, 0);
+            }
             self.awaited = None;
         }
         self.futile = if able { 0 } else { self.futile + u64::from(self.stage == Stage::TimedOut) };

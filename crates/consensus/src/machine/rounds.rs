@@ -16,7 +16,12 @@ impl Consensus {
             if std::mem::take(&mut self.blames_leader) && matches!(entry, Entry::Asked(_)) {
                 self.bench_leader();
             }
-            self.pacing.enter(entry, self.clock.ms, self.majority_can_lead());
+            self.pacing.enter(
+                entry,
+                self.clock.ms,
+                self.majority_can_lead(),
+                self.committee.size(),
+            );
             (self.turn, self.asked) = (Turn::Waiting, Round::ZERO);
             self.due.status = self.clock.ms + self.pacing.beat_ms();
         }

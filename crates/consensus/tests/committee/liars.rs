@@ -37,6 +37,24 @@ fn final_blocks_keep_coming_when_19_of_60_answer_but_withhold() {
 }
 
 #[test]
+fn nor_can_19_neighbours_make_time_outs_grow_by_asking_for_one_round_at_a_time() {
+    for seed in 0..3 {
+        let mut sim = Sim::running(60, SLOT_MS, seed);
+        for liar in &mut sim.nodes[12..31] {
+            liar.withholds = |message, _| matches!(message, Message::Proposal(_));
+            liar.drags = true;
+        }
+        let (start, height) = (sim.now, sim.watch.finalized.height);
+        sim.run(120 * SLOT_MS);
+        let gap = longest_gap(&sim.watch.finalized_at, start, sim.now);
+        let blocks = sim.watch.finalized.height.0 - height.0;
+        println!("seed {seed}: {blocks} blocks, longest gap {gap} ms");
+        assert!(gap <= 15_000 && blocks >= 80);
+        sim.heal_and_demand_progress();
+    }
+}
+
+#[test]
 fn twins_of_19_of_60_fork_confirmed_blocks_but_never_final_ones_and_are_caught() {
     let mut sim = Sim::running(60, SLOT_MS, 3);
     for liar in 0..19 {

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use marrowgate_consensus::{Action, Chain, Consensus, Holding, Message, Record, Signer, Standing};
+use marrowgate_consensus::{
+    Action, Ask, Chain, Consensus, Holding, Message, Record, Signer, Standing, Status,
+};
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Claim, Height, Params, ProducerId, Round, Timestamp, Vote,
+    Block, BlockHash, BlockRef, Claim, Height, Params, ProducerId, Round, Signature, Timestamp,
+    Vote,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,6 +49,8 @@ pub(crate) struct Node {
     pub(crate) trust_disk: bool,
     /// Whether to lose a message from this node to another.
     pub(crate) withholds: fn(&Message, usize) -> bool,
+    /// Whether it always asks for the very next round, to keep the others from skipping any.
+    pub(crate) drags: bool,
     pub(crate) confirmed: Height,
     pub(crate) finalized: Height,
     pub(crate) convicted: Vec<ProducerId>,
@@ -145,6 +150,7 @@ impl Sim {
             execute_ms: 5,
             trust_disk: false,
             withholds: |_, _| false,
+            drags: false,
             confirmed: Height::ZERO,
             finalized: Height::ZERO,
             convicted: Vec::new(),
@@ -235,6 +241,7 @@ impl Sim {
             let node = &mut self.nodes[index];
             (node.side, node.skew_ms, node.execute_ms) = (0, 0, 5);
             node.withholds = |_, _| false;
+            node.drags = false;
             let was_twin = self.watch.liars.contains(&node.id);
             if self.standing(index).is_none() || was_twin {
                 self.restart(index);
@@ -347,7 +354,15 @@ impl Sim {
     }
 
     fn send(&mut self, from: usize, message: &Message, to: impl Fn(ProducerId) -> bool) {
-        let Node { id, side, withholds, .. } = self.nodes[from];
+        let Node { id, side, withholds, drags, .. } = self.nodes[from];
+        let message = &match message {
+            Message::Status(status) if drags => {
+                let (from, signature) = (status.summary.entered, Signature::ZERO);
+                let ask = Some(Ask { asker: id, from, to: from.next(), signature });
+                Message::Status(Arc::new(Status { ask, ..(**status).clone() }))
+            }
+            message => message.clone(),
+        };
         if let Message::Vote(vote) = message {
             self.watch.vote(vote);
             let saved = self.nodes[from].disk.record.as_ref().and_then(Record::last_vote);
