@@ -8,8 +8,9 @@
 //! The chain is a clock too: the last block's time, and what has passed since. A clock that is *behind*
 //! that by more than a leader may date its block ahead is wrong, or the chain's time is, and either way
 //! no block could be made by it. If under a majority are behind, the slowest of the other clocks counts,
-//! which is no later than any that is right. Otherwise the chain's time goes on at half speed, until the
-//! clocks have caught up with it.
+//! which is no later than any that is right. Where that one may be fast, it gives only the pace, and the
+//! chain goes on from its own time. If a majority are behind, the chain's time goes on at half speed, until
+//! the clocks have caught up with it.
 
 use marrowgate_types::{Committee, Height, ProducerId, Timestamp};
 
@@ -57,6 +58,8 @@ pub(super) struct Clocks {
     readings: Vec<Option<Reading>>,
     /// How far the clock that is followed is ahead of this node's.
     correction_ms: i64,
+    /// How far the time that is kept stays behind that clock, if the clock is in doubt.
+    held_back_ms: u64,
     /// This node's clocks when they were last read.
     read_at: Option<Now>,
     /// After a jump, the uptime at which to believe this node's clock if no majority has been measured.
@@ -82,6 +85,7 @@ impl Clocks {
             majority,
             readings: vec![None; producers],
             correction_ms: 0,
+            held_back_ms: 0,
             read_at: None,
             doubts_until_ms: None,
             last_block: None,
@@ -100,13 +104,15 @@ impl Clocks {
             self.readings.fill(None);
             // Until the others have been heard, a jump forward is taken not to have happened.
             let doubted_ms = if self.majority > 1 { now.wall.ms_since(expected) } else { 0 };
-            self.correction_ms = 0_i64.saturating_sub_unsigned(doubted_ms);
+            (self.correction_ms, self.held_back_ms) =
+                (0_i64.saturating_sub_unsigned(doubted_ms), 0);
             self.doubts_until_ms = Some(uptime_ms + DOUBT_MS);
         }
         if self.doubts_until_ms.take_if(|until_ms| *until_ms <= uptime_ms).is_some() {
             self.correction_ms = 0;
         }
-        let followed = Timestamp(now.wall.0.saturating_add_signed(self.correction_ms));
+        let ahead_ms = self.correction_ms.saturating_sub_unsigned(self.held_back_ms);
+        let followed = Timestamp(now.wall.0.saturating_add_signed(ahead_ms));
         let slowed = |last: LastBlock| last.time.after_ms((uptime_ms - last.seen_ms) / 2);
         self.last_block.filter(|_| self.is_behind).map_or(followed, |it| slowed(it).max(followed))
     }
@@ -158,17 +164,19 @@ impl Clocks {
         });
         let shows = |ahead_ms: i64| Timestamp(now.0.saturating_add_signed(ahead_ms));
         let behind = clocks.partition_point(|&it| chain.ms_since(shows(it)) > slot_ms + BEHIND_MS);
-        // It may be the chain's time that is wrong, and the next clock too. So that one has to be no
-        // later than those of over a minority, or far nearer to the chain's time. Whose clock it is must
-        // not count, or the producers would keep different times.
-        let lag_ms = chain.ms_since(shows(clocks[spare]));
+        let passes_over = (spare + 1..self.majority).contains(&behind);
+        self.is_behind = behind > spare && !passes_over;
+        self.correction_ms = clocks[if passes_over { behind } else { spare }];
+        // It may be the chain's time that is wrong, and the next clock too. So that one is believed only
+        // if it is no later than those of over a minority, or far nearer to the chain's time. Whose clock
+        // it is must not count, or the producers would keep different times. For the same reason distances
+        // are whole slots, which hides how long a block took to reach each of them.
+        let slots = |ms: u64| ms.saturating_add(slot_ms / 4) / slot_ms;
+        let lead = slots(shows(self.correction_ms).ms_since(chain));
+        let is_near = lead <= slots(self.correction_ms.abs_diff(clocks[spare])) / 3;
         let are_many = clocks.len() - behind > (self.readings.len() - self.majority).max(1);
-        let next = clocks.get(behind).filter(|&&it| {
-            let is_near = shows(it).ms_since(chain) <= lag_ms / 2;
-            (spare + 1..self.majority).contains(&behind) && (are_many || is_near)
-        });
-        self.is_behind = behind > spare && next.is_none();
-        (self.correction_ms, self.doubts_until_ms) = (*next.unwrap_or(&clocks[spare]), None);
+        self.held_back_ms = if passes_over && !are_many && !is_near { lead * slot_ms } else { 0 };
+        self.doubts_until_ms = None;
     }
 
     /// How wrong a producer's clock is, if it is time to say so.
@@ -301,8 +309,12 @@ mod tests {
 
     #[test]
     fn a_clock_that_is_behind_the_chain_does_not_follow_a_lone_fast_one() {
-        assert_eq!(kept(3, &[-5_000, HOUR_MS]), -1_000);
-        assert_eq!(kept(2, &[-5_000, HOUR_MS]), -1_000);
+        for fast_ms in (HOUR_MS..HOUR_MS + 2_000).step_by(50) {
+            // The last block is a second old, and only where in a slot the time falls is the fast clock's.
+            for kept_ms in [2, 3].map(|producers| kept(producers, &[-5_000, fast_ms])) {
+                assert!((-1_500..500).contains(&kept_ms) && (fast_ms - kept_ms) % 2_000 == 0);
+            }
+        }
         assert_eq!(kept(4, &[-5_000, 0, HOUR_MS]), 0);
     }
 

@@ -114,10 +114,7 @@ fn one_slow_clock_does_not_stop_a_bare_majority_even_after_an_outage() {
 
 #[test]
 fn nor_after_a_restart_that_took_half_of_its_error() {
-    // An odd number cannot tell whose clock is wrong, and goes on at half speed.
-    for (producers, restarted, blocks) in
-        [(4, 0, 19), (4, 1, 19), (3, 0, 9), (3, 1, 9), (5, 1, 9), (7, 1, 9)]
-    {
+    for (producers, restarted) in [(4, 0), (4, 1), (3, 0), (3, 1), (5, 0), (5, 1), (7, 1)] {
         let mut net = at_the_users_pace(producers, 0);
         net.nodes[1].skew_ms = -90_000;
         (producers / 2 + 1..producers).for_each(|at| net.kill(at));
@@ -129,8 +126,10 @@ fn nor_after_a_restart_that_took_half_of_its_error() {
         let before = net.view(0).confirmed.block.height.0;
         net.run_slots(20);
         let last = net.view(0).confirmed;
-        assert!(last.block.height.0 >= before + blocks, "{producers}: {}", net.describe());
-        assert!(producers % 2 == 1 || last.state.time().0.abs_diff(net.now().0) <= 2 * SLOT_MS);
+        assert!(last.block.height.0 >= before + 19, "{producers}: {}", net.describe());
+        // An odd number cannot tell whose clock is wrong, and leaves the outage out of the chain's time.
+        let early_ms = if producers % 2 == 1 { 45_000 + 4 * SLOT_MS } else { 2 * SLOT_MS };
+        assert!((net.now().0 - early_ms..=net.now().0).contains(&last.state.time().0));
     }
 }
 

@@ -75,6 +75,27 @@ fn every_slot_has_a_block_with_29_scattered_producers_stopped() {
 }
 
 #[test]
+fn every_slot_has_a_block_with_a_slow_clock_among_31_even_after_its_restart() {
+    let mut run = sixty(1);
+    let fills_every_slot = |run: &mut Run| {
+        run.pass_slots(6).unwrap();
+        let before = confirmed(run, 0);
+        run.pass_slots(35).unwrap();
+        assert_eq!(confirmed(run, 0), before + 35, "a slot has no block");
+    };
+    run.pass_ms(2_500).unwrap();
+    run.cluster.nodes[1].skew_ms = -90_000;
+    (31..60).for_each(|at| run.cluster.kill(at));
+    fills_every_slot(&mut run);
+    run.cluster.kill(1);
+    run.pass_ms(44_000).unwrap();
+    run.cluster.start(1).unwrap();
+    fills_every_slot(&mut run);
+    assert!(run.cluster.now().ms_since(run.cluster.view(0).confirmed.state.time()) <= 4_000);
+    run.heal().unwrap();
+}
+
+#[test]
 fn only_the_31_go_on_in_a_split_of_31_and_29_and_nobody_does_at_30_and_30() {
     let (mut run, nonces) = busy();
     let start = confirmed(&run, 0);
