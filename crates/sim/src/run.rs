@@ -1,6 +1,6 @@
 //! One run: traffic and faults for a while, then healing and the demand for progress.
 
-use marrowgate_types::{Action, Amount, Params, TxId};
+use marrowgate_types::{Action, Amount, Height, Params, TxId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -168,16 +168,14 @@ impl Run {
     }
 
     /// Lets time pass until `done` holds. Strangers may have left more steps than the time for
-    /// healing has room for, so that time lasts while blocks have held nine tenths of what they can.
-    pub(crate) fn await_steps(
-        &mut self,
-        what: &str,
-        done: impl FnMut(&mut Self) -> bool,
-    ) -> Checked {
+    /// healing has room for. So that time lasts while blocks have held nine tenths of what they can,
+    /// but only for as many steps as the calls that have yet to end have paid for by now.
+    fn await_steps(&mut self, what: &str, done: impl FnMut(&mut Self) -> bool) -> Checked {
         let Params { block_units, step_units, .. } = self.cluster.setup.params;
         let steps = |run: &Self| run.cluster.audit.counts[Seen::Step];
         let (before, per_block) = (steps(self), block_units.0 / step_units.0);
-        self.await_or(what, done, |run| 10 * (steps(run) - before) / (9 * per_block))
+        let prepaid: u64 = self.cluster.audit.unended().map(|it| it.0.div_ceil(step_units.0)).sum();
+        self.await_or(what, done, |run| 10 * (steps(run) - before).min(prepaid) / (9 * per_block))
     }
 
     /// Waits for the time for healing, or for as many slots as are `earned` if that is longer.
@@ -230,12 +228,25 @@ impl Run {
 
         self.probe(&honest)?;
         let healing_ms = self.cluster.now_ms() - start_ms;
+        let height = self.settle(&honest)?;
+        let cluster = &mut self.cluster;
+        honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
+        self.check_history(&honest, height)?;
+        self.demand_throughput(&honest)?;
+        let cluster = &mut self.cluster;
+        cluster.audit.count_forks();
+        let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
+        Ok(Report { producers: cluster.setup.producers, counts, trace, healing_ms })
+    }
+
+    /// Waits until nothing is owed or open, and then until every node has the block that was last final.
+    pub(crate) fn settle(&mut self, honest: &[usize]) -> Checked<Height> {
         let owed =
             |run: &mut Self| honest.iter().find_map(|&at| Some((at, run.cluster.audit.owed(at)?)));
         let settled = self.await_steps("all is settled", |run| {
             owed(run).is_none() && run.cluster.audit.open_calls() == 0
         });
-        if let Some((at, id)) = owed(&mut self)
+        if let Some((at, id)) = owed(self)
             .filter(|_| settled.as_ref().is_err_and(|it| it.checker == crate::Checker::Progress))
         {
             return Err(violation!(
@@ -255,14 +266,7 @@ impl Run {
                 })
             })
         })?;
-        let cluster = &mut self.cluster;
-        honest.iter().try_for_each(|&at| cluster.audit.read_back(at, cluster.replica(at)))?;
-        self.check_history(&honest, height)?;
-        self.demand_throughput(&honest)?;
-        let cluster = &mut self.cluster;
-        cluster.audit.count_forks();
-        let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
-        Ok(Report { producers: cluster.setup.producers, counts, trace, healing_ms })
+        Ok(height)
     }
 
     /// Sends each node a transaction of its own, again and again until it is final.

@@ -23,7 +23,8 @@ pub(super) struct Known {
     pub(super) state: State,
     /// The genesis has none.
     block: Option<Arc<LoggedBlock>>,
-    pub(super) open_calls: usize,
+    /// In ascending order.
+    pub(super) open_calls: Vec<TxId>,
     dividends: usize,
     pub(super) undone: bool,
 }
@@ -65,8 +66,14 @@ impl Chain {
         let ledger = Ledger::new(genesis, store);
         let state = ledger.genesis_state().expect("memory does not fail");
         let reference = genesis.reference(state.root());
-        let first =
-            Known { reference, state, block: None, open_calls: 0, dividends: 0, undone: false };
+        let first = Known {
+            reference,
+            state,
+            block: None,
+            open_calls: Vec::new(),
+            dividends: 0,
+            undone: false,
+        };
         Self {
             setup: setup.clone(),
             ledger,

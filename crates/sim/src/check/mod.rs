@@ -14,8 +14,12 @@ mod served;
 mod steps;
 mod votes;
 
+use std::collections::BTreeMap;
+
 use marrowgate_replica::Message;
-use marrowgate_types::{BlockHash, BlockRef, Continuation, Genesis, Height, TxId};
+use marrowgate_types::{
+    Action, BlockHash, BlockRef, Continuation, Genesis, Height, Transaction, TxId, Units,
+};
 
 use self::chain::Chain;
 use self::served::Served;
@@ -132,6 +136,8 @@ pub struct Audit {
     /// By node.
     nodes: Vec<Served>,
     producers: usize,
+    /// What each call that was ever sent has prepaid.
+    offered: BTreeMap<TxId, Units>,
 }
 
 impl Audit {
@@ -142,6 +148,7 @@ impl Audit {
             votes: Votes::default(),
             nodes: vec![Served::default(); setup.producers + setup.followers],
             producers: setup.producers,
+            offered: BTreeMap::new(),
         }
     }
 
@@ -162,6 +169,22 @@ impl Audit {
     /// Whether a final block holds the transaction.
     pub fn is_final(&self, id: TxId) -> bool {
         self.chain.held.contains(&id)
+    }
+
+    pub(crate) fn offered(&mut self, transactions: &[Transaction]) {
+        for transaction in transactions {
+            if let Action::Call(call) = &transaction.body().action {
+                self.offered.insert(transaction.id(), call.max_units);
+            }
+        }
+    }
+
+    /// The prepaid units of each call that was sent, and that no final block has ended.
+    pub(crate) fn unended(&self) -> impl Iterator<Item = Units> {
+        let last = self.chain.get(self.finalized().hash).expect("it is known");
+        let is_unended =
+            move |id: &TxId| !self.is_final(*id) || last.open_calls.binary_search(id).is_ok();
+        self.offered.iter().filter(move |(id, _)| is_unended(id)).map(|(_, &units)| units)
     }
 
     /// The round and the leader of the latest proposal, if it has a continuation at `position`.

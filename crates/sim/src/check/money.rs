@@ -56,8 +56,8 @@ impl Money {
         }
     }
 
-    pub(super) fn open_calls(&self) -> usize {
-        self.open.len()
+    pub(super) fn open_calls(&self) -> Vec<TxId> {
+        self.open.keys().copied().collect()
     }
 
     pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {

@@ -218,7 +218,7 @@ impl Audit {
 
     /// The calls that are waiting or running after the last final block.
     pub fn open_calls(&self) -> usize {
-        self.chain.get(self.finalized().hash).map_or(0, |known| known.open_calls)
+        self.chain.get(self.finalized().hash).map_or(0, |known| known.open_calls.len())
     }
 
     /// The producers whose disks have never been lost, rolled back or damaged.

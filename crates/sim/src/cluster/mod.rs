@@ -177,6 +177,7 @@ impl Cluster {
         self.serial += 1;
         let ticket = self.serial;
         self.asked.insert(ticket, transactions.iter().map(Transaction::id).collect());
+        self.audit.offered(&transactions);
         let node = &mut self.nodes[at];
         let checked_ms = node.checks.queue(node.processor, transactions.len(), self.now_ms);
         self.schedule(at, checked_ms, Step::Event(Event::Submit { ticket, transactions }));

@@ -6,7 +6,7 @@ use rand::RngExt;
 use super::Repair;
 use crate::check::demand;
 use crate::setup::pick;
-use crate::{Checked, Line, Run, Seen, Setup, Work};
+use crate::{Checked, Checker, Line, Run, Seen, Setup, Violation, Work};
 
 /// So many calls of this size make a slot's load. It fits the smallest block, and is enough to make a
 /// producer with five peers send pieces.
@@ -53,16 +53,28 @@ impl Run {
         {
             return Ok(());
         }
-        // What nobody was promised still takes room in blocks, and the load alone may fill them.
-        // It may also lock the contract, and a block takes far fewer calls to a locked one.
-        self.await_steps("every pool is empty and no call is open", |run| {
-            run.cluster.views().all(|view| view.counters.pool_transactions == 0)
-                && run.cluster.audit.open_calls() == 0
-        })?;
         // With no delay at all, even a window that has stayed shut would carry it.
         let line = Line { delay_ms: self.cluster.slot_ms() / SLOT_PER_DELAY, ..Line::default() };
         self.cluster.nodes.iter_mut().for_each(|node| node.line = line);
-        let (at, mut sent) = (pick(&mut self.cluster.random, honest), Vec::new());
+        let at = pick(&mut self.cluster.random, honest);
+        // Damage lies on a disk until it is read, and then stops its node: a fault that healing has not
+        // ended. The same node must then pass once all are back, and each spoilt byte earns one more try.
+        for _ in 0..self.cluster.audit.counts[Seen::DamagedDisk] {
+            let stops = self.cluster.audit.counts[Seen::MetDamage];
+            match self.carry_load(at) {
+                Err(Violation { checker: Checker::Throughput, .. })
+                    if self.cluster.audit.counts[Seen::MetDamage] > stops =>
+                {
+                    self.settle(honest)?;
+                }
+                result => return result,
+            }
+        }
+        self.carry_load(at)
+    }
+
+    fn carry_load(&mut self, at: usize) -> Checked {
+        let mut sent = Vec::new();
         for _ in 0..LOADED_SLOTS {
             let load = self.load();
             sent.extend(load.iter().map(Transaction::id));
