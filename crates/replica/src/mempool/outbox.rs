@@ -74,6 +74,13 @@ fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) ->
     Timestamp(last - steps * interval)
 }
 
+fn has_room(window: &Window, class: Class) -> bool {
+    match class {
+        Class::Bulky => window.has_room_for_bulk(),
+        _ => class.kind().is_pressing() || window.has_room(class.in_background()),
+    }
+}
+
 impl Outbox {
     pub(super) fn extend(&mut self, transactions: Vec<Pending>, uptime_ms: u64) {
         for pending in transactions {
@@ -182,7 +189,7 @@ impl Outbox {
             while queue.may_go(
                 (all || queue.held_up_ms.is_some() || queue.weight >= limit)
                     && around.batches.may_send(class.kind()),
-                class.kind().is_pressing() || window.has_room(class.in_background()),
+                has_room(window, class),
                 now_ms,
             ) {
                 let share = window
@@ -213,15 +220,7 @@ impl Outbox {
         }
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
             while self.forwarded.due_ms() <= now_ms
-                && queue.may_go(
-                    true,
-                    class.kind().is_pressing()
-                        || match class {
-                            Class::Bulky => self.window.has_room_for_bulk(),
-                            _ => self.window.has_room(class.in_background()),
-                        },
-                    now_ms,
-                )
+                && queue.may_go(true, has_room(&self.window, class), now_ms)
             {
                 let before = queue.bytes;
                 let most_bytes = self.window.flight_bytes(class.in_background()).min(FORWARD_BYTES);

@@ -90,18 +90,28 @@ impl Window {
     /// Whether more may be sent. The background yields to the rest and leaves the queues shorter, but
     /// always has one flight.
     pub(super) fn has_room(&self, in_background: bool) -> bool {
-        if in_background { self.leaves_free(1) } else { self.room_bytes() > 0 }
+        if in_background {
+            self.leaves_free(1) || self.has_no_background()
+        } else {
+            self.room_bytes() > 0
+        }
     }
 
-    /// The same for a follower's bulky transactions. The rest queues behind them on its one link.
+    /// The same for bulky transactions, which come in such numbers as to fill any queue. A small one
+    /// that a follower took waits behind them three times: going up, spreading, and in the feed. So they
+    /// get half of a queue's time, and leave more room on a follower's one link.
     pub(super) fn has_room_for_bulk(&self) -> bool {
-        self.leaves_free(2)
+        let is_queued = self.latest_ms + QUEUE_MS / 2 > self.horizon_ms();
+        !is_queued && self.leaves_free(1 + usize::from(self.stalls)) || self.has_no_background()
     }
 
     fn leaves_free(&self, flights: usize) -> bool {
         let bytes: usize = self.flights.iter().map(|flight| flight.bytes).sum();
         bytes + flights * self.flight_bytes(true) < self.size_bytes
-            || !self.flights.iter().any(|it| it.in_background)
+    }
+
+    fn has_no_background(&self) -> bool {
+        !self.flights.iter().any(|it| it.in_background)
     }
 
     /// What may still be sent in the foreground.
@@ -213,6 +223,21 @@ mod tests {
             let (percent, longest_ms) = saturate(bytes_per_ms, round_trip_ms);
             assert!(percent >= 95 && longest_ms <= 2 * QUEUE_MS, "{percent}%, {longest_ms} ms");
         }
+    }
+
+    #[test]
+    fn bulk_goes_one_flight_at_a_time_once_it_has_queued_for_half_of_what_the_rest_may() {
+        let mut window = Window::default();
+        window.send([0; 32], 1, true, 0);
+        for (name, queued_ms, has_room) in [(1, 0, true), (2, 61, false), (3, 60, true)] {
+            let sent_ms = 300 * u64::from(name);
+            window.send([name; 32], 1, true, sent_ms);
+            window.receipt(Peer::Producer(ProducerId(1)), [name; 32], 1);
+            window.update(sent_ms + 100 + queued_ms, 1);
+            assert_eq!(window.has_room_for_bulk(), has_room);
+        }
+        window.update(LOST_MS, 1);
+        assert!(window.has_room_for_bulk());
     }
 
     #[test]
