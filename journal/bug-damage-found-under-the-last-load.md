@@ -1,12 +1,26 @@
 # F195: damage is found under the simulator's last load
 
-A sweep of the simulator found it, in seed 148346.
+**Found by** a sweep of the simulator, in seed 148346.
 
-**How it shows.** The check of `Throughput` fails, since a node answers "not ready" after all faults have been repaired.
+**How it showed.** The check of `Throughput` failed, since a node answered "not ready" after all faults had been repaired.
 
-**Cause, as far as known.** A pack of that node's state was damaged just before the repairs. It meets the damage under the last load, stops, restarts and fetches the state, as it should.
-So the checker is probably wrong to choose such a node. Nobody else has checked that, and the checker is unchanged.
+**Cause.** The checker was wrong. The trace has:
 
-**Test.** `known-bugs/run F195`.
+| At, ms | Node 2 |
+| --- | --- |
+| 43,608 | a byte of `state-00000002.pack` is spoilt |
+| 43,909 | all faults are repaired, but no repair touches a spoilt byte |
+| 45,656 | the last load makes it read that chunk, and it stops |
+| 46,209 | it is restarted, and finds its checkpoints unusable |
+| 46,800 | it has fetched a final state, and is ready |
 
-It is open.
+A node that meets damage to its state must stop, and must take nothing until it has caught up. It did both, and was back 0.6 s after its restart.
+So the load was measured during a fault, where the check is about the time after all of them.
+
+**Fix.** A load that fails is repeated if, and only if, a node stopped for damage during it. The `Halt` checker has by then made sure that this node's disk was spoilt.
+All that was acknowledged must first be final, and every node current. The same node then gets the same load with the same limits, at most once more for each
+spoilt byte. So every run that reaches the check still has to pass it. Passing over damaged nodes would have been shorter, but would never measure one that has mended itself.
+
+**Test.** `known-bugs/run F195`. With the fix the seed still met the damage at 45,656 ms, and passed.
+
+**Cost.** None.

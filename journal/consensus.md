@@ -54,7 +54,7 @@ growing time-outs make a run of them costly. With 19 neighbours doing so, over 6
 | 1, 2, 3, ... leaders at a time | 57 | 9.1 s |
 
 Liars who ask for the very next round can undo this, since an entry opens the lowest round that its
-majority allows. They then cost time, as in the first row, but not safety. That case has no test.
+majority allows. That cost 114 s until [failures were counted by the leaders passed](bug-neighbouring-liars-and-twins.md).
 
 **The wait for finality is needed.** With 6 of 10 producers fast, 4 taking 500 ms a block and 200 ms
 slots, nothing more became final in two minutes without it. With it the longest gap was 10 s. The

@@ -35,7 +35,7 @@ plant() {
 plant skipped-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps + 2)/'
 plant repeated-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps)/'
 plant early-write P2Landing ledger/src/calls.rs \
-    's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(\&Vec::from_iter(std::mem::take(\&mut execution.host.effects.credits)))?;/'
+    's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(std::mem::take(\&mut execution.host.effects.credits).merged())?;/'
 plant dropped-waiting-call WaitingCalls ledger/src/rules2/release.rs '/block.park(parked, Lane::Long/d'
 plant unkept-place WaitingCalls ledger/src/rules2/places.rs 's/^    Ok(has_own_place(world, call.contract, call.sender)?/    Ok(granted/'
 plant outbid-reservation P4Pace ledger/src/rules2/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'

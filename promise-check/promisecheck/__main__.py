@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .checks import violations
 from .devnet import Devnet
-from .faults import KINDS, Faults
+from .faults import EXTRA_KINDS, KINDS, Faults
 from .model import Model
 from .record import Down, Fault, Mishap, Record, Writer
 from .recorder import Nodes, Plan, leave_to_others, record, say
@@ -74,7 +74,7 @@ def arguments() -> argparse.Namespace:
     devnet.add_argument("--profile", default="default")
     devnet.add_argument("--setting", action="append", default=[], help="passed to `marrowgate devnet`")
     devnet.add_argument("--doomed", type=int, default=1, help="producers that lose disks: up to half")
-    devnet.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND")
+    devnet.add_argument("--faults", nargs="+", choices=KINDS + EXTRA_KINDS, default=KINDS, metavar="KIND")
     attach = commands.add_parser("attach", parents=[run], help="record and check nodes that others run")
     attach.add_argument("--api", nargs="+", required=True, metavar="URL")
     attach.add_argument("--key", type=Path, required=True, help="a key file with 10^16 base units or more")

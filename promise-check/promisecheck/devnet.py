@@ -3,8 +3,11 @@
 It has three followers. The first is the only seed of the other two, and the last suffers no fault at all.
 """
 
+import contextlib
 import json
+import os
 import re
+import resource
 import signal
 import subprocess
 import time
@@ -15,7 +18,17 @@ from .client import now
 from .record import Trouble, Writer
 
 START_S = 120
+FAILING_S = 3
 STOP_S = 60
+
+
+def with_clock(error_s: int) -> dict[str, str]:
+    """An environment in which the wall clock is that far out."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        raise FileNotFoundError("a wrong clock needs libfaketime: install the package `faketime`")
+    fake = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0", "NO_FAKE_STAT": "1"}
+    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": f"{error_s:+}", **fake}
 
 
 class Devnet:
@@ -41,6 +54,7 @@ class Devnet:
         for settings in (home / "settings.toml" for home in self.homes[-2:]):
             settings.write_text(re.sub(r"(?m)^seeds = .*$", f'seeds = ["{seed}"]', settings.read_text()))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.wrong_clock: dict[int, int] = {}
         self.start([*self.nodes, self.spared])
 
     def data(self, node: int) -> Path:
@@ -50,7 +64,9 @@ class Devnet:
         for node in nodes:
             with self.homes[node].with_suffix(".log").open("ab") as log:
                 command: list[str | Path] = [self.program, "node", "--home", self.homes[node]]
-                self.processes[node] = subprocess.Popen(command, stderr=log)
+                env = with_clock(self.wrong_clock[node]) if node in self.wrong_clock else None
+                # The node inherits that SIGXFSZ is ignored, so a write past its limit only fails.
+                self.processes[node] = subprocess.Popen(command, stderr=log, env=env, restore_signals=False)
 
     def signal(self, nodes: list[int], sent: signal.Signals) -> None:
         for node in nodes:
@@ -61,6 +77,18 @@ class Devnet:
         for node in nodes:
             if (status := self.processes.pop(node).wait()) != -signal.SIGKILL:
                 self.writer.add(Trouble(node, f"it exited by itself, with status {status}"))
+
+    def fail_writes(self, node: int, past_bytes: int) -> None:
+        """Lets the node write no file past that size: as near to a full disk as one gets without root.
+
+        It may stop by itself, and is killed if it has not soon done so.
+        """
+        process = self.processes.pop(node)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (past_bytes, past_bytes))
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(FAILING_S)
+        process.kill()
+        process.wait()
 
     def stop_cleanly(self, node: int) -> str | None:
         """Says what went wrong, if anything."""

@@ -22,6 +22,8 @@ KINDS = (
     *("wipe", "old disk", "backup", "live copy", "snapshot", "split backup", "split snapshot"),
     *("clean stop", "lost disk", "flipped bits", "spoilt pages"),
 )
+EXTRA_KINDS = ("wrong clock", "failed writes")
+"""These are dealt only if they are named, and the first needs libfaketime."""
 LONG_PAUSE_S = 7
 """Over twice the window of a node with blocks of up to a second."""
 HEALTH_S = 30
@@ -82,6 +84,15 @@ class Faults:
             net.signal(nodes, signal.SIGCONT)
         elif kind.startswith("split"):
             await self.split(kind.removeprefix("split "), nodes)
+        elif kind == "wrong clock":
+            restarted = list({*net.wrong_clock, *nodes})
+            net.kill(restarted)
+            net.wrong_clock = {nodes[0]: self.rng.choice((-3600, -90, -3, 3, 90, 3600))}
+            net.start(restarted)
+        elif kind == "failed writes":
+            await asyncio.to_thread(net.fail_writes, nodes[0], self.rng.randrange(1 << 16))
+            await asyncio.sleep(outage)
+            net.start(nodes)
         elif kind in ("clean stop", "lost disk"):
             await self.lose(nodes[0], cleanly=kind == "clean stop", for_good=False)
         else:
