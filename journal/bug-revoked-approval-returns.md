@@ -20,5 +20,12 @@ is refused if it is lower. The count takes the unused upper half of the basis's 
 on unawares. `no_copy_of_a_revoked_approval_counts_and_a_new_one_does` in `crates/treasury/tests/sandbox/late.rs` shows it for
 every contract, and the model's stories hold late copies.
 
-**Cost, and what is left.** A few more reads for each approval. One with no basis, as 0.1.0 sends it, cannot renew a revoked
-one. Revocations before rules 3 left no trace.
+**Across the upgrade.** Earlier releases left no trace of a revocation. So the count now begins at 1, and a basis with 0 is
+known to be of 0.2.0. Such an approval lapses if a block first holds it after the upgrade, unless one officer is enough, when nothing
+was ever recorded to revoke. `a_copy_of_an_approval_that_the_second_release_revoked_does_not_count_after_the_upgrade` in
+`crates/treasury/tests/sandbox/upgrade.rs` shows it, and the model's stories of 0.2.0 now hold revocations.
+
+**Cost, and what is left.** A few more reads for each approval, and one that is on its way at the upgrade must be sent again. One with
+no basis, as 0.1.0 sends it, cannot renew a revoked one. It also says nothing of when it was signed, so a copy that 0.1.0's commands
+signed and revoked before the upgrade is byte for byte an approval that they could sign afterwards. Refusing it would lock those
+commands out for good. `known-bugs/cases/upgrade/revoked_under_first_release.py` shows it.

@@ -11,3 +11,8 @@
 **Test.** `no_sheet_gives_a_member_another_treasurys_register_or_ballots`, and `known-bugs/run F100`.
 
 **Cost.** One new route, and one request for each 1,000 contracts on the chain.
+
+**What is left.** The register itself, and so the commands of 0.1.0, still accept such a member. A contract can learn only that an
+address is a contract's, and another treasury's fund is a sound member. Refusing a row in `load` would also leave the register half
+loaded, as in [F16](bug-old-commands-skip-checks.md). The other treasury's officers can `recover` the money.
+`known-bugs/cases/admitted/old_command_strands_money.py` shows it.

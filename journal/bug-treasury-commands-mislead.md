@@ -9,12 +9,13 @@
 **Fix.**
 
 - `Ahead` goes through the fund's line as the fund will. Dry runs and real ones refuse an id that is being paid, and an amount that will not be left.
-- `approve` finds a paid dividend by hashing each dividend's action, and an action of the register or the ballots by the officer's own nonces.
+- `approve` finds a payment by the fund's view `payment_of`, and an action of the register or the ballots by the officer's own nonces.
 - Another officer's running call is followed only if a simulation shows that it takes the action.
 - A leaver's votes are read by their id, or by their last key if a newcomer has the id.
 
-`approve` still cannot find a grant or a withdrawal from its proposal, since the fund lists only dividends and a payment's nonces follow from its id. It says to run that command with the same `--id`, which gives the result.
+At first `approve` hashed each dividend's action, which could find no grant or withdrawal. The fund now records which id each proposal
+paid. `Ahead` also compared ids by their likeness, where the fund uses the skeleton, and so passed `q²` behind `q2`.
 
 **Test.** Four tests in `crates/cli/tests/nodes/treasury/reruns.rs`, and `known-bugs/run F101`.
 
-**Cost.** A few more reads before each payment. A dividend ahead counts in full, so a payment that needs its remainder must wait until it has landed.
+**Cost.** A few more reads before each payment, and one more write in it. A proposal that an earlier release paid is not found. A dividend ahead counts in full, so a payment that needs its remainder must wait until it has landed.

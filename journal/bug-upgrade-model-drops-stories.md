@@ -8,4 +8,7 @@
 
 **Fix and test.** It is gone. After the upgrade a person in doubt must have their own row or none, and the model upgrades from both releases.
 
-**What is left.** A step before the upgrade is still dropped if the old contracts run it wrongly. No story moves a member back to an address in doubt, or votes with a key that has two possible voters.
+`tests/model/heritage.rs` drops no step, and crosses both releases with corrected and reused ids. It demands that nobody has another's
+row, except in the stories of [F200](bug-reused-id-after-a-move.md), which it names exactly.
+
+**What is left.** In the stories of approvals and votes, a step before the upgrade is still dropped if the old contracts run it wrongly. No story moves a member back to an address in doubt, or votes with a key that has two possible voters.

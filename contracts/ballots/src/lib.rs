@@ -244,7 +244,7 @@ fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {
             require!(poll.closes_ms.is_none(), "the ballot stays open until its deadline");
         }
     }
-    APPROVALS.decide(action, basis, take)
+    APPROVALS.decide(action, basis, |action, _| take(action))
 }
 
 fn check_question(Question { text, choices, closes_ms }: &Question) {

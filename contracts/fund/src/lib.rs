@@ -26,6 +26,8 @@ const REGISTER: Register = Register::NAMED;
 const APPROVALS: Approvals<FundAction> = Approvals::new(b'p', REGISTER, kept_by);
 const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
+/// The id that each proposal paid.
+const PAID_PROPOSALS: Map<ProposalId, String> = Map::new(b'a');
 /// The dividends' ids, numbered from 0 in the order in which they were paid.
 const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');
@@ -90,7 +92,8 @@ mod methods {
                 None
             }
         };
-        APPROVALS.decide(FundAction { order, revision }, basis, |action| {
+        APPROVALS.decide(FundAction { order, revision }, basis, |action, proposal| {
+            PAID_PROPOSALS.insert(&proposal, &action.order.id);
             let paid = Paid(pay(action.order));
             emit(&paid);
             paid.0
@@ -116,6 +119,12 @@ mod methods {
     #[view]
     fn payment(id: String) -> Option<Payment> {
         PAYMENTS.get(&id)
+    }
+
+    /// What a proposal paid, unless it did so under an earlier release.
+    #[view]
+    fn payment_of(proposal: ProposalId) -> Option<Payment> {
+        PAYMENTS.get(&PAID_PROPOSALS.get(&proposal)?)
     }
 
     /// A page of the dividends, oldest first. An empty page is the end.

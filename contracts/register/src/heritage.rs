@@ -6,8 +6,8 @@ use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::Cause;
 use treasury_core::Added;
 use treasury_core::layout::{
-    ALIASES, Alias, Departure, Detail, FIRST_RELEASE_UNTIL_MS, FORMER, HOLDINGS, Holding, PASTS,
-    SECOND_RELEASE_UNTIL_MS, TRACES, Trace, key_of,
+    ALIASES, Alias, Departure, Detail, FIRST_NUMBERS, FIRST_RELEASE_UNTIL_MS, FORMER, HOLDINGS,
+    Holding, PASTS, SECOND_RELEASE_UNTIL_MS, TAKEN_OVER_MS, TRACES, Trace, key_of,
 };
 use treasury_core::past::Past;
 
@@ -19,10 +19,14 @@ const MOST_ADDRESSES: usize = 6;
 pub(crate) fn take_over() {
     let (summary, counts) = REGISTER.whole();
     SECOND_RELEASE_UNTIL_MS.set(&counts.changed_ms);
+    TAKEN_OVER_MS.set(&context().time_ms);
     if FIRST_RELEASE_UNTIL_MS.get().is_none() {
         return;
     }
     let last_import = summary.import.map(|import| import.revision);
+    for (address, departure) in FORMER.iter().filter(|(_, it)| it.time_ms().is_some()) {
+        note_dated(address, &departure, last_import);
+    }
     for (address, departure) in FORMER.iter().filter(|(_, it)| it.time_ms().is_none()) {
         note(address, &departure, last_import);
     }
@@ -32,6 +36,26 @@ pub(crate) fn take_over() {
             settle(address, departure, awaited_in, last_import);
         }
     }
+}
+
+/// Finds where the first release left a member whom the second then moved or took out.
+fn note_dated(address: Address, departure: &Departure, last_import: Option<u64>) {
+    let number = departure.number();
+    let known = PASTS.get(&number).and_then(|past| FORMER.get(&past.stayed_at?));
+    if number >= FIRST_NUMBERS && known.is_none_or(|it| it.time_ms() > departure.time_ms()) {
+        PASTS.insert(&number, &Past { stayed_at: Some(address), last_import, ..Past::default() });
+    }
+}
+
+/// Whether a member may go back to the retired address that `last` left, though it was under another number.
+pub(crate) fn has_lost_its_member(last: &Departure) -> bool {
+    last.time_ms().is_none() && PASTS.get(&last.number()).is_some_and(|past| past.has_vanished())
+}
+
+/// Records the officers' word that the member with `number` had `address` under the first release.
+pub(crate) fn vouch(number: u64, address: Address) {
+    let past = PASTS.get(&number).unwrap_or_default();
+    PASTS.insert(&number, &Past { vouched: Some(address), ..past });
 }
 
 /// Adds a departure to the past of its id.

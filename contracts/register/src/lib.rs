@@ -223,7 +223,7 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
             require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
         }
     }
-    APPROVALS.decide(action, basis, take)
+    APPROVALS.decide(action, basis, |action, _| take(action))
 }
 
 fn take(action: RegisterAction) -> Summary {

@@ -13,7 +13,7 @@ use treasury_core::layout::{
 use treasury_core::past::Past;
 use treasury_core::{Added, Id};
 
-use crate::REGISTER;
+use crate::{REGISTER, heritage};
 
 /// The register while one call changes it.
 pub(crate) struct Edit {
@@ -69,20 +69,7 @@ impl Edit {
                 HOLDINGS.insert(&address, &Holding { shares, ..holding });
             }
             Change::Move { id, address } => self.relocate(&id, address),
-            Change::MoveBack { id, from, address } => {
-                let (present, holding) = find(&id);
-                require!(present == from, "member {id} has moved since this was proposed");
-                if let Some(last) = FORMER.get(&address).filter(|it| it.cause.retires()) {
-                    let (owner, is_theirs) = (&last.id, last.number() == holding.number());
-                    require!(
-                        is_theirs,
-                        "member {id} cannot have a retired address of member {owner}"
-                    );
-                    hand_over(&address, self.time_ms, &last);
-                    FORMER.remove(&address);
-                }
-                self.relocate(&id, address);
-            }
+            Change::MoveBack { id, from, address } => self.move_back(&id, from, address),
             Change::Retire { address } => {
                 require!(!HOLDINGS.contains(&address), "a member's address cannot be retired");
                 mark(&address, Cause::Replaced);
@@ -222,6 +209,25 @@ impl Edit {
             .insert(&key, &Trace { number, address, awaited_in, is_back: false, is_guess: false });
         self.summary.members -= 1;
         self.summary.total_shares -= u128::from(holding.shares);
+    }
+
+    fn move_back(&mut self, id: &str, from: Address, to: Address) {
+        let (present, holding) = find(id);
+        require!(present == from, "member {id} has moved since this was proposed");
+        let last = FORMER.get(&to).filter(|it| it.cause.retires());
+        if let Some(last) = &last {
+            require!(
+                last.number() == holding.number() || heritage::has_lost_its_member(last),
+                "member {id} cannot have a retired address of member {}",
+                last.id
+            );
+            hand_over(&to, self.time_ms, last);
+            FORMER.remove(&to);
+        }
+        self.relocate(id, to);
+        if last.is_some_and(|last| last.time_ms().is_none()) {
+            heritage::vouch(holding.number(), to);
+        }
     }
 
     fn relocate(&mut self, id: &str, to: Address) {

@@ -18,9 +18,10 @@ use marrowgate_treasury_types::{
     RegisterAction, proposal_id,
 };
 
-use crate::layout::{Register, Term, waited_since_ms};
+use crate::layout::{Register, TAKEN_OVER_MS, Term, waited_since_ms};
 use crate::{Added, page};
 
+/// It begins at 1, which stands for those that earlier releases did not count. Their bases have 0.
 const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
 /// The count just after each officer last revoked their approval of a proposal.
 const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
@@ -90,6 +91,8 @@ pub enum Lapse {
     Unrecorded,
     /// Its own officer has taken it back.
     Revoked,
+    /// Perhaps that, under an earlier release, which left no trace of it.
+    MaybeRevoked,
 }
 
 impl Lapse {
@@ -100,6 +103,7 @@ impl Lapse {
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
+            Self::MaybeRevoked => "an earlier release may have taken its revocation",
             Self::Revoked => fail!(
                 "you have revoked this approval: to give it again, send it with the present basis, \
                  as the `treasury` commands do"
@@ -116,6 +120,10 @@ pub fn require_no_cancel_meanwhile() {
     require!(origin.cancels == origin.cancels_when_held, "{why}");
 }
 
+fn revocations() -> u32 {
+    REVOCATION_COUNT.get().unwrap_or(1)
+}
+
 /// What approvals are held against.
 struct Present {
     term: Term,
@@ -126,7 +134,7 @@ struct Present {
 impl Present {
     fn of(register: Register) -> Self {
         let (term, (summary, counts)) = (register.term(), register.whole());
-        let (cancels, revocations) = (origin().cancels as u32, REVOCATION_COUNT.get().unwrap_or(0));
+        let (cancels, revocations) = (origin().cancels as u32, revocations());
         let basis = Basis { revision: summary.revision, term: term.number, cancels, revocations };
         Self { term, basis, changed_ms: counts.changed_ms }
     }
@@ -209,7 +217,7 @@ impl<A: Action> Approvals<A> {
         &self,
         action: A,
         given: Option<Basis>,
-        take: impl FnOnce(A) -> T,
+        take: impl FnOnce(A, ProposalId) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
         let basis = given.unwrap_or_else(|| present.when_held::<A>());
@@ -221,6 +229,12 @@ impl<A: Action> Approvals<A> {
             && present.may_be_overtaken(&action, (self.kept_by)(context.held_ms))
         {
             Lapse::Unrecorded.fail();
+        }
+        // An approval that is enough alone was never recorded, and so never revoked.
+        if given.is_some_and(|it| it.revocations == 0 && present.term.officers.threshold > 1)
+            && TAKEN_OVER_MS.at(self.register.0).get().is_some_and(|ms| ms <= context.held_ms)
+        {
+            Lapse::MaybeRevoked.fail();
         }
         let id = proposal_id(context.contract, present.term.number, &action);
         if REVOKED.get(&(id, context.caller)).is_some_and(|count| count > basis.revocations) {
@@ -244,7 +258,7 @@ impl<A: Action> Approvals<A> {
         if was_known {
             self.proposals.remove(&key);
         }
-        Decision::Done(take(action))
+        Decision::Done(take(action, id))
     }
 
     /// The action of a proposal that has not lapsed.
@@ -260,7 +274,7 @@ impl<A: Action> Approvals<A> {
         let (mut proposal, basis) = self.recorded(&key);
         require!(proposal.approvers.contains(&caller), "you have not approved this proposal");
         proposal.approvers.retain(|approver| *approver != caller);
-        let count = REVOCATION_COUNT.get().unwrap_or(0) + 1;
+        let count = revocations() + 1;
         REVOCATION_COUNT.set(&count);
         REVOKED.insert(&(id, caller), &count);
         if proposal.approvers.is_empty() {

@@ -41,6 +41,10 @@ pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 /// When the second release, which recorded no [`HANDOVERS`], last changed the register.
 pub const SECOND_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'Z');
+/// When this code replaced that of an earlier release, if it did.
+pub const TAKEN_OVER_MS: Value<u64> = Value::new(b'T');
+/// The least of the numbers that come from the first release's ids.
+pub const FIRST_NUMBERS: u64 = 1 << 63;
 
 /// The [`key_of`] an id.
 pub type IdKey = [u8; 16];
@@ -291,7 +295,7 @@ pub fn key_of(id: impl AsRef<[u8]>) -> IdKey {
 /// The number of the member whom the first release knew by `id`. It can be worked out for a kept
 /// snapshot too, and its top bit keeps it apart from those that are counted out.
 pub fn first_number(id: impl AsRef<[u8]>) -> u64 {
-    u64::from_le_bytes(key_of(id).as_chunks().0[0]) | 1 << 63
+    u64::from_le_bytes(key_of(id).as_chunks().0[0]) | FIRST_NUMBERS
 }
 
 /// A member's address, and what it holds.

@@ -14,7 +14,7 @@ use crate::layout::{ALIASES, Holding, PASTS, Register, Seat, TRACES, key_of};
 #[data]
 #[derive(Default)]
 pub struct Past {
-    /// Its last, if it was still a member's.
+    /// Its last, if it was still a member's, or else the first after that of which there is a record.
     pub stayed_at: Option<Address>,
     /// Those that a move retired.
     pub moved_from: Vec<Address>,
@@ -26,6 +26,8 @@ pub struct Past {
     pub was_replaced: bool,
     /// The revision at which the register's last import began.
     pub last_import: Option<u64>,
+    /// The last of that release's retired addresses to which the officers have moved the member back.
+    pub vouched: Option<Address>,
 }
 
 impl Past {
@@ -37,10 +39,18 @@ impl Past {
         })
     }
 
-    /// Whether only moves lie between its addresses, which were then surely one person's.
+    /// Whether the record shows only moves, and not where they led. Its correction was then replaced.
+    pub fn has_vanished(&self) -> bool {
+        self.ends() == 0
+    }
+
+    fn ends(&self) -> usize {
+        usize::from(self.stayed_at.is_some()) + self.vacant.len() + self.passed.len()
+    }
+
+    /// Whether the record shows only moves between its addresses.
     fn is_unbroken(&self) -> bool {
-        let ends = usize::from(self.stayed_at.is_some()) + self.vacant.len() + self.passed.len();
-        !self.was_replaced && ends <= 1
+        !self.was_replaced && self.ends() <= 1
     }
 
     /// The address that it had first, if that can be told. Only there can it have corrected another.
@@ -80,8 +90,18 @@ impl Register {
             return own;
         }
         let past = PASTS.at(self.0).get(&person.number);
+        if let Some(address) = past.as_ref().and_then(|past| past.vouched)
+            && let Some(seat) = kept.holding(&Who::Address(address))
+            && self.is_unclaimed(&seat.1)
+        {
+            return Some(seat);
+        }
+        // An id that nobody is known to have had since stands for its row.
+        if past.is_none() && person.address.is_none() {
+            return own;
+        }
         let is_theirs = |past: Option<&Past>, &(address, _): &Seat| {
-            past.map_or_else(|| self.has_moved(person), |it| it.reaches(address, kept, revision))
+            past.is_some_and(|past| past.reaches(address, kept, revision))
                 || self
                     .departure(&address)
                     .is_some_and(|last| last.number() == person.number && last.time_ms().is_some())
@@ -103,19 +123,20 @@ impl Register {
         }
         // An id that has vanished was corrected, and its record replaced by that of the new one.
         let seat = kept.holding(&Who::Address(past?.origin()?));
-        seat.filter(|(_, holding)| !self.has_record_of(holding))
+        seat.filter(|(_, it)| {
+            !PASTS.at(self.0).contains(&it.number()) && !self.has_row_or_trace(it)
+        })
     }
 
-    /// Whether `person` has left the address that they had at the end of the first release.
-    fn has_moved(self, person: &Person) -> bool {
-        let present = self.row_of(person.number, &person.id);
-        present.is_none_or(|(_, holding)| holding.number.0.is_some())
+    /// Whether the record leads from this row to no member and to no leaver.
+    fn is_unclaimed(self, holding: &Holding) -> bool {
+        let past = PASTS.at(self.0).get(&holding.number());
+        past.map_or_else(|| !self.has_row_or_trace(holding), |past| past.has_vanished())
     }
 
-    fn has_record_of(self, holding: &Holding) -> bool {
+    fn has_row_or_trace(self, holding: &Holding) -> bool {
         let number = holding.number();
-        PASTS.at(self.0).contains(&number)
-            || self.row_of(number, &holding.id).is_some()
+        self.row_of(number, &holding.id).is_some()
             || TRACES.at(self.0).get(&key_of(holding.id)).is_some_and(|it| it.number == number)
     }
 }

@@ -43,8 +43,9 @@ pub struct Basis {
     pub term: u32,
     /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
     pub cancels: u32,
-    /// How many of its approvals have been revoked. This bears only on those very approvals. It takes
-    /// the upper half of what were 8 bytes of `cancels`, so bases of earlier releases read as they are.
+    /// One more than the number of its approvals that were revoked. This bears only on those very
+    /// approvals. It takes the upper half of what were 8 bytes of `cancels`, so bases of earlier
+    /// releases have 0.
     pub revocations: u32,
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, TxStatus};
-use marrowgate_treasury_types::proposal_id;
+use marrowgate_treasury_types::{proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, TxId};
 
 use crate::{
-    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, likeness,
-    units, without_basis,
+    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, units,
+    without_basis,
 };
 
 /// How many of one officer's waiting calls are looked at, so that junk slows nobody else down.
@@ -74,7 +74,7 @@ impl Ahead {
 
     /// The payment that takes the id of `order`, or one that looks like it.
     pub fn like(&self, order: &Order) -> Option<&(Order, TxId)> {
-        self.payments.iter().find(|(other, _)| likeness(&other.id) == likeness(&order.id))
+        self.payments.iter().find(|(other, _)| skeleton(&other.id) == skeleton(&order.id))
     }
 
     /// Whether `officer`'s approval of `order` would be the last.

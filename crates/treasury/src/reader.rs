@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
-use marrowgate_treasury_types::{MAX_PAGE, proposal_id};
+use marrowgate_treasury_types::MAX_PAGE;
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
@@ -133,20 +133,9 @@ impl Reader {
         self.list(self.treasury.fund, "dividends", &()).await
     }
 
-    /// The dividend that `proposal` was for, if it has been paid.
-    pub async fn dividend_of(&self, proposal: ProposalId) -> Result<Option<Payment>> {
-        let fund = self.treasury.fund;
-        let term = self.basis(fund).await?.term;
-        for dividend in self.dividends().await?.into_iter().rev() {
-            let first = (&dividend.order.id, None::<Address>, Some(1_u32));
-            let rows: Page<Row> = view(&self.client, fund, "rows", &first).await?;
-            let action =
-                FundAction { order: dividend.order.clone(), revision: Some(rows.revision) };
-            if (0..=term).any(|term| proposal_id(fund, term, &action) == proposal) {
-                return Ok(Some(dividend));
-            }
-        }
-        Ok(None)
+    /// What `proposal` paid, unless it did so under an earlier release.
+    pub async fn payment_of(&self, proposal: ProposalId) -> Result<Option<Payment>> {
+        view(&self.client, self.treasury.fund, "payment_of", &proposal).await
     }
 
     /// Every row of a past dividend, checked against the fund's record of it.

@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "2bc9eb81b2cb62f7b3e4087a325d9148b6f50f6ed40935e5e160e947bec4c170",
+            "ed1f3b3671536ed25cf7066640cf91f4346dd1f56713344c2328fbe4c910e569",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -6,6 +6,7 @@
 #[path = "../sandbox/chain.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod chain;
+mod heritage;
 mod model;
 mod register;
 mod story;
@@ -108,7 +109,8 @@ fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
 #[test]
 fn so_does_one_of_the_second() {
     let world = World::new(Contracts::Second);
-    tell_all(seeds(0..40), |seed| upgraded(&world, seed));
+    let reached = tell_all(seeds(0..80), |seed| upgraded(&world, seed));
+    assert!(reached.contains(&(Rule::MayBeRevoked, false)), "no old approval came late");
 }
 
 #[test]

@@ -70,6 +70,8 @@ pub(crate) struct Model {
     /// The time of the first release's last block.
     upgraded_ms: u64,
     upgraded_term: u64,
+    /// The time of the second release's last block.
+    second_until_ms: u64,
     /// The keys that it had retired, at times that it did not record.
     undated: BTreeSet<Address>,
     approvals: Approvals,
@@ -103,6 +105,7 @@ impl Model {
             revision: 0,
             upgraded_ms: 0,
             upgraded_term: 0,
+            second_until_ms: u64::MAX,
             undated: BTreeSet::new(),
             approvals: Approvals::default(),
             fund: Fund::default(),
@@ -112,7 +115,8 @@ impl Model {
 
     pub(crate) fn seen(&mut self, part: Part) -> Seen {
         let (term, revision, approvals) = (self.term, self.revision, self.approvals(part));
-        Seen { term, revision, cancels: approvals.cancels, revocations: approvals.revoked.len() }
+        let (cancels, revocations) = (approvals.cancels, approvals.revoked.len());
+        Seen { term, revision, cancels, revocations, is_of_second_release: false }
     }
 
     /// What the call comes to, by which rule, and the model after it.
@@ -150,6 +154,14 @@ impl Model {
         }
         let votes = self.ballots.opened.values_mut().flat_map(|ballot| ballot.votes.values_mut());
         votes.for_each(|vote| vote.cast_ms = 0);
+    }
+
+    /// Forgets the revocations, of which the second release left no trace.
+    pub(crate) fn upgrade_second(&mut self, last_ms: u64) {
+        self.second_until_ms = last_ms;
+        for part in [Part::Fund, Part::Register, Part::Ballots] {
+            self.approvals(part).revoked.clear();
+        }
     }
 
     pub(crate) fn count_cancel(&mut self, part: Part) {
@@ -237,6 +249,8 @@ impl Model {
         Self::still_holds(act, seen, self.seen(act.part()))?;
         let threshold = usize::from(self.officers.threshold);
         self.is_beyond_doubt(act, at)?;
+        let is_late = seen.is_of_second_release && at.held_ms > self.second_until_ms;
+        require(!is_late || threshold == 1, Rule::MayBeRevoked)?;
         let is_this = |(known, then, officer): &(Act, Seen, Address)| {
             let is_payout = act.part() == Part::Fund && act.uses_members();
             (known, then.term, *officer) == (act, seen.term, at.sender)

@@ -51,6 +51,15 @@ impl Register {
         people.into_iter().any(|person| self.doubted.contains(person))
     }
 
+    /// Doubts each of `rows` whose member gave up its address, and another then did so too.
+    pub(crate) fn doubt_those_overwritten(&mut self, rows: &BTreeMap<Person, Member>) {
+        for (person, Member { address, .. }) in rows {
+            if self.givers.get(address).is_some_and(|last| last != person) {
+                self.doubted.insert(*person);
+            }
+        }
+    }
+
     /// Takes a member out and puts them back, as an import does that is abandoned.
     pub(crate) fn pass_through(&mut self, id: &str) {
         let person = self.with_id(id).unwrap();

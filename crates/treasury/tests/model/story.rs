@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use marrowgate_treasury::{
-    Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced, on,
+    Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -125,20 +125,21 @@ impl Story {
     fn approve(&mut self, officer: Address, act: &Act, propose: &Call) -> Checked {
         let (treasury, part) = (self.world.chain.treasury, act.part());
         let proposal = self.world.proposal_of(act).filter(|_| self.chance(0.5));
-        let mut call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
+        let call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
         let seen = self.world.model.seen(part);
         let is_bound = self.is_current() && self.chance(0.7);
-        let seen = if is_bound { seen } else { Seen { revocations: 0, ..seen } };
+        let (call, seen) = if is_bound {
+            self.world.bound(call, part)
+        } else {
+            (call, Seen { revocations: 0, ..seen })
+        };
         let request = Request::Approve { act: act.clone(), seen, joins: proposal.is_some() };
-        if is_bound {
-            let basis = self.world.chain.view(call.contract, "basis", ());
-            call = on(call, basis);
-            if proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.3) {
-                self.in_the_post.push((officer, call.clone(), request.clone()));
-                // Otherwise what is in the post is a copy.
-                if self.chance(0.5) {
-                    return Ok(());
-                }
+        if is_bound && proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.3)
+        {
+            self.in_the_post.push((officer, call.clone(), request.clone()));
+            // Otherwise what is in the post is a copy.
+            if self.chance(0.5) {
+                return Ok(());
             }
         }
         let now_ms = self.world.next_ms();
@@ -169,10 +170,6 @@ impl Story {
     fn revoke_as(&mut self, officer: Address) -> Checked {
         let Some((act, _)) = self.acts.last().cloned() else { return Ok(()) };
         let Some(id) = self.world.proposal_of(&act) else { return Ok(()) };
-        // The second release leaves no trace of it, which the model would.
-        if self.world.contracts == Contracts::Second {
-            return Ok(());
-        }
         let call = self.world.chain.treasury.revoke(act.part(), id);
         self.world.send(officer, call, Request::Revoke(act));
         self.world.block()
@@ -182,11 +179,15 @@ impl Story {
     fn revoke_before_a_copy(&mut self) -> Checked {
         let last = self.acts.last().filter(|(act, _)| !matches!(act, Act::Import { .. }));
         let Some((act, call)) = last.filter(|_| self.is_current()).cloned() else { return Ok(()) };
-        let (officer, seen) = (self.officer(), self.world.model.seen(act.part()));
+        let (officer, (copy, seen)) = (self.officer(), self.world.bound(call.clone(), act.part()));
         let request = Request::Approve { act: act.clone(), seen, joins: false };
-        self.in_the_post.push((officer, self.world.chain.bound(call.clone()), request));
+        self.in_the_post.push((officer, copy, request));
         self.approve(officer, &act, &call)?;
         self.revoke_as(officer)?;
+        // The second release would count the copy, which is therefore left for after the upgrade.
+        if self.world.contracts == Contracts::Second {
+            return Ok(());
+        }
         self.deliver()
     }
 

@@ -54,6 +54,8 @@ pub(crate) struct Seen {
     pub(crate) revision: u64,
     pub(crate) cancels: u64,
     pub(crate) revocations: usize,
+    /// Whether the approval names a basis that the second release gave.
+    pub(crate) is_of_second_release: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -107,6 +109,7 @@ pub(crate) enum Rule {
     LapsesWithCancel,
     OldApprovalsLapsed,
     RevokedStaysSo,
+    MayBeRevoked,
     NeedsProposal,
     HalfLoaded,
     IdUsedOnce,

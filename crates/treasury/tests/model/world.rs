@@ -129,6 +129,7 @@ impl World {
     pub(crate) fn upgrade(&mut self) {
         self.log.push("the chain is upgraded".into());
         self.chain.sandbox.upgrade();
+        let last_ms = self.next_ms() - SLOT_MS;
         if std::mem::replace(&mut self.contracts, Contracts::Current) == Contracts::Second {
             // It recorded no handovers.
             for open in self.open.values_mut() {
@@ -137,9 +138,8 @@ impl World {
                     (open.may_be_refused, *owner) = (*owner != now, owner.or(now));
                 }
             }
-            return;
+            return self.models().for_each(|model| model.upgrade_second(last_ms));
         }
-        let last_ms = self.next_ms() - SLOT_MS;
         for open in self.open.values_mut() {
             let counted = self.model.seen(open.request.part()).cancels;
             if let Request::Approve { seen: Seen { cancels, .. }, .. }
@@ -148,8 +148,23 @@ impl World {
                 *cancels = counted;
             }
         }
+        self.models().for_each(|model| model.upgrade(last_ms));
+    }
+
+    /// The model, and those that the running calls will give.
+    fn models(&mut self) -> impl Iterator<Item = &mut Model> {
         let coming = self.open.values_mut().filter_map(|open| Some(&mut open.judged.as_mut()?.2));
-        coming.chain([&mut self.model]).for_each(|model| model.upgrade(last_ms));
+        coming.chain([&mut self.model])
+    }
+
+    /// An approval for `part` that names its basis, and what its officer saw.
+    pub(crate) fn bound(&mut self, approval: Call, part: Part) -> (Call, Seen) {
+        let seen = self.model.seen(part);
+        if self.contracts != Contracts::Second {
+            return (self.chain.bound(approval), seen);
+        }
+        let seen = Seen { revocations: 0, is_of_second_release: true, ..seen };
+        (self.chain.bound_of_old(approval), seen)
     }
 
     pub(crate) fn fault(&self, rule: Rule, what: impl std::fmt::Display) -> Fault {

@@ -7,16 +7,20 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::{
-    Change, Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced,
+    Basis, Change, Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced,
     StatementLine, Summary, Treasury, Who,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Hash, TxId, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, TxId, encode};
 
 /// The deployer and first officer, and two more who may become officers.
 pub(crate) const ANN: Address = Address([0xa0; 32]);
 pub(crate) const BOB: Address = Address([0xb0; 32]);
 pub(crate) const CAT: Address = Address([0xc0; 32]);
 pub(crate) const STRANGER: Address = Address([0xd0; 32]);
+/// Three keys that a member has in turn.
+pub(crate) const OLD: Address = Address([0x11; 32]);
+pub(crate) const NEW: Address = Address([0x12; 32]);
+pub(crate) const NEWER: Address = Address([0x13; 32]);
 /// What each of those, and the fund, holds at the start.
 pub(crate) const WEALTH: Amount = Amount(10u128.pow(36));
 
@@ -80,6 +84,12 @@ impl Chain {
     pub(crate) fn bound(&self, approval: Call) -> Call {
         let basis = self.view(approval.contract, "basis", ());
         marrowgate_treasury::on(approval, basis)
+    }
+
+    /// The same as the second release gave it. A view here already runs the present module.
+    pub(crate) fn bound_of_old(&self, approval: Call) -> Call {
+        let basis = self.view(approval.contract, "basis", ());
+        marrowgate_treasury::on(approval, Basis { revocations: 0, ..basis })
     }
 
     #[track_caller]
@@ -219,6 +229,22 @@ impl Chain {
     pub(crate) fn members(&self) -> Vec<Member> {
         self.pages(self.treasury.register, "members", ())
     }
+}
+
+/// A treasury of the first release, on a chain that is still under its rules.
+pub(crate) fn released(members: &[Member]) -> Chain {
+    let mut sandbox = Sandbox::under_first_rules(Params::default());
+    [ANN, BOB, CAT, OLD, NEW, NEWER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
+    let register = sandbox.deploy(ANN, include_bytes!("released/register.wasm"), &[]);
+    let fund = sandbox.deploy(ANN, include_bytes!("released/fund.wasm"), &[register]);
+    let ballots = sandbox.deploy(ANN, include_bytes!("released/ballots.wasm"), &[register]);
+    sandbox.fund(fund, WEALTH);
+    let mut chain = Chain { sandbox, treasury: Treasury { fund, register, ballots } };
+    for call in chain.treasury.init(&Officers::sole(ANN)) {
+        chain.run::<()>(ANN, call);
+    }
+    chain.import(&ImportPlan::first(members).unwrap());
+    chain
 }
 
 pub(crate) fn deploy(sandbox: &mut Sandbox, action: Action) -> Address {

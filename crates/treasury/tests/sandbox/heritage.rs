@@ -7,7 +7,7 @@ use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Address, Amount, Call, Rules, Units, encode};
 
 use crate::chain::*;
-use crate::upgrade::{NEW, NEWER, OLD, assert_is_007, correction, paid_and_voted, released};
+use crate::upgrade::{assert_is_007, correction, paid_and_voted};
 
 /// The chain upgraded at once, and by way of the second release.
 fn upgraded(chain: &Chain) -> [Chain; 2] {
@@ -79,6 +79,69 @@ fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_
             chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
         }
         assert_is_007(&mut chain, NEWER);
+    }
+}
+
+#[test]
+fn a_newcomer_with_a_corrected_members_old_id_has_no_past_when_the_second_release_has_moved_them() {
+    let mut chain = paid_and_voted();
+    chain.amend(&correction(OLD));
+    chain.amend(&[moving("7", NEW), Change::Add(member("007", STRANGER, 1))]);
+    chain.sandbox.go_on_under(Rules::SECOND);
+    chain.amend(&[moving("007", NEWER)]);
+    chain.sandbox.upgrade();
+    assert_has_no_past(&mut chain, NEWER);
+}
+
+fn after(changes: &[Change]) -> Chain {
+    let mut chain = paid_and_voted();
+    chain.amend(changes);
+    chain
+}
+
+/// Member 007 ends as 7 at [`NEWER`], by way of [`NEW`]. They are corrected first, or in between.
+fn moved_twice_and_corrected() -> [Vec<Change>; 2] {
+    let ([at_old, at_new], last) = ([OLD, NEW].map(correction), [moving("7", NEWER)]);
+    [
+        [&at_old[..], &[moving("7", NEW)], &last].concat(),
+        [&[moving("007", NEW)][..], &at_new, &last].concat(),
+    ]
+}
+
+#[test]
+fn officers_give_a_moved_and_corrected_member_their_past_by_a_move_to_the_old_address_and_back() {
+    for mut chain in moved_twice_and_corrected().iter().flat_map(|it| upgraded(&after(it))) {
+        assert_has_no_past(&mut chain, NEWER);
+        for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
+            chain.amend(&[Change::MoveBack { id: "7".into(), from, address }]);
+        }
+        assert!(chain.clone().run_all([(NEWER, chain.treasury.vote("b", 0))]) <= 140);
+        let theft = Change::MoveBack { id: "bob".into(), from: BOB, address: OLD };
+        chain.refuses(ANN, chain.treasury.amend(&[theft]), "a retired address of member 7");
+        assert_is_007(&mut chain, NEWER);
+    }
+}
+
+/// This is why no rule can give each row of that release to its member, and none to a stranger.
+#[test]
+fn the_first_release_left_one_record_of_stories_in_which_a_row_is_two_different_members() {
+    let add = |id, address| Change::Add(member(id, address, 90));
+    let [corrected_first, corrected_between] = moved_twice_and_corrected();
+    let newcomer = vec![remove("007"), add("7", NEW), moving("7", OLD), moving("7", NEWER)];
+    // Two members are moved, corrected and moved, and nothing shows which became which.
+    let crossed = |first, second| {
+        let steps = [moving("007", first), remove("007"), add("dan", CAT), moving("dan", second)];
+        let rest = [remove("dan"), add("7", NEW), moving("7", NEWER), add("8", STRANGER)];
+        [&steps[..], &rest, &[moving("8", ANN)]].concat()
+    };
+    let only_moved = vec![moving("007", CAT), add("7", NEW), moving("7", NEWER)];
+    for pair in [
+        [corrected_first, newcomer],
+        [crossed(NEW, STRANGER), crossed(STRANGER, NEW)],
+        [[&corrected_between[..], &[add("007", CAT)]].concat(), only_moved],
+    ] {
+        let [one, other] = pair.map(|changes| after(&changes).register());
+        assert_eq!((one.members, one.former), (other.members, other.former));
     }
 }
 

@@ -13,9 +13,6 @@ use crate::imports::plan;
 
 const YES: u8 = 0;
 const NO: u8 = 1;
-const OLD: Address = Address([0x11; 32]);
-const NEW: Address = Address([0x12; 32]);
-const NEWER: Address = Address([0x13; 32]);
 
 /// Member 007 at [`OLD`] has 90 shares and Bob 10. They were paid `d`, and the ballot `b` is open.
 fn paid_and_asked() -> Chain {

@@ -4,38 +4,17 @@
 
 use marrowgate_client::start_of_word;
 use marrowgate_ledger::Status;
-use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
-    Ballot, Change, Chunk, Decision, ImportPlan, Member, Officers, Part, Payment, RegisterAction,
-    Row, Summary, Tally, Treasury, Who,
+    Ballot, Change, Chunk, Decision, Officers, Part, Payment, RegisterAction, Row, Summary, Tally,
+    Treasury, Who,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Hash, Params, Rules, Signature, Transaction, TxId, Units,
-    encode,
+    Action, Address, Amount, Body, Call, Hash, Rules, Signature, Transaction, TxId, Units, encode,
 };
 
 use crate::approvals::first_approval;
 use crate::chain::*;
-
-pub(crate) const OLD: Address = Address([0x11; 32]);
-pub(crate) const NEW: Address = Address([0x12; 32]);
-pub(crate) const NEWER: Address = Address([0x13; 32]);
-
-pub(crate) fn released(members: &[Member]) -> Chain {
-    let mut sandbox = Sandbox::under_first_rules(Params::default());
-    [ANN, BOB, CAT, OLD, NEW, NEWER].into_iter().for_each(|who| sandbox.fund(who, WEALTH));
-    let register = sandbox.deploy(ANN, include_bytes!("released/register.wasm"), &[]);
-    let fund = sandbox.deploy(ANN, include_bytes!("released/fund.wasm"), &[register]);
-    let ballots = sandbox.deploy(ANN, include_bytes!("released/ballots.wasm"), &[register]);
-    sandbox.fund(fund, WEALTH);
-    let mut chain = Chain { sandbox, treasury: Treasury { fund, register, ballots } };
-    for call in chain.treasury.init(&Officers::sole(ANN)) {
-        chain.run::<()>(ANN, call);
-    }
-    chain.import(&ImportPlan::first(members).unwrap());
-    chain
-}
 
 /// Member 007 at [`OLD`] has 90 shares and Bob 10. They were paid `d`, and both voted yes in `b`.
 pub(crate) fn paid_and_voted() -> Chain {
@@ -251,13 +230,55 @@ fn a_treasury_of_the_second_release_keeps_its_approvals_and_they_can_be_revoked_
     chain.sandbox.go_on_under(Rules::SECOND);
     chain.sandbox.block();
     let treasury = chain.treasury;
-    let [kept, revoked] = ["e", "f"].map(|id| chain.bound(treasury.dividend(id, Amount(100), 2)));
-    first_approval::<Payment>(&mut chain, ANN, kept.clone());
-    let proposal = first_approval::<Payment>(&mut chain, ANN, revoked.clone());
+    let [kept, revoked] = ["e", "f"].map(|id| treasury.dividend(id, Amount(100), 2));
+    let [first, second] = [&kept, &revoked].map(|call| chain.bound_of_old(call.clone()));
+    first_approval::<Payment>(&mut chain, ANN, first);
+    let proposal = first_approval::<Payment>(&mut chain, ANN, second);
     chain.sandbox.upgrade();
+    let copy = chain.bound(revoked);
     chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
-    chain.refuses(ANN, revoked, "you have revoked");
-    chain.done::<Payment>(BOB, kept);
+    chain.refuses(ANN, copy, "you have revoked");
+    chain.done::<Payment>(BOB, chain.bound(kept));
+}
+
+#[test]
+fn a_copy_of_an_approval_that_the_second_release_revoked_does_not_count_after_the_upgrade() {
+    let mut chain = paid_and_voted().with_officers(2);
+    chain.sandbox.go_on_under(Rules::SECOND);
+    chain.sandbox.block();
+    let treasury = chain.treasury;
+    let calls = [
+        (Part::Register, treasury.set_officers(&Officers::sole(BOB))),
+        (Part::Fund, treasury.withdraw("w", NEW, Amount(5))),
+        (Part::Ballots, treasury.close_ballot("b")),
+    ];
+    for (part, call) in calls {
+        let (mut chain, copy) = (chain.clone(), chain.bound_of_old(call.clone()));
+        let proposal = first_approval::<()>(&mut chain, ANN, copy.clone());
+        chain.run::<()>(ANN, treasury.revoke(part, proposal));
+        chain.sandbox.upgrade();
+        chain.refuses(ANN, copy, "may have taken its revocation");
+        let renewed = chain.bound(call);
+        first_approval::<()>(&mut chain, ANN, renewed);
+    }
+}
+
+#[test]
+fn the_first_releases_approvals_stand_where_nothing_can_have_overtaken_them() {
+    let mut chain = paid_and_voted().with_officers(2);
+    let treasury = chain.treasury;
+    let [payment, closing, officers] = [
+        treasury.withdraw("w", NEW, Amount(5)),
+        treasury.close_ballot("b"),
+        treasury.set_officers(&Officers::sole(CAT)),
+    ]
+    .map(|call| first_approval::<()>(&mut chain, ANN, call));
+    chain.sandbox.upgrade();
+    chain.done::<Payment>(BOB, chain.bound(treasury.approve(Part::Fund, payment, 0)));
+    assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
+    assert!(chain.done::<Ballot>(BOB, treasury.approve(Part::Ballots, closing, 0)).closed);
+    chain.done::<Summary>(BOB, treasury.approve(Part::Register, officers, 0));
+    assert_eq!(chain.view::<Officers>(treasury.register, "officers", ()), Officers::sole(CAT));
 }
 
 #[test]

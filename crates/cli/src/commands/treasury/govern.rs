@@ -23,8 +23,8 @@ const UNSEEN: &str = "the rows of this import are not published, or are not the 
 const NOT_PENDING: &str = "no such proposal is pending: it may be done, or have lapsed because the \
     register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
     lists those that are";
-const MAY_BE_PAID: &str = "If it was for a grant or a withdrawal, run that command with the same \
-    --id, which gives its result and never pays twice";
+const MAY_BE_PAID: &str = "If it was for a payment, run that command with the same --id, which \
+    gives its result and never pays twice";
 
 #[derive(clap::Args)]
 pub(super) struct Proposals {
@@ -172,8 +172,8 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
 /// Gives the result of a proposal that is not pending, if its action is known to have been taken.
 async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<()> {
     let (Books { client, reader, .. }, officer) = (&desk.books, desk.session.signer.address());
-    if let Some(dividend) = reader.dividend_of(id).await? {
-        return desk.report_paid(dividend).await;
+    if let Some(payment) = reader.payment_of(id).await? {
+        return desk.report_paid(payment).await;
     }
     if let Some(call) = deciding_call::<Summary>(client, officer, id).await? {
         let summary = reader.summary().await?;

@@ -22,7 +22,7 @@ fn a_payment_that_those_ahead_of_it_would_fail_is_refused_as_its_dry_run_is() {
     office.until(office.start("ann", &format!("{dividend} 300 --id q2")), "waiting");
     for dry in ["--dry-run", ""] {
         office.refuses("ann", &format!("{dividend} 101 --id q3 {dry}"), "will be 1.000000 short");
-        for id in ["q1", "Q1", "q2", "Q2"] {
+        for id in ["q1", "Q1", "q2", "Q2", "q²"] {
             office.refuses("ann", &format!("{dividend} 5 --id {id} {dry}"), "under way");
         }
     }
@@ -66,6 +66,8 @@ fn the_last_approval_gives_its_result_again_and_needs_no_coins_for_that() {
     let dividend = format!("treasury dividend {treasury} 10 --id q1");
     let proposals = [
         dividend.clone(),
+        format!("treasury grant {treasury} 0.001 --id fees"),
+        format!("treasury withdraw {treasury} {} 1 --id rent", office.address("member")),
         format!("treasury ballot open {treasury} --id agm Merge?"),
         format!("treasury move {treasury} m00001 {}", office.address("member")),
     ];
