@@ -11,8 +11,12 @@ single constant.
 **Fix.** The source is now parsed, and a collection in a constant of a trait or of a generic type is refused. The
 survey's module keeps each constant in its own segment, so two equal records in one constant are two collections.
 
+Two equal records were still one in two cases, since nothing that a constant can compute tells them apart. Further constants could each
+take one field of a pair. A `cargo check` in which a collection has a destructor now finds those, because the compiler refuses a constant
+that drops one. The survey itself cannot have the destructor, which would forbid `&BALANCES` to outlive its statement. And one file could be
+two modules. The build now counts the modules that are made of each source file, and asks for as many records.
+
 **Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`.
 
-**Cost, and what is left.** Sound constants of traits are refused too. Two equal records are still one if the contract
-uses them only through further constants that each take one field of the pair, or if one file is included as two
-modules.
+**Cost.** Sound constants of traits are refused too, and so are sound ones that take a field of a pair. Each build runs one more check. An
+`include!` whose path is computed, or which a macro writes, is not counted.

@@ -27,7 +27,7 @@ const APPROVALS: Approvals<FundAction> = Approvals::new(b'p', REGISTER, kept_by)
 const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
 /// The id that each proposal paid.
-const PAID_PROPOSALS: Map<ProposalId, String> = Map::new(b'a');
+const PAID_PROPOSALS: Map<ProposalId, String> = Map::new(b'P');
 /// The dividends' ids, numbered from 0 in the order in which they were paid.
 const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');

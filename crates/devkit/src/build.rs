@@ -12,6 +12,7 @@ use marrowgate_types::MAX_CODE_BYTES;
 use serde_json::Value;
 use wasm_encoder::{CustomSection, Section};
 
+use crate::inclusion::Inclusions;
 use crate::survey::{self, BadStorage};
 use crate::tidy::tidy;
 
@@ -22,6 +23,8 @@ const TARGET: &str = "wasm32-unknown-unknown";
 const DEPLOY: [&str; 3] =
     ["-Clink-arg=-zstack-size=32768", "-Coverflow-checks=on", "--cfg=marrowgate_typed"];
 const TYPES_SECTION: &str = "marrowgate.types";
+/// The compiler's error for a constant that drops a value with a destructor.
+const DROP_IN_CONSTANT: &str = "E0493";
 /// Optimising would drop the records that the survey reads. Each constant needs a segment of its
 /// own, to show what it holds. Warnings have been shown once already.
 const SURVEY: [&str; 5] = [
@@ -77,9 +80,7 @@ pub enum BuildError {
 pub fn build(dir: &Path) -> Result<Built, BuildError> {
     let path = compile(dir, Purpose::Deploy)?;
     let mut code = tidy(&std::fs::read(&path)?)?;
-    let types = survey(dir)?;
-    // An older SDK leaves no records, and an empty list would deny that it has any collection.
-    if !types.is_empty() {
+    if let Some(types) = survey(dir)? {
         CustomSection { name: TYPES_SECTION.into(), data: types.into() }.append_to(&mut code);
     }
     if code.len() > MAX_CODE_BYTES {
@@ -96,9 +97,24 @@ pub fn check_storage(dir: &Path) -> Result<(), BuildError> {
     survey(dir).map(drop)
 }
 
-fn survey(dir: &Path) -> Result<Vec<u8>, BuildError> {
-    let module = std::fs::read(compile(dir, Purpose::Survey)?)?;
-    Ok(survey::check(&survey::constants(&module)?, dir)?)
+fn survey(dir: &Path) -> Result<Option<Vec<u8>>, BuildError> {
+    let path = compile(dir, Purpose::Survey)?;
+    let module = std::fs::read(&path)?;
+    let types = survey::check(&survey::constants(&module)?, dir, &Inclusions::of(&path))?;
+    split_constant(dir)?.map_or(Ok(types), |place| Err(BadStorage::Split(place).into()))
+}
+
+/// Where a constant drops a collection. The check's other errors are only effects of its flag.
+fn split_constant(dir: &Path) -> Result<Option<String>, BuildError> {
+    let mut command = Command::new("cargo");
+    command.args(["check", "--message-format=json", "--target", TARGET]).current_dir(dir);
+    let output = command.env("CARGO_ENCODED_RUSTFLAGS", "--cfg=marrowgate_whole").output();
+    let output = output.map_err(|cause| BuildError::NoRust { program: "cargo", cause })?;
+    Ok(String::from_utf8_lossy(&output.stdout).lines().find_map(|line| {
+        let message = &line.parse::<Value>().ok()?["message"];
+        let span = (message["code"]["code"] == DROP_IN_CONSTANT).then(|| &message["spans"][0])?;
+        Some(format!("{}:{}", span["file_name"].as_str()?, span["line_start"]))
+    }))
 }
 
 /// The module of the project under test, built from its present source once for each test program.

@@ -13,6 +13,7 @@
 mod build;
 mod chain;
 mod declaration;
+mod inclusion;
 mod survey;
 mod tidy;
 

@@ -6,15 +6,17 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use proc_macro2::LineColumn;
 use wasmparser::{BinaryReaderError, Parser, Payload};
 
 use crate::declaration::sole_constant;
+use crate::inclusion::Inclusions;
 
 const RECORD: &[u8] = b"marrowgate.site:";
 const MADE_AT_RUN_TIME: &[u8] = b"marrowgate.made-at-run-time";
+const SURVEYED: &[u8] = b"marrowgate.surveyed";
 
 /// Why a contract's collections cannot be kept apart.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +40,16 @@ pub enum BadStorage {
          the `const fn` `#[track_caller]`"
     )]
     Indirect(String),
+    #[error(
+        "the constant at {0} keeps only a part of a value that holds collections, whose prefixes \
+         then cannot be checked: use the whole constant, or declare each collection by itself"
+    )]
+    Split(String),
+    #[error(
+        "the collection at {0} is in a file that several modules are made of, so they would \
+         overwrite each other: give each module's its own prefix"
+    )]
+    Repeated(String),
 }
 
 /// Where a collection is declared.
@@ -60,8 +72,14 @@ pub(crate) fn constants(module: &[u8]) -> Result<Vec<&[u8]>, BinaryReaderError> 
     Ok(Vec::new())
 }
 
-/// Checks the [`constants`] of the project in `dir`, and gives the fingerprints of its collections.
-pub(crate) fn check(constants: &[&[u8]], dir: &Path) -> Result<Vec<u8>, BadStorage> {
+/// Checks the [`constants`] of the project in `dir`, and gives the fingerprints of its collections,
+/// unless its SDK is too old to tell.
+pub(crate) fn check(
+    constants: &[&[u8]],
+    dir: &Path,
+    inclusions: &Inclusions,
+) -> Result<Option<Vec<u8>>, BadStorage> {
+    let mut is_surveyed = false;
     // A constant is there once for each part of the module that uses it.
     let mut most_in_one = BTreeMap::new();
     for bytes in constants {
@@ -69,6 +87,7 @@ pub(crate) fn check(constants: &[&[u8]], dir: &Path) -> Result<Vec<u8>, BadStora
         if after(MADE_AT_RUN_TIME).next().is_some() {
             return Err(BadStorage::MadeAtRunTime);
         }
+        is_surveyed |= after(SURVEYED).next().is_some();
         let own = Vec::from_iter(after(RECORD).filter_map(Site::read));
         for &site in &own {
             let most = most_in_one.entry(site).or_insert(0);
@@ -80,9 +99,19 @@ pub(crate) fn check(constants: &[&[u8]], dir: &Path) -> Result<Vec<u8>, BadStora
     if let Some(site) = sites.iter().find(|site| site.name(dir) == Some(None)) {
         return Err(BadStorage::Indirect(site.to_string()));
     }
+    // So would two copies of a file, which must therefore leave a record each.
+    let is_repeated = |site: &&Site<'_>| {
+        let records = sites.iter().filter(|other| other.source(dir) == site.source(dir));
+        let records =
+            records.filter(|other| (other.line, other.column) == (site.line, site.column));
+        site.source(dir).is_some_and(|file| inclusions.copies(&file) > records.count())
+    };
+    if let Some(site) = sites.iter().find(is_repeated) {
+        return Err(BadStorage::Repeated(site.to_string()));
+    }
     let shared = sites.chunk_by(|a, b| a.prefix == b.prefix).find(|sites| sites.len() > 1);
     let fingerprints = sites.iter().flat_map(|site| site.fingerprint).collect();
-    shared.map_or(Ok(fingerprints), |sites| {
+    shared.map_or(Ok((is_surveyed || !sites.is_empty()).then_some(fingerprints)), |sites| {
         let collections = sites.iter().map(|site| match site.name(dir).flatten() {
             Some(name) => format!("{name} ({site})"),
             None => format!("the collection at {site}"),
@@ -105,11 +134,14 @@ impl<'a> Site<'a> {
         Some(Self { prefix, file, line, column, fingerprint })
     }
 
+    /// Its file, whose path is relative to the workspace. That may begin above the project.
+    fn source(&self, dir: &Path) -> Option<PathBuf> {
+        dir.canonicalize().ok()?.ancestors().find_map(|it| it.join(self.file).canonicalize().ok())
+    }
+
     /// If its file can be read: the name of its constant, unless it may make several.
     fn name(&self, dir: &Path) -> Option<Option<String>> {
-        // The path is relative to the workspace, which may begin above the project.
-        let read = |root: &Path| std::fs::read_to_string(root.join(self.file)).ok();
-        let source = dir.canonicalize().ok()?.ancestors().find_map(read)?;
+        let source = std::fs::read_to_string(self.source(dir)?).ok()?;
         let place = LineColumn { line: self.line as usize, column: self.column as usize - 1 };
         Some(syn::parse_file(&source).ok().and_then(|file| sole_constant(&file, place)))
     }

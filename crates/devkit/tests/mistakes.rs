@@ -70,6 +70,35 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
     books(2).unwrap();
     let refusal = books(1).unwrap_err().to_string();
     assert!(refusal.starts_with("BOOKS (src/lib.rs:4) and BOOKS"), "{refusal}");
+    for halves in [
+        "const BOTH: [Value<u8>; 2] = pair(1, 1);
+         const A: Value<u8> = { let [a, _] = BOTH; a }; const B: Value<u8> = { let [_, b] = BOTH; b };",
+        "#[track_caller] const fn two(p: u8) -> (Value<u8>, Value<u8>) { (Value::new(p), Value::new(p)) }
+         const BOTH: (Value<u8>, Value<u8>) = two(1);
+         const A: Value<u8> = BOTH.0; const B: Value<u8> = BOTH.1;",
+    ] {
+        let refusal = with(&format!("{pair} {halves}"), "A.set(&n); B.set(&n)").unwrap_err();
+        assert!(refusal.to_string().contains("keeps only a part"), "{refusal}");
+    }
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join("prefixes/src");
+    let rows = "pub const ROWS: marrowgate_sdk::prelude::Value<u8> = marrowgate_sdk::prelude::Value::new(super::P);";
+    fs::write(source.join("book.rs"), rows).unwrap();
+    fs::write(source.join("bank.rs"), "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;")
+        .unwrap();
+    for twice in [
+        "mod book; use book as a; #[path = \"book.rs\"] mod b;",
+        "mod a { include!(\"book.rs\"); } mod b { include!(\"../src/book.rs\"); }",
+        "#[path = \"bank.rs\"] mod a; #[path = \"bank.rs\"] mod b;",
+    ] {
+        let refusal =
+            with(&format!("const P: u8 = 1; {twice}"), "a::ROWS.set(&n); b::ROWS.set(&n)");
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("would overwrite each other"), "{refusal}");
+    }
+    let module = |name, prefix| {
+        format!("mod {name} {{ const P: u8 = {prefix}; pub mod it {{ include!(\"book.rs\"); }} }}")
+    };
+    with(&(module("a", 1) + &module("b", 2)), "a::it::ROWS.set(&n); b::it::ROWS.set(&n)").unwrap();
     let apart = "const BIDS: Value<u8> = Value::new(b'c');
         const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
     with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();
@@ -159,6 +188,19 @@ fn compiled_reads_of_another_contracts_collection_as_other_types_fail_the_call()
             assert!(refusal.contains("no collection with the prefix"), "{n}: {refusal}");
         }
     }
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_reads_of_a_contract_that_has_no_collection_fail_the_call() {
+    let items = "const TOTAL: ForeignValue<u8> = ForeignValue::new(b't');";
+    let body = "TOTAL.at(Snapshot::named(0)).get().unwrap_or(n)";
+    let (code, mut chain) = (built("bare", items, body).unwrap().code, Chain::new());
+    let user = chain.user(0);
+    let bare = chain.deploy(user, &code, &[]);
+    let reader = chain.deploy(user, &code, &[bare]);
+    let refusal = chain.call(user, reader, "run", json!({ "n": 1 })).unwrap_err();
+    assert!(refusal.contains("no collection with the prefix"), "{refusal}");
 }
 
 #[test]

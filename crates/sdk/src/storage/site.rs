@@ -40,3 +40,10 @@ const fn put<'a>(room: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8] {
     start.copy_from_slice(bytes);
     rest
 }
+
+/// A constant cannot run this. So a check with this flag finds each one that keeps only some of the
+/// collections that it is given, which would hide the others' records.
+#[cfg(marrowgate_whole)]
+impl Drop for Site {
+    fn drop(&mut self) {}
+}
