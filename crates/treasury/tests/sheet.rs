@@ -1,5 +1,7 @@
 //! Sheets as spreadsheets save them give the clean sheet's members, or a message with the cause.
 
+use std::io::{self, Cursor, Write};
+
 use marrowgate_treasury::Member;
 use marrowgate_treasury::sheet::{
     BadRow, BadShares, Flaw, Layout, Mistake, SheetErrors, read, read_with,
@@ -372,6 +374,34 @@ fn a_formula_counts_only_if_it_was_computed() {
     counted.write(5, 1, "Total").unwrap().write(5, 2, Formula::new("=COUNTA(C4:C5)")).unwrap();
     counted.write(5, 3, Formula::new("=SUM(D4:D5)")).unwrap();
     assert_eq!(read(&workbook([counted])), Ok(clean()));
+}
+
+/// The workbook as `program` saves it if it computes nothing.
+fn saved_by(program: &str, workbook: &[u8]) -> Vec<u8> {
+    let mut parts = zip::ZipArchive::new(Cursor::new(workbook)).unwrap();
+    let mut saved = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for index in 0..parts.len() {
+        let part = parts.by_index(index).unwrap();
+        saved.start_file(part.name().unwrap(), zip::write::SimpleFileOptions::default()).unwrap();
+        let text = io::read_to_string(part).unwrap().replace(" fullCalcOnLoad=\"1\"", "");
+        let text = text.replace("appName=\"xl\"", &format!("appName={program:?}"));
+        saved.write_all(text.as_bytes()).unwrap();
+    }
+    saved.finish().unwrap().into_inner()
+}
+
+#[test]
+fn the_zeros_that_libreoffice_kept_are_refused_and_those_that_were_computed_are_read() {
+    let shares = |program, results: [&str; 2]| {
+        let mut worksheet = worksheet("Now");
+        for (row, result) in (3..).zip(results) {
+            worksheet.write(row, 3, Formula::new("=Other!A1").set_result(result)).unwrap();
+        }
+        saved_by(program, &workbook([worksheet]))
+    };
+    let uncomputed = [4, 5].map(|line| (line, Mistake::Flawed("shares", Flaw::Uncomputed)));
+    assert_eq!(mistakes(&shares("Calc", ["0", "0"])), uncomputed);
+    assert_eq!(read(&shares("Calc", ["0", "5"])).unwrap()[0].shares, 0);
 }
 
 #[test]

@@ -31,7 +31,8 @@ pub enum Flaw {
     #[error("holds a formula's error")]
     Error,
     #[error(
-        "holds a formula with no result: recalculate the workbook in a spreadsheet, and save it"
+        "holds a formula with no result: recalculate the workbook in a spreadsheet, and save it, \
+         or enter the value"
     )]
     Uncomputed,
     #[error("holds a number that its format shows as something else: enter it as text")]

@@ -20,32 +20,47 @@ pub(super) type Places = HashSet<(u32, u32)>;
 
 pub(super) struct Workbook<'a> {
     xlsx: Xlsx<Cursor<&'a [u8]>>,
+    origin: Origin,
+}
+
+/// What a workbook says of how far the saved results of its formulas can be trusted.
+#[derive(Default)]
+struct Origin {
     /// Whether its writer left the formulas for a spreadsheet to compute.
     awaits_calculation: bool,
+    /// LibreOffice ignores that request, and saves such a writer's zeros as results.
+    is_of_libreoffice: bool,
 }
 
 impl<'a> Workbook<'a> {
     pub(super) fn open(bytes: &'a [u8]) -> Result<Self, SheetErrors> {
-        let awaits_calculation = match ZipArchive::new(Cursor::new(bytes)) {
+        let origin = match ZipArchive::new(Cursor::new(bytes)) {
             Ok(parts) => examine(parts).map_err(|why| SheetErrors::Damaged(why.to_string()))?,
             // The workbook's reader says better what else it is.
-            Err(_) => false,
+            Err(_) => Origin::default(),
         };
-        Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(unreadable)?, awaits_calculation })
+        Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(unreadable)?, origin })
     }
 
     /// The formulas that have no result, or only the 0 that a writer puts in its place.
     pub(super) fn uncomputed(&mut self, worksheet: &str) -> Result<Places, SheetErrors> {
         let mut cells = self.xlsx.worksheet_cells_reader(worksheet).map_err(unreadable)?;
-        let mut places = Places::new();
+        let (mut places, mut zeros, mut has_results) = (Places::new(), Places::new(), false);
         while let Some(cell) = cells.next_cell_with_formula().map_err(unreadable)? {
-            let has_no_result = || {
-                cell.value == DataRef::Empty
-                    || (self.awaits_calculation && matches!(&*shown(&cell.value, "").0, "" | "0"))
-            };
-            if cell.formula.is_some() && has_no_result() {
-                places.insert(cell.pos);
+            if cell.formula.is_none() {
+                continue;
             }
+            let is_pending = self.origin.awaits_calculation;
+            match &*shown(&cell.value, "").0 {
+                _ if cell.value == DataRef::Empty => _ = places.insert(cell.pos),
+                "" | "0" if is_pending => _ = places.insert(cell.pos),
+                "0" => _ = zeros.insert(cell.pos),
+                "" => {}
+                _ => has_results = true,
+            }
+        }
+        if self.origin.is_of_libreoffice && !has_results {
+            places.extend(zeros);
         }
         Ok(places)
     }
@@ -108,21 +123,26 @@ impl<'a> Workbook<'a> {
     }
 }
 
-/// Reads every part to its end, since only that tests its checksum. Returns whether the workbook asks
-/// to be calculated when it is opened.
-fn examine(mut parts: ZipArchive<Cursor<&[u8]>>) -> Result<bool, Box<dyn std::error::Error>> {
+/// Reads every part to its end, since only that tests its checksum.
+fn examine(mut parts: ZipArchive<Cursor<&[u8]>>) -> Result<Origin, Box<dyn std::error::Error>> {
     for index in 0..parts.len() {
         io::copy(&mut parts.by_index(index)?, &mut io::sink())?;
     }
-    let Ok(part) = parts.by_name("xl/workbook.xml") else { return Ok(false) };
+    let mut origin = Origin::default();
+    let Ok(part) = parts.by_name("xl/workbook.xml") else { return Ok(origin) };
     let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
     loop {
         match xml.read_event_into(&mut buffer)? {
             Event::Start(tag) | Event::Empty(tag) if tag.local_name().as_ref() == "calcPr" => {
                 let flag = tag.try_get_attribute("fullCalcOnLoad")?;
-                return Ok(flag.is_some_and(|it| matches!(&*it.value, "1" | "true")));
+                origin.awaits_calculation =
+                    flag.is_some_and(|it| matches!(&*it.value, "1" | "true"));
             }
-            Event::Eof => return Ok(false),
+            Event::Start(tag) | Event::Empty(tag) if tag.local_name().as_ref() == "fileVersion" => {
+                let program = tag.try_get_attribute("appName")?;
+                origin.is_of_libreoffice = program.is_some_and(|it| &*it.value == "Calc");
+            }
+            Event::Eof => return Ok(origin),
             _ => buffer.clear(),
         }
     }
