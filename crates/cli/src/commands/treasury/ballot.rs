@@ -85,12 +85,17 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Vote { target: Target { send, id }, choice } => {
             let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
             let mut desk = send.open(global).await?;
-            let choices = find(&desk.books.reader, &id).await?.question.choices;
+            let (sender, ballots) = (desk.session.signer.address(), desk.treasury.ballots);
+            let (ballot, open) =
+                tokio::join!(find(&desk.books.reader, &id), desk.books.client.open_calls(sender));
+            let choices = ballot?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
-            let voter = Who::Address(desk.session.signer.address());
-            let last_ms = desk.books.reader.last_cast_ms(&id, &voter).await?.unwrap_or(0);
+            // Each vote that still waits may have taken the next date after the one that stands.
+            let waiting = open?.calls.iter().filter(|call| call.contract == ballots).count();
+            let last_ms = desk.books.reader.last_cast_ms(&id, &Who::Address(sender)).await?;
+            let last_ms = last_ms.map_or(0, |ms| ms.saturating_add(waiting as u64));
             let status = desk.books.client.status().await?;
             let dating = Dating {
                 asked_ms,

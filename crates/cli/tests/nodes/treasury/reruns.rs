@@ -160,3 +160,23 @@ fn no_sheet_gives_a_member_another_treasurys_register_or_ballots() {
     office.write_sheet(&members);
     assert_eq!(office.run("ann", &import)["changed"], 1);
 }
+
+#[test]
+fn of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands() {
+    let (office, treasury) = slow_office(1);
+    office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("ann")));
+    let ballot = |verb, id| format!("treasury ballot {verb} {treasury} --id {id}");
+    for words in
+        [ballot("open", "old Which?"), ballot("close", "old"), ballot("open", "agm Merge?")]
+    {
+        office.run("ann", &words);
+    }
+    let client = office.network.client(0);
+    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
+    let early = office.network.sign(Action::Call(parts.cast("agm", 1, 1 << 50)));
+    assert_eq!(block_on(client.send(&early, Wait::FINAL, |_| {})).unwrap().failure, None);
+    office.until(office.start("ann", &ballot("tally", "old")), "running");
+    let [first, second] = ["agm yes", "agm no"].map(|it| office.start("ann", &ballot("vote", it)));
+    office.until(first, "waiting");
+    assert_eq!(block_on(client.wait(second, Wait::FINAL, |_| {})).unwrap().failure, None);
+}
