@@ -5,17 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_treasury::{
-    Ballot, Cause, Change, Chunk, ImportPlan, Member, Payment, RegisterAction, Replaced, Standing,
-    StatementLine, Summary, Who,
+    Ballot, Cause, Change, ImportPlan, Member, Payment, Replaced, Standing, StatementLine, Who,
 };
-use marrowgate_treasury_types::leaf_of;
-use marrowgate_types::{Address, Amount, Call, Rules, Units, encode};
+use marrowgate_types::{Address, Amount, Call, Rules, Units};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::chain::{ANN, Chain, member, released, yes_or_no};
+use crate::chain::{ANN, Chain, half_load, member, released, yes_or_no};
 use crate::register::{Person, Register};
 
 const IDS: u8 = 5;
@@ -65,7 +63,9 @@ impl Story {
 
     fn steps(&mut self, most: u8) {
         for _ in 0..self.rng.random_range(0..=most) {
-            match self.rng.random_range(0..10) {
+            self.undo_an_abandoned_import();
+            match self.rng.random_range(0..11) {
+                10 => self.abandon_an_import(),
                 0 => self.keep_a_roll(),
                 1..=4 => self.relocate(),
                 _ => self.import(),
@@ -104,26 +104,40 @@ impl Story {
             }
             _ => return,
         }
+        self.load(&sheet);
+    }
+
+    /// Takes a member out, and leaves the register half loaded, perhaps until the next release.
+    fn abandon_an_import(&mut self) {
+        let id = self.register.members.values().choose(&mut self.rng).unwrap().id.clone();
+        self.log.push(format!("half an import takes out {id}"));
+        self.register.pass_through(&id);
+        half_load(&mut self.chain, [vec![Change::Remove { id }], Vec::new()]);
+    }
+
+    fn undo_an_abandoned_import(&mut self) {
+        if self.chain.summary().unfinished_import().is_some() {
+            self.load(&Vec::from_iter(self.register.members.values().cloned()));
+        }
+    }
+
+    fn load(&mut self, sheet: &[Member]) {
         let is_first = self.register.is_first_release;
         let mut read = self.chain.register();
         for left in read.former.iter_mut().filter(|it| is_first && it.cause == Cause::Left) {
             left.cause = Cause::Removed;
         }
-        let Ok(plan) = ImportPlan::between(&read, &sheet, Replaced::Refuse) else { return };
+        let Ok(plan) = ImportPlan::between(&read, sheet, Replaced::Refuse) else { return };
         let chunks = plan.removals().chain(plan.additions());
         let changes = chunks.flat_map(|chunk| chunk.changes).map(|change| match change {
             Change::Leave { id } if is_first => Change::Remove { id },
             change => change,
         });
-        let chunk = Chunk { index: 0, changes: changes.collect(), proof: Vec::new() };
-        let (revision, root) = (read.revision, leaf_of(&chunk.changes));
-        let input = encode(&RegisterAction::Import { revision, root, chunks: 1 });
-        let treasury = self.chain.treasury;
-        self.chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-        self.chain.run::<()>(ANN, Call { max_units: Units(2_000), ..treasury.load(&chunk) });
+        let rest = half_load(&mut self.chain, [Vec::new(), changes.collect()]);
+        self.chain.run::<()>(ANN, Call { max_units: Units(2_000), ..rest });
         let rows = sheet.iter().map(|row| format!("{}@{}", row.id, row.address.0[0]));
         self.log.push(format!("import {}", Vec::from_iter(rows).join(" ")));
-        self.register.import(&sheet);
+        self.register.import(sheet);
     }
 
     fn go_on_under(&mut self, rules: Rules) {
@@ -158,7 +172,8 @@ impl Story {
         })
     }
 
-    fn check(&self) -> Result<(), String> {
+    fn check(&mut self) -> Result<(), String> {
+        self.undo_an_abandoned_import();
         for (person, Member { id, .. }) in &self.register.members {
             for (number, found) in self.rows(&Who::Id(id.clone())).into_iter().enumerate() {
                 let right = self.rolls[number].get(person);

@@ -7,9 +7,10 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::{
-    Basis, Change, Decision, ImportPlan, Member, Officers, Page, Question, Register, Replaced,
-    StatementLine, Summary, Treasury, Who,
+    Basis, Change, Chunk, Decision, ImportPlan, Member, Officers, Page, Question, Register,
+    RegisterAction, Replaced, StatementLine, Summary, Treasury, Who,
 };
+use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, TxId, encode};
 
 /// The deployer and first officer, and two more who may become officers.
@@ -245,6 +246,20 @@ pub(crate) fn released(members: &[Member]) -> Chain {
     }
     chain.import(&ImportPlan::first(members).unwrap());
     chain
+}
+
+/// Approves an import with a chunk for each half, and loads the first.
+pub(crate) fn half_load(chain: &mut Chain, halves: [Vec<Change>; 2]) -> Call {
+    let (treasury, leaves) = (chain.treasury, halves.each_ref().map(|it| leaf_of(it)));
+    let (revision, root) = (chain.summary().revision, parent_of(&leaves[0], &leaves[1]));
+    let input = encode(&RegisterAction::Import { revision, root, chunks: 2 });
+    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
+    let [first, second] = [0, 1].map(|index| {
+        let (changes, proof) = (halves[index].clone(), vec![leaves[1 - index]]);
+        treasury.load(&Chunk { index: index as u32, changes, proof })
+    });
+    chain.run::<()>(ANN, first);
+    second
 }
 
 pub(crate) fn deploy(sandbox: &mut Sandbox, action: Action) -> Address {

@@ -1,10 +1,7 @@
 //! Whose the rows of the first release's dividends and ballots are, whichever rules came between.
 
-use marrowgate_treasury::{
-    Ballot, Cause, Change, Chunk, Former, Member, Payment, RegisterAction, Summary, Who,
-};
-use marrowgate_treasury_types::{leaf_of, parent_of};
-use marrowgate_types::{Address, Amount, Call, Rules, Units, encode};
+use marrowgate_treasury::{Ballot, Cause, Change, Former, Member, Payment, Who};
+use marrowgate_types::{Address, Amount, Call, Rules, Units};
 
 use crate::chain::*;
 use crate::upgrade::{assert_is_007, correction, paid_and_voted};
@@ -150,20 +147,6 @@ fn an_address_that_the_only_import_since_changed_is_the_same_members() {
     let mut chain = paid_and_voted();
     import(&mut chain, &[member("007", NEW, 90)]);
     upgraded(&chain).iter_mut().for_each(|chain| assert_is_007(chain, NEW));
-}
-
-/// Approves an import with a chunk for each half, and loads the first.
-fn half_load(chain: &mut Chain, halves: [Vec<Change>; 2]) -> Call {
-    let (treasury, leaves) = (chain.treasury, halves.each_ref().map(|it| leaf_of(it)));
-    let (revision, root) = (chain.summary().revision, parent_of(&leaves[0], &leaves[1]));
-    let input = encode(&RegisterAction::Import { revision, root, chunks: 2 });
-    chain.done::<Summary>(ANN, Call { input, ..treasury.amend(&[]) });
-    let [first, second] = [0, 1].map(|index| {
-        let (changes, proof) = (halves[index].clone(), vec![leaves[1 - index]]);
-        treasury.load(&Chunk { index: index as u32, changes, proof })
-    });
-    chain.run::<()>(ANN, first);
-    second
 }
 
 #[test]
