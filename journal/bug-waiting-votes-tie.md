@@ -11,4 +11,4 @@ as a tie, and the one before it stood.
 
 **Test.** `of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands` in `crates/cli/tests/nodes/treasury/reruns.rs`.
 
-**Cost.** One more request, made beside another.
+**Cost, and what is left.** One more request, made beside another. The TypeScript client does not count waiting calls yet.

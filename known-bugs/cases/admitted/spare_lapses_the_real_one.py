@@ -1,7 +1,7 @@
 """Cancelling a spare last approval lapses the real one, which waits ahead of it.
 
-While a dividend runs, Bob's and then Cat's approvals of Ann's withdrawal wait. Cat cancels hers. With --control
-she leaves it.
+While a dividend runs, Bob's and then Cat's approvals of Ann's withdrawal wait. Cat cancels hers. With
+--control she leaves it.
 """
 
 from harness.addresses import crowd, sheet, someone

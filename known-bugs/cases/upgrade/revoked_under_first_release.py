@@ -1,7 +1,7 @@
 """A copy of an approval that was signed and revoked under 0.1.0 counts if it arrives after the upgrade.
 
-Ann signs `propose` for a withdrawal twice, as 0.1.0 does, with no basis. One copy is recorded and revoked. The
-other reaches the chain after the upgrade, and Bob alone then pays. With --control it never arrives.
+Ann signs `propose` for a withdrawal twice, as 0.1.0 does, with no basis. One copy is recorded and revoked.
+The other reaches the chain after the upgrade, and Bob alone then pays. With --control it never arrives.
 """
 
 from harness.addresses import decode, sheet, someone
