@@ -1,6 +1,6 @@
 //! Whether a node should accept a transaction. This is advice: a block may hold any transaction.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use marrowgate_types::{
     Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
@@ -53,8 +53,8 @@ pub struct Admission {
     state: State,
     world: World,
     refused_code_bytes: usize,
-    /// The members of every reserved contract's board, once they have been read.
-    officers: Option<BTreeSet<Address>>,
+    /// The members of every reserved contract's board, with its reservation, once they have been read.
+    officers: Option<BTreeMap<Address, usize>>,
 }
 
 impl Admission {
@@ -83,23 +83,26 @@ impl Admission {
         Ok(self.world.lock(contract)?.is_some())
     }
 
-    /// Whether it is a call that may use a reservation, and so has a share of each batch.
-    pub fn is_reserved(&mut self, transaction: &Transaction) -> Result<bool> {
+    /// The position of the reservation that a call may use, which gives it a share of each block.
+    pub fn reservation(&mut self, transaction: &Transaction) -> Result<Option<usize>> {
         let body = transaction.body();
-        let Action::Call(call) = &body.action else { return Ok(false) };
-        Ok(self.world.reservation(call.contract, body.sender)?.is_some())
+        let Action::Call(call) = &body.action else { return Ok(None) };
+        self.world.reservation(call.contract, body.sender)
     }
 
-    /// Whether an account is on the board of a reserved contract.
-    pub fn is_officer(&mut self, account: Address) -> Result<bool> {
+    /// The position of a reservation that has a contract whose board the account is on.
+    pub fn office(&mut self, account: Address) -> Result<Option<usize>> {
         if self.officers.is_none() {
-            let mut officers = BTreeSet::new();
-            for &contract in self.world.charter.clone().reservations.iter().flatten() {
-                officers.extend(self.world.board(contract)?.into_iter().flat_map(|it| it.members));
+            let mut officers = BTreeMap::new();
+            for (position, group) in self.world.charter.clone().reservations.iter().enumerate() {
+                for &contract in group {
+                    let members = self.world.board(contract)?.into_iter().flat_map(|it| it.members);
+                    officers.extend(members.map(|member| (member, position)));
+                }
             }
             self.officers = Some(officers);
         }
-        Ok(self.officers.as_ref().is_some_and(|officers| officers.contains(&account)))
+        Ok(self.officers.as_ref().and_then(|officers| officers.get(&account).copied()))
     }
 
     /// The most that the transaction takes from its sender's balance, of which `reserved` is

@@ -25,6 +25,10 @@ pub(crate) const MAX_REFERRALS: usize = 16;
 /// The most nodes between a producer and a follower, both included.
 pub(crate) const MAX_DEPTH: usize = 16;
 
+/// How many transactions of one nonce a node takes.
+/// Enough for a sender who races themselves, or changes their mind, within one slot.
+pub(crate) const MAX_RIVALS: u32 = 4;
+
 /// The heaviest batch of more than one transaction. An eighth of a block lets batches pack well,
 /// and the fixed bound keeps a batch under 256 KiB and its signatures under about 25 ms.
 pub(crate) fn batch_weight(params: &Params) -> Units {
@@ -38,6 +42,7 @@ pub(crate) fn pool_weight(capacity: Units) -> Units {
 }
 
 /// Urgent transactions beyond this share of a block are treated as any others, and so are reserved ones.
+/// Cancels never are, and are sure of as much.
 pub(crate) fn urgent_pool_weight(params: &Params) -> Units {
     Units(params.ordinary_units.0 / 4)
 }

@@ -207,9 +207,9 @@ async fn hand_over(
             problem.retry_after_ms = Some(funds::RETRY_AFTER_MS);
         }
     }
-    // Calls may be refused for their own share, while there is room for everything else.
+    // Some may be refused for their own share, while there is room for everything else.
     let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {
-        Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.is_call => Some(why),
+        Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.has_own_share => Some(why),
         _ => None,
     });
     full.inspect(|problem| api.gate.shut(problem));

@@ -4,6 +4,7 @@
 //! a block, the author with the most yields. Room that others leave is anyone's to use, so a single
 //! busy producer can fill a block.
 
+mod cancels;
 mod checked;
 
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use marrowgate_types::{
     BYTES_PER_UNIT, BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units,
 };
 
+use self::cancels::Cancels;
 pub(crate) use self::checked::Checked;
 use crate::HeldBatch;
 use crate::limits::{
@@ -145,9 +147,27 @@ impl Batches {
         self.backlogs_of(kind).map(|(_, backlog)| self.fill(backlog)).sum()
     }
 
+    pub(crate) fn weight_of_others(&self, kind: BatchKind) -> Units {
+        let others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
+        others.map(|(_, backlog)| backlog.bulk).sum()
+    }
+
+    /// What a block will take of this node's calls to locked contracts, beside the crowded authors'.
+    pub(crate) fn own_waiting_bytes_per_block(&self) -> u64 {
+        let is_crowded = |backlog: &Backlog| backlog.bulk.0 >= self.capacity.0 / self.producers;
+        let others = self.backlogs_of(BatchKind::Waiting);
+        let others = others.filter(|&(author, it)| Some(author) != self.me && is_crowded(it));
+        let authors = others.count() + usize::from(self.me.is_some());
+        waiting_bytes_per_block(&self.params) / authors.max(1) as u64
+    }
+
     /// Whether this producer may send another batch of `kind`.
     pub(crate) fn may_send(&self, kind: BatchKind) -> bool {
-        let limit = send_weight(self.capacity).0;
+        let limit = match kind.is_pressing() {
+            // A cancel that is kept back may lose to its target.
+            true => HOLD_BLOCKS * self.params.ordinary_units.0 / 2,
+            false => send_weight(self.capacity).0,
+        };
         let own = self.me.and_then(|me| self.backlogs.get(&(kind, me)));
         own.is_none_or(|own| self.fill(own) < limit / self.producers)
             || self.total_fill(kind) < limit
@@ -246,7 +266,8 @@ impl Batches {
     }
 
     /// The batches for a block of at most `budget`, in the order of their arrival, without those
-    /// that its ancestors have `taken`. `turn` rotates which author goes first.
+    /// that its ancestors have `taken`. `turn` rotates which author goes first. No batch is chosen
+    /// without those that cancel any of its transactions.
     pub(crate) fn choose(
         &self,
         budget: Units,
@@ -254,7 +275,10 @@ impl Batches {
         turn: u64,
     ) -> Vec<BatchHash> {
         let (chosen, weight, waiting_bulk) = Default::default();
-        let mut choice = Choice { batches: self, taken, turn, chosen, weight, waiting_bulk };
+        let cancels =
+            Cancels::among(self.entries.values().filter(|it| !taken.contains(&it.batch.hash())));
+        let mut choice =
+            Choice { batches: self, taken, cancels, turn, chosen, weight, waiting_bulk };
         for (kind, share) in [
             (BatchKind::Reserved, URGENT_SHARE),
             (BatchKind::Urgent, URGENT_SHARE),
@@ -275,6 +299,7 @@ impl Batches {
 struct Choice<'a> {
     batches: &'a Batches,
     taken: &'a BTreeSet<BatchHash>,
+    cancels: Cancels<'a>,
     turn: u64,
     /// By arrival.
     chosen: BTreeMap<u64, BatchHash>,
@@ -283,13 +308,14 @@ struct Choice<'a> {
 }
 
 impl Choice<'_> {
-    /// Adds batches of `kind` up to `limit`, always from the author who has been given least.
+    /// Adds batches of `kind` up to `limit`, always from the author who has been given least. The
+    /// cancels that a batch needs go before it, and count as given to its author.
     fn fill(&mut self, kind: BatchKind, limit: Units, most: usize) {
         let Batches { entries, producers, params, withholding, held_back, .. } = self.batches;
         let mut backlogs: Vec<_> = self
             .batches
             .backlogs_of(kind)
-            .map(|(author, backlog)| (author, backlog.hashes.values()))
+            .map(|(_, backlog)| (backlog.hashes.values(), Vec::new()))
             .collect();
         let count = backlogs.len().max(1);
         backlogs.rotate_left(self.turn as usize % count);
@@ -298,28 +324,32 @@ impl Choice<'_> {
         // A batch that is larger than the limit must not wait for ever, so the first may exceed it.
         let mut first = true;
         while let Some(Reverse((given, at))) = turns.pop().filter(|_| self.chosen.len() < most) {
-            let (author, hashes) = &mut backlogs[at];
-            let Some(&hash) =
-                hashes.find(|hash| !self.taken.contains(hash) && !held_back.contains(hash))
-            else {
+            let (hashes, next) = &mut backlogs[at];
+            if next.is_empty()
+                && let Some(hash) =
+                    hashes.find(|hash| !self.taken.contains(hash) && !held_back.contains(hash))
+            {
+                *next = self.cancels.needed_with(&entries[hash], &self.chosen);
+            }
+            let Some(&Entry { ref batch, weight, bulk, arrival, .. }) = next.pop() else {
                 continue;
             };
-            let Entry { weight, bulk, arrival, .. } = entries[&hash];
-            let waiting_bulk = match kind {
+            let waiting_bulk = match batch.kind() {
                 BatchKind::Ordinary | BatchKind::Urgent | BatchKind::Reserved => self.waiting_bulk,
                 BatchKind::Waiting => self.waiting_bulk + bulk,
             };
             let room =
                 if first { params.ordinary_units } else { limit }.saturating_sub(self.weight);
-            let capped = withholding.contains_key(author) && given.0 >= limit.0 / producers;
+            let capped =
+                withholding.contains_key(&batch.author()) && given.0 >= limit.0 / producers;
             let fits = weight <= room && waiting_bulk <= params.ordinary_units;
             if fits && !capped || self.chosen.contains_key(&arrival) {
                 first = false;
-                if self.chosen.insert(arrival, hash).is_none() {
+                if self.chosen.insert(arrival, batch.hash()).is_none() {
                     (self.weight, self.waiting_bulk) = (self.weight + weight, waiting_bulk);
                 }
                 turns.push(Reverse((given + weight, at)));
-            } else if kind == BatchKind::Ordinary && !capped {
+            } else if batch.kind() == BatchKind::Ordinary && !capped {
                 // Waiting calls keep their order, but nothing else waits behind a big batch.
                 turns.push(Reverse((given, at)));
             }

@@ -8,9 +8,9 @@ use marrowgate_types::{
 };
 
 use super::journal::Held;
-use super::pool::Standing;
+use super::pool::{Contents, Share, Standing};
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report};
-use crate::limits::{pool_weight, urgent_pool_weight};
+use crate::limits::{MAX_RIVALS, pool_weight, send_weight, urgent_pool_weight};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
 
@@ -22,11 +22,11 @@ const LINKS_RETRY_MS: u64 = 100;
 /// A crowd of calls to one locked contract must not shut out those to another. So a full pool still
 /// takes calls to a contract that has less than one part in this many of it,
 const SMALL_LINE_SHARE: u64 = 256;
-/// and grows for them by up to one part in this many.
-const SMALL_LINES_SHARE: u64 = 4;
-
-/// Enough for a sender who races themselves, or changes their mind, within one slot.
-const MAX_RIVALS: u32 = 4;
+/// and grows for them by up to one part in this many. It grows by as much again for light calls
+/// alone, since anyone can lock many contracts.
+const SMALL_LINES_SHARE: u64 = 8;
+/// A pressing class that is full still takes from a share that has less than one part in this many.
+const SURE_SHARE: u64 = 8;
 
 /// How much more the outbox can take.
 #[derive(Debug, Clone, Copy)]
@@ -36,6 +36,10 @@ pub(crate) struct Room {
     pub(crate) bulky_bytes: usize,
     /// What keepers can be found for in time.
     pub(crate) waiting_bytes: usize,
+    /// What blocks will take in good time of this node's calls to locked contracts.
+    pub(crate) line_bytes: u64,
+    /// The weight of the other producers' urgent batches.
+    pub(crate) urgent_elsewhere: Units,
     /// Whether blocks are not taking what it has sent.
     pub(crate) congested: bool,
     /// The heaviest block that the producers can run in time.
@@ -203,11 +207,41 @@ impl Inbox {
             BatchKind::Waiting => {
                 let is_small = |it| pool.bytes_awaiting(it) < self.pool_bytes / SMALL_LINE_SHARE;
                 let is_small = pending.awaited().is_some_and(is_small);
-                let spare = if is_small { self.pool_bytes / SMALL_LINES_SHARE } else { 0 };
-                pool.load.bytes >= self.pool_bytes + spare
+                let parts = if pending.is_light { 2 } else { u64::from(is_small) };
+                pool.load.bytes >= self.pool_bytes + parts * (self.pool_bytes / SMALL_LINES_SHARE)
             }
             BatchKind::Reserved | BatchKind::Urgent => false,
         }
+    }
+
+    /// Whether an acknowledgement would mislead, since a block would hold the transaction too late:
+    /// a call after its deadline, or a cancel after its target.
+    fn would_be_late(&self, pending: &Pending, room: Room) -> bool {
+        let (pool, body) = (self.pool.lock(), pending.transaction.body());
+        match body.action {
+            // It is in time if every leader has it, so it must fit what producers send ahead. Half
+            // of that is kept for those whose targets this node holds.
+            Action::Cancel { nonce } if pending.class == Class::Urgent => {
+                let claims = pool.claims(body.sender, nonce);
+                let most = send_weight(self.params.ordinary_units).0;
+                let most = if claims.targets > 0 && claims.naming == 0 { most } else { most / 2 };
+                let own = pool.weight_of(Share::Cancels);
+                own >= urgent_pool_weight(&self.params) && (own + room.urgent_elsewhere).0 >= most
+            }
+            _ => pending.class == Class::Waiting && pool.is_behind(pending, room.line_bytes),
+        }
+    }
+
+    /// Whether a pressing class takes another transaction of `share`.
+    fn has_room_for(&self, pool: &Contents, share: Share) -> bool {
+        let taken = match share {
+            // As an ordinary transaction it could be in a later block than its target.
+            Share::Cancels => return true,
+            Share::Board(_) => pool.load.weight(BatchKind::Reserved),
+            _ => pool.load.weight(BatchKind::Urgent) - pool.weight_of(Share::Cancels),
+        };
+        let most = urgent_pool_weight(&self.params);
+        taken < most || pool.weight_of(share).0 < most.0 / SURE_SHARE
     }
 
     /// Of the transactions that have or cancel one nonce, all but one take room in a block and pay
@@ -230,10 +264,14 @@ impl Inbox {
         // What is only kept takes memory, and no room in a block.
         let is_kept = matches!(source, Source::Keep { .. });
         let kind = if is_kept { BatchKind::Waiting } else { pending.class.kind() };
-        if self.is_full(&pending, kind, sitting.room) {
+        let is_client = matches!(source, Source::Client(_));
+        // A follower may have acknowledged the cancel, but must not fill the mesh with them.
+        let is_timed = is_client || !is_kept && pending.share == Some(Share::Cancels);
+        if self.is_full(&pending, kind, sitting.room)
+            || is_timed && self.would_be_late(&pending, sitting.room)
+        {
             return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
         }
-        let is_client = matches!(source, Source::Client(_));
         let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);
         if room_bytes.as_deref() == Some(&0) {
             return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
@@ -271,28 +309,34 @@ impl Inbox {
         admission: &mut Admission,
     ) -> Result<Pending, Halt> {
         let bulky = self.pool.lock().is_bulky(transaction);
-        let (waits, urgent) = match &transaction.body().action {
+        let (awaited, urgent) = match &transaction.body().action {
             Action::Call(call) => (
-                admission.would_wait(call.contract)?,
-                !bulky && admission.is_reserved(transaction)?,
+                admission.would_wait(call.contract)?.then_some(call.contract),
+                if bulky { None } else { admission.reservation(transaction)?.map(Share::Callers) },
             ),
-            Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. } => (false, true),
-            _ => (false, false),
+            Action::Cancel { .. } => (None, Some(Share::Cancels)),
+            Action::TopUp { .. } => (None, Some(Share::TopUps)),
+            Action::Stop { .. } => (None, Some(Share::Stops)),
+            _ => (None, None),
         };
-        let has_room = |kind| self.pool.lock().load.weight(kind) < urgent_pool_weight(&self.params);
-        let is_reserved = urgent && admission.is_officer(transaction.body().sender)?;
-        let class = match waits {
-            _ if is_reserved && has_room(BatchKind::Reserved) => Class::Reserved,
-            _ if urgent && has_room(BatchKind::Urgent) => Class::Urgent,
-            true => Class::Waiting,
-            false if bulky => Class::Bulky,
-            false => Class::Ordinary,
+        let office = urgent.map(|_| admission.office(transaction.body().sender)).transpose()?;
+        let (pool, waits) = (self.pool.lock(), awaited.is_some());
+        let mut shares = office.flatten().map(Share::Board).into_iter().chain(urgent);
+        let share = shares.find(|&share| self.has_room_for(&pool, share));
+        let class = match share {
+            Some(Share::Board(_)) => Class::Reserved,
+            Some(_) => Class::Urgent,
+            None if waits => Class::Waiting,
+            None if bulky => Class::Bulky,
+            None => Class::Ordinary,
         };
         Ok(Pending {
             transaction: transaction.clone(),
             class,
             weight: transaction.weight(&self.params),
             waits,
+            is_light: awaited.is_some_and(|contract| pool.is_light(contract, transaction)),
+            share,
             reserved: Amount::ZERO,
             record: None,
             acknowledged: false,

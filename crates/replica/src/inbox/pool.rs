@@ -22,6 +22,10 @@ pub(crate) struct Pending {
     pub(crate) weight: Units,
     /// Whether it is a call to a contract that was locked when it came.
     pub(crate) waits: bool,
+    /// Whether it is such a call, and one of the first few of its sender to that contract.
+    pub(crate) is_light: bool,
+    /// Whose room it takes, if its class is a pressing one.
+    pub(super) share: Option<Share>,
     /// The most that it can take from its sender.
     pub(super) reserved: Amount,
     /// Where it is on disk. One that a follower forwarded is on that follower's disk instead.
@@ -75,6 +79,18 @@ impl Class {
     pub(crate) fn in_background(self) -> bool {
         matches!(self, Self::Bulky | Self::Waiting)
     }
+}
+
+/// Those who are each sure of some room in a pressing class. A number is a reservation's position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Share {
+    /// In the reserved class.
+    Board(usize),
+    /// The calls of anyone to a reserved contract that has no board, and what a board has no room for.
+    Callers(usize),
+    Cancels,
+    TopUps,
+    Stops,
 }
 
 /// What this node does about a transaction.
@@ -168,6 +184,14 @@ pub(super) struct Claims {
     pub(super) naming: u32,
 }
 
+/// One sender's calls to one locked contract.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+struct Caller {
+    bytes: u64,
+    /// How many of them are not light.
+    heavy: u32,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Contents {
     by_id: HashMap<TxId, Pending>,
@@ -175,6 +199,13 @@ pub(super) struct Contents {
     claims: HashMap<(Address, Nonce), Claims>,
     /// The size of the calls to each locked contract.
     awaiting: HashMap<Address, u64>,
+    /// By contract and sender.
+    callers: HashMap<(Address, Address), Caller>,
+    /// The size of the active calls to each locked contract, and of all the light ones among them.
+    lines: HashMap<Address, u64>,
+    light_bytes: u64,
+    /// The weight of the active transactions in each.
+    shares: HashMap<Share, u64>,
     /// How many pending transactions each record of the inbox's log holds.
     records: BTreeMap<Location, u64>,
     pub(super) load: Load,
@@ -200,6 +231,26 @@ impl Contents {
 
     pub(super) fn bytes_awaiting(&self, contract: Address) -> u64 {
         self.awaiting.get(&contract).copied().unwrap_or(0)
+    }
+
+    /// Whether a call to a locked contract is light. None is after one that is not, or it would
+    /// overtake that.
+    pub(super) fn is_light(&self, contract: Address, call: &Transaction) -> bool {
+        let caller = self.callers.get(&(contract, call.body().sender)).copied().unwrap_or_default();
+        caller.heavy == 0 && caller.bytes as usize + call.size_bytes() <= BULKY_BYTES
+    }
+
+    /// Whether at least `bytes` are ahead of a new call, in each order that would serve it. The
+    /// order of light calls may have only half of the turns.
+    pub(super) fn is_behind(&self, pending: &Pending, bytes: u64) -> bool {
+        let own = pending.awaited().and_then(|it| self.lines.get(&it)).copied().unwrap_or(0);
+        own * self.lines.len() as u64 >= bytes
+            && (!pending.is_light || 2 * self.light_bytes >= bytes)
+            && self.lines.values().map(|&line| line.min(own)).sum::<u64>() >= bytes
+    }
+
+    pub(super) fn weight_of(&self, share: Share) -> Units {
+        Units(self.shares.get(&share).copied().unwrap_or(0))
     }
 
     /// Whether a transaction is large, or must not overtake a large one.
@@ -271,6 +322,26 @@ impl Contents {
         if let Some(contract) = pending.awaited() {
             let bytes = i64::from(sign) * pending.transaction.size_bytes() as i64;
             change(&mut self.awaiting, contract, |it| *it = it.strict_add_signed(bytes));
+            change(&mut self.callers, (contract, body.sender), |it| {
+                it.bytes = it.bytes.strict_add_signed(bytes);
+                it.heavy = it.heavy.strict_add_signed(sign * i32::from(!pending.is_light));
+            });
+        }
+    }
+
+    /// Counts what a transaction takes of the way to a block, while it is active.
+    fn weigh(&mut self, pending: &Pending, sign: i64) {
+        if pending.standing != Standing::Active {
+            return;
+        }
+        let add = |sum: &mut u64, amount: u64| *sum = sum.strict_add_signed(sign * amount as i64);
+        add(&mut self.load.weights[pending.class.kind() as usize].0, pending.weight.0);
+        if let Some(share) = pending.share {
+            change(&mut self.shares, share, |it| add(it, pending.weight.0));
+        } else if let Some(contract) = pending.awaited() {
+            let bytes = pending.transaction.size_bytes() as u64;
+            change(&mut self.lines, contract, |it| add(it, bytes));
+            add(&mut self.light_bytes, bytes * u64::from(pending.is_light));
         }
     }
 
@@ -278,9 +349,7 @@ impl Contents {
         let (transaction, body) = (&pending.transaction, pending.transaction.body());
         self.load.transactions += 1;
         self.load.bytes += transaction.size_bytes() as u64;
-        if pending.standing == Standing::Active {
-            self.load.weights[pending.class.kind() as usize] += pending.weight;
-        }
+        self.weigh(pending, 1);
         if let Some(record) = pending.record {
             *self.records.entry(record).or_default() += 1;
         }
@@ -309,9 +378,7 @@ impl Contents {
         }
         self.load.transactions -= 1;
         self.load.bytes -= transaction.size_bytes() as u64;
-        if pending.standing == Standing::Active {
-            self.load.weights[pending.class.kind() as usize] -= pending.weight;
-        }
+        self.weigh(pending, -1);
         if let Some(Entry::Occupied(mut count)) = pending.record.map(|at| self.records.entry(at)) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {

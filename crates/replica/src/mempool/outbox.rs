@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, BatchHash, Params, Timestamp};
+use marrowgate_types::{Action, Batch, BatchHash, BatchKind, Params, Timestamp};
 
 use super::Around;
 use super::queue::Queue;
@@ -17,7 +17,7 @@ use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
 use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
-use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight};
+use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in};
 use crate::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, WaitStage};
 
@@ -43,6 +43,8 @@ const ORDINARY_QUEUE_MS: u64 = 400;
 const BULKY_QUEUE_MS: u64 = 2_000;
 /// It takes this much whatever the window, which is small until it has been used.
 const LEAST_QUEUE_BYTES: usize = 192 << 10;
+/// A node takes no call to a locked contract behind more than blocks will park in this time.
+const LINE_MS: u64 = 30_000;
 /// A follower forwards at most once in this time.
 const FORWARD_GAP_MS: u64 = 5;
 
@@ -119,7 +121,10 @@ impl Outbox {
         let bulky_bytes = room_bytes(Class::Bulky, BULKY_QUEUE_MS);
         let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
         let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
+        let line_blocks = blocks_in(around.io.params, LINE_MS, 4);
         Room {
+            line_bytes: line_blocks * around.batches.own_waiting_bytes_per_block(),
+            urgent_elsewhere: around.batches.weight_of_others(BatchKind::Urgent),
             capacity: around.batches.capacity(),
             ordinary_bytes,
             bulky_bytes,
@@ -197,12 +202,19 @@ impl Outbox {
                     .checked_div(spreader.copies(around, queue.bytes));
                 let most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
                 let first_came = Timestamp(around.io.now.0.saturating_sub(queue.waited_ms(now_ms)));
-                let transactions = queue.take(limit, most_bytes);
-                let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
-                spreader.spread(around, window, &batch, class.in_background());
-                spreader.count(&around.io, batch.size_bytes(), true);
-                admitted.insert(batch.hash(), first_came);
-                around.hold(batch);
+                // Cancels have batches of their own, which a leader may take out of turn.
+                let (cancels, rest) = queue
+                    .take(limit, most_bytes)
+                    .into_iter()
+                    .partition(|it| matches!(it.body().action, Action::Cancel { .. }));
+                for transactions in [rest, cancels].into_iter().filter(|it: &Vec<_>| !it.is_empty())
+                {
+                    let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
+                    spreader.spread(around, window, &batch, class.in_background());
+                    spreader.count(&around.io, batch.size_bytes(), true);
+                    admitted.insert(batch.hash(), first_came);
+                    around.hold(batch);
+                }
             }
         }
     }

@@ -2,8 +2,12 @@
 //!
 //! The calls to each locked contract have a *lane*, and all else has one more. A lane keeps its order,
 //! and lanes get equal bytes, so a crowd of calls to one contract holds up no other's.
+//!
+//! A crowd at a call's own contract would still hold it up, and so would any order by sender, since
+//! keys cost nothing. So half of the bytes go to the oldest *light* call, whatever its lane: one of the
+//! first few of its sender. Nothing that comes later passes it there, and the inbox bounds what came before.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{Address, Transaction, Units};
 
@@ -13,16 +17,29 @@ type Lane = Option<Address>;
 
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Each with the uptime at which it came. No lane is empty.
-    lanes: BTreeMap<Lane, VecDeque<(u64, Pending)>>,
-    /// Each lane, by what `served` will be once its first transaction has gone.
+    /// No lane is empty.
+    lanes: BTreeMap<Lane, Queued>,
+    /// Each lane, by its turn.
     turns: BTreeSet<(u64, Lane)>,
+    /// The lane of each light call, by arrival.
+    light: BTreeMap<u64, Lane>,
+    /// The bytes that the lanes' turns have had beyond those of the light calls that waited meanwhile.
+    owed_to_light: i64,
+    arrivals: u64,
     /// The bytes that a lane has had which was never empty.
     served: u64,
     pub(super) weight: Units,
     pub(super) bytes: usize,
     /// Since when it has had something to send, and the window no room.
     pub(super) held_up_ms: Option<u64>,
+}
+
+#[derive(Default)]
+struct Queued {
+    /// By arrival, each with the uptime at which it came.
+    pending: BTreeMap<u64, (u64, Pending)>,
+    /// What `served` will be once the first has gone.
+    turn: u64,
 }
 
 impl Queue {
@@ -32,23 +49,45 @@ impl Queue {
         let bytes = pending.transaction.size_bytes();
         (self.weight, self.bytes) = (self.weight + pending.weight, self.bytes + bytes);
         let queued = self.lanes.entry(lane).or_default();
-        if queued.is_empty() {
-            self.turns.insert((self.served + bytes as u64, lane));
+        if queued.pending.is_empty() {
+            queued.turn = self.served + bytes as u64;
+            self.turns.insert((queued.turn, lane));
         }
-        queued.push_back((now_ms, pending));
+        self.arrivals += 1;
+        if lane.is_some() && pending.is_light {
+            self.light.insert(self.arrivals, lane);
+        }
+        queued.pending.insert(self.arrivals, (now_ms, pending));
     }
 
     fn pop_if(&mut self, fits: impl FnOnce(&Pending) -> bool) -> Option<Pending> {
-        let &(served, lane) = self.turns.first()?;
+        let light = self.light.first_key_value().filter(|_| self.owed_to_light >= 0);
+        let light = light.map(|(&arrival, &lane)| (arrival, lane));
+        let lane = light.map_or(self.turns.first()?.1, |(_, lane)| lane);
         let queued = self.lanes.get_mut(&lane).expect("a lane that has a turn exists");
-        let (_, pending) = queued.pop_front_if(|(_, next)| fits(next))?;
-        self.turns.pop_first();
-        self.served = served;
-        match queued.front() {
-            Some((_, next)) => {
-                self.turns.insert((served + next.transaction.size_bytes() as u64, lane));
+        let first = *queued.pending.first_key_value()?.0;
+        let arrival = light.map_or(first, |(arrival, _)| arrival);
+        if !fits(&queued.pending[&arrival].1) {
+            return None;
+        }
+        let (_, pending) = queued.pending.remove(&arrival)?;
+        let bytes = pending.transaction.size_bytes() as i64;
+        self.light.remove(&arrival);
+        self.owed_to_light += if light.is_some() { -bytes } else { bytes };
+        self.owed_to_light *= i64::from(!self.light.is_empty());
+        if arrival == first {
+            self.turns.remove(&(queued.turn, lane));
+            if light.is_none() {
+                self.served = queued.turn;
             }
-            None => drop(self.lanes.remove(&lane)),
+            match queued.pending.first_key_value() {
+                Some((_, (_, next))) => {
+                    let begins = queued.turn.saturating_sub(light.map_or(0, |_| bytes as u64));
+                    queued.turn = self.served.max(begins + next.transaction.size_bytes() as u64);
+                    self.turns.insert((queued.turn, lane));
+                }
+                None => drop(self.lanes.remove(&lane)),
+            }
         }
         Some(pending)
     }
@@ -68,7 +107,7 @@ impl Queue {
     }
 
     pub(super) fn into_pending(self) -> impl Iterator<Item = Pending> {
-        self.lanes.into_values().flatten().map(|(_, pending)| pending)
+        self.lanes.into_values().flat_map(|it| it.pending.into_values()).map(|(_, pending)| pending)
     }
 
     /// Whether to send now, given whether that is `due` and whether the window has room.
@@ -81,7 +120,7 @@ impl Queue {
 
     /// How long the oldest has waited.
     pub(super) fn waited_ms(&self, now_ms: u64) -> u64 {
-        let firsts = self.lanes.values().filter_map(VecDeque::front);
+        let firsts = self.lanes.values().filter_map(|it| it.pending.values().next());
         firsts.map(|(since_ms, _)| now_ms - since_ms).max().unwrap_or(0)
     }
 }

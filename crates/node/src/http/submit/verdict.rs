@@ -29,7 +29,7 @@ pub(super) struct Stub {
     pub(super) sender: Address,
     nonce: Nonce,
     expires: Option<Timestamp>,
-    pub(super) is_call: bool,
+    pub(super) has_own_share: bool,
     /// Whether this node held it before this request.
     was_held: bool,
 }
@@ -42,8 +42,8 @@ fn in_doubt(cause: &str, retry_after_ms: u64) -> Verdict {
 impl Stub {
     pub(super) fn of(api: &Api, transaction: &Transaction) -> Self {
         let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
-        let (id, is_call) = (transaction.id(), super::is_call(action));
-        Self { id, sender, nonce, expires, is_call, was_held: api.node.pool().contains(id) }
+        let (id, has_own_share) = (transaction.id(), super::has_own_share(action));
+        Self { id, sender, nonce, expires, has_own_share, was_held: api.node.pool().contains(id) }
     }
 
     /// The verdict when this request is not taken, for a `problem` that will pass.

@@ -82,12 +82,21 @@ fn a_crowd_of_calls_crosses_a_follower_s_link_once() {
 
 #[test]
 fn a_crowd_that_keeps_asking_gets_through_a_follower_s_thin_link_at_its_rate() {
-    const BYTES_PER_MS: u64 = 250;
+    crowd_crosses_link(250, 10 * CROWD);
+}
+
+#[test]
+fn a_crowd_that_keeps_asking_gets_through_half_a_megabit_and_less() {
+    crowd_crosses_link(62, 10 * CROWD);
+    crowd_crosses_link(25, 3 * CROWD);
+}
+
+fn crowd_crosses_link(bytes_per_ms: u64, more_calls: usize) {
     let (mut net, mut calls) = locked(4, 1);
     let call = calls[0].body().action.clone();
-    calls.extend((0..10 * CROWD).map(|_| net.sign(call.clone())));
-    let least_ms = calls.iter().map(Transaction::size_bytes).sum::<usize>() as u64 / BYTES_PER_MS;
-    net.nodes[4].line.kbit_per_s = Some(8 * BYTES_PER_MS);
+    calls.extend((0..more_calls).map(|_| net.sign(call.clone())));
+    let least_ms = calls.iter().map(Transaction::size_bytes).sum::<usize>() as u64 / bytes_per_ms;
+    net.nodes[4].line.kbit_per_s = Some(8 * bytes_per_ms);
     let ask =
         |net: &mut Net, calls: Vec<Transaction>| (Cluster::submit(net, 4, calls.clone()), calls);
     let mut asking: Vec<_> = calls.chunks(50).map(|it| ask(&mut net, it.to_vec())).collect();

@@ -107,26 +107,7 @@ fn a_crowd_of_calls_to_one_locked_contract_delays_no_call_to_another() {
 #[test]
 fn no_urgent_transactions_of_a_stranger_delay_a_reserved_contracts_board() {
     let mut net = Net::with(4, 0, |params, _| params.ordinary_units = Units(700_000));
-    let officer: String = other().0.iter().map(|byte| format!("\\{byte:02x}")).collect();
-    let code = wat::parse_str(format!(
-        r#"(module (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
-        (@custom "marrowgate.board" "\00\00\00\01\01\00\00\00o")
-        (memory (export "memory") 1) (data (i32.const 0) "o\01\00\00\00{officer}\01")
-        (func (export "seat") (call $set (i32.const 0) (i32.const 1) (i32.const 1) (i32.const 37))))"#
-    ));
-    let deploy = net.sign(Action::Deploy { code: code.unwrap(), reads: Vec::new() });
-    let contract = Address::of_contract(deploy.body().sender, deploy.body().nonce);
-    wait_ms(&mut net, deploy);
-    fund(&mut net, other(), 1 << 20);
-    let (method, input, max_units) = ("seat".into(), Vec::new(), Units(1_000));
-    let (value, tip) = (Amount::ZERO, Amount::ZERO);
-    let call = Action::Call(Call { contract, method, input, value, max_units, tip });
-    for (nonce, action) in (0..).zip([call.clone(), Action::Reserve { contracts: vec![contract] }])
-    {
-        let transaction = signed(&net, "fees", nonce, action);
-        wait_ms(&mut net, transaction);
-    }
-    let top_up = Action::TopUp { nonce: Nonce(1 << 40), max_units, tip };
+    let (call, top_up) = (reserved(&mut net, 0, Some(other())), top_up());
     for (nonce, action) in (2..).zip([call, cancel(99)]) {
         net.mid_slot();
         for at in 0..4 {
@@ -162,4 +143,179 @@ fn a_top_up_stays_behind_its_call_to_a_locked_and_reserved_contract() {
         _ => false,
     };
     assert!(net.updates(0).iter().any(succeeded));
+}
+
+/// Two blocks' worth are in batches and one more batch may pass that bound. Then a call has the
+/// block after, which takes up to a slot to come and another to be confirmed.
+const PROMPT_MS: u64 = 6 * SLOT_MS;
+
+/// Four producers with small blocks, and a call to each of so many locked contracts.
+fn locked(contracts: usize, pool_bytes: u64) -> (Net, Vec<Call>) {
+    let mut net = Net::with(4, 0, |params, settings| {
+        (params.ordinary_units, settings.pool_bytes) = (Units(70_000), pool_bytes);
+    });
+    let calls: Vec<_> = (0..contracts).map(|_| net.deploy_loop(Units(10_000_000))).collect();
+    let locks = calls.iter().map(|call| net.sign(call.clone())).collect();
+    assert_eq!(net.submit(0, locks), vec![Ok(()); contracts]);
+    net.run_slots(12);
+    let short = |action| match action {
+        Action::Call(call) => Call { max_units: Units(10), ..call },
+        _ => unreachable!(),
+    };
+    (net, calls.into_iter().map(short).collect())
+}
+
+/// Funds so many new keys, and gives their roles.
+fn strangers(net: &mut Net, count: usize) -> Vec<String> {
+    let roles: Vec<_> = (0..count).map(|at| format!("stranger {at}")).collect();
+    for some in roles.chunks(1_000) {
+        let fund = |role| Action::Transfer { to: key(role, 0).address(), amount: Amount(100_000) };
+        let transfers = some.iter().map(|role| net.sign(fund(role))).collect();
+        assert_eq!(net.submit(0, transfers), vec![Ok(()); some.len()]);
+        net.run_slots(2);
+    }
+    roles
+}
+
+fn padded(call: &Call, bytes: usize) -> Action {
+    Action::Call(Call { input: vec![0; bytes], ..call.clone() })
+}
+
+#[test]
+fn a_short_call_passes_a_crowd_at_its_own_contract() {
+    for (keys, each, bytes) in [(1, 8_000, 0), (400, 1, 4_000)] {
+        let (mut net, calls) = locked(1, 128 << 20);
+        fund(&mut net, other(), 1 << 20);
+        let mut crowd = Vec::new();
+        for role in strangers(&mut net, keys) {
+            fund(&mut net, key(&role, 0).address(), 1 << 20);
+            crowd.extend((0..each).map(|it| signed(&net, &role, it, padded(&calls[0], bytes))));
+        }
+        net.submit(0, crowd);
+        let vote = signed(&net, "fees", 0, padded(&calls[0], 40));
+        let waited_ms = wait_ms(&mut net, vote);
+        assert!(waited_ms <= PROMPT_MS, "{waited_ms}");
+        assert!(net.view(0).counters.pool_bytes > 1 << 20, "the crowd is still there");
+    }
+}
+
+#[test]
+fn a_node_refuses_calls_that_would_wait_long_for_a_block_however_many_keys_send_them() {
+    for nodes in [1, 4] {
+        let (mut net, calls) = locked(1, 128 << 20);
+        let roles = strangers(&mut net, 4_000);
+        let (mut refused, mut sent) = (0, net.now());
+        for (turn, some) in roles.chunks(100).enumerate() {
+            let crowd = some.iter().map(|it| signed(&net, it, 0, padded(&calls[0], 1_000)));
+            let verdicts = net.submit(turn % nodes, crowd.collect());
+            refused += verdicts.iter().filter(|it| matches!(it, Err(Refusal::Full { .. }))).count();
+            sent = net.now();
+            net.run_ms(20);
+        }
+        let is_empty = |net: &Net| net.views().all(|view| view.counters.pool_transactions == 0);
+        net.until("blocks hold all that was taken", 200_000, is_empty);
+        let waited_ms = net.now().ms_since(sent);
+        assert!(refused > 0 && waited_ms < 60_000, "{refused} refused, {waited_ms} ms");
+    }
+}
+
+#[test]
+fn crowds_at_many_locked_contracts_shut_out_no_short_call_to_another() {
+    let (mut net, calls) = locked(72, 1 << 20);
+    fund(&mut net, other(), 1 << 20);
+    for (at, call) in calls[1..].iter().enumerate() {
+        let count = if at == 0 { 300 } else { 2 };
+        let crowd = (0..count).map(|_| net.sign(padded(call, 3_800))).collect();
+        net.submit(0, crowd);
+    }
+    let vote = signed(&net, "fees", 0, padded(&calls[0], 40));
+    let waited_ms = wait_ms(&mut net, vote);
+    assert!(waited_ms <= PROMPT_MS, "{waited_ms}");
+}
+
+/// Has node 0 take `action` from the funded user until it is full.
+fn fill_with(net: &mut Net, action: &Action) {
+    let flood = (0..4_000).map(|_| net.sign(action.clone())).collect();
+    assert!(net.submit(0, flood)[3_999].is_err(), "the node is full");
+}
+
+fn top_up() -> Action {
+    Action::TopUp { nonce: Nonce(1 << 40), max_units: Units(1_000), tip: Amount::ZERO }
+}
+
+/// Deploys a contract that has a reservation to itself, and gives a call of it.
+fn reserved(net: &mut Net, number: u64, officer: Option<Address>) -> Action {
+    let board = officer.map(|_| r#"(@custom "marrowgate.board" "\00\00\00\01\01\00\00\00o")"#);
+    let (board, officer) = (board.unwrap_or_default(), officer.unwrap_or(ALICE));
+    let officer: String = officer.0.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    let code = wat::parse_str(format!(
+        r#"(module (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32))) {board}
+        (memory (export "memory") 1) (data (i32.const 0) "o\01\00\00\00{officer}\01")
+        (func (export "seat") (call $set (i32.const 0) (i32.const 1) (i32.const 1) (i32.const 37))))"#
+    ));
+    let deploy = net.sign(Action::Deploy { code: code.unwrap(), reads: Vec::new() });
+    let contract = Address::of_contract(deploy.body().sender, deploy.body().nonce);
+    wait_ms(net, deploy);
+    fund(net, other(), 1 << 20);
+    let (method, input, max_units) = ("seat".into(), Vec::new(), Units(1_000));
+    let (value, tip) = (Amount::ZERO, Amount::ZERO);
+    let call = Action::Call(Call { contract, method, input, value, max_units, tip });
+    let seat = net.sign(call.clone());
+    wait_ms(net, seat);
+    let reserve = signed(net, "fees", number, Action::Reserve { contracts: vec![contract] });
+    wait_ms(net, reserve);
+    call
+}
+
+#[test]
+fn no_kind_of_pressing_transaction_takes_the_room_of_another() {
+    let mut refused = Vec::new();
+    for (flood, wanted) in (0..5).flat_map(|it| (0..5).map(move |other| (it, other))) {
+        // Only the funded user's own board can flood, and only the steward's is wanted.
+        if flood == wanted || flood == 4 || wanted == 3 {
+            continue;
+        }
+        let mut net = Net::with(4, 0, |params, _| params.ordinary_units = Units(70_000));
+        let open = reserved(&mut net, 0, None);
+        let boards = [(1, key("client", 0).address()), (2, other())];
+        let [own, stewards] = boards.map(|(at, officer)| reserved(&mut net, at, Some(officer)));
+        let kinds = [cancel(1 << 40), top_up(), open, own, stewards];
+        let stranger = strangers(&mut net, 2);
+        fund(&mut net, key(&stranger[0], 0).address(), 1 << 30);
+        net.mid_slot();
+        let role = if flood == 3 { "client" } else { &stranger[0] };
+        let crowd = (1 << 20..).take(3_000).map(|nonce| match &kinds[flood] {
+            Action::Cancel { .. } => signed(&net, role, nonce, cancel(nonce)),
+            action => signed(&net, role, nonce, action.clone()),
+        });
+        let crowd = crowd.collect();
+        assert!(net.submit(0, crowd)[2_999].is_err(), "the node is full");
+        fill_with(&mut net, &pay(1));
+        let role = if wanted == 4 { "fees" } else { &stranger[1] };
+        let one = signed(&net, role, 9, kinds[wanted].clone());
+        refused.extend(net.submit(0, vec![one])[0].is_err().then_some((flood, wanted)));
+    }
+    assert_eq!(refused, []);
+}
+
+#[test]
+fn every_cancel_that_a_node_takes_in_a_halt_wins_though_they_fill_several_blocks() {
+    for at in [0, 1] {
+        let mut net = Net::with(4, 0, |params, _| params.ordinary_units = Units(70_000));
+        (2..4).for_each(|producer| net.kill(producer));
+        net.run_slots(4);
+        let payments = net.transfers(ALICE, 1_500);
+        assert_eq!(net.submit(0, payments.clone()), vec![Ok(()); 1_500]);
+        net.run_slots(2);
+        // The last payments are cancelled first, so the order of batches does not help.
+        let cancels = payments.iter().rev().map(|it| net.sign(cancel(it.body().nonce.0))).collect();
+        let taken = net.submit(at, cancels).iter().filter(|it| it.is_ok()).count();
+        assert!(taken >= 290, "a block's worth, not {taken}");
+        net.run_slots(2);
+        (2..4).for_each(|producer| net.start(producer));
+        let is_done = |net: &Net| net.views().all(|view| view.counters.pool_transactions == 0);
+        net.until("blocks hold them all", 30_000, is_done);
+        net.run_slots(2);
+        assert_eq!(net.view(0).finalized.state.balance(ALICE).unwrap().0, 1_500 - taken as u128);
+    }
 }
