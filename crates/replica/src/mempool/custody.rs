@@ -8,19 +8,21 @@
 //! A follower has one link for both jobs. So its first request also forwards the calls, and takes
 //! its turn in the window as they would have.
 //!
-//! It takes only the calls that the link soon drains. In a longer queue each would fail just as its
-//! turn came, and be sent again, so that none would ever get through.
+//! It takes only the calls that the link soon drains. Where it has guessed wrong, its requests go on
+//! after their senders have been answered, and a sender who asks again is told how they stand. So a
+//! call crosses the link once, however slow that is.
 
 use std::sync::Arc;
 
-use marrowgate_types::Transaction;
+use hashbrown::{HashMap, HashSet};
+use marrowgate_types::{Transaction, TxId};
 
 use super::window::{Name, Window};
 use super::{Around, Exchange};
 use crate::inbox::{Pending, Verdict};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, fill};
-use crate::{Action, Message, Peer, Refusal};
+use crate::{Action, Message, Peer, Pool, Refusal};
 
 /// The next node is asked when one has been silent for this long. Its answer still counts.
 const PATIENCE_MS: u64 = 700;
@@ -30,6 +32,8 @@ const ANSWER_MS: u64 = 4_000;
 const MAX_ASKED_BYTES: usize = 2 << 20;
 /// A follower takes what its link drains in this time, and waits this much longer for its upstream.
 const QUEUE_MS: u64 = 2_000;
+/// It gives up on a request when neither that nor an earlier one has been granted for this long.
+const HOPELESS_MS: u64 = 10_000;
 /// A node that has started may take this long to find a first peer.
 const LINKING_MS: u64 = 6_000;
 /// No more nodes than this are asked to keep the same transactions.
@@ -39,6 +43,10 @@ const MAX_TRIES: usize = 5;
 pub(super) struct Custody {
     consignments: Vec<Consignment>,
     last_id: u64,
+    /// The calls of late consignments, each with whether a keeper has it by now.
+    late: HashMap<TxId, bool>,
+    /// How many of their requests have been granted.
+    pub(super) late_grants: u64,
     /// Whether keepers took all of a visit's hand-over, once that has ended.
     pub(super) visit_ended: Option<bool>,
 }
@@ -56,8 +64,12 @@ struct Consignment {
     answers: Vec<Withheld>,
     /// The requests that no keeper has granted yet.
     requests: Vec<Request>,
+    /// What the others held, until it is late.
+    granted: Vec<TxId>,
     terms: Terms,
     failed: bool,
+    /// Whether it goes on after its answers have been given.
+    is_late: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +92,10 @@ struct Request {
     next_ms: u64,
 }
 
+fn unshared(io: &Io<'_>) -> Refusal {
+    Refusal::Unshared { retry_after_ms: io.params.block_time_ms.min(PATIENCE_MS) }
+}
+
 impl Custody {
     /// How much more of calls to locked contracts the node may take from clients.
     pub(super) fn room_bytes(&self, io: &Io<'_>, window: &Window) -> usize {
@@ -88,16 +104,46 @@ impl Custody {
         most.saturating_sub(requests.map(|request| request.bytes).sum())
     }
 
+    /// The verdict on a call that has been asked about before, if there is no need to ask again.
+    pub(super) fn standing(&self, io: &Io<'_>, id: TxId) -> Option<Verdict> {
+        self.late.get(&id).map(|&is_kept| if is_kept { Ok(()) } else { Err(unshared(io)) })
+    }
+
+    /// Whether calls have waited long for their turn on a follower's link.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.consignments.iter().any(|it| it.is_late)
+    }
+
+    /// The calls that it will forward when their turn comes.
+    pub(super) fn unsent(&self) -> HashSet<TxId> {
+        let forwarding = self.consignments.iter().filter(|it| it.terms.forwards);
+        let requests = forwarding.flat_map(|consignment| &consignment.requests);
+        requests.filter(|it| it.asked.is_empty()).flat_map(Request::ids).collect()
+    }
+
+    /// Forgets the calls that have left the pool.
+    pub(super) fn sift(&mut self, pool: &Pool) {
+        self.late.retain(|&id, _| pool.contains(id));
+    }
+
     /// Looks for keepers of calls that will take about `blocks` to be placed, and then gives `answers`.
     pub(super) fn share(
         &mut self,
         io: &Io<'_>,
+        window: &Window,
         calls: Vec<Arc<Transaction>>,
         blocks: u16,
         answers: Vec<Withheld>,
     ) {
         let (until_ms, forwards) = (io.uptime_ms + ANSWER_MS, io.me.producer().is_none());
-        self.consign(calls, answers, Terms { blocks, until_ms, forwards });
+        // On a thin link a long request would be taken for silence.
+        let most_bytes = if forwards { window.flight_bytes(true) / 2 } else { FORWARD_BYTES };
+        self.consign(
+            calls,
+            most_bytes.min(FORWARD_BYTES),
+            answers,
+            Terms { blocks, until_ms, forwards },
+        );
     }
 
     /// Looks for keepers of all that a stopping node holds, for as long as it is given. What no other
@@ -107,18 +153,19 @@ impl Custody {
         let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
         let answer = |ticket| Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
         let terms = Terms { blocks: 0, until_ms: u64::MAX, forwards: false };
-        self.consign(transactions, ticket.map(answer).into_iter().collect(), terms);
+        self.consign(transactions, FORWARD_BYTES, ticket.map(answer).into_iter().collect(), terms);
     }
 
     fn consign(
         &mut self,
         transactions: Vec<Arc<Transaction>>,
+        most_bytes: usize,
         answers: Vec<Withheld>,
         terms: Terms,
     ) {
         let (mut requests, mut left) = (Vec::new(), &transactions[..]);
         while !left.is_empty() {
-            let transactions = fill(FORWARD_BYTES, left.iter().cloned(), |it| it.size_bytes());
+            let transactions = fill(most_bytes, left.iter().cloned(), |it| it.size_bytes());
             left = &left[transactions.len()..];
             self.last_id += 1;
             let bytes = transactions.iter().map(|it| it.size_bytes()).sum();
@@ -132,19 +179,48 @@ impl Custody {
                 next_ms,
             });
         }
-        self.consignments.push(Consignment { answers, requests, terms, failed: false });
+        self.consignments.push(Consignment {
+            answers,
+            requests,
+            granted: Vec::new(),
+            terms,
+            failed: false,
+            is_late: false,
+        });
     }
 
     /// Takes in a keeper's answer.
-    pub(super) fn answered(&mut self, window: &mut Window, from: Peer, id: u64, kept: bool) {
-        for Consignment { requests, .. } in &mut self.consignments {
+    pub(super) fn answered(
+        &mut self,
+        window: &mut Window,
+        now_ms: u64,
+        from: Peer,
+        id: u64,
+        kept: bool,
+    ) {
+        let mut has_moved = false;
+        for Consignment { requests, granted, is_late, terms, .. } in &mut self.consignments {
             match requests.iter().position(|it| it.id == id && it.asked.contains(&from)) {
-                Some(at) if kept => window.receipt(from, requests.remove(at).name(), 0),
+                Some(at) if kept => {
+                    let request = requests.remove(at);
+                    window.receipt(from, request.name(), 0);
+                    has_moved = terms.forwards;
+                    self.late_grants += u64::from(*is_late);
+                    match is_late {
+                        true => self.late.extend(request.ids().map(|id| (id, true))),
+                        false => granted.extend(request.ids()),
+                    }
+                }
                 Some(at) => {
                     let request = &mut requests[at];
                     (request.refusals, request.next_ms) = (request.refusals + 1, 0);
                 }
                 None => {}
+            }
+            // A follower's link moves, so the answers to later requests are only queued.
+            let is_queued = |it: &&mut Request| it.id > id && it.refusals < it.asked.len();
+            for request in requests.iter_mut().filter(|it| has_moved && is_queued(it)) {
+                request.next_ms = request.next_ms.max(now_ms);
             }
         }
     }
@@ -156,31 +232,49 @@ impl Custody {
         }
         let (keepers, mut asked_bytes) = (around.keepers(), 0);
         for consignment in &mut self.consignments {
-            for request in &mut consignment.requests {
-                if asked_bytes >= MAX_ASKED_BYTES {
+            let Consignment { answers, requests, granted, terms, failed, is_late } = consignment;
+            // The window takes a flight for lost that a thin link has yet to carry.
+            let most_bytes =
+                if terms.forwards { 3 * window.flight_bytes(true) } else { usize::MAX };
+            for request in requests.iter_mut() {
+                if asked_bytes >= MAX_ASKED_BYTES.min(most_bytes) {
                     break;
                 }
                 asked_bytes += request.bytes;
-                consignment.failed |= !request.pursue(around, window, &keepers, consignment.terms);
+                *failed |= !request.pursue(around, window, &keepers, *terms);
             }
-            consignment.failed |= around.io.reached(consignment.terms.until_ms);
-        }
-        let retry_after_ms = around.io.params.block_time_ms.min(PATIENCE_MS);
-        for ended in self.consignments.extract_if(.., |it| it.failed || it.requests.is_empty()) {
-            if ended.answers.is_empty() {
-                self.visit_ended = Some(ended.requests.is_empty());
+            if *is_late || !(*failed || requests.is_empty() || around.io.reached(terms.until_ms)) {
+                continue;
             }
-            for Withheld { ticket, mut verdicts, provisional } in ended.answers {
-                for at in provisional.into_iter().filter(|_| !ended.requests.is_empty()) {
-                    verdicts[at] = Err(Refusal::Unshared { retry_after_ms });
+            if answers.is_empty() {
+                self.visit_ended = Some(requests.is_empty());
+            }
+            for Withheld { ticket, mut verdicts, provisional } in answers.drain(..) {
+                for at in provisional.into_iter().filter(|_| !requests.is_empty()) {
+                    verdicts[at] = Err(unshared(&around.io));
                 }
                 around.io.act(Action::Answer { ticket, verdicts });
+            }
+            *failed |= !terms.forwards;
+            *is_late = !*failed && !requests.is_empty();
+            if *is_late {
+                self.late.extend(granted.drain(..).map(|id| (id, true)));
+                self.late.extend(requests.iter().flat_map(Request::ids).map(|id| (id, false)));
+            }
+        }
+        for ended in self.consignments.extract_if(.., |it| it.failed || it.requests.is_empty()) {
+            for id in ended.requests.iter().filter(|_| ended.is_late).flat_map(Request::ids) {
+                self.late.remove(&id);
             }
         }
     }
 }
 
 impl Request {
+    fn ids(&self) -> impl Iterator<Item = TxId> {
+        self.transactions.iter().map(|it| it.id())
+    }
+
     fn name(&self) -> Name {
         self.transactions[0].id().0
     }
@@ -193,6 +287,12 @@ impl Request {
         keepers: &[Peer],
         terms: Terms,
     ) -> bool {
+        if terms.forwards
+            && self.refusals < self.asked.len()
+            && around.io.reached(self.next_ms + HOPELESS_MS)
+        {
+            return false;
+        }
         // A producer's requests go round its peers, since one lossy connection carries little.
         let first = if around.io.me.producer().is_some() { self.id as usize } else { 0 };
         let in_turn = keepers.iter().cycle().skip(first % keepers.len().max(1)).take(keepers.len());
@@ -208,6 +308,9 @@ impl Request {
         // Behind a follower's queue the answer is late, and a second copy would only add to that.
         let is_queued =
             terms.forwards && self.refusals < self.asked.len() && keepers.contains(&self.asked[0]);
+        if is_queued && around.io.uptime_ms >= terms.until_ms {
+            return true;
+        }
         let due_ms = self.next_ms + if is_queued { QUEUE_MS } else { 0 };
         if around.io.reached(due_ms) && (!forwarded || window.has_room(true)) {
             if forwarded {

@@ -192,7 +192,9 @@ impl Mempool {
         }
         let (inbox, state) = (self.intake.inbox.clone(), around.chain.confirmed().state.clone());
         let finalized = around.chain.finalized().block.height;
-        let resending = around.ready && !self.outbox.is_backed_up(&around.io);
+        self.custody.sift(&self.intake.pool);
+        let is_backed_up = self.outbox.is_backed_up(&around.io) || self.custody.is_backed_up();
+        let resending = around.ready && !is_backed_up;
         let resend = if resending { resend_weight(around.io.params) } else { Units::ZERO };
         let settle = move || {
             let mut inbox = inbox.lock();
@@ -211,9 +213,10 @@ impl Mempool {
         });
     }
 
-    /// How many of its transactions whose nonce was known to be used have reached a block.
-    pub(crate) fn repeats_taken(&self) -> u64 {
-        self.intake.repeats_taken
+    /// Grows while its transactions move, though slowly through no fault of the upstream: as blocks
+    /// take those whose nonce was known to be used, or a thin link carries a crowd of calls.
+    pub(crate) fn slow_headway(&self) -> u64 {
+        self.intake.repeats_taken + self.custody.late_grants
     }
 
     /// Whether the pool holds all that this node has acknowledged and that may still take effect.
@@ -228,8 +231,14 @@ impl Mempool {
         // No other node could see a lone producer's calls into a block.
         let alone = around.io.producers == 1 && around.io.me.producer().is_some();
         let (mut calls, mut withheld) = (Vec::new(), Vec::new());
-        for Answer { source, verdicts, waiting } in answers {
+        for Answer { source, mut verdicts, mut waiting } in answers {
             self.intake.visit.note_arrival();
+            if matches!(source, Source::Client(_)) {
+                waiting.retain(|(at, call)| {
+                    let standing = self.custody.standing(&around.io, call.id());
+                    standing.map(|verdict| verdicts[*at] = verdict).is_none()
+                });
+            }
             match source {
                 Source::Client(ticket) if !waiting.is_empty() && !alone => {
                     let provisional = waiting.iter().map(|(at, _)| *at).collect();
@@ -248,7 +257,7 @@ impl Mempool {
         if !calls.is_empty() {
             let blocks = load.bytes / waiting_bytes_per_block(around.io.params);
             let blocks = blocks.try_into().unwrap_or(u16::MAX);
-            self.custody.share(&around.io, calls, blocks, withheld);
+            self.custody.share(&around.io, &self.outbox.window, calls, blocks, withheld);
         }
     }
 }

@@ -159,7 +159,9 @@ impl Mempool {
             around.run(
                 JobKind::Settle,
                 move || Ok(pool.being_sent()),
-                |mempool, around, pending| {
+                |mempool, around, mut pending| {
+                    let unsent = mempool.custody.unsent();
+                    pending.retain(|it| !unsent.contains(&it.transaction.id()));
                     mempool.outbox = Outbox::default();
                     mempool.outbox.extend(pending, around.io.uptime_ms);
                 },
@@ -179,7 +181,7 @@ impl Mempool {
             }
             Exchange::Keep { .. } => {}
             Exchange::Kept { id, all } => {
-                self.custody.answered(&mut self.outbox.window, from, id, all)
+                self.custody.answered(&mut self.outbox.window, around.io.uptime_ms, from, id, all)
             }
             Exchange::Piece(piece) => self.take_piece(around, from, piece),
             Exchange::Receipts(names) => {

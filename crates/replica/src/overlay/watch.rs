@@ -28,8 +28,8 @@ const SILENT_MS: u64 = 500;
 pub(crate) struct Waiting {
     /// How far it has come, while its requests go unmet.
     pub(crate) headway: Option<Headway>,
-    /// The oldest transaction that it answers for, and how many with a used nonce blocks have taken. They
-    /// take those slowly and in any order, so each one is headway.
+    /// The oldest transaction that it answers for, and a count that grows with any headway of those
+    /// that are slow through no fault of the upstream.
     pub(crate) oldest: Option<(Location, u64)>,
     /// Whether it has acknowledged transactions that no other node is known to keep.
     pub(crate) has_unkept: bool,

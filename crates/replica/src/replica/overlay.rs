@@ -74,7 +74,7 @@ impl Replica {
         });
         let waiting = Waiting {
             headway,
-            oldest: self.mempool.oldest().map(|at| (at, self.mempool.repeats_taken())),
+            oldest: self.mempool.oldest().map(|at| (at, self.mempool.slow_headway())),
             has_unkept: self.mempool.has_unkept(),
             word_ms: self.pulses.heard_ms,
             confirmed,

@@ -86,8 +86,12 @@ fn a_crowd_that_keeps_asking_gets_through_a_follower_s_thin_link_at_its_rate() {
 }
 
 #[test]
-fn a_crowd_that_keeps_asking_gets_through_half_a_megabit_and_less() {
+fn a_crowd_that_keeps_asking_gets_through_half_a_megabit() {
     crowd_crosses_link(62, 10 * CROWD);
+}
+
+#[test]
+fn a_crowd_gets_through_a_link_on_which_every_answer_is_late() {
     crowd_crosses_link(25, 3 * CROWD);
 }
 
