@@ -2,10 +2,19 @@
 
 An independent, model-run test of the ledger and clients' records found it.
 
-**How it shows.** A vote that was acknowledged a minute early can be judged late, behind a stranger's calls to the same ballots while a tally locks them. Vote well before the deadline.
+**How it showed.** A vote that was acknowledged a minute early was judged late, behind a stranger's calls to the same ballots while a tally locked them.
 
-**Cause, as far as known.** The lanes of `crates/replica/src/mempool/queue.rs` are by contract, and not by sender within it.
+**Cause.** Each contract's calls left a node in the order of arrival, and the node took 128 MiB of them, which blocks park in over 100 s.
 
-**Test.** `known-bugs/cases/record/vote_late_behind_same_crowd.py`, which `known-bugs/run F190` runs.
+**Rejected.** A lane for each sender. Keys cost nothing, and with equal bytes for each, 1,700 large calls from 1,700 keys all come due together, ahead of the vote.
+Only an order that later calls cannot enter ahead, with a bound at the door, bounds a wait.
 
-It is open, as there has been no time to try a fix.
+**Fix.** Half of the bytes go to the oldest *light* call: one whose sender has at most 2 KiB pending for that contract. And a node refuses a call behind more than blocks park in 30 s, counting the other
+producers that have a crowd.
+
+**Tests.** `a_short_call_passes_a_crowd_at_its_own_contract` (21.6 s before, 2 s after) and `a_node_refuses_calls_that_would_wait_long_for_a_block_however_many_keys_send_them` (107 s before) in
+`crates/sim/tests/cluster/admission/floods.rs`, and `known-bugs/run F190`.
+
+**Cost.** A node takes 37 MB of calls to one locked contract at once, or 180,000 short ones, where it took 128 MiB. The rest must be sent again.
+
+**Limit.** Worked out, and not run: a stranger with over 9,000 funded keys can queue 19 MB of light calls ahead of a vote, and then crowd other producers, which divides this one's share of a block. A follower does not see its producer's queue.

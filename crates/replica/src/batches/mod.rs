@@ -113,12 +113,10 @@ impl Batches {
         self.held_back = hashes;
     }
 
-    /// The other authors' batches that have come since the last block was confirmed, but for cancels.
+    /// The other authors' batches that have come since the last block was confirmed, but for pressing ones.
     pub(crate) fn newest_of_others(&self) -> impl Iterator<Item = BatchHash> {
         let is_new = |Entry { batch, since, .. }: &Entry| {
-            Some(batch.author()) != self.me
-                && batch.kind() != BatchKind::Urgent
-                && *since == self.height
+            Some(batch.author()) != self.me && !batch.kind().is_pressing() && *since == self.height
         };
         self.entries.iter().filter(move |(_, entry)| is_new(entry)).map(|(&hash, _)| hash)
     }

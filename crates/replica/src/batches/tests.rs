@@ -155,6 +155,42 @@ fn a_late_copy_of_a_confirmed_batch_is_not_proposed_again() {
     assert!(!leader.batches.insert(batch) && leader.choose(0).is_empty());
 }
 
+#[test]
+fn a_leader_whose_receipts_are_slow_holds_back_nothing_pressing() {
+    let mut leader = Leader::new();
+    let [_, _, ordinary, waiting] = BatchKind::ALL.map(|kind| leader.receive(1, kind, 100).hash());
+    assert_eq!(BTreeSet::from_iter(leader.batches.newest_of_others()), [ordinary, waiting].into());
+}
+
+#[test]
+fn a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share() {
+    let mut leader = Leader::new();
+    leader.flood(2, BatchKind::Ordinary, 1);
+    let pay = Action::Transfer { to: Address([1; 32]), amount: Default::default() };
+    let mut targets = Vec::new();
+    for _ in 0..500 {
+        leader.made += 1;
+        targets.push(leader.transaction(pay.clone()));
+    }
+    let cancelled = HeldBatch::new(Batch::new(ProducerId(1), BatchKind::Ordinary, targets.clone()));
+    leader.batches.insert(cancelled.clone());
+    for target in &targets {
+        leader.made += 1;
+        let cancel = leader.transaction(Action::Cancel { nonce: target.body().nonce });
+        let batch = Batch::new(ProducerId(3), BatchKind::Urgent, vec![cancel]);
+        leader.batches.insert(HeldBatch::new(batch));
+    }
+    assert!(weight(&leader.choose(0), by(2)) > BLOCK.0 * 2 / 5);
+    let mut cancels = 0;
+    let proposed = (1..=4).any(|height| {
+        let hashes: Vec<_> = leader.choose(height).iter().map(|it| it.hash()).collect();
+        cancels += leader.choose(height).iter().filter(|it| by(3)(it)).count();
+        leader.batches.confirm(Height(height), &hashes);
+        hashes.contains(&cancelled.hash())
+    });
+    assert!(proposed && cancels == targets.len(), "{cancels}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]

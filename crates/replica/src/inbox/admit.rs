@@ -173,15 +173,17 @@ impl Inbox {
             _ => {}
         }
         if before.standing == Standing::Standby {
+            // A cancel that is handed over cannot stand by, since its target may be in a batch.
+            let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
             match source {
                 // A repeat can only bring the time forward, and only once, or repeats would fill the list.
                 Source::Keep { blocks, .. }
-                    if known.is_none() || blocks == 0 && !before.hurried =>
+                    if !is_cancel && (known.is_none() || blocks == 0 && !before.hurried) =>
                 {
                     after.hurried = blocks == 0;
                     self.stand_by(id, height, blocks.min(MAX_ASKED_BLOCKS).into());
                 }
-                Source::Keep { .. } => {}
+                Source::Keep { .. } if !is_cancel => {}
                 // It is safe here either way, and goes out when it is overdue.
                 _ if known.is_some()
                     && self.is_full(&before, before.class.kind(), sitting.room) => {}

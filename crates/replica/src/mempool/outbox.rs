@@ -181,9 +181,10 @@ impl Outbox {
         around.batches.hold_back(own.chain(others).collect());
     }
 
-    /// Seals every full batch that may be sent, and with `all` the rest too.
+    /// Seals every full batch that may be sent, and with `all` the rest too. A node that is not ready
+    /// seals only what is pressing: blocks that it lacks may hold any of it, but a cancel cannot wait.
     pub(super) fn seal(&mut self, around: &mut Around<'_>, all: bool) {
-        let Some(author) = around.io.me.producer().filter(|_| around.ready) else { return };
+        let Some(author) = around.io.me.producer() else { return };
         let (limit, now_ms) = (batch_weight(around.io.params), around.io.uptime_ms);
         let Self { queues, window, spreader, admitted, .. } = self;
         spreader.look(around);
@@ -193,6 +194,7 @@ impl Outbox {
         for (class, queue) in Class::ALL.into_iter().zip(queues) {
             while queue.may_go(
                 (all || queue.held_up_ms.is_some() || queue.weight >= limit)
+                    && (around.ready || class.kind().is_pressing())
                     && around.batches.may_send(class.kind()),
                 has_room(window, class),
                 now_ms,

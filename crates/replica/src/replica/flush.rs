@@ -52,6 +52,10 @@ impl Replica {
     }
 
     pub(super) fn flush(&mut self, to: Peer, asked_ms: u64) {
+        // It is asked again, and may have cancels on its disk.
+        if !self.mempool.knows_its_inbox() {
+            return;
+        }
         let Some(Link { flushes, .. }) = self.peers.links.get_mut(&to) else { return };
         // A liar must not make this node send them without end.
         if flushes.answer_ms > self.uptime_ms {

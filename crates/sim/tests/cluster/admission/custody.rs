@@ -233,3 +233,40 @@ fn a_cancel_in_a_halt_wins_whoever_leads_next_and_however_the_halt_ends() {
         net.until_paid(ALICE, 0);
     }
 }
+
+#[test]
+fn a_cancel_in_a_halt_wins_though_its_producer_and_the_leader_have_restarted_since() {
+    for (slots, linked_ms) in (0..4).flat_map(|slots| [(slots, 2_000), (slots, 12_000)]) {
+        let mut net = Net::new(4, 0);
+        net.run_slots(slots);
+        net.mid_slot();
+        (2..4).for_each(|producer| net.kill(producer));
+        net.run_slots(4);
+        let target = net.transfers(ALICE, 1);
+        let cancel = net.sign(Action::Cancel { nonce: target[0].body().nonce });
+        let ids = [target[0].id(), cancel.id()];
+        assert_eq!([net.submit(0, target), net.submit(1, vec![cancel])], [[Ok(())], [Ok(())]]);
+        (0..2).for_each(|producer| net.kill(producer));
+        (0..2).for_each(|producer| net.start(producer));
+        net.run_ms(linked_ms);
+        (2..4).for_each(|producer| net.start(producer));
+        net.until("both are final", 20_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
+        net.until_paid(ALICE, 0);
+    }
+}
+
+#[test]
+fn a_cancel_that_a_stopping_follower_hands_over_does_not_stand_by() {
+    let mut net = Net::new(4, 1);
+    net.tamper = Some(Box::new(|_, _, it| (!matches!(it, Message::Transactions(_))).then_some(it)));
+    net.mid_slot();
+    let target = net.transfers(ALICE, 1);
+    let cancel = net.sign(Action::Cancel { nonce: target[0].body().nonce });
+    let ids = [target[0].id(), cancel.id()];
+    assert_eq!([net.submit(0, target), net.submit(4, vec![cancel])], [[Ok(())], [Ok(())]]);
+    let ticket = net.hand_over(4);
+    net.until("it has handed over", 100, |net| net.answer(ticket).is_some());
+    net.kill(4);
+    net.until("both are final", 20_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
+    net.until_paid(ALICE, 0);
+}

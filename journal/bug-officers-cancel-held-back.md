@@ -1,0 +1,13 @@
+# F197: an officer's cancel is held back
+
+An independent, model-run test of cancels under faults found it.
+
+**How it showed.** On slow links, a leader paid an officer's transfer whose cancel had been accepted a second before.
+
+**Cause.** A leader whose receipts are slow leaves out the others' newest batches, but for urgent ones. An officer's cancels have the reserved kind, which came later.
+
+**Fix.** It leaves out neither kind. And a batch now takes its cancels along, held back or not (F169).
+
+**Tests.** `a_leader_whose_receipts_are_slow_holds_back_nothing_pressing` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F197`.
+
+**Cost.** None.
