@@ -6,6 +6,7 @@
 import type { Hex, Level, Status, Transaction, TransactionInfo } from "./api.ts";
 import { fromHex } from "./borsh.ts";
 import { BadValue, OutcomeUnknown, Refused, Unreachable, unlessNotFound } from "./errors.ts";
+import { Funds } from "./funds.ts";
 import { checkRecipient } from "./recipient.ts";
 import { refusalOf } from "./refusal.ts";
 import { transactionId } from "./transaction.ts";
@@ -31,27 +32,38 @@ export function transactionPath(id: Hex): string {
 
 export class Delivery {
   readonly #http: Transport;
+  readonly #funds: Funds;
   /** The signatures of the latest transactions that a node may have, until they are seen to end. */
   readonly #abroad: Map<Hex, Hex>;
 
   constructor(http: Transport, like?: Delivery) {
     // Sending decides things, so it takes no stale answer.
     this.#http = http.with({ allowStale: false });
+    this.#funds = like ? like.#funds : new Funds(http);
     this.#abroad = like ? like.#abroad : new Map();
   }
 
   async submit(transaction: Transaction, signal?: AbortSignal): Promise<Hex> {
     const id = transactionId(transaction);
     const doubts = { count: Number(this.#abroad.get(id) === transaction.signature) };
+    let shortage: Refused | null = null;
+    let hasLeft = false;
     try {
-      if (doubts.count === 0) await checkRecipient(this.#http, transaction.action, signal);
+      if (doubts.count === 0) {
+        [shortage] = await Promise.all([
+          this.#funds.shortage(transaction, signal),
+          checkRecipient(this.#http, transaction.action, signal),
+        ]);
+      }
+      if (shortage) throw shortage;
+      hasLeft = true;
       await this.#post(id, transaction, doubts, signal);
     } catch (error) {
       const code = error instanceof Refused ? error.code : null;
       const refusal = refusalOf(error);
       const certain = refusal === "hopeless" || (refusal === "declined" && doubts.count === 0);
-      if (certain || error instanceof BadValue) throw error;
-      if (doubts.count > 0) this.#remember(id, transaction);
+      if (certain || shortage || error instanceof BadValue) throw error;
+      if (hasLeft) this.#remember(id, transaction);
       if (code !== "nonce_used") throw new OutcomeUnknown(id, error);
       if ((await this.#winner(id, transaction, signal)) !== id) throw error;
     }

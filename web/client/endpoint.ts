@@ -106,8 +106,10 @@ export class Endpoint {
     } catch {
       throw new BadValue("a node's URL is malformed: write it like http://127.0.0.1:7400");
     }
+    // A password with `/`, `?` or `#` ends the host early, and so its start passes for the origin.
+    const { protocol, origin, pathname, search, hash } = this.#url;
+    this.origin = (pathname + search + hash).includes("@") ? `${protocol}//…` : origin;
     Object.assign(this.#url, { username: "", password: "", hash: "" });
-    this.origin = this.#url.origin;
   }
 
   /** Throws `Refused`, `Unreachable`, what `onStanding` threw, or the signal's reason. */
@@ -151,7 +153,9 @@ export class Endpoint {
     listen();
     try {
       const method = body ? "POST" : "GET";
-      const response = await fetch(url, { method, headers, body, signal: ended.signal });
+      // A redirect would take the request, and any key in it, to an address that nobody chose.
+      const request = { method, headers, body, redirect: "manual", signal: ended.signal } as const;
+      const response = await fetch(url, request);
       const { status, ok } = response;
       return { status, ok, headers: response.headers, text: await read(response, listen) };
     } catch (error) {

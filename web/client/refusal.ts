@@ -15,12 +15,12 @@ const REFUSALS: Record<Problem["code"], Refusal> = {
   bad_module: "hopeless",
   expired: "hopeless",
   // The fault is the transaction's, so other nodes would have refused this request too.
-  cannot_pay: "declined",
-  nonce_used: "declined",
   wrong_chain: "declined",
   too_large: "declined",
   bad_request: "declined",
-  // The fault is this node's. It took nothing, but a proxy may have tried another before it.
+  // It holds of this node at this moment. A proxy may have tried another before, which took it.
+  cannot_pay: "turned away",
+  nonce_used: "turned away",
   busy: "turned away",
   not_ready: "turned away",
   // A node may have taken it, whatever is said later.
@@ -32,8 +32,5 @@ const REFUSALS: Record<Problem["code"], Refusal> = {
 };
 
 export function refusalOf(error: unknown): Refusal {
-  if (!(error instanceof Refused)) return "in doubt";
-  // The sender is short only by what this node holds pending.
-  if (error.code === "cannot_pay" && error.retryAfterMs) return "turned away";
-  return REFUSALS[error.code];
+  return error instanceof Refused ? REFUSALS[error.code] : "in doubt";
 }

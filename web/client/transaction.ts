@@ -6,11 +6,12 @@ import type { Action, Address, Amount, Body, Call, Hex, Transaction, Whole } fro
 import * as borsh from "./borsh.ts";
 import { holds, type Key, statement } from "./key.ts";
 
-const NONCES_PER_WORD = 256;
+export const NONCES_PER_WORD = 256;
 const NONCE_WORD_UNITS = 12;
 const BYTES_PER_UNIT = 4;
+const SIGNATURE_BYTES = 64;
 /** The chain, the sender, the nonce, no expiry, and the signature. */
-const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + 64;
+const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + SIGNATURE_BYTES;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 
@@ -69,8 +70,20 @@ export function transactionId(body: Body): Hex {
 /** The most that a call which never expires can cost. A node refuses it from a sender who has less. */
 export function maxFee(call: Call, unitPrice: Amount): Amount {
   const size = Math.ceil((ENVELOPE_BYTES + encodeAction(call).length) / BYTES_PER_UNIT);
-  const prepaid = BigInt(call.max_units) * (BigInt(unitPrice) + BigInt(call.tip));
-  return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid}`;
+  return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
+}
+
+/** What a sender must hold for a node to take anything but a cancel. */
+export function leastBalance(body: Body, unitPrice: Amount, opensWord: boolean): bigint {
+  const { action } = body;
+  const size = Math.ceil((encodeBody(body).length + SIGNATURE_BYTES) / BYTES_PER_UNIT);
+  const fee = BigInt(size + (opensWord ? NONCE_WORD_UNITS : 0)) * BigInt(unitPrice);
+  if (action.type === "call") return fee + prepaid(action, unitPrice) + BigInt(action.value);
+  return action.type === "transfer" ? fee + BigInt(action.amount) : fee;
+}
+
+function prepaid(call: Call, unitPrice: Amount): bigint {
+  return BigInt(call.max_units) * (BigInt(unitPrice) + BigInt(call.tip));
 }
 
 function message(body: Body): borsh.Bytes {

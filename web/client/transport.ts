@@ -69,7 +69,8 @@ function remedy(error: unknown): "again" | "elsewhere" | "none" {
   }
   if (error instanceof ProxyReply) {
     const { status } = error;
-    return status >= 400 && status < 500 && ![408, 429].includes(status) ? "elsewhere" : "again";
+    const mayPass = (status >= 200 && status < 300) || status >= 500 || [408, 429].includes(status);
+    return mayPass ? "again" : "elsewhere";
   }
   if (error instanceof OtherChain) return "elsewhere";
   return error instanceof Unreachable ? "again" : "none";

@@ -81,6 +81,21 @@ test("a refusal that leaves room for an earlier copy is an unknown outcome", asy
   }
 });
 
+test("a sender who cannot pay is refused before anything is sent, and never after", async (t) => {
+  let posts = 0;
+  const url = await gateway(t, async ({ method }, forward) => {
+    const reply = await forward(net.api);
+    if (method !== "POST") return reply;
+    posts += 1;
+    return Response.json({ code: "cannot_pay", message: "a second node says" }, { status: 422 });
+  });
+  const client = new mg.Client(url, PATIENT);
+  const poor = payment(await client.signer(mg.Key.generate()));
+  await assert.rejects(client.send(poor.transfer), { name: "Refused", code: "cannot_pay" });
+  assert.equal(posts, 0);
+  await assert.rejects(client.send(payment().transfer), mg.OutcomeUnknown);
+});
+
 test("behind a round-robin balancer each payment lands once, and the next read sees it", async (t) => {
   const hosts = [0, 1].map((index) => `server ${new URL(net.node(index).api).host};`).join(" ");
   const http = `upstream both { ${hosts} }`;
@@ -147,6 +162,14 @@ test("HTTPS works with a trusted certificate, and names an untrusted one", async
   const env = { ...process.env, NODE_EXTRA_CA_CERTS: certificate };
   await promisify(execFile)(process.execPath, ["-e", program, ...args], { env });
   assert.equal(await received(), "5");
+});
+
+test("the start of a password that passes for a host and a port is in no error", async () => {
+  const start = `127.0.0.1:${await freePort()}`;
+  for (const end of ["#", "/", "?"]) {
+    const client = new mg.Client(`http://${start}${end}rest@node.invalid`, { patienceMs: 0 });
+    await assert.rejects(client.status(), ({ message }: Error) => !message.includes(start));
+  }
 });
 
 test("a key in the URL's login, path or query is sent, and is in no error", async (t) => {

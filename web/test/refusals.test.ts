@@ -8,7 +8,7 @@ import { gateway } from "./proxies.ts";
 
 interface Case {
   /** The last repeats. One with no code is a proxy's. */
-  answers: { status: number; code?: string; retry_after_ms?: number }[];
+  answers: { status: number; code?: string }[];
   outcome: string;
 }
 
@@ -28,7 +28,8 @@ test("each run of answers gives the outcome that both clients agree on", async (
         answers[Math.min(tries++, answers.length - 1)] ?? assert.fail();
       if (problem.code) return Response.json({ ...problem, message: "no" }, { status });
       const taken = { transactions: [{ id: mg.transactionId(transaction) }] };
-      return status === 200 ? Response.json(taken) : new Response("<html>", { status });
+      const headers = { location: "/v1/transactions" };
+      return status === 200 ? Response.json(taken) : new Response("<html>", { status, headers });
     });
     const client = new mg.Client(url, { patienceMs: answers.length > 1 ? 60_000 : 0 });
     const found = await client.submit(transaction).then(

@@ -189,8 +189,7 @@ impl<'a> Session<'a> {
                 let address = self.signer.address();
                 let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
                 let coins = balance.to_coins(self.params.decimals);
-                let beside = "for this and whatever it has pending";
-                Err(error).context(format!("{address} has too few coins ({coins}) to pay {beside}"))
+                Err(error).context(format!("{address} has too few coins ({coins}) to pay for this"))
             }
             Err(error @ Error::OutcomeUnknown { .. }) => {
                 // Cancelling a cancel would let its target through.

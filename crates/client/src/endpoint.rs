@@ -32,7 +32,13 @@ impl Endpoint {
     fn parse(text: &str) -> Result<Self> {
         match Url::parse(text) {
             Ok(url) if matches!(url.scheme(), "http" | "https") => {
-                Ok(Self { shown: url.origin().ascii_serialization(), url })
+                // A password with `/`, `?` or `#` ends the host early, and so its start passes for it.
+                let rest = [Some(url.path()), url.query(), url.fragment()];
+                let shown = match rest.into_iter().flatten().any(|part| part.contains('@')) {
+                    true => format!("{}://…", url.scheme()),
+                    false => url.origin().ascii_serialization(),
+                };
+                Ok(Self { shown, url })
             }
             _ => {
                 let rest = text.split_once("://").map_or(text, |(_, rest)| rest);
@@ -79,6 +85,10 @@ mod tests {
         let commas = Endpoint::list("http://till:a,b@c/?key=d,e,http://f:1").unwrap();
         assert_eq!(commas[0].join("/metrics").as_str(), "http://till:a,b@c/metrics?key=d,e");
         assert_eq!(format!("{commas:?}"), "[http://c, http://f:1]");
+        for end in ["#", "/", "?"] {
+            let misread = Endpoint::list(&format!("http://till:2027{end}hush@a")).unwrap();
+            assert_eq!(misread[0].shown, "http://…");
+        }
         for bad in ["ftp://till:hush@a", "till:hush@a:1", "a:1/?key=hush", "http://a:1,"] {
             let error = Endpoint::list(bad).unwrap_err().to_string();
             assert!(error.contains("not a node's address") && !error.contains("hush"), "{error}");

@@ -16,6 +16,7 @@ mod client;
 mod endpoint;
 mod error;
 mod events;
+mod funds;
 mod nodes;
 mod proof;
 mod reads;

@@ -12,7 +12,7 @@ pub enum Refusal {
     Hopeless,
     /// The fault is the transaction's, so other nodes would have refused this request too.
     Declined,
-    /// The fault is this node's. It took nothing, but a proxy may have tried another before it.
+    /// It holds of this node at this moment. A proxy may have tried another before, which took it.
     TurnedAway,
     /// A node may have taken it, whatever is said later.
     InDoubt,
@@ -23,13 +23,9 @@ impl Refusal {
     pub fn of(problem: Option<&Problem>) -> Self {
         use ErrorCode::*;
         match problem.map(|it| it.code) {
-            // The sender is short only by what this node holds pending.
-            Some(CannotPay) if problem.is_some_and(|it| it.retry_after_ms.is_some()) => {
-                Self::TurnedAway
-            }
             Some(BadSignature | BadModule | Expired) => Self::Hopeless,
-            Some(CannotPay | NonceUsed | WrongChain | TooLarge | BadRequest) => Self::Declined,
-            Some(Busy | NotReady) => Self::TurnedAway,
+            Some(WrongChain | TooLarge | BadRequest) => Self::Declined,
+            Some(CannotPay | NonceUsed | Busy | NotReady) => Self::TurnedAway,
             Some(InDoubt | Internal | HistoryUnavailable | NotFound | CallFailed) | None => {
                 Self::InDoubt
             }

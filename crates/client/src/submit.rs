@@ -126,6 +126,13 @@ impl Client {
         mut in_doubt: bool,
     ) -> Result<()> {
         let mut backoff = self.backoff_from_now();
+        if let [one] = transactions
+            && !in_doubt
+            && !self.nodes.abroad.lock().0.contains(&one.id())
+            && let Some(problem) = self.shortage(one).await
+        {
+            return Err(Error::Rejected { index: 0, id: one.id(), problem });
+        }
         // They are noted first, since the caller may drop this while a request is out.
         for &index in &indexes {
             in_doubt |= self.nodes.abroad.lock().note(transactions[index].id());
@@ -141,7 +148,7 @@ impl Client {
             let errors = match self.verdicts(result, offered.len()) {
                 Ok(verdicts) => keep_refused(transactions, &mut indexes, verdicts),
                 // That is what a node says of a body that did not arrive in time.
-                Err(error) if shrinks && error.code() == Some(ErrorCode::BadRequest) => {
+                Err(error) if shrinks && error.code() == Some(ErrorCode::Busy) => {
                     in_doubt |= left_a_node;
                     backoff = self.backoff_from_now();
                     continue;
@@ -167,7 +174,7 @@ impl Client {
                 Err(error) => error,
             };
             let is_certain = match transactions {
-                [one] if in_doubt && error.code() == Some(ErrorCode::NonceUsed) => {
+                [one] if error.code() == Some(ErrorCode::NonceUsed) => {
                     self.has_lost_its_nonce(one).await
                 }
                 // Doubt about a list may be about others than those that are refused.

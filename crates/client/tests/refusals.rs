@@ -24,7 +24,6 @@ struct Case {
 struct Answer {
     status: u16,
     code: Option<ErrorCode>,
-    retry_after_ms: Option<u64>,
 }
 
 /// A client of a server that answers submissions with `replies` in turn, and then with the last.
@@ -32,7 +31,8 @@ async fn client_of(replies: Vec<(u16, Vec<u8>)>, patience: Duration) -> Client {
     let tries = Arc::new(AtomicUsize::new(0));
     let answer = move || {
         let (status, body) = &replies[tries.fetch_add(1, Ordering::Relaxed).min(replies.len() - 1)];
-        std::future::ready((StatusCode::from_u16(*status).unwrap(), body.clone()))
+        let redirect = [("location", "/v1/transactions")];
+        std::future::ready((StatusCode::from_u16(*status).unwrap(), redirect, body.clone()))
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -66,14 +66,10 @@ fn refused(code: ErrorCode) -> Verdict {
 #[tokio::test]
 async fn each_run_of_answers_gives_the_outcome_that_both_clients_agree_on() {
     for case in serde_json::from_str::<Vec<Case>>(include_str!("refusals.json")).unwrap() {
-        let reply = |&Answer { status, code, retry_after_ms }| match code {
+        let reply = |&Answer { status, code }| match code {
             None if status == 200 => verdicts(&[Verdict::Accepted]),
             None => (status, b"<html>".into()),
-            Some(code) => (
-                status,
-                serde_json::to_vec(&Problem { retry_after_ms, ..Problem::new(code, "no") })
-                    .unwrap(),
-            ),
+            Some(code) => (status, serde_json::to_vec(&Problem::new(code, "no")).unwrap()),
         };
         let patience = Duration::from_secs(if case.answers.len() > 1 { 60 } else { 0 });
         let client = client_of(case.answers.iter().map(reply).collect(), patience).await;
@@ -83,16 +79,16 @@ async fn each_run_of_answers_gives_the_outcome_that_both_clients_agree_on() {
 
 #[tokio::test]
 async fn a_list_is_refused_only_if_none_of_it_was_taken() {
-    let (taken, poor) = (Verdict::Accepted, refused(ErrorCode::CannotPay));
+    let (taken, large) = (Verdict::Accepted, refused(ErrorCode::TooLarge));
     let doubted = Verdict::Unknown(Problem::new(ErrorCode::InDoubt, "perhaps"));
     let first_chunk = || verdicts(&vec![Verdict::Accepted; 2_000]);
     for (count, replies, expected) in [
-        (2, vec![verdicts(&[poor.clone(), poor.clone()])], "not taken"),
-        (2, vec![verdicts(&[taken.clone(), poor.clone()])], "perhaps taken"),
+        (2, vec![verdicts(&[large.clone(), large.clone()])], "not taken"),
+        (2, vec![verdicts(&[taken.clone(), large.clone()])], "perhaps taken"),
         (2, vec![verdicts(&[refused(ErrorCode::Expired), taken.clone()])], "perhaps taken"),
         (2, vec![verdicts(&[taken, doubted])], "perhaps taken"),
         (2_001, vec![first_chunk(), verdicts(&[refused(ErrorCode::Busy)])], "perhaps taken"),
-        (2_001, vec![first_chunk(), verdicts(&[poor])], "perhaps taken"),
+        (2_001, vec![first_chunk(), verdicts(&[large])], "perhaps taken"),
     ] {
         let result = client_of(replies, Duration::ZERO).await.submit(&transfers(count)).await;
         assert_eq!(outcome(&result), expected, "{count}: {result:?}");
@@ -101,8 +97,9 @@ async fn a_list_is_refused_only_if_none_of_it_was_taken() {
 
 #[tokio::test]
 async fn a_client_remembers_what_it_may_have_left_at_a_node() {
-    let poor = || verdicts(&[refused(ErrorCode::CannotPay)]);
-    let client = client_of(vec![poor(), poor(), (502, Vec::new()), poor()], Duration::ZERO).await;
+    let large = || verdicts(&[refused(ErrorCode::TooLarge)]);
+    let client =
+        client_of(vec![large(), large(), (502, Vec::new()), large()], Duration::ZERO).await;
     let transfer = transfers(1);
     for expected in ["not taken", "not taken", "perhaps taken", "perhaps taken"] {
         assert_eq!(outcome(&client.submit(&transfer).await), expected);

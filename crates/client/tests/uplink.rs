@@ -23,8 +23,8 @@ type Taken = Arc<Mutex<Vec<TxId>>>;
 async fn submit(State(taken): State<Taken>, body: Bytes) -> Response {
     if body.len() > BYTES_IN_TIME {
         tokio::time::sleep(Duration::from_secs(10)).await;
-        let late = Problem::new(ErrorCode::BadRequest, "the body did not arrive in 10 s");
-        return (StatusCode::BAD_REQUEST, Json(late)).into_response();
+        let late = Problem::new(ErrorCode::Busy, "the body did not arrive in 10 s");
+        return (StatusCode::TOO_MANY_REQUESTS, Json(late)).into_response();
     }
     let sent: Vec<Transaction> = borsh::from_slice(&body).unwrap();
     taken.lock().unwrap().extend(sent.iter().map(Transaction::id));

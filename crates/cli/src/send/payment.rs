@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use marrowgate_client::api::{ErrorCode, TransactionInfo};
+use marrowgate_client::api::TransactionInfo;
 use marrowgate_client::{Error, NonceUse};
 use marrowgate_types::{Action, Transaction};
 use tokio::time::sleep;
@@ -28,20 +28,7 @@ impl Session<'_> {
         intent: &str,
         action: Action,
     ) -> anyhow::Result<TransactionInfo> {
-        if let Some(made) = self.earlier_payment(intent).await? {
-            return Ok(made);
-        }
-        // The same nonce makes the same transaction, of which any copy is then this payment.
-        let refused = self
-            .notes_of(intent)
-            .await?
-            .into_iter()
-            .find(|it| it.payment.was_refused && it.take_over());
-        let transaction = match &refused {
-            Some(record) => self.signer.sign_with(record.payment.nonce, action)?,
-            None => self.signer.sign(action)?,
-        };
-        self.send_noted(intent, transaction, self.args.wait).await
+        self.send_payment_until(intent, self.signer.sign(action)?, self.args.wait).await
     }
 
     /// The same for a transaction that is already signed, as far as `until`.
@@ -54,7 +41,14 @@ impl Session<'_> {
         if let Some(made) = self.earlier_payment(intent).await? {
             return Ok(made);
         }
-        self.send_noted(intent, transaction, until).await
+        let record = Record::keep(self.global, &transaction, intent)?;
+        let sent = self.send_until(transaction, until).await;
+        match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
+            Ok(_) => self.global.resolve_once_told(record),
+            Err(Some(Error::OutcomeUnknown { .. })) => {}
+            Err(_) => record.resolve(),
+        }
+        sent
     }
 
     async fn notes_of(&self, intent: &str) -> anyhow::Result<Vec<Record>> {
@@ -66,27 +60,6 @@ impl Session<'_> {
         Ok(records)
     }
 
-    async fn send_noted(
-        &self,
-        intent: &str,
-        transaction: Transaction,
-        until: Until,
-    ) -> anyhow::Result<TransactionInfo> {
-        let is_transfer = matches!(transaction.body().action, Action::Transfer { .. });
-        let record = Record::keep(self.global, &transaction, intent)?;
-        let sent = self.send_until(transaction, until).await;
-        match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
-            Ok(_) => self.global.resolve_once_told(record),
-            Err(Some(Error::OutcomeUnknown { .. })) => {}
-            Err(Some(error)) if is_transfer && error.code() == Some(ErrorCode::CannotPay) => {
-                // If that fails the note stays as it is, which is safe.
-                _ = record.note_refusal(self.global);
-            }
-            Err(_) => record.resolve(),
-        }
-        sent
-    }
-
     /// The payment that an earlier command made for `intent` without seeing it end. It is an error
     /// if that may still happen.
     pub(crate) async fn earlier_payment(
@@ -94,10 +67,7 @@ impl Session<'_> {
         intent: &str,
     ) -> anyhow::Result<Option<TransactionInfo>> {
         for record in self.notes_of(intent).await? {
-            let Payment { id, sender, nonce, was_refused, .. } = record.payment;
-            if was_refused && self.client.nonce_use(sender, nonce).await? == NonceUse::Unused {
-                continue;
-            }
+            let Payment { id, nonce, .. } = record.payment;
             let is_in_hand = self.outlasts_a_usual_wait(&record).await;
             if record.is_resolved()? {
                 continue;

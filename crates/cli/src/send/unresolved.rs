@@ -24,9 +24,6 @@ pub(crate) struct Payment {
     pub(crate) nonce: Nonce,
     /// What its sender asked for, in words that are the same whenever they ask for it.
     pub(crate) intent: String,
-    /// Whether a node refused it for want of money. A proxy may have left a copy at another.
-    #[serde(default)]
-    pub(crate) was_refused: bool,
 }
 
 /// A payment's file.
@@ -53,24 +50,8 @@ impl Record {
     ) -> anyhow::Result<Self> {
         let (id, body) = (transaction.id(), transaction.body());
         let (chain, sender, nonce, intent) = (body.chain, body.sender, body.nonce, intent.into());
-        Self::save(global, Payment { id, chain, sender, nonce, intent, was_refused: false })
-    }
-
-    /// Notes that a node has refused it for want of money.
-    pub(crate) fn note_refusal(self, global: &Global) -> anyhow::Result<()> {
-        Self::save(global, Payment { was_refused: true, ..self.payment }).map(drop)
-    }
-
-    /// Takes it in hand, unless another command has done so first.
-    pub(crate) fn take_over(&self) -> bool {
-        let is_same_file = |ours: fs::Metadata| {
-            fs::metadata(&self.path).is_ok_and(|it| it.modified().ok() == ours.modified().ok())
-        };
-        self.file.try_lock().is_ok() && self.file.metadata().is_ok_and(is_same_file)
-    }
-
-    fn save(global: &Global, payment: Payment) -> anyhow::Result<Self> {
-        let (id, text) = (payment.id, serde_json::to_vec(&payment)?);
+        let payment = Payment { id, chain, sender, nonce, intent };
+        let text = serde_json::to_vec(&payment)?;
         let mut written = Err(io::ErrorKind::NotFound.into());
         for folder in folders(global) {
             written = written.or_else(|_| write(&folder, id, &text));

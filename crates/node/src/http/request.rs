@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use borsh::BorshDeserialize;
 use futures_util::StreamExt;
 use marrowgate_api::limits::SUBMIT_BYTES;
-use marrowgate_api::{BINARY, Level};
+use marrowgate_api::{BINARY, ErrorCode, Level, Problem};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,6 +22,7 @@ use super::lanes::Budget;
 use super::reply::{Refused, Reply};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const SLOW_RETRY_MS: u64 = 100;
 
 /// The parameters in a route's path.
 pub(super) struct Path<T>(pub(super) T);
@@ -77,7 +78,12 @@ impl FromRequest<Arc<Api>> for Payload {
         let mut payload = Self { bytes: Vec::new(), is_binary, charge: None };
         let receiving = payload.receive(request, &api.lanes.bodies);
         let seconds = BODY_TIMEOUT.as_secs();
-        let slow = |_| Refused::bad_request(format!("the body did not arrive in {seconds} s"));
+        // The fault may be the link's, or this node may have been paused, so it is not for good.
+        let slow = |_| {
+            let message =
+                format!("the body did not arrive in {seconds} s: try again, or send less");
+            Refused::from(Problem::new(ErrorCode::Busy, message).retry_after_ms(SLOW_RETRY_MS))
+        };
         tokio::time::timeout(BODY_TIMEOUT, receiving).await.map_err(slow)??;
         Ok(payload)
     }

@@ -195,18 +195,11 @@ async fn hand_over(
     let stubs: Vec<_> = transactions.iter().map(|it| Stub::of(api, it)).collect();
     let before = funds::Before::now(api);
     let mut answers = gather::take(api, transactions).await;
-    let mut here_alone = Vec::new();
     if doubt.is_none() {
-        here_alone =
-            before.reconsider(api, stubs.iter().map(|stub| stub.sender), &mut answers).await;
+        before.reconsider(api, stubs.iter().map(|stub| stub.sender), &mut answers).await;
     }
     let answers = stubs.into_iter().zip(answers);
-    let mut verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
-    for at in here_alone {
-        if let (Verdict::Refused(problem), _) = &mut verdicts[at] {
-            problem.retry_after_ms = Some(funds::RETRY_AFTER_MS);
-        }
-    }
+    let verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
     // Some may be refused for their own share, while there is room for everything else.
     let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {
         Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.has_own_share => Some(why),

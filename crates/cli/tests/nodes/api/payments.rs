@@ -229,15 +229,16 @@ fn a_name_that_shares_its_nonce_with_another_is_refused_and_not_called_paid() {
 }
 
 #[test]
-fn a_transfer_that_was_refused_for_want_of_money_is_the_same_transaction_when_it_is_run_again() {
+fn a_transfer_is_refused_for_want_of_money_only_before_it_is_sent() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
     let payer = net.json("key new payer.json")["address"].take();
     let pay = format!("transfer {shop} 10 --key payer.json");
-    let refused = net.run(&pay);
-    refused.assert_error("too few coins");
-    net.json(&format!("transfer {} 100", payer.as_str().unwrap()));
-    let made = net.json(&pay)["id"].take();
-    assert_eq!(made, word_after(&refused, "sending transaction"));
-    assert_ne!(net.json(&pay)["id"], made);
-    assert_eq!(net.coins(shop), 20);
+    net.run(&pay).assert_error("too few coins");
+    net.json(&format!("transfer {} 15", payer.as_str().unwrap()));
+    let made = net.json(&pay)["id"].as_str().unwrap().parse().unwrap();
+    assert_eq!(net.coins(shop), 10);
+    // The money is gone, and the same bytes are still no refusal to a client that never sent them.
+    let signed = block_on(net.client.signed_transaction(made)).unwrap().unwrap();
+    let (body, signature) = signed.transaction.into_parts();
+    block_on(net.client(0).submit(&[Transaction::new(body, signature).unwrap()])).unwrap();
 }

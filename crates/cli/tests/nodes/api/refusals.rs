@@ -167,7 +167,7 @@ async fn connections_past_the_limit_are_told_to_retry_and_silent_ones_delay_nobo
     assert_eq!(refusal.code(), Some(ErrorCode::Busy), "{refusal}");
     let mut reply = String::new();
     stalled[0].read_to_string(&mut reply).await.unwrap();
-    assert!(reply.contains("did not arrive"), "{reply}");
+    assert!(reply.starts_with("HTTP/1.1 429") && reply.contains("did not arrive"), "{reply}");
     net.client(0).status().await.unwrap();
 }
 

@@ -1,8 +1,7 @@
 //! Making sure of `cannot_pay`. It tells a sender not to try again, and even a current node may lack
 //! the block that has just funded them. So it stands only once the node has all that was confirmed
 //! when the request came, and no block has changed the sender's money in a way that may
-//! help. If only what this node holds pending makes the sender short, another node may have taken the
-//! same request. Such a refusal has a `retry_after_ms`.
+//! help.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,26 +19,14 @@ use crate::process::moment;
 
 /// A current node has newer word well within this.
 const PATIENCE: Duration = Duration::from_secs(2);
-pub(super) const RETRY_AFTER_MS: u64 = 100;
+const RETRY_AFTER_MS: u64 = 100;
 /// Such requests cost their senders nothing, and hold memory while they wait.
 static WAITING: Semaphore = Semaphore::const_new(32);
 
-/// Where a sender could not have paid.
-#[derive(Debug, PartialEq, Eq)]
-enum Shortage {
-    Anywhere,
-    Here,
-}
-
-impl Shortage {
-    /// That of a sender who was refused at the `old` balance, unless the refusal may be out of date.
-    /// A block that ends one of their pending transactions takes its fee, so it changes the balance.
-    fn of(needed: Amount, old: Amount, new: Amount) -> Option<Self> {
-        if old.max(new) < needed {
-            return Some(Self::Anywhere);
-        }
-        (old == new || new < needed).then_some(Self::Here)
-    }
+/// Whether the refusal of a sender who had the `old` balance stands. A block that ends one of their
+/// pending transactions takes its fee, so it changes the balance.
+fn stands(needed: Amount, old: Amount, new: Amount) -> bool {
+    old == new || new < needed
 }
 
 /// What the node knew before the replica judged a request.
@@ -53,14 +40,13 @@ impl Before {
         Self { came: moment(), snapshot: api.history.latest() }
     }
 
-    /// Turns each `cannot_pay` that may be out of date into a refusal that passes. Returns the
-    /// positions of those that stand at this node alone.
+    /// Turns each `cannot_pay` that may be out of date into a refusal that passes.
     pub(super) async fn reconsider(
         self,
         api: &Arc<Api>,
         senders: impl Iterator<Item = Address>,
         answers: &mut [Result<(), Refusal>],
-    ) -> Vec<usize> {
+    ) {
         let short =
             senders.zip(&*answers).enumerate().filter_map(|(at, (sender, answer))| match *answer {
                 Err(Refusal::Ledger(CannotPay { needed, .. })) => Some(((at, needed), sender)),
@@ -68,18 +54,14 @@ impl Before {
             });
         let (needs, senders): (Vec<_>, Vec<_>) = short.unzip();
         if needs.is_empty() {
-            return Vec::new();
+            return;
         }
         let mut balances = Box::pin(self.balances(api, senders)).await.into_iter().flatten();
-        let mut here_alone = Vec::new();
         for (at, needed) in needs {
-            match balances.next().and_then(|[old, new]| Shortage::of(needed, old, new)) {
-                Some(Shortage::Anywhere) => {}
-                Some(Shortage::Here) => here_alone.push(at),
-                None => answers[at] = Err(Refusal::NotReady { retry_after_ms: RETRY_AFTER_MS }),
+            if !balances.next().is_some_and(|[old, new]| stands(needed, old, new)) {
+                answers[at] = Err(Refusal::NotReady { retry_after_ms: RETRY_AFTER_MS });
             }
         }
-        here_alone
     }
 
     /// What each sender had before, and has by the word from after the request came, if any comes.
@@ -107,10 +89,9 @@ mod tests {
 
     #[test]
     fn a_refusal_stands_unless_a_block_may_have_brought_or_freed_enough() {
-        let shortage = |old, new| Shortage::of(Amount(400), Amount(old), Amount(new));
-        assert_eq!(shortage(100, 399), Some(Shortage::Anywhere));
-        assert_eq!([shortage(500, 500), shortage(500, 99)], [const { Some(Shortage::Here) }; 2]);
+        let stands = |old, new| stands(Amount(400), Amount(old), Amount(new));
+        assert!(stands(100, 399) && stands(500, 500) && stands(500, 99));
         // Funded, and then a pending payment that was cancelled or made up for.
-        assert_eq!([shortage(100, 400), shortage(500, 499)], [None, None]);
+        assert!(!stands(100, 400) && !stands(500, 499));
     }
 }

@@ -1,0 +1,71 @@
+//! Refusing a transaction that its sender cannot pay for, before it leaves.
+//!
+//! Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
+//! while the money was there, and that copy is paid when money comes again.
+
+use std::time::Duration;
+
+use marrowgate_api::{Account, ErrorCode, Level, Problem};
+use marrowgate_ledger::NONCE_WORD_UNITS;
+use marrowgate_types::{Action, Amount, NONCES_PER_WORD, Nonce, Transaction, Units};
+
+use crate::{Client, NonceUse, Result};
+
+/// A node that cannot tell in this time is sent the transaction, and judges it itself.
+const CHECK_TIME: Duration = Duration::from_secs(5);
+
+/// What the sender must hold at least, if the nonce costs `nonce_units`.
+fn cost(transaction: &Transaction, unit_price: Amount, nonce_units: Units) -> Option<Amount> {
+    let moved = match &transaction.body().action {
+        Action::Transfer { amount, .. } => *amount,
+        Action::Call(call) => {
+            let prepaid = unit_price.checked_add(call.tip)?.checked_times(call.max_units)?;
+            prepaid.checked_add(call.value)?
+        }
+        _ => Amount::ZERO,
+    };
+    unit_price.checked_times(transaction.size_units() + nonce_units)?.checked_add(moved)
+}
+
+impl Client {
+    /// Why `transaction` need not be sent, if a current node shows that its sender is short.
+    pub(crate) async fn shortage(&self, transaction: &Transaction) -> Option<Problem> {
+        // A cancel may be paid from what it frees.
+        if matches!(transaction.body().action, Action::Cancel { .. }) {
+            return None;
+        }
+        let once = self.at(Level::Confirmed).allow_stale().with_patience(Duration::ZERO);
+        tokio::time::timeout(CHECK_TIME, once.find_shortage(transaction)).await.ok()?.ok()?
+    }
+
+    async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
+        let (body, genesis) = (transaction.body(), self.genesis().await?);
+        let (sender, nonce) = (body.sender, body.nonce);
+        let cost = |nonce_units| {
+            cost(transaction, genesis.params.unit_price, nonce_units).unwrap_or(Amount(u128::MAX))
+        };
+        if body.chain != genesis.chain()
+            || self.account(sender).await?.balance >= cost(NONCE_WORD_UNITS)
+        {
+            return Ok(None);
+        }
+        // Only a refusal needs all that is confirmed by now, which takes a node longer.
+        let Account { balance, .. } =
+            self.get(&format!("/v1/accounts/{sender}?max_age_ms=0")).await?;
+        let is_unused = async |nonce| {
+            Ok::<_, crate::Error>(self.nonce_use(sender, nonce).await? == NonceUse::Unused)
+        };
+        let opens_word =
+            nonce.0 > 0 && nonce.0 % NONCES_PER_WORD == 0 && is_unused(Nonce(nonce.0 + 1)).await?;
+        let needed = cost(if opens_word { NONCE_WORD_UNITS } else { Units::ZERO });
+        // An earlier run may have sent it, and the money may be gone for that very reason.
+        let is_short = balance < needed
+            && self.transaction(transaction.id()).await?.is_none()
+            && is_unused(nonce).await?;
+        let message = format!(
+            "it needs at least {needed} base units, and the sender has {balance}: add money, or \
+             send less"
+        );
+        Ok(is_short.then(|| Problem::new(ErrorCode::CannotPay, message)))
+    }
+}

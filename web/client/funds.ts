@@ -1,0 +1,61 @@
+// Refusing a transaction that its sender cannot pay for, before it leaves.
+//
+// Once it has left, `cannot_pay` shows nothing: a proxy may have left a copy at a node that took it
+// while the money was there, and that copy is paid when money comes again.
+
+import type { Account, Amount, Genesis, Hex, Transaction } from "./api.ts";
+import { Refused, unlessNotFound } from "./errors.ts";
+import { leastBalance, NONCES_PER_WORD, transactionId } from "./transaction.ts";
+import type { Transport } from "./transport.ts";
+
+/** A node that cannot tell in this time is sent the transaction, and judges it itself. */
+const CHECK_MS = 5_000;
+
+type Terms = { chain: Hex; genesis: Genesis };
+
+export class Funds {
+  readonly #http: Transport;
+  #terms: Terms | undefined;
+
+  constructor(http: Transport) {
+    this.#http = http.with({ allowStale: true, patienceMs: 0 });
+  }
+
+  /** Why `transaction` need not be sent, if a current node shows that its sender is short. */
+  async shortage(transaction: Transaction, signal?: AbortSignal): Promise<Refused | null> {
+    // A cancel may be paid from what it frees.
+    if (transaction.action.type === "cancel") return null;
+    const limit = AbortSignal.any([AbortSignal.timeout(CHECK_MS), ...(signal ? [signal] : [])]);
+    return this.#find(transaction, limit).catch(() => null);
+  }
+
+  async #find(transaction: Transaction, signal: AbortSignal): Promise<Refused | null> {
+    const terms = await (this.#terms ??
+      this.#http.request<Terms>("/v1/genesis", { timeless: true, signal }));
+    const unitPrice: Amount = terms.genesis.params.unit_price;
+    this.#terms = terms;
+    const [account, nonce] = [`/v1/accounts/${transaction.sender}`, BigInt(transaction.nonce)];
+    const read = async (demand = {}) => {
+      const query = { at: "confirmed", ...demand };
+      return BigInt((await this.#http.request<Account>(account, { query, signal })).balance);
+    };
+    const isUnknown = async (path: string) =>
+      (await unlessNotFound(this.#http.request(path, { signal }))) === null;
+    if (transaction.chain !== terms.chain) return null;
+    if ((await read()) >= leastBalance(transaction, unitPrice, true)) return null;
+    // Only a refusal needs all that is confirmed by now, which takes a node longer.
+    const balance = await read({ max_age_ms: 0 });
+    const opensWord =
+      nonce > 0n &&
+      nonce % BigInt(NONCES_PER_WORD) === 0n &&
+      (await isUnknown(`${account}/nonces/${nonce + 1n}`));
+    const needed = leastBalance(transaction, unitPrice, opensWord);
+    // An earlier run may have sent it, and the money may be gone for that very reason.
+    const isShort =
+      balance < needed &&
+      (await isUnknown(`/v1/transactions/${transactionId(transaction)}`)) &&
+      (await isUnknown(`${account}/nonces/${nonce}`));
+    const message = `it needs at least ${needed} base units, and the sender has ${balance}: add money, or send less`;
+    return isShort ? new Refused({ code: "cannot_pay", message }) : null;
+  }
+}
