@@ -35,6 +35,7 @@ use tokio_util::task::TaskTracker;
 
 use super::bugs::contain_async;
 use super::front::Front;
+use super::intake::{Intake, Part, WIDE_CONNECTIONS};
 use crate::process::open_file_limit;
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
@@ -88,6 +89,7 @@ struct House {
     limit: usize,
     residents: Arc<Semaphore>,
     visitors: Arc<Semaphore>,
+    wide: Arc<Semaphore>,
     /// Tells all residents that there are visitors.
     crowded: Notify,
     /// Tells one visitor that has sent nothing to leave.
@@ -160,6 +162,7 @@ pub(super) async fn serve(
         limit: bounds.residents,
         residents: Arc::new(Semaphore::new(bounds.residents)),
         visitors: Arc::new(Semaphore::new(bounds.visitors)),
+        wide: Arc::new(Semaphore::new(WIDE_CONNECTIONS)),
         crowded: Notify::new(),
         jostled: Notify::new(),
         stop: stop.clone(),
@@ -219,11 +222,14 @@ async fn attend(stream: TcpStream, house: Arc<House>, seat: Arc<Seat>) {
     }
 }
 
-async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
+async fn converse(mut stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
     stream.set_nodelay(true).ok()?;
-    let mut stream = TimeoutWriter::new(stream);
-    stream.set_timeout(Some(SILENCE));
+    let ((reader, writer), part) = (stream.split(), &Mutex::new(Part::Head(0)));
+    let mut writer = TimeoutWriter::new(writer);
+    writer.set_timeout(Some(SILENCE));
+    let stream = tokio::io::join(Intake::new(reader, part, house.wide.clone()), writer);
     let answer = |mut request: Request<Incoming>| {
+        *part.lock() = Part::Body;
         *seat.last_request.lock() = Some(Instant::now());
         seat.is_stream.store(request.uri().path() == "/v1/events", Ordering::Relaxed);
         let stays = seat.settle(house);
@@ -232,6 +238,7 @@ async fn converse(stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
         }
         async move {
             let mut response = house.front.answer(request).await;
+            *part.lock() = Part::Head(0);
             if !stays {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

@@ -16,6 +16,7 @@ mod events;
 mod feed;
 mod freshness;
 mod front;
+mod intake;
 mod lanes;
 mod memory;
 mod metrics;
