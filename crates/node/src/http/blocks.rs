@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use axum::response::IntoResponse;
 use marrowgate_api::{BlockInfo, BlockOutcomes, BlockSummary, ErrorCode, Level, RawBlock};
 use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 
+use super::freshness::denying_finality;
 use super::reply::{Encoding, Refused, Reply, binary, json};
 use super::request::{At, Path, Query};
 use super::{Api, App, describe};
@@ -20,7 +22,7 @@ pub(super) async fn block(
     Path(height): Path<Height>,
     Query(At { at }): Query<At>,
 ) -> Reply {
-    api.read(move |api, snapshot| {
+    about_block(&api, height, move |api, snapshot| {
         if height == Height::ZERO {
             return Ok(json(&genesis_block(api)?));
         }
@@ -41,6 +43,17 @@ pub(super) async fn block(
         }))
     })
     .await
+}
+
+/// Runs a read whose answer shows whether the block at `height` is final.
+async fn about_block(
+    api: &Arc<Api>,
+    height: Height,
+    work: impl FnOnce(&Api, &Snapshot) -> Reply + Send + 'static,
+) -> Reply {
+    let snapshot = api.snapshot()?;
+    let is_unsaved = !snapshot.is_final(height) && height <= snapshot.height(Level::Confirmed);
+    Ok(denying_finality(is_unsaved, api.read_from(snapshot, work).await.into_response()))
 }
 
 fn genesis_block(api: &Api) -> Reply<BlockInfo> {
@@ -73,7 +86,7 @@ pub(super) async fn outcomes(
     Path(height): Path<Height>,
     Query(At { at }): Query<At>,
 ) -> Reply {
-    api.read(move |_, snapshot| {
+    about_block(&api, height, move |_, snapshot| {
         let logged = read(snapshot, height, at)?;
         Ok(encoding.reply(&some_outcomes(&logged, snapshot.is_final(height), 0..records(&logged))))
     })
@@ -88,7 +101,7 @@ pub(super) async fn raw(
     Path(height): Path<Height>,
     Query(At { at }): Query<At>,
 ) -> Reply {
-    api.read(move |api, snapshot| {
+    about_block(&api, height, move |api, snapshot| {
         has_reached(snapshot, height, at)?;
         let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| unavailable(snapshot, height))?;
@@ -114,7 +127,7 @@ pub(super) async fn raw(
 #[utoipa::path(get, path = "/v1/blocks/{height}/packed", params(("height" = u64, Path)),
     responses((status = OK, content(("application/octet-stream")))))]
 pub(super) async fn packed(api: App, Path(height): Path<Height>) -> Reply {
-    api.read(move |api, snapshot| {
+    about_block(&api, height, move |api, snapshot| {
         has_reached(snapshot, height, Level::Final)?;
         let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| unavailable(snapshot, height))?;

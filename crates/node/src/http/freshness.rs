@@ -260,16 +260,29 @@ pub(super) async fn guard_state(
 
 async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next) -> Reply {
     let standing = await_demand(api, asked).await?;
-    let health = standing.health();
+    let ages = [standing, standing.at(Level::Final)].map(|it| (it, it.health()));
     let mut response = next.run(request).await;
+    let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
+    let (standing, health) = ages[usize::from(denies_finality)];
     label_age(health, response.headers_mut());
-    if !standing.is_cut_off() {
+    if !standing.is_cut_off() && !(denies_finality && health.stale) {
         return Ok(response);
     }
     if response.status() == StatusCode::NOT_FOUND {
         standing.require_current()?;
     }
     mark_stale(response, health.age_ms).await
+}
+
+#[derive(Clone, Copy)]
+struct DeniesFinality;
+
+/// A reply that calls a confirmed block not final, if it `does`, is as old as the final state.
+pub(super) fn denying_finality(does: bool, mut response: Response) -> Response {
+    if does {
+        response.extensions_mut().insert(DeniesFinality);
+    }
+    response
 }
 
 /// Waits a moment for a node that may soon meet `demand`.

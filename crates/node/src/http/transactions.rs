@@ -14,6 +14,7 @@ use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
 use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
 
 use super::describe::Values;
+use super::freshness::denying_finality;
 use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{Path, Payload};
 use super::{Api, App, describe};
@@ -32,6 +33,10 @@ pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
             (Found::Nothing, Some(transaction)) => {
                 Ok(json(&TransactionInfo::pending(&transaction, snapshot.height(Level::Confirmed))))
             }
+            (Found::Nothing, None) if snapshot.first_height() > Height(1) => Err(Refused::new(
+                ErrorCode::NotFound,
+                perhaps_older(snapshot, &format!("transaction {id}")),
+            )),
             (found, _) => show(api, snapshot, found, &format!("transaction {id}")),
         }
     })
@@ -71,7 +76,10 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
         if outcomes.contains(&None) {
             api.standing().require_current()?;
         }
-        Ok(encoding.reply(&Outcomes { height: snapshot.height(Level::Confirmed), outcomes }))
+        let is_unsaved = outcomes.iter().flatten().any(|it| it.status.has_ended() && !it.r#final);
+        let reply =
+            encoding.reply(&Outcomes { height: snapshot.height(Level::Confirmed), outcomes });
+        Ok(denying_finality(is_unsaved, reply))
     })
     .await
 }
@@ -130,10 +138,24 @@ fn outcome(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Optio
     })
 }
 
-fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
+fn unknown(snapshot: &Snapshot, subject: &str) -> String {
     let first = snapshot.first_height();
-    let unknown =
-        format!("{subject} is unknown at this node, whose history begins at block {first}");
+    format!("{subject} is unknown at this node, whose history begins at block {first}")
+}
+
+fn perhaps_older(snapshot: &Snapshot, subject: &str) -> String {
+    format!("{}. It may have taken effect earlier: ask another node", unknown(snapshot, subject))
+}
+
+fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
+    let is_unsaved = match found {
+        Found::Ended { height, .. } | Found::Lost { height, .. } => !snapshot.is_final(height),
+        _ => false,
+    };
+    describe(api, snapshot, found, subject).map(|reply| denying_finality(is_unsaved, reply))
+}
+
+fn describe(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
     Ok(json(&match found {
         Found::Open(receipt) => open(api, snapshot, &receipt)?,
         Found::Ended { receipt, height } => return ended(api, snapshot, &receipt, height),
@@ -148,10 +170,12 @@ fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
             }
         }
         Found::Forgotten => {
-            let message = format!("{unknown}. It may have taken effect earlier: ask another node");
+            let message = perhaps_older(snapshot, subject);
             return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
         }
-        Found::Nothing => return Err(Refused::new(ErrorCode::NotFound, unknown)),
+        Found::Nothing => {
+            return Err(Refused::new(ErrorCode::NotFound, unknown(snapshot, subject)));
+        }
     }))
 }
 
