@@ -2,18 +2,35 @@
 //!
 //! A name has a series of nonces, and moves to the next only when one has paid nothing for good.
 //! Changing how any of this is derived would pay old names again.
+//!
+//! A payment is signed exactly as every release signs it, so each knows the others'. All else is said
+//! by *stubs*: transfers of nothing to the sender, whose expiry is the message.
+//!
+//! | A stub uses a nonce of | And gives | So that |
+//! | --- | --- | --- |
+//! | the name without its spaces | the name's mark | no other spacing is paid |
+//! | the [`folded`] name | the payment's nonce | other letters for the name find its payment |
+//! | the payment, with its last bit turned | the name's mark | a name with the same nonce is not called paid |
+
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use caseless::Caseless;
 use marrowgate_client::NonceUse;
-use marrowgate_client::api::{TransactionInfo, TxStatus};
+use marrowgate_client::api::{ErrorCode, JsonAction, Level, TransactionInfo, TxStatus};
+use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_treasury::likeness;
-use marrowgate_types::{Action, Amount, Hash, Nonce, Timestamp, Transaction, encode};
+use marrowgate_types::{Action, Amount, Hash, Nonce, Timestamp, Transaction, TxId, encode};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 use super::{Session, Until};
 use crate::show;
+
+/// The least nonce of a named payment. Marks lie below it.
+const FIRST_NONCE: u64 = 1 << 52;
+/// How long a payment waits for a node to take the stub beside it.
+const STUB_TIME: Duration = Duration::from_secs(2);
 
 /// The [`likeness`] of `name` under Unicode's case folding and compatibility forms. Those never
 /// change for a character once it is assigned, and `Cargo.toml` pins which are.
@@ -48,14 +65,14 @@ fn without_greek_accents(name: &str) -> String {
     name.nfd().filter(is_kept).nfc().collect()
 }
 
-/// The nonce of an attempt at the payment with this key, and the expiry that marks it as that key's.
+/// The nonce of an attempt at the payment with this key, and the key's mark.
 ///
 /// The nonce lies from 2^52 up to 2^53: above those that signers draw, and exact in JavaScript. Two
-/// names may share one, so the expiry holds 46 more bits of the hash. It lies after the year 6000.
+/// names may share one, so the mark holds 46 more bits of the hash. As a time it lies after the year 6000.
 fn derive(key: &str, attempt: u32) -> (Nonce, Timestamp) {
     let hash = Hash::of(&encode(&("marrowgate.transfer", key, attempt)));
     let draw = |word: usize| u64::from_le_bytes(hash.0.as_chunks().0[word]);
-    (Nonce(1 << 52 | draw(0) >> 12), Timestamp(1 << 47 | draw(1) >> 18))
+    (Nonce(FIRST_NONCE | draw(0) >> 12), Timestamp(1 << 47 | draw(1) >> 18))
 }
 
 /// Whether `user`, which used `nonce`, shows for good that nothing was paid with it.
@@ -67,8 +84,28 @@ fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
 /// The first nonce of a series that may still pay, or has.
 struct Attempt {
     nonce: Nonce,
-    mark: Timestamp,
     user: Option<Box<TransactionInfo>>,
+    /// Whether a stub has led to it from the series.
+    is_borrowed: bool,
+}
+
+fn beside(nonce: Nonce) -> Nonce {
+    Nonce(nonce.0 ^ 1)
+}
+
+fn forgotten(name: &str) -> anyhow::Error {
+    anyhow::anyhow!(
+        "nothing was sent: the id {name:?} was used before this node's history begins. A node with \
+         an older history knows whether it paid"
+    )
+}
+
+fn spaced_otherwise(name: &str) -> anyhow::Error {
+    anyhow::anyhow!(
+        "nothing was sent: an id that differs from {name:?} only in its spaces has been used. If \
+         this is that payment, repeat its id as it was written. If it is another, give it an id \
+         that differs in more"
+    )
 }
 
 impl Session<'_> {
@@ -79,73 +116,133 @@ impl Session<'_> {
         name: &str,
         action: Action,
     ) -> anyhow::Result<(TransactionInfo, bool)> {
-        let (key, former_key) = (folded(name), likeness(name));
-        let former = if key == former_key { None } else { self.close(name, &former_key).await? };
-        let Attempt { nonce, mark, user } = match former {
-            Some(used) => used,
-            None => self.attempt(name, &key).await?,
+        let (own_key, key) = (likeness(name), folded(name));
+        let mark = derive(&key, 0).1;
+        let mut attempt = self.attempt(name, &own_key).await?;
+        if attempt.user.is_none() && key.contains(' ') {
+            self.bar_other_spacing(name, &key.replace(' ', ""), mark).await?;
+        }
+        if attempt.user.is_none() && key != own_key {
+            attempt = self.share(name, &key, &own_key).await?;
+        }
+        let payment = self.signer.sign_with(attempt.nonce, action)?;
+        let Some(user) = attempt.user else {
+            _ = tokio::time::timeout(STUB_TIME, self.mark(&payment, mark)).await;
+            return Ok((self.send_until(payment, self.args.wait).await?, false));
         };
-        let marked = self.signer.sign_until(nonce, Some(mark), action.clone())?;
-        // Releases before 0.3.0 sign it so.
-        let unmarked = self.signer.sign_with(nonce, action)?.id();
-        let earlier = match user {
-            Some(user) => {
-                ensure!(
-                    [marked.id(), unmarked].contains(&user.id),
-                    "nothing was sent: the id {name:?} belongs to another transaction, {} ({}). \
-                     Give this payment an id of its own",
-                    user.id,
-                    show::standing(&user)
-                );
-                eprintln!("nothing was sent: {name:?} was sent before, as {}", user.id);
-                user.id
-            }
-            None => {
-                let sent = self.send_until(marked, self.args.wait).await?;
-                if sent.failure.as_ref().and_then(|failure| failure.winner) != Some(unmarked) {
-                    return Ok((sent, false));
-                }
-                unmarked
-            }
-        };
-        Ok((self.join(earlier).await?, true))
+        if user.id != payment.id() && self.message_of(name, &user).await?.is_some() {
+            bail!(spaced_otherwise(name));
+        }
+        ensure!(
+            user.id == payment.id() && !self.is_anothers(name, attempt.nonce, mark).await?,
+            "nothing was sent: the id {name:?} belongs to another transaction, {} ({}). \
+             Give this payment an id of its own",
+            user.id,
+            show::standing(&user)
+        );
+        eprintln!("nothing was sent: {name:?} was sent before, as {}", user.id);
+        Ok((self.join(user.id).await?, true))
     }
 
+    /// A stub counts only once it is final, so this waits for any that it meets.
     async fn attempt(&self, name: &str, key: &str) -> anyhow::Result<Attempt> {
-        let mut count = 0;
+        let (mut count, mut borrowed) = (0, None);
         loop {
-            let (nonce, mark) = derive(key, count);
-            match self.client.nonce_use(self.signer.address(), nonce).await? {
-                NonceUse::Unused => return Ok(Attempt { nonce, mark, user: None }),
-                NonceUse::Forgotten => bail!(
-                    "nothing was sent: the id {name:?} was used before this node's history begins. \
-                     A node with an older history knows whether it paid"
-                ),
-                NonceUse::By(user) if paid_nothing(&user, nonce) => count += 1,
-                NonceUse::By(user) => return Ok(Attempt { nonce, mark, user: Some(user) }),
+            let (nonce, is_borrowed) =
+                (borrowed.unwrap_or(derive(key, count).0), borrowed.is_some());
+            let user = match self.client.nonce_use(self.signer.address(), nonce).await? {
+                NonceUse::Unused => return Ok(Attempt { nonce, user: None, is_borrowed }),
+                NonceUse::Forgotten => bail!(forgotten(name)),
+                NonceUse::By(user) => user,
+            };
+            if paid_nothing(&user, nonce) {
+                (count, borrowed) = (count + 1, None);
+                continue;
+            }
+            match self.message_of(name, &user).await? {
+                Some(_) if !user.r#final => self.settle(user.id, None).await?,
+                Some(Timestamp(next @ FIRST_NONCE..)) if !is_borrowed => {
+                    borrowed = Some(Nonce(next))
+                }
+                _ => return Ok(Attempt { nonce, user: Some(user), is_borrowed }),
             }
         }
     }
 
-    /// Makes sure that nothing can be paid under the key that releases before 0.3.0 give `name`, by
-    /// using its nonce for a transfer of nothing. Gives the attempt if something else has used it.
-    async fn close(&self, name: &str, key: &str) -> anyhow::Result<Option<Attempt>> {
+    /// Takes the nonce of the name without spaces, unless another spacing has.
+    async fn bar_other_spacing(
+        &self,
+        name: &str,
+        key: &str,
+        mark: Timestamp,
+    ) -> anyhow::Result<()> {
+        loop {
+            let Attempt { nonce, user, is_borrowed } = self.attempt(name, key).await?;
+            let stub = self.stub(nonce, mark)?;
+            match user {
+                None if !is_borrowed => self.settle(stub.id(), Some(&stub)).await?,
+                Some(user) if user.id == stub.id() => return Ok(()),
+                _ => bail!(spaced_otherwise(name)),
+            }
+        }
+    }
+
+    /// The attempt that all spellings with this `key` share. If there is none yet, that of `own_key` becomes it.
+    async fn share(&self, name: &str, key: &str, own_key: &str) -> anyhow::Result<Attempt> {
         loop {
             let attempt = self.attempt(name, key).await?;
-            let stopper = self.stopper(attempt.nonce)?;
-            match &attempt.user {
-                Some(user) if user.id != stopper.id() => return Ok(Some(attempt)),
-                Some(user) if user.r#final => return Ok(None),
-                _ => {}
+            if attempt.is_borrowed || attempt.user.is_some() {
+                return Ok(attempt);
             }
-            let failed = "this command paid nothing, since an older release may be paying this id: run this again";
-            self.follow(stopper.id(), Some(&stopper), Until::Final).await.context(failed)?;
+            let own = self.attempt(name, own_key).await?.nonce;
+            let stub = self.stub(attempt.nonce, Timestamp(own.0))?;
+            self.settle(stub.id(), Some(&stub)).await?;
         }
     }
 
-    fn stopper(&self, nonce: Nonce) -> anyhow::Result<Transaction> {
+    /// Sends the stub beside `payment`, unless its fee may leave too little for that.
+    async fn mark(&self, payment: &Transaction, mark: Timestamp) -> Option<()> {
+        let Action::Transfer { amount, .. } = payment.body().action else { return None };
+        let stub = self.stub(beside(payment.body().nonce), mark).ok()?;
+        let units = payment.size_units() + stub.size_units() + NONCE_WORD_UNITS;
+        let needed = self.params.unit_price.checked_times(units)?.checked_add(amount)?;
+        let client = self.client.at(Level::Confirmed);
+        client.account(self.signer.address()).await.ok().filter(|it| it.balance >= needed)?;
+        client.try_submit(&[stub]).await.ok().map(drop)
+    }
+
+    /// Whether the stub beside a payment shows it to be that of a name with another mark.
+    async fn is_anothers(&self, name: &str, nonce: Nonce, mark: Timestamp) -> anyhow::Result<bool> {
+        let used = self.client.nonce_use(self.signer.address(), beside(nonce)).await?;
+        let NonceUse::By(user) = used else { return Ok(false) };
+        Ok(self.message_of(name, &user).await?.is_some_and(|found| found != mark))
+    }
+
+    fn stub(&self, nonce: Nonce, message: Timestamp) -> anyhow::Result<Transaction> {
         let nothing = Action::Transfer { to: self.signer.address(), amount: Amount::ZERO };
-        Ok(self.signer.sign_with(nonce, nothing)?)
+        Ok(self.signer.sign_until(nonce, Some(message), nothing)?)
+    }
+
+    /// What `user` says, if it is a stub.
+    async fn message_of(
+        &self,
+        name: &str,
+        user: &TransactionInfo,
+    ) -> anyhow::Result<Option<Timestamp>> {
+        let signed = self.client.signed_transaction(user.id).await?;
+        let sent = signed.ok_or_else(|| forgotten(name))?.transaction;
+        let is_stub = sent.action == JsonAction::Transfer { to: sent.sender, amount: Amount::ZERO };
+        Ok(sent.expires.filter(|_| is_stub))
+    }
+
+    /// Waits until a stub has won or lost its nonce for good.
+    async fn settle(&self, id: TxId, unsent: Option<&Transaction>) -> anyhow::Result<()> {
+        match self.follow(id, unsent, Until::Final).await {
+            Err(error) if error.code() != Some(ErrorCode::NonceUsed) => Err(error).context(
+                "this command paid nothing, since it could not reserve the id: run it again",
+            ),
+            _ => Ok(()),
+        }
     }
 }
 

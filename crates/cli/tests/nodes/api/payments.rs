@@ -211,11 +211,50 @@ fn a_name_pays_once_in_any_spelling_and_with_any_release() {
         |name| net.json(&format!("transfer {shop} 10 --id {name}"))["sent_before"].take();
     let released = |name| block_on(net.client.send(&as_released(&net, name, shop), FINAL, |_| {}));
     assert_eq!(["Straße", "STRASSE", "straße"].map(was_paid), [false, true, true]);
-    assert!(released("Straße").is_err() && released("strasse").is_err());
+    assert!(released("strasse").is_err());
     for name in ["Maß", "rent"] {
         released(name).unwrap();
         assert_eq!(was_paid(name), true);
     }
+    assert_eq!(net.coins(shop), 30);
+}
+
+#[test]
+fn a_named_payment_is_the_transaction_that_earlier_releases_look_for() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    for name in ["rent", "Straße", "2027 Q1", "Maß 2"] {
+        let mut pay = net.command(&format!("transfer {shop} 10 --json --id"));
+        let paid = Ran::success(pay.arg(name)).json();
+        assert_eq!(paid["id"], json!(as_released(&net, name, shop).id()), "{name}");
+    }
+}
+
+#[test]
+fn a_name_in_another_spacing_is_neither_paid_nor_called_paid() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let pay = |name| Ran::of(net.command(&format!("transfer {shop} 10 --json --id")).arg(name));
+    for (first, twin) in
+        [("2027 Q1", "2027Q1"), ("2027Q2", "2027 q2"), ("1 23", "12 3"), ("Maß1", "MASS 1")]
+    {
+        assert_eq!(pay(first).json()["sent_before"], false);
+        pay(twin).assert_error("only in its spaces");
+        assert_eq!(pay(first).json()["sent_before"], true);
+    }
+    assert_eq!(net.coins(shop), 40);
+}
+
+#[test]
+fn a_transfer_that_was_not_waited_for_is_not_made_again_until_it_has_ended() {
+    let (net, shop) = (cut_off_follower(), user(1).address());
+    let pay = format!("transfer {shop} 10 --wait none");
+    let id = net.json(&format!("{pay} --api {}", net.apis(&[1])))["id"].take();
+    let again = net.run(&pay);
+    again.assert_error(&format!("unresolved: transaction {}", id.as_str().unwrap()));
+    again.assert_error("--id");
+    net.devnet.heal();
+    block_on(net.client(0).wait(id.as_str().unwrap().parse().unwrap(), FINAL, |_| {})).unwrap();
+    net.json(&pay);
+    net.json(&format!("transfer {shop} 10"));
     assert_eq!(net.coins(shop), 30);
 }
 
