@@ -61,6 +61,15 @@ export class Client {
     return this.#http.request("/v1/status", { timeless: true, signal });
   }
 
+  /** The time in the latest confirmed block of a node that is current. */
+  async time(): Promise<number> {
+    const { stale, confirmed } = await this.status();
+    if (confirmed && !stale) return confirmed.time;
+    // Any node serves its status, but only a current one serves these.
+    const current = new Client(this, { level: "confirmed", allowStale: false });
+    return (await current.block((await current.activity()).height)).time;
+  }
+
   /** The genesis as a node tells it. */
   async genesis(): Promise<api.Genesis> {
     type Reply = { genesis: api.Genesis };

@@ -13,8 +13,8 @@ const PROMPT_MS = 2_000;
 export interface Dating {
   /** The device's clock, which may be wrong, at the asking. */
   asked_ms: number;
-  /** The time of the latest block, read after the asking, unless that node was not current. */
-  chain_ms: number | null;
+  /** The time of the latest block, read after the asking from a node that is current. */
+  chain_ms: number;
   slot_ms: number;
   /** The date of the member's vote that stands, or 0, read after the asking too. */
   last_ms: number | string;
@@ -24,7 +24,7 @@ export interface Dating {
 
 /** The date, or null if the node was slow and that leaves the order of the votes in doubt. */
 export function castMs(dating: Dating): bigint | null {
-  const [chainMs, slack] = [dating.chain_ms ?? dating.asked_ms, CLOCK_SLOTS * dating.slot_ms];
+  const [chainMs, slack] = [dating.chain_ms, CLOCK_SLOTS * dating.slot_ms];
   const isPrompt = dating.elapsed_ms <= PROMPT_MS;
   // The chain's time at the asking lay between these.
   const earliest = chainMs - slack - (isPrompt ? 0 : dating.elapsed_ms);

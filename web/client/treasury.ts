@@ -189,14 +189,14 @@ export class Treasury {
         if (error instanceof Refused && error.code === "call_failed") return null;
         throw error;
       });
-    const [lastMs, status, { params }] = await Promise.all([
+    const [lastMs, chain_ms, { params }] = await Promise.all([
       last,
-      this.client.status(),
+      this.client.time(),
       this.client.genesis(),
     ]);
     const cast_ms = castMs({
       asked_ms: nowMs,
-      chain_ms: status.stale ? null : (status.confirmed?.time ?? null),
+      chain_ms,
       slot_ms: params.block_time_ms,
       last_ms: lastMs ?? 0,
       elapsed_ms: Math.round(performance.now() - asked),

@@ -6,10 +6,10 @@ use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Account, AccountHistory, Activity, Balances, BalancesRequest, BlockInfo, BlockOutcomes,
     CallRequest, Code, Computations, ContractInfo, Contracts, DoubleVote, DoubleVotes, ErrorCode,
-    GenesisInfo, Health, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest, Problem,
-    RawBlock, SignedTransaction, Simulation, Status, TransactionInfo, View,
+    GenesisInfo, Health, Level, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest,
+    Problem, RawBlock, SignedTransaction, Simulation, Status, TransactionInfo, View,
 };
-use marrowgate_types::{Address, Genesis, Height, Nonce, TxId};
+use marrowgate_types::{Address, Genesis, Height, Nonce, Timestamp, TxId};
 
 use crate::{Client, Result};
 
@@ -64,6 +64,16 @@ impl Client {
     pub async fn genesis(&self) -> Result<&Genesis> {
         let fetch = || async { Ok(self.get::<GenesisInfo>("/v1/genesis").await?.genesis) };
         self.genesis.get_or_try_init(fetch).await
+    }
+
+    /// The time in the latest confirmed block of a node that is current.
+    pub async fn time(&self) -> Result<Timestamp> {
+        let status = self.status().await?;
+        match status.confirmed.filter(|_| !status.stale) {
+            Some(block) => Ok(block.time),
+            // Any node serves its status, but only a current one serves these.
+            None => Ok(self.at(Level::Confirmed).block(self.activity().await?.height).await?.time),
+        }
     }
 
     /// A block and the ids in it.

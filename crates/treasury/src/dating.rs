@@ -15,8 +15,8 @@ const PROMPT_MS: u64 = 2_000;
 pub struct Dating {
     /// The device's clock, which may be wrong, at the asking.
     pub asked_ms: u64,
-    /// The time of the latest block, read after the asking, unless that node was not current.
-    pub chain_ms: Option<u64>,
+    /// The time of the latest block, read after the asking from a node that is current.
+    pub chain_ms: u64,
     /// The length of a slot.
     pub slot_ms: u64,
     /// The date of the member's vote that stands, or 0, read after the asking too.
@@ -28,8 +28,8 @@ pub struct Dating {
 impl Dating {
     /// The date, or nothing if the node was slow and that leaves the order of the votes in doubt.
     pub fn cast_ms(self) -> Option<u64> {
-        let Self { asked_ms, last_ms, elapsed_ms, .. } = self;
-        let (chain_ms, slack) = (self.chain_ms.unwrap_or(asked_ms), CLOCK_SLOTS * self.slot_ms);
+        let Self { asked_ms, chain_ms, last_ms, elapsed_ms, .. } = self;
+        let slack = CLOCK_SLOTS * self.slot_ms;
         // The chain's time at the asking lay between these.
         let is_prompt = elapsed_ms <= PROMPT_MS;
         let earliest = chain_ms.saturating_sub(slack + if is_prompt { 0 } else { elapsed_ms });
@@ -50,10 +50,9 @@ mod tests {
         let cases: Vec<serde_json::Value> =
             serde_json::from_str(include_str!("../tests/vote_dates.json")).unwrap();
         for case in cases {
-            let [asked_ms, slot_ms, last_ms, elapsed_ms] =
-                ["asked_ms", "slot_ms", "last_ms", "elapsed_ms"]
+            let [asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms] =
+                ["asked_ms", "chain_ms", "slot_ms", "last_ms", "elapsed_ms"]
                     .map(|name| case[name].as_u64().unwrap());
-            let chain_ms = case["chain_ms"].as_u64();
             let dating = Dating { asked_ms, chain_ms, slot_ms, last_ms, elapsed_ms };
             assert_eq!(dating.cast_ms(), case["cast_ms"].as_u64(), "{case}");
         }

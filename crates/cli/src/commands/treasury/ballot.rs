@@ -96,10 +96,10 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             let waiting = open?.calls.iter().filter(|call| call.contract == ballots).count();
             let last_ms = desk.books.reader.last_cast_ms(&id, &Who::Address(sender)).await?;
             let last_ms = last_ms.map_or(0, |ms| ms.saturating_add(waiting as u64));
-            let status = desk.books.client.status().await?;
+            let chain_ms = desk.books.client.time().await?.0;
             let dating = Dating {
                 asked_ms,
-                chain_ms: status.confirmed.filter(|_| !status.stale).map(|block| block.time.0),
+                chain_ms,
                 slot_ms: desk.books.params.block_time_ms,
                 last_ms,
                 elapsed_ms: asked.elapsed().as_millis().try_into()?,
