@@ -17,3 +17,5 @@ signs the very same transaction.
 
 **Cost, and what is left.** A payment that overdraws beside a pending one ends as unknown even with no proxy. A program on either
 client can still get a plain refusal if the block that spends the money comes between a proxy's two tries.
+
+The fix of [F186](bug-cannot-pay-after-a-block-is-paid.md) has replaced this one.

@@ -4,8 +4,12 @@ The project's own records admitted it.
 
 **How it shows.** 20,000 API connections can take 2.2 GB, and a 4 MiB message can swell to tens of MB before it is refused.
 
-**Cause, as far as known.** Each connection may hold 100 KB of buffers. See [connections.md](connections.md).
+**Cause.** A connection's read buffer grew with its longest head or largest read, past 64 KiB, and stayed so. See [connections.md](connections.md).
 
-**Test.** It has none yet.
+**Fix.** Only 512 connections may have such a buffer. The others read 4 KiB at a time, and a head of theirs waits past 8 KiB. A lower limit on
+headers was the other option, and would break a documented one.
 
-It is open, as there has been no time to try a fix.
+**Test.** `known-bugs/cases/admitted/connections_take_gigabytes.py`, and the test in `crates/node/src/http/intake.rs`.
+
+**Cost, and what is left.** MEASURED A crowd that holds all 512 places keeps out requests with over 8 KiB of headers. Each connection may still hold a
+body and a reply of 16 KiB outside the budgets. The cost in speed was not measured.

@@ -17,4 +17,5 @@ are left out. The script passes.
 **Cost.** If the final quorum is lost between a block's confirm votes and its finalize votes, reads of the final state get 503 until it is back.
 Nobody who is left can know better. `at=confirmed` is served.
 
-**Left.** In that state a transaction's status, and a block asked for by height, still say that it is not final.
+**The same elsewhere.** In that state a transaction's status, and a block asked for by height, still said that it was not final. Such a reply now has the
+final state's age: a 404 becomes a 503, and the others are marked stale. Refusing those too would end every wait for `confirmed`. The script checks both.

@@ -7,17 +7,18 @@
 **Cause.** `likeness` lowers letter by letter, with no case folding and no compatibility forms.
 
 **Fix.** A name's key is its `likeness` under Unicode's case folding and NFKD, from `caseless` and `unicode-normalization` at
-pinned versions. For most names that is the key of earlier releases. Where it is not, the command first looks at the old nonce.
-Looking is not enough, since an old payment may be pending, or an old command may run later. So it uses that nonce up with a
-transfer of nothing, and pays once that is final. My first version folded whole words, and a test of every letter against its
+pinned versions. For most names that is the key of earlier releases. Where it is not, the payment keeps the old nonce (F185), and a
+transfer of nothing at the key's nonce points to it. A name with spaces likewise first takes the nonce of the name without them, with a hash of
+its own spacing. So the chain does keep the earlier spelling, and `12 3` after `1 23` is refused. Looking is not enough in either case, since
+the other payment may be pending. My first version folded whole words, and a test of every letter against its
 capital found eleven Greek ones that differed.
 
-**Test.** `a_name_pays_once_in_any_spelling_and_with_any_release` in `crates/cli/tests/nodes/api/payments.rs`, and the tests of
+**Test.** `a_name_pays_once_in_any_spelling_and_with_any_release` and `a_name_in_another_spacing_is_neither_paid_nor_called_paid` in `crates/cli/tests/nodes/api/payments.rs`, and the tests of
 `crates/cli/src/send/named.rs`.
 
-**Cost, and what is left.** A name with such a letter, or with an accent on a Greek or Cyrillic one, costs a second fee and one
-more block, even with `--wait none`. What an earlier release paid as `Straße` is found only under that spelling. Spaces still
-count, since the chain does not keep the earlier spelling.
+**Cost, and what is left.** A space, and such a letter or an accent on a Greek or Cyrillic one, each cost a fee and one
+more final block, even with `--wait none`. What 0.2.0 paid as `Straße` or `2027 Q1` is not found as `STRASSE` or `2027Q1`: it left only a hash, and the
+spellings to try grow as 2 to the length. `known-bugs/cases/admitted/old_spacing_pays_twice.py` shows that.
 
 **In the treasury** the fund and the ballots compare a `skeleton` of each id and choice, without spacing, capitals, ligatures or styled letters, and the move to rules 3 enters every
 old id again. Full NFKC was tried first, and made the fund 276 KB, which is over the limit of a module. So the contracts have a smaller table than the command, and half-width katakana, for one, still

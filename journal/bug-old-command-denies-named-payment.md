@@ -1,11 +1,18 @@
-# F185: an old command denies a named payment
+# F185: an old command denied a named payment
 
-An independent, model-run test of the clients found it.
+**Found by** an independent, model-run test of the clients.
 
-**How it shows.** An earlier release's `transfer --id` calls this release's payment of that name "another transaction", and advises a new id, which would pay twice. Upgrade every machine that uses a key.
+**How it showed.** An earlier release's `transfer --id` called this release's payment of that name "another transaction", and advised a
+new id, which paid twice.
 
-**Cause, as far as known.** The fix of F6 marks a named payment with an expiry, which changes its id. A released command cannot be changed.
+**Cause.** The fix of F6 marked a named payment with an expiry, which changed its id. The fix of F73 put a transfer of nothing at the
+old nonce of a name such as `Straße`, with the same effect. A released command cannot be changed.
 
-**Test.** `known-bugs/cases/connectors/old_command_denies_named_payment.py`, which `known-bugs/run F185` runs.
+**Fix.** A payment is again the very transaction that 0.2.0 signs for that spelling. All that this release adds is said by other
+transactions, transfers of nothing whose expiry is the message. `crates/cli/src/send/named.rs` lists them.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_named_payment_is_the_transaction_that_earlier_releases_look_for` in `crates/cli/tests/nodes/api/payments.rs`, and
+`known-bugs/cases/connectors/old_command_denies_named_payment.py`.
+
+**Cost.** A second fee for each named payment, and up to five more requests. An earlier release that is given *another spelling* still
+does not find the payment: it pays again as it always did, or meets a transfer of nothing and refuses.

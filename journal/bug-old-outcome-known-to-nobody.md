@@ -11,5 +11,8 @@ The project's own records admitted it.
 **What is known.** The outcome is not lost. Among four producers with a window of 16 blocks and no archive, the id of a transfer in block 23 was unknown
 at height 700, and `/v1/blocks/23/outcomes` gave it, from the producers' pieces. The node says "unknown" and where its history begins, and never `failed`.
 
-It is open, and no fix was tried. Finding any id needs an index of 14 bytes a transaction for ever, twice what a producer among 60 keeps of the history
+**Made safe.** `status ID` advised "check the id", and the 404 said only "unknown". Where the history begins after block 1, both now say that it may have
+taken effect earlier. No command decides by an id: a rerun and `--id` ask by nonce, which the state keeps for ever, and pay nothing if it is used.
+
+The rest is open. Finding any id needs an index of 14 bytes a transaction for ever, twice what a producer among 60 keeps of the history
 itself. That index is what an archive is.

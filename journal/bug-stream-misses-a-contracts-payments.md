@@ -11,6 +11,9 @@ the released docs then failed, since they were given outcomes that those docs ru
 and a stream ended whenever the index was behind. Other nodes cannot know at all: they cannot run an old block again, and noting payees as blocks
 run would read a whole payout on the critical path. A real fix puts the payees in the block's outcome.
 
+**Also weighed, and not built.** Comparing a balance across each final block needs both states, which a resumed stream no longer has. Listing every call
+that succeeded needs no payees, but gives a wallet outcomes that the released docs rule out, as above.
+
 **Test.** `known-bugs/cases/clients/stream_misses_contract_payments.py`, which `known-bugs/run F146` runs.
 
 It is open.

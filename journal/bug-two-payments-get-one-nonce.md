@@ -8,12 +8,12 @@ and 1 in 9,000 after a million `--id` names.
 **Cause.** A signer draws one of 2^44 words, and a name's nonce has 52 bits. See [nonces-in-clients.md](nonces-in-clients.md).
 
 **Fix.** `Client::signer`, in both clients, asks whether its word has been used, and draws again if so. A named payment carries 46
-more bits of its name's hash, as an expiry after the year 6000. Two names with one nonce are then two transactions, and the second
+more bits of its name's hash, as the expiry of a transfer of nothing beside it (F185). So the second of two names with one nonce
 is refused.
 
 **Test.** `a_name_that_shares_its_nonce_with_another_is_refused_and_not_called_paid` in `crates/cli/tests/nodes/api/payments.rs`,
 and `a_word_that_the_key_has_used_is_drawn_again` in `crates/client/src/signer.rs`. TypeScript's second draw has no test.
 
-**Cost, and what is left.** One request for each signer, and 2 units for each named payment. An earlier release that repeats such
-a payment refuses, where it would have reported it. Signers can still meet if both draw before either's payment is in a block, in
+**Cost, and what is left.** One request for each signer, and a second fee for each named payment, which a key that is too poor for it
+leaves out. Signers can still meet if both draw before either's payment is in a block, in
 a halt, or if they are made without a client.

@@ -17,7 +17,7 @@ released version. But a command that hangs in another terminal holds its lock to
 twice that way. Now the second command gives the first three slots from its start. If that ends in time
 both pay, and otherwise the second refuses. The same trial paid twice when standard output was a full
 disk, so the note goes only after the result is printed.
-`--wait none` removes its note once a node has the transfer, since its user was told so.
+`--wait none` sets its note aside once a node has the transfer: its user was told so, but not how it ended.
 
 What a rerun does when the earlier payment turns out to have landed was the hard choice. Paying again is
 the fault itself. Failing and removing the note makes `until marrowgate transfer …` pay twice on its next

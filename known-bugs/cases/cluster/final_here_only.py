@@ -47,7 +47,7 @@ for delay in (0.75, 0.45, 0.9, 0.6, 1.05, 0.3, 1.2, 0.75, 0.45, 0.6)[: 2 if CONT
     if command.poll() == 0:
         paid = json.loads(command.communicate()[0])
         say("`transfer` says", {name: paid[name] for name in ("status", "final", "ended_height")})
-        if net.balance(payee) and net.get(f"/v1/accounts/{payee}", 1).get("balance") == "0":
+        if net.balance(payee) and net.get("/v1/status", 1)["final_height"] < paid["ended_height"]:
             time.sleep(20)
             replies = [net.get(f"/v1/accounts/{payee}?max_age_ms=0", i) for i in (1, 2, 3)]
             say(
@@ -56,6 +56,11 @@ for delay in (0.75, 0.45, 0.9, 0.6, 1.05, 0.3, 1.2, 0.75, 0.45, 0.6)[: 2 if CONT
                 "and they say",
                 *replies,
             )
+            status = net.get(f"/v1/transactions/{paid['id']}", 1)
+            block = http(f"{net.api(1)}/v1/blocks/{paid['ended_height']}")
+            say("of the payment and its block they say", status, block)
+            if (status.get("final") is False and not status.get("stale")) or block[0] == 404:
+                verdict(True, "its finality is missing from later reads that are not marked stale")
             shown = net.run("--json", "balance", payee, api=net.api(1, 2, 3))
             if shown.returncode == 0 and all(
                 it.get("balance") == "0" and not it.get("stale") for it in replies
