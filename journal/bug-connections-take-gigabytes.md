@@ -11,5 +11,6 @@ headers was the other option, and would break a documented one.
 
 **Test.** `known-bugs/cases/admitted/connections_take_gigabytes.py`, and the test in `crates/node/src/http/intake.rs`.
 
-**Cost, and what is left.** MEASURED A crowd that holds all 512 places keeps out requests with over 8 KiB of headers. Each connection may still hold a
+**Cost, and what is left.** 6,000 connections with unfinished heads of 60 KB take 28 KB each, against 73 before.
+A crowd that holds all 512 places keeps out requests with over 8 KiB of headers. Each connection may still hold a
 body and a reply of 16 KiB outside the budgets. The cost in speed was not measured.
