@@ -132,7 +132,7 @@ impl Payload {
         self.bytes.iter().map(cost).sum()
     }
 
-    pub(super) fn json<T: DeserializeOwned>(&self) -> Reply<T> {
+    pub(super) fn json<'a, T: Deserialize<'a>>(&'a self) -> Reply<T> {
         serde_json::from_slice(&self.bytes)
             .map_err(|error| Refused::bad_request(format!("the JSON body is not valid: {error}")))
     }

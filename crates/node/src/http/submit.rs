@@ -21,6 +21,8 @@ use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
 };
 use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 pub(super) use self::gate::Gate;
@@ -35,6 +37,8 @@ use super::{Api, App};
 const INLINE_BYTES: usize = 16 << 10;
 /// While this many signatures await their check, requests are refused. It is 0.2 to 0.6 s of a core.
 const MAX_UNCHECKED: usize = 32_768;
+/// Far more JSON values than any transaction has.
+const MAX_VALUES: usize = 8_192;
 
 /// One transaction, or a list of them.
 #[derive(ToSchema, serde::Serialize)]
@@ -155,6 +159,7 @@ fn has_room(api: &Api) -> Reply<Option<Problem>> {
 /// Decodes without the size limits, so that an oversized transaction gets a verdict of its own.
 fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
     if !payload.is_binary {
+        refuse_sprawl(payload, is_lone)?;
         let sent = if is_lone { vec![payload.json()?] } else { payload.json()? };
         return gather_valid(sent.len(), sent.into_iter().map(JsonTransaction::into_parts).map(Ok));
     }
@@ -163,6 +168,25 @@ fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
     let sent = (0..count).map(|_| BorshDeserialize::deserialize(&mut rest).map_err(bad_borsh));
     let checked = gather_valid(count, sent)?;
     rest.is_empty().then_some(checked).ok_or_else(|| bad_borsh("bytes follow the last transaction"))
+}
+
+/// An action is parsed as a tree before its fields are checked, and a tree of tiny values takes many
+/// times the memory of its text.
+fn refuse_sprawl(payload: &Payload, is_lone: bool) -> Reply<()> {
+    if payload.bytes.len() <= MAX_VALUES {
+        return Ok(());
+    }
+    let check = |text: &[u8]| {
+        let values = text.iter().filter(|it| matches!(it, b',' | b'[' | b'{')).count();
+        Refused::unless_within(values, MAX_VALUES, "values in one transaction")
+    };
+    if is_lone {
+        return check(&payload.bytes);
+    }
+    // Counting them takes no memory, and listing them does.
+    let count = payload.json::<Vec<IgnoredAny>>()?.len();
+    Refused::unless_within(count, SUBMIT_TRANSACTIONS, "transactions")?;
+    payload.json::<Vec<&RawValue>>()?.iter().try_for_each(|it| check(it.get().as_bytes()))
 }
 
 fn gather_valid(

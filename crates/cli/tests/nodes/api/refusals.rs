@@ -186,3 +186,13 @@ async fn a_full_node_refuses_at_once_and_the_client_sends_the_rest_later() {
     net.client.send_all(&many, FINAL, |_| {}).await.unwrap();
     assert_eq!(net.client.account(user(1).address()).await.unwrap().balance.0, 10_000);
 }
+
+#[tokio::test]
+async fn a_transaction_of_countless_values_is_refused_before_it_is_parsed() {
+    let net = Network::start(&plan(1, 0));
+    let lone = format!(r#"{{"action":{{"type":"reserve","x":[{}0]}}}}"#, "0,".repeat(100_000));
+    for body in [format!("[{lone}]"), lone] {
+        let (status, reply) = net.http("/v1/transactions", Some(body)).await;
+        assert_eq!(status, 413, "{reply}");
+    }
+}
