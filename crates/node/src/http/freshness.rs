@@ -265,7 +265,8 @@ async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
     let (standing, health) = ages[usize::from(denies_finality)];
     label_age(health, response.headers_mut());
-    if !standing.is_cut_off() && !(denies_finality && health.stale) {
+    let is_stale = standing.is_cut_off() || (denies_finality && health.stale);
+    if !is_stale {
         return Ok(response);
     }
     if response.status() == StatusCode::NOT_FOUND {
