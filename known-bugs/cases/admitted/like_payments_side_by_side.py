@@ -1,4 +1,4 @@
-"""Without --id, a `transfer` that is started twice at once, or again once `--wait none` has landed, pays twice.
+"""Without --id, a `transfer` pays twice if it is started twice at once, or after `--wait none` has landed.
 
 The words of a rerun and of a second payment are the same. With --control every run has one --id.
 """
