@@ -162,10 +162,24 @@ impl Snapshot {
 
     /// The id of the transaction that used a nonce, if this node can name it.
     pub(crate) fn winner(&self, sender: Address, nonce: Nonce) -> Result<Option<TxId>> {
+        Ok(self.winner_since(sender, nonce)?.map(|(id, _)| id))
+    }
+
+    /// The same, with the first block that held it.
+    fn winner_since(&self, sender: Address, nonce: Nonce) -> Result<Option<(TxId, Height)>> {
+        let since =
+            |receipt: Receipt, height| (receipt.id, receipt.call().map_or(height, |it| it.held));
         Ok(match self.nonce_receipt(sender, nonce)? {
-            Some((receipt, _)) => Some(receipt.id),
-            None => self.confirmed.state.open_receipt(sender, nonce)?.map(|call| call.id),
+            Some((receipt, height)) => Some(since(receipt, height)),
+            None => {
+                let open = self.confirmed.state.open_receipt(sender, nonce)?;
+                open.map(|call| since(call, Height::ZERO))
+            }
         })
+    }
+
+    fn lacks_none(&self, first: Height, last: Height) -> bool {
+        first >= self.shared.blocks.oldest() && self.gaps.downward(last).next() < Some(first)
     }
 
     /// A receipt of an open call is only as new as its block, so the state has the last word.
@@ -218,7 +232,8 @@ impl Snapshot {
         (self.shared.blocks.oldest()..=self.height(Level::Confirmed)).contains(&height)
     }
 
-    /// The first, so that later copies move neither its height nor its finality.
+    /// The first, so that later copies move neither its height nor its finality. Any block since the
+    /// winner's may have been the first.
     fn first_repeat(&self, id: TxId) -> Result<Found> {
         let mut places =
             self.hints.find(Key::Repeat(id)).collect::<std::result::Result<Vec<_>, _>>()?;
@@ -227,8 +242,10 @@ impl Snapshot {
             let repeat =
                 self.block(height)?.and_then(|it| it.outcome.repeats.get(ordinal).copied());
             if let Some(repeat) = repeat.filter(|repeat| repeat.id == id) {
-                return Ok(match self.winner(repeat.sender, repeat.nonce)? {
-                    Some(winner) if winner != id => Found::Lost { repeat, height, winner },
+                return Ok(match self.winner_since(repeat.sender, repeat.nonce)? {
+                    Some((winner, since)) if winner != id && self.lacks_none(since, height) => {
+                        Found::Lost { repeat, height, winner }
+                    }
                     _ => Found::Forgotten,
                 });
             }

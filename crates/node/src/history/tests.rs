@@ -210,10 +210,12 @@ impl World {
         let (held, _) = &*self.log.0.lock();
         let (mut found, mut winners, mut nameable) =
             (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        let mut won_at = BTreeMap::new();
         for (tip, outcome) in &self.chain {
             let (height, is_held) = (tip.block.height, held.contains_key(&tip.block.height));
             for receipt in &outcome.receipts {
                 winners.insert(receipt.nonce, receipt.id);
+                won_at.entry(receipt.id).or_insert(height);
                 if let (Kind::Cancel { nonce, ended: None }, Status::Succeeded) =
                     (&receipt.kind, &receipt.status)
                 {
@@ -232,7 +234,9 @@ impl World {
         for (&height, block) in held {
             for repeat in &block.outcome.repeats {
                 let winner = winners[&repeat.nonce];
-                found.entry(repeat.id).or_insert(if nameable.contains(&winner) {
+                let is_first =
+                    (won_at[&winner].0..height.0).all(|it| held.contains_key(&Height(it)));
+                found.entry(repeat.id).or_insert(if is_first && nameable.contains(&winner) {
                     Found::Lost { repeat: *repeat, height, winner }
                 } else {
                     Found::Forgotten
