@@ -88,19 +88,47 @@ fn is_ascii_graphic(text: &str) -> bool {
 }
 
 /// The [`likeness`] of `text` without spaces, and with each letter as its capital shows it: `ß` is
-/// `ss`, a final sigma is a sigma, and Greek has no accents. Ligatures and styled letters are spelt out.
+/// `ss`, a final sigma is a sigma, and Greek has no accents or other marks. Ligatures and styled letters are spelt out.
 pub fn skeleton(text: &str) -> String {
     let likeness = likeness(text);
     let mut skeleton = String::with_capacity(likeness.len());
+    let mut is_after_accent = false;
     for c in likeness.chars().filter(|&c| c != ' ') {
-        match spelt_out(c) {
-            Some(letters) => skeleton.push_str(letters),
-            None if c == '\u{301}' && skeleton.ends_with(['ϊ', 'ϋ']) => {}
-            None if c.is_ascii() => skeleton.push(c),
-            None => skeleton.push(unstyled(c)),
+        if c.is_ascii() {
+            skeleton.push(c);
+            is_after_accent = false;
+        } else if let Some(letters) = bare_greek(c) {
+            skeleton.push_str(letters);
+            is_after_accent = true;
+        } else if !(is_after_accent && matches!(c, '\u{300}'..='\u{342}')) {
+            match spelt_out(c) {
+                Some(letters) => skeleton.push_str(letters),
+                None => skeleton.push(unstyled(c)),
+            }
+            is_after_accent = false;
         }
     }
     skeleton
+}
+
+/// The likeness of a small Greek letter without its marks. An iota below it is one beside its capital.
+fn bare_greek(c: char) -> Option<&'static str> {
+    Some(match c {
+        'ά' | 'ἀ'..='ἇ' | '\u{1F70}' | '\u{1F71}' | 'ᾰ' | 'ᾱ' | 'ᾶ' => "a",
+        'έ' | 'ἐ'..='ἕ' | '\u{1F72}' | '\u{1F73}' => "e",
+        'ή' | 'ἠ'..='ἧ' | '\u{1F74}' | '\u{1F75}' | 'ῆ' => "h",
+        'ί' | 'ϊ' | 'ΐ' | 'ἰ'..='ἷ' | '\u{1F76}' | '\u{1F77}' | 'ῐ'..='ῗ' | '\u{1FBE}' => {
+            "i"
+        }
+        'ό' | 'ὀ'..='ὅ' | '\u{1F78}' | '\u{1F79}' => "o",
+        'ῤ' | 'ῥ' => "p",
+        'ύ' | 'ϋ' | 'ΰ' | 'ὐ'..='ὗ' | '\u{1F7A}' | '\u{1F7B}' | 'ῠ'..='ῧ' => "y",
+        'ώ' | 'ὠ'..='ὧ' | '\u{1F7C}' | '\u{1F7D}' | 'ῶ' => "ω",
+        'ᾀ'..='ᾇ' | 'ᾲ'..='ᾷ' => "ai",
+        'ᾐ'..='ᾗ' | 'ῂ'..='ῇ' => "hi",
+        'ᾠ'..='ᾧ' | 'ῲ'..='ῷ' => "ωi",
+        _ => return None,
+    })
 }
 
 fn spelt_out(c: char) -> Option<&'static str> {
@@ -134,24 +162,19 @@ fn unstyled(c: char) -> char {
         '⁰' | '⁴'..='⁹' => nth(b'0', '⁰', 10),
         '²' | '³' => nth(b'2', '²', 2),
         '¹' => '1',
-        'ª' | 'ά' => 'a',
+        'ª' => 'a',
         'ϐ' => 'b',
-        'έ' | 'ϵ' => 'e',
-        'ή' => 'h',
-        'ı' | 'ί' => 'i',
+        'ϵ' => 'e',
+        'ı' => 'i',
         'ϰ' => 'k',
         'µ' => 'm',
-        'º' | 'ό' => 'o',
+        'º' => 'o',
         'ϱ' => 'p',
         'ſ' => 's',
-        'ύ' => 'y',
         'ς' => 'σ',
         'ϑ' => 'θ',
         'ϕ' => 'φ',
         'ϖ' => 'π',
-        'ώ' => 'ω',
-        'ΐ' => 'ϊ',
-        'ΰ' => 'ϋ',
         _ => c,
     }
 }
@@ -312,6 +335,21 @@ mod tests {
             ("\u{212B}ret", BadName::Irregular),
         ] {
             assert_eq!(check_label(bad), Err(cause), "{bad:?}");
+        }
+    }
+
+    #[test]
+    fn a_greek_letter_has_the_skeleton_of_its_bare_capital() {
+        use unicode_normalization::UnicodeNormalization;
+
+        assert_eq!(skeleton("Μάιος άυλος"), skeleton("ΜΑΪΟΣ ΑΫΛΟΣ"));
+        let letters = ('ΐ'..='ώ').chain('Ά'..='Ώ').chain('ἀ'..='ῼ').filter(|it| it.is_alphabetic());
+        for letter in letters {
+            let capital = String::from_iter(letter.nfd().flat_map(char::to_uppercase));
+            let bare = capital.replace(|it| ('\u{300}'..='\u{344}').contains(&it), "");
+            for text in [letter.into(), String::from_iter(letter.nfd())] {
+                assert_eq!(skeleton(&text), skeleton(&bare), "{letter}");
+            }
         }
     }
 }
