@@ -11,7 +11,7 @@ from harness.net import Net
 
 net, member = Net(), someone("member")
 treasury = net.treasury(sheet([("m", member, 1)]))["treasury"]
-for name in ("Ιούνιος 2027", "ΙΟΥΝΙΟΣ 2027") if CONTROL else ("Μάιος 2027", "ΜΑΪΟΣ 2027"):  # noqa: RUF001
+for name in ("Ιούνιος 2027", "ΙΟΥΝΙΟΣ 2027") if CONTROL else ("Μάιος 2027", "ΜΑΪΟΣ 2027"):
     net.run("treasury", "dividend", treasury, 100, "--id", name)
 say("the member has", balance := net.balance(member))
 verdict(balance > 100 * 10**6, "one name in two cases paid two dividends", "it was paid once")
