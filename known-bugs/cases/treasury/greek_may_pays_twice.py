@@ -1,6 +1,6 @@
 """A dividend named "Μάιος" (May) is paid again as "ΜΑΪΟΣ", which is that word in capitals.
 
-Greek capitals drop the accent, and then put a diaeresis on the next ι or υ, so that the two vowels stay
+Greek capitals drop the accent, and then put a diaeresis on the next iota or upsilon, so that the vowels stay
 apart. Unicode's CLDR and JavaScript's toLocaleUpperCase("el") do so. The fix of F184 folds that for
 `transfer --id`, but the contracts' `skeleton` keeps the diaeresis. --control uses June, which needs none.
 """
