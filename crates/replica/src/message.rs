@@ -49,7 +49,7 @@ pub enum Message {
     Batches(Vec<HeldBatch>),
     /// Up the follower tree.
     Transactions(Vec<Transaction>),
-    /// Down the follower tree: a block is confirmed or final.
+    /// Down the follower tree, or up to a producer that seeks the chain: a block is confirmed or final.
     Certified {
         /// The proof.
         certificate: Arc<Certificate>,
@@ -116,6 +116,8 @@ pub struct Status {
     pub leads_to_archive: bool,
     /// Whether it is a producer that has yet to get its share of history back.
     pub is_rebuilding: bool,
+    /// Whether it is a producer that is about to go on from an old or empty disk.
+    pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.
     pub way_ms: u16,
     /// How many more followers it could feed, or how many too many it does.
@@ -126,6 +128,13 @@ pub struct Status {
     pub vitals: crate::Vitals,
     /// The other producers that a producer does not hear.
     pub unheard: Vec<marrowgate_types::ProducerId>,
+}
+
+impl Status {
+    /// Whether the node says that its log has the confirmed block at `height`.
+    pub(crate) fn has_logged(&self, height: Height) -> bool {
+        (self.oldest..=self.confirmed).contains(&height)
+    }
 }
 
 /// What a node gives a follower.

@@ -28,6 +28,8 @@ pub struct Verifier {
     pub(crate) committee: Arc<Committee>,
     pub(crate) params: Params,
     pub(crate) is_producer: bool,
+    /// Whether it may take blocks from followers, as a producer does only on `--trust-disk`.
+    pub(crate) asks_followers: bool,
     /// What has been checked before, and is not checked again.
     pub(crate) pool: Pool,
     pub(crate) checked: Checked,
@@ -87,7 +89,7 @@ impl Verifier {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                require(!self.is_producer, "only followers are fed")?;
+                require(self.asks_followers, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
             }
             Message::Vouched(batches) => {
@@ -139,7 +141,7 @@ impl Verifier {
             | Message::Tending(Tending::Beat)
             | Message::Pulse(_) => {}
             Message::Reply { response, .. } => {
-                let asked = !self.is_producer || from.producer().is_some();
+                let asked = self.asks_followers || from.producer().is_some();
                 require(asked, "producers ask nothing of followers")?;
                 return self.response(response);
             }

@@ -27,7 +27,7 @@ pub(crate) struct Args {
     #[arg(default_value = "warn,marrowgate=info")]
     log: String,
     /// Let a restored producer go on where too few others can vouch for the chain. Blocks that no
-    /// running producer holds are lost, even final ones. Use it for one start only
+    /// running node holds are lost, even final ones. Use it for one start only
     // It gains a chain that goes on, and is off because of that loss. `Config::trust_disk` says when
     // to turn it on, and `journal/old-disks.md` why nothing safer will do.
     #[arg(long)]

@@ -41,6 +41,17 @@ impl Consensus {
         stranded.or_else(|| self.restart.hindrance(&self.record))
     }
 
+    /// Whether the chain stands still, and this producer is about to go on without witnesses.
+    pub fn is_about_to_trust(&self) -> bool {
+        self.restart.may_overrule() && !self.majority_can_lead()
+    }
+
+    /// Reports whether a follower may yet show a later block than any producer has. The operator's
+    /// word ends no recovery meanwhile.
+    pub fn set_awaiting_followers(&mut self, is_awaiting: bool) {
+        self.is_awaiting_followers = is_awaiting;
+    }
+
     /// Ends the recovery when the witnesses have spoken, or in their stead the operator.
     pub(super) fn end_recovery(&mut self, tip: Holding) {
         if self.restart.prove(&self.committee, &mut self.record) {
@@ -52,7 +63,7 @@ impl Consensus {
         } else if self.restart.may_overrule() {
             let wait_ms = if self.committee.size() == 1 { 0 } else { LAST_CALL_MS };
             let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
-            if self.reached(due) {
+            if self.reached(due) && !self.is_awaiting_followers {
                 self.restart.overrule(self.round(), &mut self.record);
                 self.unsaved.get_or_insert_default();
                 self.actions.push(Action::Trusted(block));

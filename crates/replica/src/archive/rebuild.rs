@@ -70,8 +70,7 @@ impl Archive {
         let is_at_risk = |segment: u64| {
             let holders = || {
                 peers.matching(|peer, link| {
-                    let held = link.status.oldest..=link.status.confirmed;
-                    peer.producer().is_some() && held.contains(&first(segment))
+                    peer.producer().is_some() && link.status.has_logged(first(segment))
                 })
             };
             segment + 1 < self.frontier || holders().len() < shelf.code.vouchers.max(2)

@@ -22,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::feed::Feed;
 pub(crate) use self::follow::Follower;
+pub(crate) use self::search::LONGEST_PAUSE_BEATS;
 pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};

@@ -24,7 +24,7 @@ const PATIENCE_MS: u64 = 1_000;
 /// stopped, and handshakes would only burden producers that are trying to recover. The pause then
 /// doubles with each attempt, up to so many heartbeats.
 const HASTY_FAILURES: u32 = 8;
-const LONGEST_PAUSE_BEATS: u32 = 8;
+pub(crate) const LONGEST_PAUSE_BEATS: u32 = 8;
 /// The search for a spare slows down to this pace while it fails, and to the second for the first so
 /// many attempts of a follower that has too few.
 const SLOWEST_SEARCH_MS: u64 = 30_000;

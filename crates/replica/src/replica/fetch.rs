@@ -179,7 +179,7 @@ impl Replica {
             tried.clear();
         }
         let rank = |&(peer, link): &(Peer, &Link)| {
-            let logged = (link.status.oldest..=link.status.confirmed).contains(&height);
+            let logged = link.status.has_logged(height);
             let recent = height > link.status.confirmed;
             let first_hand = recent && (link.gets == Place::Fed || Some(peer) == leader);
             (!tried.contains(&peer), !self.is_quiet(link), logged || first_hand, recent)

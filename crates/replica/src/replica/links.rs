@@ -80,6 +80,7 @@ impl Replica {
             leads_to_archive: self.archive.store.is_archive()
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
+            seeks_chain: self.seeks_chain(),
             way_ms: self
                 .peers
                 .upstream()
@@ -150,7 +151,8 @@ impl Replica {
         }
         for peer in self.peers.matching(|peer, link| {
             let mesh = self.role.is_producer() && peer.producer().is_some();
-            let used = mesh || link.gives != Place::None || link.gets != Place::None;
+            let used =
+                mesh || self.seeks_chain() || link.gives != Place::None || link.gets != Place::None;
             !used && link.since_ms + UNUSED_MS <= now_ms && !self.role.is_asking(peer)
         }) {
             self.disconnect(peer, "the link serves neither end");

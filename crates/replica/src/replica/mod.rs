@@ -32,6 +32,7 @@ mod overlay;
 mod produce;
 mod pulse;
 mod readiness;
+mod restore;
 mod role;
 mod serve;
 mod sync;
@@ -134,6 +135,7 @@ impl Replica {
                 committee,
                 params: params.clone(),
                 is_producer: me.producer().is_some(),
+                asks_followers: me.producer().is_none() || config.trust_disk,
                 pool: mempool.pool(),
                 checked: batches.checked(),
             },
@@ -285,6 +287,7 @@ impl Replica {
         }
         self.with_mempool(Mempool::pass);
         self.with_mempool(Mempool::use_visit);
+        self.await_followers();
         loop {
             if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
@@ -320,7 +323,10 @@ impl Replica {
                     self.hear_producer(from, message);
                 }
             }
-            Message::Status(status) => link.status = status,
+            Message::Status(status) => {
+                link.status = status;
+                self.offer_chain(from);
+            }
             Message::Pulse(pulse) => {
                 self.read_clock(from, &pulse);
                 self.hear_pulse(from, pulse);
@@ -340,6 +346,9 @@ impl Replica {
                 self.with_mempool(|mempool, around| {
                     mempool.take_forwarded(around, from, transactions)
                 });
+            }
+            Message::Certified { certificate, .. } if self.role.is_producer() => {
+                self.take_offer(from, certificate);
             }
             Message::Certified { certificate, block } => {
                 block.into_iter().for_each(|block| self.chain.tree.add_certified(block));

@@ -257,7 +257,7 @@ impl Replica {
                 self.run(JobKind::SaveProofs, move || save_proofs(&*disk, &proofs), |_, ()| {});
             }
             Action::Trusted(block) => tracing::warn!(
-                "going on from block {} ({}) on the operator's word. No producer that has answered \
+                "going on from block {} ({}) on the operator's word. No node that has answered \
                  holds a later one, so any later block is lost, even if it was final. A node that \
                  comes back with such a block stops the chain. Start without --trust-disk next time",
                 block.height,

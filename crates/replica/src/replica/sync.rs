@@ -10,7 +10,7 @@ use super::Replica;
 use crate::catch_up::{Download, Imported, Target};
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoint;
-use crate::{JobKind, Peer, Request, Response, Settings, Status, Tip, Update};
+use crate::{JobKind, Peer, Request, Response, Settings, Tip, Update};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
@@ -76,6 +76,9 @@ impl Replica {
     }
 
     fn is_far(&self, height: Height) -> bool {
+        if self.can_run_followers_blocks() {
+            return false;
+        }
         let confirmed = self.chain.confirmed().block.height;
         let mut gap = self.config.settings.sync_gap_blocks;
         if confirmed == Height::ZERO && gap <= Settings::default().sync_gap_blocks {
@@ -99,8 +102,7 @@ impl Replica {
 
     fn is_next_block_offered(&self) -> bool {
         let next = self.chain.confirmed().block.height.next();
-        let logged = |status: &Status| (status.oldest..=status.confirmed).contains(&next);
-        self.peers.sources(self.role.is_producer()).any(|(_, it)| logged(&it.status))
+        self.peers.sources(self.role.is_producer()).any(|(_, it)| it.status.has_logged(next))
     }
 
     /// Whether the peers have blocks to go on with, and no state. The one that had it may be a liar.

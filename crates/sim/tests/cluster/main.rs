@@ -16,6 +16,7 @@ mod messages;
 mod net;
 mod rebuilding;
 mod restored_archives;
+mod restored_followers;
 mod restores;
 mod unreadable;
 

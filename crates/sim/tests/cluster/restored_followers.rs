@@ -1,0 +1,55 @@
+//! A chain whose only copy is at a follower.
+
+use marrowgate_disk::MemDisk;
+
+use crate::ALICE;
+use crate::archive::{recall_all, until_settled};
+use crate::net::Net;
+
+/// Every producer loses its disk, or all but the start of it, while an archive follows the chain.
+fn restore_from_follower(producers: usize, keep_blocks: Option<u64>, has_old_copy: bool) {
+    let mut net = Net::set_up(producers, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 8);
+        (setup.settings.keep_blocks, setup.settings.archive) = (keep_blocks, Some(true));
+    });
+    net.run_slots(5);
+    let old_copy = net.nodes[0].disk.copy();
+    net.pay(0, ALICE, 50);
+    net.run_slots(100);
+    net.mid_slot();
+    let (last, backup) = (net.final_height(producers), net.nodes[producers].disk.copy());
+    for at in 0..producers {
+        net.replace_disk(at, MemDisk::new());
+        net.nodes[at].config.trust_disk = true;
+    }
+    if has_old_copy {
+        net.replace_disk(0, old_copy);
+    }
+    net.replace_disk(producers, backup);
+    net.start(producers);
+    // By now the follower dials as seldom as it ever does.
+    net.run_ms(30_000);
+    (0..producers).for_each(|at| net.start(at));
+    net.until_paid(ALICE, 50);
+    net.pay(0, ALICE, 1);
+    net.until_paid(ALICE, 51);
+    net.run_slots(16);
+    (0..producers).for_each(|at| until_settled(&mut net, at));
+    net.kill(producers);
+    recall_all(&mut net, 0, last);
+}
+
+#[test]
+fn producers_with_empty_disks_go_on_from_a_followers_backup() {
+    restore_from_follower(4, None, false);
+}
+
+#[test]
+fn a_lone_producer_with_an_old_backup_goes_on_from_a_followers_newer_one() {
+    restore_from_follower(1, None, true);
+}
+
+#[test]
+fn producers_take_the_state_and_the_segments_of_a_follower_whose_log_begins_later() {
+    restore_from_follower(4, Some(4), false);
+}
