@@ -1,11 +1,18 @@
-# F181: a pruned producer is unready at every start
+# F181: a pruned producer was unready at every start
 
 An independent, model-run test of the disks, backups and history found it.
 
-**How it shows.** A producer among several that deleted blocks under 0.1.0 is not ready for 36 s after each start.
+**How it showed.** A producer among several that deleted blocks under 0.1.0 was not ready for 36 s after each start. Its `lacking_segments`, which must be 0 before another disk is replaced, never fell to 0.
 
-**Cause, as far as known.** `crates/replica/src/archive/rebuild.rs` waits anew at each start for segments that nobody has.
+**Cause.** It could not tell a segment that nobody can seal from a share that is on its way, so it waited out its patience anew at each start.
 
-**Test.** `known-bugs/cases/disks/pruned_producer_unready_at_every_start.py`, which `known-bugs/run F181` runs.
+**Fix.** Once every producer has answered a survey, too few have some block, and the chain was still under the first rules there, the segment and all before it are *forgone* (`crates/replica/src/archive/forgone.rs`).
+The number is saved, and told to the other nodes. Such segments are still asked for, but counted apart and not waited for. A lone producer waits only while an archive is linked.
 
-A lone producer waits only while an archive is linked, so it is ready at once. For several it is open, as there has been no time to try a fix.
+**Wrong guess.** The rules were first read only from blocks on the node's own disk. Where the deleted blocks end with a segment, the next is soon only a piece, so that block is now fetched.
+
+**Cost.** The first start after the upgrade still waits, for about 15 s.
+
+**Left.** History that was lost after format 1, through too many lost disks, still counts as lacking and is waited for at each start, for up to 36 s.
+
+**Tests.** `known-bugs/run F181`, and `a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone` in `crates/sim/tests/cluster/rebuilding.rs`.

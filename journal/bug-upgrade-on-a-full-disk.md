@@ -16,6 +16,6 @@ They now also accept a refusal that leaves the home to 0.1.0, if the room that i
 
 **Cost.** The estimate errs high, so some full disks that would just have got through are refused. It does not count a long absence, whose blocks need room too.
 
-**Still open: the segments that most producers had deleted.** `known-bugs/cases/admitted/upgrade_lacks_for_ever.py` shows it. Their blocks are proved by their hashes, but their receipts by nothing, and only one producer has them.
-Letting the others seal that one's word, as they do for later blocks that a final quorum ran, would let one liar give every node false receipts. Counting them as not lacking would tell an operator that the only copy's disk may go.
-A sound fix runs the old chain again from its genesis to prove the receipts, and was not tried.
+**The segments that most producers had deleted** are now [counted apart](bug-pruned-producer-unready-at-every-start.md), so `lacking_segments` falls to 0. They still rest on the disks that kept them,
+as they did under 0.1.0. Each producer logs that, and the backup of any other fails and names the way to find that one (F199). Their blocks are proved by their hashes, but their receipts by nothing.
+Letting the others seal one producer's word would let one liar give every node false receipts. Sharing them out soundly means running the old chain again from its genesis, which was not tried.

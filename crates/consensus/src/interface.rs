@@ -192,7 +192,7 @@ pub enum Hindrance {
         "the chain has stopped: {restored} of {producers} producers run on restored, copied or \
          empty disks, which leaves too few to vouch for it. Put back their own disks, or start \
          every producer that you can and then restart the restored ones with --trust-disk. Blocks \
-         that no running producer holds are then lost, even final ones"
+         that no running node holds are then lost, even final ones"
     )]
     TooManyRestored { restored: usize, producers: usize },
     #[error(

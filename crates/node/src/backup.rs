@@ -129,12 +129,8 @@ fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> 
     // The copy is read as by a follower, so whoever makes it needs no access to the key.
     let config = Config::new(Arc::new(home.genesis()?), marrowgate_keyfile::generate(), [0; 32]);
     let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
-    let may_have_pruned = home.is_marked_upgraded()?;
-    let fetch = &mut |height| match fetch(height)? {
-        None if !may_have_pruned => Err("no producer gives it".into()),
-        block => Ok(block),
-    };
-    let mut held = complete_copy(&disk, &config, fetch);
+    let is_upgraded = home.is_marked_upgraded()?;
+    let mut held = complete_copy(&disk, &config, is_upgraded, fetch);
     if let Err(Incomplete::TooEarly { height, ends }) = held {
         tracing::info!(
             "block {height} is skipped or damaged, so the backup waits for block {ends}"
@@ -145,7 +141,7 @@ fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> 
             if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
         }
         copy = copy_files(&home.data(), folder)?;
-        held = complete_copy(&disk, &config, fetch);
+        held = complete_copy(&disk, &config, is_upgraded, fetch);
     }
     let (first, last) = held.map_err(BackupError::Incomplete)?.into_inner();
     Ok(Backup { first_height: Some(first), final_height: Some(last), ..copy })

@@ -92,6 +92,14 @@ impl Home {
         self.0.join("data")
     }
 
+    /// Whether some acknowledged transactions may lie in files that could not be read.
+    pub(crate) fn has_unreadable_inbox(&self) -> Result<bool, HomeError> {
+        let folder = self.chain_data();
+        let look =
+            FsDisk::new(&folder).and_then(|it| marrowgate_replica::has_unreadable_inbox(&it));
+        look.map_err(at(&folder))
+    }
+
     fn chain_data(&self) -> PathBuf {
         self.data().join("chain")
     }

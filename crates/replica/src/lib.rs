@@ -63,7 +63,7 @@ pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};
 pub use freshness::{AsOf, Moment, Now, Pulse, window_ms};
 pub use held::HeldBatch;
-pub use inbox::Pool;
+pub use inbox::{Pool, has_unreadable_inbox};
 pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
 pub use log::{BlockLog, LogError, LoggedBlock, Summary};

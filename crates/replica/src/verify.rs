@@ -89,7 +89,8 @@ impl Verifier {
                 return self.transactions(transactions);
             }
             Message::Certified { certificate, block } => {
-                require(self.asks_followers, "only followers are fed")?;
+                let is_offer = self.asks_followers && from.producer().is_none();
+                require(!self.is_producer || is_offer, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
             }
             Message::Vouched(batches) => {

@@ -231,6 +231,10 @@ pub struct Counters {
     pub capacity_units: u64,
     /// The segments of history of which this node lacks its share.
     pub lacking_segments: u64,
+    /// Beside those, the segments that it lacks because disk format 1 left too few copies to seal.
+    pub forgone_segments: u64,
+    /// Where the blocks on another producer's disk begin, if that is before this node's. Otherwise 0.
+    pub older_blocks_from: u64,
     /// Those of which it does not know every piece to be held.
     pub unshared_segments: u64,
     /// The encoded size of the transactions that have yet to be sealed or forwarded.

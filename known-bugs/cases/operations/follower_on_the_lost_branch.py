@@ -13,6 +13,7 @@ says `ready`, and answers even `max_age_ms=0` with a payment that is gone, and w
 """
 
 import shutil
+import signal
 import sys
 import time
 
@@ -33,6 +34,8 @@ lost, real = someone("lost"), someone("real")
 net.reach(30)
 net.json("transfer", lost, 500)
 net.reach(530)
+# A follower that answers would give the producers its blocks, and no branch would be lost.
+net.signal(signal.SIGSTOP, follower)
 net.stop(*range(producers))
 for i in range(producers):
     shutil.rmtree(net.home(i) / "data")
@@ -40,6 +43,7 @@ for i in range(producers):
     net.start(i, trust_disk=True)
 assert net.ready(0) == "ready"
 net.json("transfer", real, 700)
+net.signal(signal.SIGCONT, follower)
 wrong = 0
 for _ in range(4):
     time.sleep(5)

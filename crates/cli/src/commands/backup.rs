@@ -4,8 +4,9 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use marrowgate_client::Client;
-use marrowgate_client::api::{ErrorCode, ProducerInfo};
+use marrowgate_client::api::{ErrorCode, ProducerInfo, Status};
 use marrowgate_node::{Backup, Home};
 use marrowgate_types::Height;
 use serde_json::json;
@@ -16,6 +17,8 @@ use crate::Global;
 const PATIENCE: Duration = Duration::from_secs(15);
 /// The further wait for producers that have just started, and are still looking for such blocks.
 const REBUILD_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a running node has to reach the last final block.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -33,6 +36,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyhow::Result<()> {
     let (home, runtime) = (Home::new(home), tokio::runtime::Runtime::new()?);
+    let is_current = !partial && runtime.block_on(is_current(&home, global))?;
     let (mut source, mut fetched) = (None, 0_u64);
     let mut fetch = |height| {
         let block = runtime.block_on(async {
@@ -57,9 +61,14 @@ pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyh
         ),
         None => "It is partial, and may lack old blocks".into(),
     };
+    let later = if is_current || partial {
+        ""
+    } else {
+        " The node is stopped or not current, so the chain may have later final blocks."
+    };
     let text = format!(
         "Copied {files} files, {bytes} bytes, to {}. The key, genesis and settings are not among \
-         them.\n{holds}.\nTo restore it, stop the node and put a copy of that folder in the place of {}.",
+         them.\n{holds}.{later}\nTo restore it, stop the node and put a copy of that folder in the place of {}.",
         folder.display(),
         home.data().display()
     );
@@ -70,29 +79,62 @@ pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyh
         "bytes": bytes,
         "first_height": first_height,
         "final_height": final_height,
+        "current": is_current,
     });
     global.print(&value, text)
 }
 
+fn own_url(home: &Home) -> anyhow::Result<String> {
+    let mut address = home.settings()?.api.listen;
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok(format!("http://{address}"))
+}
+
+async fn status_at(url: &str, home: &Home, global: &Global) -> anyhow::Result<Status> {
+    let status = global.client_of(url)?.with_patience(Duration::from_secs(2)).status().await?;
+    anyhow::ensure!(status.chain == home.genesis()?.chain(), "{url} is a node of another chain");
+    Ok(status)
+}
+
+/// Whether the home's node is running and current. One that runs must hold what is final now, by its
+/// own word or by that of the node that the command line names.
+async fn is_current(home: &Home, global: &Global) -> anyhow::Result<bool> {
+    let own = || async { status_at(&own_url(home)?, home, global).await };
+    let Ok(mut status) = own().await else { return Ok(false) };
+    let named = match global.api_is_typed {
+        true => Some(status_at(global.url(), home, global).await?),
+        false => None,
+    };
+    // A node that serves nothing yet does not know how far the chain has come.
+    let due = named.and_then(|it| it.r#final).map(|it| it.height);
+    let began = Instant::now();
+    while due.map_or(status.stale, |due| status.final_height < due) {
+        anyhow::ensure!(
+            began.elapsed() < CATCH_UP_PATIENCE,
+            "the node has yet to catch up, so a backup would lack any final block after {}. Wait until \
+             it is ready, or back up another node. If the chain has halted, name a producer with --api. \
+             With --partial it holds only what is on this disk",
+            status.final_height
+        );
+        tokio::time::sleep(POLL).await;
+        status = own().await?;
+    }
+    Ok(!status.stale)
+}
+
 /// The node that the command line names, or else the home's own.
 async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
-    let own = || {
-        let mut address = home.settings()?.api.listen;
-        if address.ip().is_unspecified() {
-            address.set_ip(Ipv4Addr::LOCALHOST.into());
-        }
-        anyhow::Ok(format!("http://{address}"))
-    };
-    let url = if global.api_is_typed { global.url().to_owned() } else { own()? };
+    let url = if global.api_is_typed { global.url().to_owned() } else { own_url(home)? };
+    status_at(&url, home, global).await?;
     let client = global.client_of(&url)?;
-    let status = client.clone().with_patience(Duration::from_secs(2)).status().await?;
-    anyhow::ensure!(status.chain == home.genesis()?.chain(), "{url} is a node of another chain");
     // A final block is the same however far behind the node is.
     Ok(client.allow_stale())
 }
 
 /// Gives `None` only if a producer has sought the block in vain for the whole wait, with all others
-/// in reach and none still getting its history back.
+/// in reach, none still getting its history back, and none that says it has the block.
 async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<Vec<u8>>> {
     let patience =
         PATIENCE + 4 * Duration::from_millis(client.genesis().await?.params.block_time_ms);
@@ -122,6 +164,11 @@ async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<V
         if !are_in_reach {
             sought_since = Instant::now();
         } else if sought_since.elapsed() > patience && all_are(&["healthy", "slow"]) {
+            anyhow::ensure!(
+                !(1..=height.0).contains(&older_blocks_from(client).await?),
+                "another producer has it, but too few for it to be shared out. Back up the one whose \
+                 `marrowgate_older_blocks_from` is 0"
+            );
             return Ok(None);
         }
         let further = if are_in_reach { REBUILD_PATIENCE } else { Duration::ZERO };
@@ -130,4 +177,11 @@ async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<V
         }
         tokio::time::sleep(POLL).await;
     }
+}
+
+/// The first block on another producer's disk, if this producer's blocks begin later. Otherwise 0.
+async fn older_blocks_from(client: &Client) -> anyhow::Result<u64> {
+    let metrics = client.metrics().await?;
+    let found = metrics.lines().find_map(|it| it.strip_prefix("marrowgate_older_blocks_from "));
+    Ok(found.context("the node does not say whether another producer has it")?.parse()?)
 }

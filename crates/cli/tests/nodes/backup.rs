@@ -187,3 +187,20 @@ fn a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so() {
     until("the start", || node.status().filter(|it| it.ready));
     assert_eq!(json(dir, "backup --home node0 copy")["first_height"], 65);
 }
+
+#[test]
+fn a_backup_of_a_node_that_has_yet_to_catch_up_fails_and_a_stopped_ones_says_that_it_may_be_old() {
+    let mut network = Network::launch(1, 1, |_| ());
+    network.pay_through(1, Wait::FINAL);
+    let (dir, node) = (network.dir.path(), network.devnet.node(1));
+    assert_eq!(json(dir, "backup --home node1 running")["current"], true);
+    network.devnet.node(0).kill().unwrap();
+    until("its doubt", || node.status().filter(|it| it.stale));
+    assert!(refusal(dir, "backup --home node1 cut-off").contains("yet to catch up"));
+    node.kill().unwrap();
+    assert_eq!(json(dir, "backup --home node1 stopped")["current"], false);
+    fs::remove_dir_all(node.home().join("data")).unwrap();
+    node.start().unwrap();
+    until("the start", || node.status());
+    assert!(refusal(dir, "backup --home node1 behind").contains("yet to catch up"));
+}

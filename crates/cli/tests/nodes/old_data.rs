@@ -57,7 +57,7 @@ pub(crate) fn start_copy(folder: &str) -> (TempDir, Devnet) {
     start_changed_copy(folder, |_| ())
 }
 
-fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
+pub(crate) fn start_changed_copy(folder: &str, change: impl FnOnce(&Path)) -> (TempDir, Devnet) {
     let (scratch, devnet) = open_copy(folder);
     devnet.nodes().iter().for_each(|node| take_for_the_original(node.home()));
     change(scratch.path());

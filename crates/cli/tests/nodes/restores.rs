@@ -250,8 +250,12 @@ fn follower_outlives_a_restore(keeps_hashes: bool) -> Network {
     if !keeps_hashes {
         shell(&nodes[1], "rm data/chain/hashes-*");
     }
+    // If it answered, the producer would go on from the follower's blocks.
+    nodes[1].pause().unwrap();
     nodes[0].roll_back().unwrap();
     nodes[0].start_trusting_disk().unwrap();
+    until_logged(&nodes[0], "any later block is lost");
+    nodes[1].resume().unwrap();
     network
 }
 

@@ -16,3 +16,17 @@ fn a_node_outlives_its_terminal_and_log_rotation_and_stops_cleanly_when_told_to_
     kill_process(pid, Signal::QUIT).unwrap();
     assert!(until("the exit", || network.devnet.node(0).exit_status()).success());
 }
+
+#[test]
+fn a_node_that_stops_says_so_if_it_could_not_hand_over_an_unreadable_inbox() {
+    let network = Network::launch(1, 0, |_| ());
+    let node = network.devnet.node(0);
+    node.stop().unwrap();
+    assert!(!node.log().contains("not handed over"));
+    node.start().unwrap();
+    until("the start", || node.status().filter(|it| it.ready));
+    // A running node gives this name to a file that it fails to read.
+    std::fs::write(node.home().join("data/chain/unread-inbox-000000000000"), "").unwrap();
+    node.stop().unwrap();
+    assert!(node.log().contains("not handed over"));
+}

@@ -21,7 +21,7 @@ const ENTRY_BYTES: u64 = 136;
 /// Where an entry has the file and the offset of its block's last record.
 const END_AT: u64 = 108;
 const MIB: u64 = 1 << 20;
-/// For the blocks and the state that come meanwhile.
+/// For the blocks that come meanwhile.
 const SLACK_BYTES: u64 = 4 * MIB;
 /// Packing saves about this many bytes of the log for each byte of its receipt index.
 const SAVED_PER_INDEX_BYTE: u64 = 3;
@@ -36,6 +36,8 @@ struct Keeping {
     step_bytes: u64,
     /// Its receipt index, which is deleted first.
     index_bytes: u64,
+    /// The most state that the old release may have left unsaved.
+    unsaved_bytes: u64,
     keeps_wholes: bool,
     keeps_pieces: bool,
     is_archive: bool,
@@ -57,7 +59,8 @@ impl Keeping {
         // A whole and a piece together may be larger than the blocks that they replace.
         let growth = part(sealed.saturating_sub(log_bytes), log_bytes - beside_log);
         let new_index = part(index_bytes, if self.is_archive { log_bytes } else { kept });
-        (part(sealed, beside_log) + growth + new_index + SLACK_BYTES).saturating_sub(index_bytes)
+        (part(sealed, beside_log) + growth + new_index + self.unsaved_bytes + SLACK_BYTES)
+            .saturating_sub(index_bytes)
     }
 }
 
@@ -84,6 +87,7 @@ impl Home {
             window_bytes: window.map_err(at(&folder))?,
             step_bytes: sizes().max().unwrap_or(0) + largest_segment,
             index_bytes: runs.values().map(|&(_, bytes)| bytes).sum(),
+            unsaved_bytes: chain.checkpoint_bytes,
             keeps_wholes: is_archive || is_producer && !has_pieces(&committee),
             keeps_pieces: is_producer && has_pieces(&committee),
             is_archive,

@@ -69,6 +69,16 @@ impl Gauges {
                 counters.lacking_segments,
             ),
             (
+                "forgone_segments",
+                "Segments that it lacks for good, since too few producers kept them under 0.1.0",
+                counters.forgone_segments,
+            ),
+            (
+                "older_blocks_from",
+                "The first block on another producer's disk if this one's begins later, or 0",
+                counters.older_blocks_from,
+            ),
+            (
                 "unshared_segments",
                 "Segments kept whole until every piece is held",
                 counters.unshared_segments,

@@ -279,6 +279,12 @@ async fn serve(
     if tokio::time::timeout(PARTING_TIME, handle.hand_over()).await != Ok(true) {
         tracing::warn!("{NOT_HANDED_OVER}");
     }
+    if !matches!(home.has_unreadable_inbox(), Ok(false)) {
+        tracing::warn!(
+            "part of the inbox could not be read, so it was not handed over: keep this disk, whose \
+             `unread-inbox-*` files may hold acknowledged transactions"
+        );
+    }
     tracing::info!("stopped");
     Ok(())
 }

@@ -3,12 +3,13 @@
 use marrowgate_types::{Block, BlockHash, Height, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
-use super::files::{Part, Partial, Stage};
+use super::files::{Part, Partial, Stage, scan_whole};
 use super::gather::MOST_STRIPES;
 use super::shelf::{Need, Shelf};
 use super::store::BlockStore;
 use crate::LogError;
 use crate::log::intact;
+use crate::log::packing::{packed_len, unpack};
 
 /// How many stripes ahead a fill asks for, and how many it writes in one job.
 const FILL_STRIPES: u32 = MOST_STRIPES as u32;
@@ -118,6 +119,24 @@ impl Draft {
         store.trim_log().map(|()| None)
     }
 
+    /// Adds all the blocks of the segment's whole, and ends the segment if they are sound.
+    fn finish_from_whole(mut self, shelf: &Shelf) -> Result<(), LogError> {
+        let (segment, mut unread) = (self.table.segment, Vec::new());
+        let (mut heights, mut is_sound) = (shelf.heights_of(segment), Ok(true));
+        intact(scan_whole(&*shelf.disk, segment, |stripe| {
+            unread.extend_from_slice(stripe);
+            while let (Ok(true), Some(len)) = (&is_sound, packed_len(&unread)) {
+                let packed: Vec<_> = unread.drain(..len).collect();
+                let block = unpack(shelf.chain, &packed).ok().map(|it| it.block);
+                let block = block.filter(|it| heights.next() == Some(it.height.0));
+                is_sound = self
+                    .extend(shelf, &packed)
+                    .map(|()| block.is_some_and(|it| self.end_block(&it)));
+            }
+        }))?;
+        if is_sound? && heights.is_empty() { self.finish(shelf) } else { self.discard(shelf) }
+    }
+
     /// Keeps the files, unless a seal says otherwise of the segment.
     pub(super) fn finish(self, shelf: &Shelf) -> Result<(), LogError> {
         let Self { mut output, mut table, unwritten, .. } = self;
@@ -139,6 +158,19 @@ impl Draft {
     pub(super) fn discard(self, shelf: &Shelf) -> Result<(), LogError> {
         self.output.discard(shelf)
     }
+}
+
+/// Makes what no peer has given of a segment from this node's own disk, if that can be done.
+pub(super) fn mend_alone(store: &BlockStore, segment: u64) -> Result<(), LogError> {
+    let shelf = &store.shelf;
+    // What kept the log from giving the segment may have been a read error that has passed.
+    if store.is_logged(segment) && shelf.lacking(segment).contains(&Part::Whole) {
+        let last = Height(*shelf.heights_of(segment).end());
+        Draft::begin(shelf, segment, false)?.grow(store, last)?;
+    } else if shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_none() {
+        Draft::begin(shelf, segment, false)?.finish_from_whole(shelf)?;
+    }
+    Ok(())
 }
 
 /// Getting what this node lacks of a segment without the log.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::{Disk, File, Identity};
 use marrowgate_state::{Options, StateError, Store};
-use marrowgate_types::{BlockHash, Hash, Height};
+use marrowgate_types::{BlockHash, Hash, Height, Rules};
 
 use super::build::Draft;
 use super::files::Stage;
@@ -39,15 +39,17 @@ pub enum Incomplete {
     Unreplayable(Height),
 }
 
-/// Gives a block as it is [packed](BlockStore::pack), or `None` if it is known that disk format 1
-/// deleted it from every producer, or else the cause.
+/// Gives a block as it is [packed](BlockStore::pack), or `None` if it is known that no producer has
+/// it, or else the cause.
 pub type Fetch<'a> = &'a mut dyn FnMut(Height) -> Result<Option<Vec<u8>>, String>;
 
 /// Adds to the copy on `disk` the segments that it lacks or has damaged. Returns the final blocks of
-/// which it now has all.
+/// which it now has all. Only disk format 1 deleted blocks for good, so one that is gone is an error
+/// unless the home `is_upgraded` from that, or a later block was made under it.
 pub fn complete_copy(
     disk: &Arc<dyn Disk>,
     config: &Config,
+    is_upgraded: bool,
     fetch: Fetch<'_>,
 ) -> Result<RangeInclusive<Height>, Incomplete> {
     let manifest = Manifest::load(&**disk, &config.genesis);
@@ -63,6 +65,8 @@ pub fn complete_copy(
     // The newest first, so that each segment's last hash is known from the next.
     for segment in (0..last.0.div_ceil(shelf.segment_blocks)).rev() {
         let ends = Height(*shelf.heights_of(segment).end());
+        // The copy has the bytes as they are, so a node that starts on it has the same doubts.
+        shelf.concede(segment);
         if let Some(height) = last_lacking(&store, segment, last)? {
             if ends > last {
                 return Err(Incomplete::TooEarly { height, ends });
@@ -73,7 +77,11 @@ pub fn complete_copy(
                 continue;
             }
             match fetch_segment(&store, segment, fetch)? {
-                Some(_) if may_be_gone => first = height.next(),
+                Some(gone)
+                    if may_be_gone && (is_upgraded || precedes_format_1(&store, gone, fetch)?) =>
+                {
+                    first = height.next();
+                }
                 Some(height) => {
                     let cause = "no producer gives it".into();
                     return Err(Incomplete::Unfetched { height, cause });
@@ -91,9 +99,38 @@ pub fn complete_copy(
     }
     // A start replays these from the log alone.
     for height in (saved.0 + 1..=last.0).map(Height) {
-        intact(store.log.block(height))?.flatten().ok_or(Incomplete::Unreplayable(height))?;
+        intact(store.log.corrected_block(height))?
+            .flatten()
+            .ok_or(Incomplete::Unreplayable(height))?;
     }
     Ok(first..=last)
+}
+
+/// Whether the first block that can be had after `gone`, and before any later gap, has the rules of
+/// disk format 1.
+fn precedes_format_1(
+    store: &BlockStore,
+    gone: Height,
+    fetch: Fetch<'_>,
+) -> Result<bool, Incomplete> {
+    let shelf = &store.shelf;
+    let next_segment = shelf.heights_of(shelf.segment_of(gone)).end() + 1;
+    for height in (gone.0 + 1..=next_segment).rev().map(Height) {
+        let Some(packed) = packed_or_fetched(store, height, fetch)? else { break };
+        if unpack(shelf.chain, &packed).is_ok_and(|it| it.block.rules == Rules::FIRST) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn packed_or_fetched(
+    store: &BlockStore,
+    height: Height,
+    fetch: Fetch<'_>,
+) -> Result<Option<Vec<u8>>, Incomplete> {
+    let packed = store.packed(height)?.map_or_else(|| fetch(height), |it| Ok(Some(it)));
+    packed.map_err(|cause| Incomplete::Unfetched { height, cause })
 }
 
 /// Reads all of the state `root`.
@@ -132,8 +169,7 @@ fn fetch_segment(
     let (shelf, mut last) = (&store.shelf, None);
     let mut draft = Draft::begin(shelf, segment, true)?;
     for height in shelf.heights_of(segment).map(Height) {
-        let packed = store.packed(height)?.map_or_else(|| fetch(height), |it| Ok(Some(it)));
-        let Some(packed) = packed.map_err(|cause| Incomplete::Unfetched { height, cause })? else {
+        let Some(packed) = packed_or_fetched(store, height, fetch)? else {
             draft.discard(shelf)?;
             return Ok(Some(height));
         };

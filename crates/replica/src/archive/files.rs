@@ -10,7 +10,7 @@
 //! most of it is still good: a new one takes its name.
 
 use marrowgate_disk::{
-    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter,
+    Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter, Scanned,
 };
 use marrowgate_types::{ProducerId, encode};
 
@@ -124,6 +124,24 @@ pub(super) fn read_stripe(
         }
     };
     Ok((record, file.has_corrected()))
+}
+
+/// Visits the stripes of a whole that has no dictionary, up to the first that is lost. It needs no seal.
+pub(super) fn scan_whole(
+    disk: &dyn Disk,
+    segment: u64,
+    mut visit: impl FnMut(&[u8]),
+) -> Result<(), LogError> {
+    let file = match RecordReader::find(disk, &Part::Whole.name(segment), DATA) {
+        Err(DiskError::Version { .. }) => None,
+        found => found?,
+    };
+    let mut is_unbroken = true;
+    let each = |scanned: Scanned<'_>| match scanned {
+        Scanned::Record(_, stripe) if is_unbroken => visit(stripe),
+        _ => is_unbroken = false,
+    };
+    Ok(file.map_or(Ok(0), |file| file.scan_framed(each)).map(drop)?)
 }
 
 fn read_numbered(

@@ -24,7 +24,9 @@ mod cache;
 mod code;
 mod copy;
 mod dictionary;
+mod doubts;
 mod files;
+mod forgone;
 mod gather;
 mod rebuild;
 mod share;
@@ -44,7 +46,9 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::code::{Seal, has_pieces};
 pub use self::copy::{Fetch, Incomplete, complete_copy};
+use self::doubts::Doubts;
 use self::files::{Part, Stage};
+use self::forgone::Forgone;
 use self::gather::Gatherer;
 use self::share::{Judge, Sharing};
 pub use self::shelf::{Item, Need};
@@ -69,6 +73,7 @@ pub(crate) struct Archive {
     upkeep: Upkeep,
     sharing: Sharing,
     gatherer: Gatherer,
+    doubts: Doubts,
     random: ChaCha8Rng,
     /// The uptime at the last pass.
     now_ms: u64,
@@ -105,12 +110,13 @@ impl Archive {
         });
         let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
         let mut archive = Self {
-            upkeep: Upkeep::new(random.next_u64() % segments),
+            upkeep: Upkeep::new(random.next_u64() % segments, Forgone::load(&store)),
             store,
             judge,
             random,
             sharing: Sharing::default(),
             gatherer: Gatherer::default(),
+            doubts: Doubts::new(),
             now_ms: 0,
             frontier: 0,
             questions: Vec::new(),
@@ -180,6 +186,8 @@ impl Archive {
                 .concat(),
         };
         self.upkeep.seal(io, &self.store, finalized);
+        self.hear_of_forgone(io, peers);
+        self.settle_doubts(io, caught_up && !sources.is_empty());
         if caught_up {
             self.upkeep.fill(io, &self.store, &mut self.gatherer, &sources);
             self.upkeep.scrub(io, &self.store);

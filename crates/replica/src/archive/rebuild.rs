@@ -14,7 +14,7 @@ use crate::peers::Peers;
 
 /// A segment is no longer awaited once tries at it have waited this long in vain.
 const SEGMENT_PATIENCE_MS: u64 = 12_000;
-/// Nor is any, while the tries since the last success have. Disk format 1 may have lost thousands.
+/// Nor is any, while the tries since the last success have.
 const TOTAL_PATIENCE_MS: u64 = 30_000;
 
 #[derive(Default)]
@@ -37,6 +37,11 @@ impl Rebuild {
         if !lacks_share(store, segment) && self.awaited.remove(&segment).is_some() {
             self.fruitless_ms = 0;
         }
+    }
+
+    /// Takes a segment that is not worth waiting for.
+    pub(super) fn forget(&mut self, segment: u64) {
+        self.awaited.remove(&segment);
     }
 
     /// Notes that nobody has given anything of a segment for so long.

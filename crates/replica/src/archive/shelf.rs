@@ -75,6 +75,8 @@ struct Catalog {
     extra: BTreeSet<(u64, Part)>,
     /// The segments that have come to lack something since this was last taken.
     changed: BTreeSet<u64>,
+    /// The segments with a [doubtful](super::doubts) block, and whether the node has conceded.
+    doubts: BTreeMap<u64, bool>,
 }
 
 fn parts(files: &BTreeSet<(u64, Part)>, segment: u64) -> impl DoubleEndedIterator<Item = Part> {
@@ -160,6 +162,11 @@ impl Shelf {
         files.iter().filter(|(_, part)| *part == Part::Whole).map(|&(segment, _)| segment).collect()
     }
 
+    /// The first segment that has any file, if its whole is among them.
+    pub(super) fn first_if_whole(&self) -> Option<u64> {
+        self.catalog.lock().files.first().filter(|it| it.1 == Part::Whole).map(|it| it.0)
+    }
+
     /// The segments that have a table, and are not known to be shared.
     pub(super) fn unshared(&self) -> Vec<u64> {
         let files = &self.catalog.lock().files;
@@ -234,6 +241,28 @@ impl Shelf {
 
     pub(super) fn is_wanted(&self, segment: u64, part: Part) -> bool {
         self.catalog.lock().extra.contains(&(segment, part))
+    }
+
+    pub(super) fn doubt(&self, segment: u64) {
+        self.catalog.lock().doubts.entry(segment).or_default();
+    }
+
+    /// The segments in doubt for which the node has not conceded.
+    pub(super) fn doubted(&self) -> Vec<u64> {
+        let doubts = &self.catalog.lock().doubts;
+        doubts.iter().filter(|(_, conceded)| !**conceded).map(|(&segment, _)| segment).collect()
+    }
+
+    pub(super) fn end_doubt(&self, segment: u64) {
+        self.catalog.lock().doubts.remove(&segment);
+    }
+
+    pub(super) fn concede(&self, segment: u64) {
+        self.catalog.lock().doubts.insert(segment, true);
+    }
+
+    pub(super) fn has_conceded(&self, segment: u64) -> bool {
+        self.catalog.lock().doubts.get(&segment) == Some(&true)
     }
 
     /// Stops wanting the wholes that stood in for the log's blocks before `segment`.

@@ -108,11 +108,19 @@ impl BlockStore {
         if self.is_archive() { Height(1) } else { self.log.oldest().max(outside.next()) }
     }
 
+    /// Where the blocks on this node's own disk begin.
+    pub(crate) fn first_held(&self) -> Height {
+        let whole =
+            self.shelf.first_if_whole().map(|it| Height(*self.shelf.heights_of(it).start()));
+        whole.into_iter().fold(self.log.oldest(), Height::min)
+    }
+
     /// Whether the block at `height` is on this node's own disk.
     pub fn holds(&self, height: Height) -> bool {
         let segment = self.shelf.segment_of(height);
         self.shelf.holds(segment, Part::Whole) && self.shelf.stage(segment).is_some()
-            || self.log.holds(height) && !self.shelf.is_wanted(segment, Part::Whole)
+            || self.log.holds(height)
+                && (!self.shelf.is_wanted(segment, Part::Whole) || self.shelf.has_conceded(segment))
     }
 
     /// The confirmed block at `height`. One that has left the log has no certificate.
@@ -140,6 +148,7 @@ impl BlockStore {
         convert: impl FnOnce(LoggedBlock) -> T,
     ) -> Result<Lookup<T>, LogError> {
         let segment = self.shelf.segment_of(height);
+        let is_doubtful = matches!(logged, Err(LogError::Doubtful(_)));
         match logged {
             Ok(Some(found)) => return Ok(Lookup::Found(found)),
             Ok(None) => {}
@@ -150,10 +159,19 @@ impl BlockStore {
                 self.shelf.want(segment, Part::Whole);
             }
         }
-        Ok(match self.archived(height) {
-            Ok(block) => Lookup::Found(convert(block)),
-            Err(needs) => Lookup::Elsewhere(needs),
-        })
+        let needs = match self.archived(height) {
+            Ok(block) => return Ok(Lookup::Found(convert(block))),
+            Err(needs) => needs,
+        };
+        if is_doubtful {
+            self.shelf.doubt(segment);
+            if self.shelf.has_conceded(segment)
+                && let Some(block) = intact(self.log.corrected_block(height))?.flatten()
+            {
+                return Ok(Lookup::Found(convert(block)));
+            }
+        }
+        Ok(Lookup::Elsewhere(needs))
     }
 
     /// A final block from behind the log, or what is needed to read it.

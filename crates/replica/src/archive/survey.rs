@@ -15,6 +15,7 @@ use marrowgate_types::{BlockHash, Height, ProducerId, Rules};
 
 use super::build::Draft;
 use super::code::{STRIPE_BYTES, Stripe};
+use super::files::{Part, Stage};
 use super::share::Judge;
 use super::shelf::Need;
 use super::store::{BlockStore, Lookup};
@@ -33,7 +34,8 @@ pub(super) type Outlines = Vec<Vec<Stripe>>;
 /// a table, needs no survey.
 pub(super) fn outlines(store: &BlockStore, segment: u64) -> Result<Option<Outlines>, LogError> {
     let shelf = &store.shelf;
-    if !shelf.stage(segment).map_or(!store.is_logged(segment), |stage| !stage.is_sealed()) {
+    let awaits_table = store.is_logged(segment) && !shelf.is_wanted(segment, Part::Whole);
+    if shelf.stage(segment).map_or(awaits_table, Stage::is_sealed) {
         return Ok(None);
     }
     let outline = |height| {
@@ -68,17 +70,36 @@ impl Survey {
         self.awaited.is_empty() || io.reached(self.until_ms)
     }
 
-    /// Has the segment patched, if the answers agree on every block.
+    /// Has the segment patched, if the answers agree on every block. It is forgone if all have answered,
+    /// and disk format 1 has left too few copies of some block.
     pub(super) fn conclude(self, io: &mut Io<'_>, judge: &Judge) {
         let (Self { segment, mut answers, .. }, judge) = (self, judge.clone());
         let work = move || {
             answers.extend(outlines(&judge.store, segment)?.map(|own| (judge.me, own)));
-            Ok(Patch::agreed(&judge, segment, &answers))
+            let patch = Patch::agreed(&judge, segment, &answers);
+            let has_too_few = answers.len() == judge.store.shelf.code.pieces
+                && patch.as_ref().is_none_or(|patch| patch.is_thin);
+            let is_forgone = has_too_few.then(|| began_in_format_1(&judge.store, segment));
+            Ok((patch, is_forgone.transpose()?))
         };
-        super::run(io, JobKind::Archive, work, move |archive, patch| {
+        super::run(io, JobKind::Archive, work, move |archive, (patch, is_forgone)| {
             patch.into_iter().for_each(|patch| archive.upkeep.patch(segment, patch));
+            match is_forgone {
+                Some(Lookup::Found(true)) => archive.upkeep.forgone.note(segment),
+                // The next survey finds it here.
+                Some(Lookup::Elsewhere(needs)) => archive.recall(needs, archive.now_ms),
+                Some(Lookup::Found(false)) | None => {}
+            }
         });
     }
+}
+
+/// Whether the first block that this node has in `segment`, or else the next, has the first rules.
+fn began_in_format_1(store: &BlockStore, segment: u64) -> Result<Lookup<bool>, LogError> {
+    let heights = store.shelf.heights_of(segment);
+    let next = Height(heights.end() + 1);
+    let height = heights.map(Height).find(|&height| store.holds(height)).unwrap_or(next);
+    Ok(store.summary(height)?.map(|it| it.block.rules == Rules::FIRST))
 }
 
 /// Making a segment's files from blocks that come one by one.

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::Height;
 
-use super::build::{Draft, Fill, scrub};
+use super::build::{Draft, Fill, mend_alone, scrub};
 use super::files::Part;
+use super::forgone::Forgone;
 use super::gather::{Gatherer, MOST_STRIPES};
 use super::rebuild::Rebuild;
 use super::shelf::Need;
@@ -94,6 +95,7 @@ pub(super) struct Upkeep {
     filling: Option<Filling>,
     pub(super) survey: Option<Survey>,
     pub(super) rebuild: Rebuild,
+    pub(super) forgone: Forgone,
     /// No fill is due before this.
     idle_until_ms: u64,
     next_to_scrub: u64,
@@ -103,14 +105,29 @@ pub(super) struct Upkeep {
 
 impl Upkeep {
     /// Scrubbing starts at `segment`, so that a node which often restarts reaches all in time.
-    pub(super) fn new(segment: u64) -> Self {
-        Self { next_to_scrub: segment, scrub_due_ms: Some(0), ..Self::default() }
+    pub(super) fn new(segment: u64, forgone: Forgone) -> Self {
+        Self { next_to_scrub: segment, scrub_due_ms: Some(0), forgone, ..Self::default() }
     }
 
-    /// The final segments of which this node lacks some of its share.
+    /// The final segments of which this node lacks some of its share, but for those forgone.
     pub(super) fn lacking(&self) -> usize {
         let under_way = usize::from(self.sealing.is_some());
-        self.untried.len() + self.unfilled.len() + under_way
+        (self.untried.len() + self.unfilled.len() + under_way).saturating_sub(self.forgone.count())
+    }
+
+    /// Whether the log has been tried for this segment and all before it.
+    pub(super) fn has_tried(&self, segment: u64) -> bool {
+        segment < self.frontier
+            && self.untried.first().into_iter().chain(&self.sealing).all(|&it| it > segment)
+    }
+
+    /// Looks again at every lacking segment, now that more are forgone.
+    pub(super) fn reconsider(&mut self, store: &BlockStore) {
+        for &segment in self.untried.iter().chain(self.unfilled.keys()) {
+            if self.forgone.review(store, segment) {
+                self.rebuild.forget(segment);
+            }
+        }
     }
 
     pub(super) fn seal(&mut self, io: &mut Io<'_>, store: &BlockStore, finalized: Height) {
@@ -120,7 +137,9 @@ impl Upkeep {
         let changed = shelf.take_changed().into_iter().filter(|&segment| segment < frontier);
         for segment in new.chain(changed).filter(|&segment| shelf.lacks_any(segment)) {
             self.untried.insert(segment);
-            self.rebuild.consider(store, segment);
+            if !self.forgone.review(store, segment) {
+                self.rebuild.consider(store, segment);
+            }
         }
         self.grow(io, store, finalized);
         let busy = [
@@ -196,6 +215,7 @@ impl Upkeep {
 
     pub(super) fn fill_if_lacking(&mut self, store: &BlockStore, segment: u64) {
         self.rebuild.review(store, segment);
+        self.forgone.review(store, segment);
         if store.shelf.lacks_any(segment) {
             self.unfilled.entry(segment).or_default();
             self.idle_until_ms = 0;
@@ -272,14 +292,8 @@ impl Upkeep {
         if lacks_seal && shelf.me.is_some() && self.survey.is_none() {
             self.survey = Some(Survey::begin(io, segment, sources));
         }
-        run(
-            io,
-            JobKind::Archive,
-            move || Ok(way.abandon(&store)?),
-            |archive, ()| {
-                archive.upkeep.filling = None;
-            },
-        );
+        let work = move || Ok(way.abandon(&store).and_then(|()| mend_alone(&store, segment))?);
+        run(io, JobKind::Archive, work, move |archive, ()| archive.stepped(segment, None));
     }
 
     pub(super) fn scrub(&mut self, io: &mut Io<'_>, store: &BlockStore) {

@@ -70,6 +70,11 @@ pub(super) struct Journal {
     acknowledged: Location,
 }
 
+/// Whether some of the inbox on `disk` waits for a start that can read it.
+pub fn has_unreadable_inbox(disk: &dyn Disk) -> std::io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name.starts_with(UNREADABLE)))
+}
+
 /// Gives each segment that was set aside, and can now be read, a number after all others. Its marks
 /// then only make the node send some transactions again. Returns the first number never used, since
 /// those marks would be wrong about a second use.

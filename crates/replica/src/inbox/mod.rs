@@ -25,6 +25,7 @@ use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_types::{Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units};
 
 pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
+pub use self::journal::has_unreadable_inbox;
 use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;

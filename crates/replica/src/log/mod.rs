@@ -48,6 +48,8 @@ const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
 pub enum LogError {
     #[error(transparent)]
     Disk(#[from] DiskError),
+    #[error("a bit of block {0} was corrected, and disk format 1 has nothing to check that by")]
+    Doubtful(Height),
 }
 
 impl LogError {
@@ -152,6 +154,8 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     chain: ChainId,
+    /// Whether no other node could ever confirm a correction.
+    is_alone: bool,
     segments: Segments,
     listings: Numbered,
     hashes: Hashes,
@@ -204,6 +208,7 @@ impl BlockLog {
         Ok((
             Self(Arc::new(Shared {
                 chain: config.genesis.chain(),
+                is_alone: config.is_alone(),
                 segments,
                 listings,
                 hashes,

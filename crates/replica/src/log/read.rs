@@ -66,17 +66,30 @@ impl BlockLog {
     pub fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
         self.with_entry(height, |entry| {
             let opened = self.confirmed_body(entry)?;
-            self.summarise(entry, &opened, None)
+            self.summarise(entry, &opened, None, self.0.is_alone)
         })
     }
 
     /// The confirmed block at `height`.
     pub fn block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
+        self.read_block(height, self.0.is_alone)
+    }
+
+    /// The same, even if it is [doubtful](LogError::Doubtful).
+    pub(crate) fn corrected_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
+        self.read_block(height, true)
+    }
+
+    fn read_block(
+        &self,
+        height: Height,
+        despite_doubt: bool,
+    ) -> Result<Option<LoggedBlock>, LogError> {
         self.with_entry(height, |entry| {
             let opened = self.confirmed_body(entry)?;
             let batches = opened.batches()?;
             let Summary { reference, block, outcome, certificate } =
-                self.summarise(entry, &opened, Some(&batches))?;
+                self.summarise(entry, &opened, Some(&batches), despite_doubt)?;
             Ok(LoggedBlock { reference, block, batches, outcome, certificate })
         })
     }
@@ -186,6 +199,7 @@ impl BlockLog {
         entry: Entry,
         opened: &Opened,
         batches: Option<&[HeldBatch]>,
+        despite_doubt: bool,
     ) -> Result<Summary, LogError> {
         let confirmation: Confirmation = self.read(entry.confirmation)?;
         let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
@@ -193,14 +207,14 @@ impl BlockLog {
             (Some((_, outcome)), _) => outcome,
             (None, Some(batches)) => {
                 let held = batches.iter().flat_map(|batch| batch.transactions()).map(Named::of);
-                self.outcome(entry, &confirmation, &held.collect::<Vec<_>>())?
+                self.outcome(entry, &confirmation, &held.collect::<Vec<_>>(), despite_doubt)?
             }
             (None, None) => {
                 let mut held = Vec::new();
                 for index in 0..opened.body.batches.len() {
                     held.append(&mut opened.named(index)?);
                 }
-                self.outcome(entry, &confirmation, &held)?
+                self.outcome(entry, &confirmation, &held, despite_doubt)?
             }
         };
         let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
@@ -224,6 +238,10 @@ impl BlockLog {
             is_plain = tag == tag::PLAIN_OUTCOME;
             bytes.append(&mut piece);
         }
+        if is_plain {
+            // The state root and the certificate have no second check either.
+            segment.read_bytes(entry.confirmation.position)?;
+        }
         Ok(Stored { is_plain, is_corrected: segment.has_corrected(), bytes })
     }
 
@@ -232,8 +250,12 @@ impl BlockLog {
         entry: Entry,
         confirmation: &Confirmation,
         held: &[Named],
+        despite_doubt: bool,
     ) -> Result<Arc<Outcome>, LogError> {
         let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
+        if is_plain && is_corrected && !despite_doubt {
+            return Err(LogError::Doubtful(entry.block.height));
+        }
         let outcome = match is_plain {
             // No hash covers it, so one that was corrected is held against its block.
             true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, held)),
@@ -263,8 +285,8 @@ mod tests {
     const NAME: &str = "blocks-000000000000";
     const OLD_DATA: &str = "../cli/tests/data/format-1/node0/data/chain";
 
-    /// Block 1 of a log of format 1 with a flipped bit in its outcome, as read among `producers`.
-    fn read_flipped(producers: u8) -> Result<Option<LoggedBlock>, LogError> {
+    /// A log of format 1 among `producers`, with a flipped bit in the outcome of block 1.
+    fn flipped(producers: u8) -> Result<BlockLog, LogError> {
         let path = [env!("CARGO_MANIFEST_DIR"), OLD_DATA, NAME].join("/");
         let (disk, key) = (MemDisk::new(), |seed: u8| SecretKey::from_seed([seed; 32]));
         disk.replace(NAME, &std::fs::read(path).unwrap()).unwrap();
@@ -283,11 +305,14 @@ mod tests {
         let entry = log.entry(sound.reference.height)?.expect("the log has it");
         let piece = log.read::<Confirmation>(entry.confirmation)?.outcome[0];
         disk.flip_bit(NAME, piece.offset + piece.stored_bytes() - 1);
-        log.block(Height(1))
+        Ok(log)
     }
 
     #[test]
-    fn a_flipped_bit_in_an_outcome_of_format_1_is_corrected_with_or_without_peers() {
-        assert!(matches!([read_flipped(1), read_flipped(4)], [Ok(Some(_)), Ok(Some(_))]));
+    fn a_flipped_bit_in_an_outcome_of_format_1_is_corrected_and_doubted_if_there_are_peers() {
+        let (alone, among_peers) = (flipped(1).unwrap(), flipped(4).unwrap());
+        assert!(matches!(alone.block(Height(1)), Ok(Some(_))));
+        assert!(matches!(among_peers.block(Height(1)), Err(LogError::Doubtful(_))));
+        assert!(matches!(among_peers.corrected_block(Height(1)), Ok(Some(_))));
     }
 }

@@ -14,6 +14,12 @@ impl Replica {
         self.archive.pass(&mut io!(self), &self.peers, finalized, self.readiness.ready);
         (self.counters.lacking_segments, self.counters.unshared_segments) =
             self.archive.backlog(self.readiness.ready);
+        self.counters.forgone_segments = self.archive.forgone().count() as u64;
+        let producers =
+            self.peers.links.iter().filter(|(peer, it)| peer.producer().is_some() && it.has_spoken);
+        let first = producers.map(|(_, link)| link.status.first_held).min();
+        self.counters.older_blocks_from =
+            first.filter(|&it| it < self.archive.store.first_held()).map_or(0, |it| it.0);
     }
 
     pub(super) fn hear_of_archive(&mut self, from: Peer, talk: Talk) {

@@ -80,6 +80,8 @@ impl Replica {
             leads_to_archive: self.archive.store.is_archive()
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
+            first_held: self.archive.store.first_held(),
+            forgone_below: self.archive.forgone().below(),
             seeks_chain: self.seeks_chain(),
             way_ms: self
                 .peers

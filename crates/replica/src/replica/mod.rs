@@ -347,7 +347,9 @@ impl Replica {
                     mempool.take_forwarded(around, from, transactions)
                 });
             }
-            Message::Certified { certificate, .. } if self.role.is_producer() => {
+            Message::Certified { certificate, .. }
+                if self.role.is_producer() && from.producer().is_none() =>
+            {
                 self.take_offer(from, certificate);
             }
             Message::Certified { certificate, block } => {

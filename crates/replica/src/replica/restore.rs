@@ -54,14 +54,14 @@ impl Replica {
         let is_later = theirs.height > ours.height && theirs.round > ours.round;
         // Once the others have gone on, a follower's later block may be of a branch that they gave up.
         let is_in_time = self.role.producer().is_some_and(|it| it.consensus.is_about_to_trust());
-        if !self.seeks_chain() || !is_in_time || from.producer().is_some() || !is_later {
+        if !self.seeks_chain() || !is_in_time || !is_later {
             return;
         }
         if let Some(link) = self.peers.links.get_mut(&from)
             && std::mem::replace(&mut link.gets, Place::Spare) == Place::None
         {
             tracing::warn!(
-                "follower {from} holds block {} ({}), which this disk lacks, so the chain goes on \
+                "{from} holds block {} ({}), which this disk lacks, so the chain goes on \
                  from no earlier one. To do without it, stop that follower and restart the producers",
                 theirs.height,
                 theirs.hash,

@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "07fcac6f6a2afbf5f5981aec2cf8ae157a4c1692d305cb54b882b4968063aba4"
+        "eeed668f56b10286736334382c3327d276c573537228d63b6a514ed6824890ec"
     );
 }

@@ -1,7 +1,7 @@
 //! Producers that get their share of history back, and what they say meanwhile.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Condition, Message, Relation, Response, Talk};
+use marrowgate_replica::{Condition, Message, Relation, Response, Status, Talk};
 use marrowgate_types::Height;
 
 use crate::ALICE;
@@ -137,4 +137,51 @@ fn a_lone_producer_does_not_wait_for_history_that_nobody_could_give() {
     net.start(0);
     net.run_slots(3);
     assert!(net.view(0).counters.lacking_segments > 0 && !net.view(0).is_rebuilding);
+}
+
+#[test]
+fn a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone() {
+    let mut net = frugal(4, 0);
+    for at in 0..4 {
+        net.kill(at);
+        let files = ["piece", "whole", "seal", "shared"]
+            .map(|it| net.files(at, &format!("{it}-000000000")));
+        files.concat().iter().for_each(|it| net.nodes[at].disk.remove(it).unwrap());
+    }
+    (0..4).for_each(|at| net.start(at));
+    let counts = |net: &Net| {
+        let view = net.view(0);
+        (view.is_rebuilding, view.counters.lacking_segments, view.counters.forgone_segments)
+    };
+    for (claimants, expected) in [(1, (true, 1, 0)), (2, (false, 0, 1))] {
+        net.tamper = Some(Box::new(move |from, to, message| match message {
+            Message::Status(status) if to == 0 && from <= claimants => {
+                Some(Message::Status(Status { forgone_below: 1, ..status }))
+            }
+            other => Some(other),
+        }));
+        net.until("the word has come", 4_000, |net| net.view(0).ready && counts(net) == expected);
+        net.run_slots(2);
+        assert_eq!(counts(&net), expected);
+    }
+    net.tamper = None;
+    net.kill(0);
+    net.start(0);
+    net.until("it is ready", 4_000, |net| net.view(0).ready && counts(net) == (false, 0, 1));
+}
+
+#[test]
+fn a_lone_producer_makes_a_lost_or_damaged_seal_again_from_the_whole() {
+    let mut net = frugal(1, 0);
+    net.kill(0);
+    net.audit.damaged(0);
+    let seals = net.files(0, "shared-");
+    let read = |net: &Net| [0, 1].map(|it| net.nodes[0].disk.read(&seals[it]).unwrap());
+    let sound = read(&net);
+    net.nodes[0].disk.remove(&seals[0]).unwrap();
+    net.nodes[0].disk.spoil(&seals[1], 40);
+    net.start(0);
+    net.until("it is ready", 30_000, |net| net.view(0).ready);
+    recall_all(&mut net, 0, 16);
+    net.until("the seals are as they were", 30_000, |net| read(net) == sound);
 }

@@ -137,3 +137,18 @@ fn transfers_in_an_unreadable_inbox_are_made_once_it_can_be_read() {
         assert_eq!(net.files(0, "unread-"), [] as [String; 0]);
     }
 }
+
+#[test]
+fn a_lone_producer_seals_a_segment_once_a_read_error_has_passed() {
+    let mut net = Net::set_up(1, 0, |setup| setup.segment_blocks = 8);
+    net.run_slots(3);
+    net.audit.damaged(0);
+    net.kill(0);
+    net.start(0);
+    net.nodes[0].disk.fail_reads(&net.files(0, "blocks-")[0], 12..u64::MAX);
+    net.run_slots(30);
+    assert!(net.view(0).counters.lacking_segments > 0);
+    net.nodes[0].disk.mend_reads();
+    net.until("it lacks nothing", 30_000, |net| net.view(0).counters.lacking_segments == 0);
+    assert_eq!(net.files(0, "whole-000000000").len(), 1);
+}

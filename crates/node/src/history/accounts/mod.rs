@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_disk::{DiskError, FsDisk, if_found};
+use marrowgate_disk::{Disk, DiskError, FsDisk, if_found};
 use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
@@ -23,6 +23,8 @@ use super::{HistoryError, Library, blocking};
 
 /// The wait after a failure that starting afresh would not cure.
 const RETRY: Duration = Duration::from_secs(60);
+/// The index waits while less room than this is free, since it can be made later and the chain cannot.
+const LEAST_FREE_BYTES: u64 = 256 << 20;
 
 impl From<StateError> for HistoryError {
     fn from(error: StateError) -> Self {
@@ -100,9 +102,12 @@ impl Accounts {
     ) -> Result<(), HistoryError> {
         let (folder, genesis, mut views) =
             (self.folder.clone(), genesis.clone(), library.views.clone());
+        let disk = FsDisk::new(&folder).map_err(DiskError::io(&folder.display().to_string()))?;
+        await_room(&disk).await;
         let mut books = blocking(move || open(&folder, &genesis, afresh)).await?;
         let mut spoiled = std::pin::pin!(self.spoiled.notified());
         loop {
+            await_room(&disk).await;
             let (target, library) =
                 (views.borrow_and_update().finalized.block.height, library.clone());
             let moved;
@@ -122,6 +127,16 @@ impl Accounts {
                 changed = views.changed() => if changed.is_err() { std::future::pending().await },
             }
         }
+    }
+}
+
+async fn await_room(disk: &FsDisk) {
+    while disk.free_bytes().is_some_and(|free| free < LEAST_FREE_BYTES) {
+        tracing::warn!(
+            "the index by account waits for {} MiB of free room",
+            LEAST_FREE_BYTES >> 20
+        );
+        tokio::time::sleep(RETRY).await;
     }
 }
 

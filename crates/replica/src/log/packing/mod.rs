@@ -45,6 +45,17 @@ pub(crate) fn pack(chain: ChainId, logged: &LoggedBlock) -> Vec<u8> {
     out
 }
 
+/// The length of the block that `bytes` begin with, if all of it is there.
+pub(crate) fn packed_len(bytes: &[u8]) -> Option<usize> {
+    let mut rest = bytes;
+    let mut header = Reader::next(&mut rest).ok()?;
+    let _: (Block, Hash) = (header.sparse().ok()?, header.plain().ok()?);
+    for _batch_or_outcome in 0..=header.number::<u64>().ok()? {
+        Reader::next(&mut rest).ok()?;
+    }
+    Some(bytes.len() - rest.len())
+}
+
 pub(crate) fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
     let mut header = Reader::next(&mut bytes)?;
     let (mut block, state_root): (Block, _) = (header.sparse()?, header.plain()?);
