@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** The files are as many as before, half a million a year at 2 s blocks, which is a default ext4 of 8 GB. Joining old segments into larger files was not tried.
+**Left.** The files are as many as before, half a million a year at 2 s blocks, which is a default ext4 of 8 GB. Joining old segments into larger files was not tried. `known-bugs/cases/admitted/history_takes_inodes.py` shows it.

@@ -16,7 +16,7 @@ from harness.operators import Operators
 
 net = Operators(3 if CONTROL else 1, 0, "40ms", settings=["chain.keep_blocks=100"])
 height = net.json("transfer", someone("payee"), 5)["height"]
-assert height <= 64 and net.reach(370) and net.block(height)[0] == 200  # noqa: PT018
+assert height <= 64 and net.reach(370) and net.block(height)[0] == 200
 net.stop(0)
 (seal,) = net.files(0, "shared-000000000")
 if "--delete" in sys.argv:

@@ -5,8 +5,8 @@ A lone producer of 0.1.0 has paid eight dividends to 100,000 members, and its di
 It converts the home, begins the index by account, which keeps a second state, and stops on the full disk at
 every start.
 
-With --unsaved no setting is changed, and the node is stopped just after the import. The state that it then has
-to save is not counted either. --control has neither the setting nor unsaved state.
+With --unsaved no setting is changed, and the node is stopped just after the import. The state that it then
+has to save is not counted either. --control has neither the setting nor unsaved state.
 """
 
 import shutil
