@@ -7,8 +7,9 @@ as a tie, and the one before it stood.
 
 **Cause.** Each was dated a millisecond after the vote that stood, which neither had replaced yet.
 
-**Fix.** `ballot vote` adds a millisecond for each of the member's calls that wait at the ballots.
+**Fix.** `ballot vote` and the TypeScript client add a millisecond for each of the member's calls that wait at the ballots.
 
-**Test.** `of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands` in `crates/cli/tests/nodes/treasury/reruns.rs`.
+**Test.** `of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands` in `crates/cli/tests/nodes/treasury/reruns.rs`, and
+its twin in `web/test/voting.test.ts`.
 
-**Cost, and what is left.** One more request, made beside another. The TypeScript client does not count waiting calls yet.
+**Cost.** One more request, made beside another.

@@ -248,6 +248,18 @@ export interface Lines {
   next: Address | null;
 }
 
+export interface OpenCalls {
+  height: number;
+  calls: {
+    id: Hex;
+    nonce: Whole;
+    status: "waiting" | "running";
+    contract: Address;
+    method: string;
+  }[];
+  next: Whole | null;
+}
+
 export interface Waiting {
   contract: Address;
   behind: Hex | null;

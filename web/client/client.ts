@@ -95,6 +95,11 @@ export class Client {
     return this.#read(`/v1/accounts/${segment(address)}`);
   }
 
+  /** The first page of the sender's calls that wait or run. */
+  async openCalls(address: api.Address): Promise<api.OpenCalls> {
+    return this.#http.request(`/v1/accounts/${segment(address)}/calls`);
+  }
+
   async balanceProof(address: api.Address): Promise<api.BalanceProof> {
     return this.#http.request(`/v1/accounts/${segment(address)}/proof`);
   }

@@ -189,16 +189,19 @@ export class Treasury {
         if (error instanceof Refused && error.code === "call_failed") return null;
         throw error;
       });
-    const [lastMs, chain_ms, { params }] = await Promise.all([
+    const [lastMs, { calls }, chain_ms, { params }] = await Promise.all([
       last,
+      this.client.openCalls(voter),
       this.client.time(),
       this.client.genesis(),
     ]);
+    // Each vote that still waits may have taken the next date after the one that stands.
+    const waiting = calls.filter((call) => call.contract === this.ballotBox.info.address).length;
     const cast_ms = castMs({
       asked_ms: nowMs,
       chain_ms,
       slot_ms: params.block_time_ms,
-      last_ms: lastMs ?? 0,
+      last_ms: lastMs === null ? 0 : String(BigInt(lastMs) + BigInt(waiting)),
       elapsed_ms: Math.round(performance.now() - asked),
     });
     if (cast_ms === null) throw new WouldFail(VOTED_MEANWHILE);

@@ -257,6 +257,24 @@ test("a vote behind a tally is shown waiting, after a reload and after the deadl
   await elsewhere.see("You voted no");
 });
 
+test("of two votes that wait behind one from a fast clock, the later stands", async () => {
+  await ballot("open", "fast", "Sure?");
+  const [box, signer] = [treasury.ballotBox, await net.client.signer(bob)];
+  const early = box.call("cast", { ballot: "fast", choice: 1, cast_ms: 2 ** 50 }, 250);
+  await net.client.send(signer.sign(early));
+  const tally = net.signer.sign(box.call("tally", { id: "hall" }, 100_000_000));
+  const tallying = await net.client.submit(tally);
+  await until(async () => (await net.client.transaction(tallying))?.progress);
+  let last = "";
+  for (const choice of [0, 1]) {
+    const { action } = await treasury.prepareVote(bob.address, "fast", choice);
+    last = await net.client.submit(signer.sign(action));
+    await until(async () => (await net.client.transaction(last))?.waiting);
+  }
+  await net.send({ type: "cancel", nonce: tally.nonce });
+  assert.equal((await net.client.wait(last)).status, "succeeded");
+});
+
 test("a running dividend is shown by its name", async (t) => {
   await net.run("treasury", "dividend", fund, "1000", "--id", "q1", "--wait", "none");
   const { open, see } = await visit(t, browser, net.api);
