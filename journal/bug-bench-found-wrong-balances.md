@@ -16,7 +16,21 @@ Four producers with `ordinary_units=900000` were then offered 40,000 transfers a
 | 96606b1, which has F69 | 392,286 | 807,214 | 0 | 0 |
 | with F69 fixed | 390,816 | 808,134 | 0 | 0 |
 
-**Was F69 the cause?** Overload alone does not bring it about. F69 needs a list in which some transaction is refused for good, or 128 MiB of
-unread replies. The bench's lists have the first only when they are sent again, and it reads every reply. A list that is sent again to a second
-node is also the case that 1eb81e7 mended in the bench, which is the likelier cause of those two runs. Neither is shown: they were among 60
-machines, and their records are gone. The third run is still unexplained.
+Overload alone does not bring it about. A pause does. Four producers with `ordinary_units=300000` were offered 10,000 transfers a second for 40 s, of which they took a third,
+with no retries. One at a time was paused for 1.5 to 6 s, every 2 s. One run each:
+
+| The bench of | The nodes of | Pauses | Violations |
+| --- | --- | --- | ---: |
+| 7e425a6 | 7e425a6 | no | 0 |
+| 7e425a6 | 7e425a6 | yes | **643** |
+| 7e425a6 | this release, with F69 fixed | yes | **2,587** |
+| 96606b1 | 7e425a6 | yes | 0 |
+| this release | 96606b1, which has F69 | no; yes | 0; 0 |
+| this release | this release | no; yes | 0; 0 |
+
+**Was F69 the cause?** No: the wrong balances follow the bench, and not the nodes. A paused node takes a request after its sender has moved on. The next node is full and refuses it,
+and the old bench struck it off its book, though the first still held it. The bench has since sent again whatever a node that it left may hold, and 1eb81e7 closed the last gap in that, where a client
+leaves a node and comes back. F69 needs a list in which some transaction is refused for good, or 128 MiB of unread replies, and the bench reads every reply.
+
+**What is left.** The first runs' records are gone, so this shows a cause that gives the same signs, and not that it was theirs. The third run, in [hardening.md](hardening.md), was put down to a race in the
+bench's closing check, and has not been reproduced. A wrong balance now prints both heights, which would tell.

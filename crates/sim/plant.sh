@@ -21,8 +21,12 @@ plant() {
         echo "$1: crates/$3 no longer has the line to change; update this script" >&2
         exit 1
     fi
-    cargo run --target-dir target -p marrowgate-sim --example sweep -- \
-        --count 40000 --failures 8 >"$1.log" 2>&1 || true
+    # Other checkers may see a bug far more often than the one that is named.
+    for failures in 1 16 400; do
+        cargo run --target-dir target -p marrowgate-sim --example sweep -- \
+            --count 40000 --failures $failures >"$1.log" 2>&1 || true
+        if grep -q "^FAILED seed [0-9]*: $2:" "$1.log"; then break; fi
+    done
     cp sound.rs "crates/$3"
     if found=$(grep -m 1 "^FAILED seed [0-9]*: $2:" "$1.log"); then
         echo "$1: caught by ${found#FAILED }" | cut -c 1-150

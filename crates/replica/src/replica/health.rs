@@ -16,6 +16,8 @@ use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
+/// A write that has lasted this long is no hiccup.
+const HUNG_MS: u64 = 1_000;
 /// A producer that is not heard for this many heartbeats is unreachable.
 const SILENT_HEARTBEATS: u64 = 4;
 
@@ -164,6 +166,11 @@ impl Replica {
         let (is_me, link) =
             (self.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
         let is_heard = self.hears(id);
+        // What a silent producer last said is no measurement of the present.
+        let heard = link.filter(|_| is_heard);
+        view.vitals = is_me.then(|| self.health.vitals()).or(heard.map(|it| it.status.vitals));
+        // A vote that waits for a hung disk never comes to be timed, and in a halt nobody falls behind.
+        let is_hung = view.vitals.is_some_and(|it| u64::from(it.sync_ms) > slow_ms.max(HUNG_MS));
         view.condition = match producer.consensus.fitness(id) {
             _ if !is_heard => Condition::Unreachable,
             Fitness::Recovering => Condition::Recovering,
@@ -172,15 +179,12 @@ impl Replica {
             _ if is_me && self.archive.is_rebuilding(&self.peers) => Condition::Rebuilding,
             _ if link.is_some_and(|it| it.status.is_rebuilding) => Condition::Rebuilding,
             Fitness::Silent | Fitness::Benched => Condition::Slow,
-            Fitness::Fit if vote_delay_ms > Some(slow_ms) => Condition::Slow,
+            Fitness::Fit if is_hung || vote_delay_ms > Some(slow_ms) => Condition::Slow,
             Fitness::Fit => Condition::Healthy,
         };
         let own = is_me.then(|| self.chain.confirmed().block.height);
         view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
-        // What a silent producer last said is no measurement of the present.
-        let link = link.filter(|_| is_heard);
-        view.round_trip_ms = link.and(round_trip_ms);
-        view.vitals = is_me.then(|| self.health.vitals()).or(link.map(|it| it.status.vitals));
+        view.round_trip_ms = heard.and(round_trip_ms);
         view.clock_error_ms = producer.clocks.error_ms(id);
         view
     }

@@ -1,6 +1,6 @@
 //! A producer with a wrong clock or a slow machine delays nobody, and is named by the others.
 
-use marrowgate_replica::{Condition, Update};
+use marrowgate_replica::{Condition, Event, Update, Vitals};
 use marrowgate_types::Body;
 
 use crate::net::{Net, key};
@@ -56,6 +56,22 @@ fn a_slow_producer_delays_no_block_and_is_named() {
     let view = net.view(0);
     let unwell = (0..7).filter(|&at| view.producers[at].condition != Condition::Healthy);
     assert_eq!((unwell.collect::<Vec<_>>(), view.margin(5)), (vec![4], 1));
+}
+
+#[test]
+fn producers_whose_disks_hang_are_left_out_of_the_margins_though_no_block_passes_them() {
+    let mut net = at_the_users_pace(4, 0);
+    for at in 2..4 {
+        net.nodes[at].job_ms = 1_000_000_000;
+    }
+    net.run_slots(5);
+    let height = net.final_height(0);
+    for at in 2..4 {
+        net.hand(at, Event::Measured(Vitals { sync_ms: 10_000, ..Vitals::default() }));
+    }
+    net.run_slots(5);
+    assert_eq!(net.final_height(0), height);
+    assert_eq!([0, 1, 2].map(|at| net.view(at).margin(3)), [-1; 3], "{:?}", net.view(0).producers);
 }
 
 #[test]
