@@ -1,11 +1,16 @@
 # W2: simulator's loosened checks
 
-The project's own records admitted it.
+**Found by** the project's own records.
 
-**How it shows.** The simulator checks throughput only once pools are empty, and lets its deadline for progress grow.
+**How it showed.** The simulator checked throughput only once pools were empty, and let its deadline for progress grow without limit.
 
-**Cause, as far as known.** `Throughput` was loosened in commits 2ba7d10 and 64ef02a, and `Progress` in 55d31a3. A third excuse, `is_owed`, went with the fix of F1.
+**Cause.** `Throughput` was loosened in commits 2ba7d10 and 64ef02a, and `Progress` in 55d31a3. A third excuse, `is_owed`, went with the fix of F1.
 
-**Test.** It has none yet.
+**Fix.** The last load no longer waits for pools to empty. The wait for open calls has a limit that is fixed when it begins: the blocks needed for the steps that unended calls have prepaid.
+Blocks must still be nine tenths full for that time to count. The plain limit alone would be wrong, since [seed 57561](sweeps.md) had more steps to take than it has blocks.
 
-It is open, as there has been no time to try a fix.
+**Test.** Seeds 0 to 23,999 pass with both. The planted bug `shut-window` is still caught by `Throughput`.
+
+**What is left.** The loosenings answered rare seeds, and the whole range of 150,000 has not been swept since.
+
+**Cost.** None.
