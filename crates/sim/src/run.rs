@@ -10,6 +10,8 @@ use crate::faults::{Fault, Limits, Repair};
 use crate::setup::{address, pick};
 use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 
+/// Lower seeds have none, so that those which once found a bug still run as they did.
+pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -83,6 +85,9 @@ impl Run {
         let (producers, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
         let kinds = random.random_range(2..=Fault::ALL.len());
         let mut faults: Vec<_> = Fault::ALL.sample(&mut random, kinds).copied().collect();
+        if seed >= FIRST_SEED_WITH_READ_ERRORS {
+            faults.extend([Fault::ReadError; 3]);
+        }
         if producers >= 4 && random.random() {
             run.limits.suspects = (0..producers).sample(&mut random, (producers - 1) / 3);
             faults.extend([Fault::Lie, pick(&mut random, &[Fault::Fork, Fault::OldDisk])]);

@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Fault, Limits};
-use crate::{Run, Seen};
+use crate::{Checked, Run, Seen};
 
 impl Run {
     /// Whether a node may lose its disk now. If so, it counts as having lost it.
@@ -50,16 +50,40 @@ impl Run {
         Some(at)
     }
 
+    /// Makes the end of one file unreadable under a node, which is restarted in half the cases. The
+    /// bytes stay, so no block is excused.
+    pub(super) fn fail_reads(&mut self, at: usize) -> Checked<Option<usize>> {
+        let is_allowed = self.limits.rolled_back != Some(at) && self.may_lose_disk(at);
+        let Some((size, name)) = self.choose_file(at, true).filter(|_| is_allowed) else {
+            return Ok(None);
+        };
+        let cluster = &mut self.cluster;
+        tracing::info!(at, name, "failing reads");
+        cluster.nodes[at].disk.fail_reads(&name, cluster.random.random_range(0..size)..u64::MAX);
+        cluster.audit.damaged(at);
+        self.limits.unreadable.insert(at);
+        if cluster.random.random() {
+            cluster.kill(at);
+            cluster.start(at)?;
+        }
+        Ok(Some(at))
+    }
+
+    /// The size and the name of some file of a node that is not empty.
+    fn choose_file(&mut self, at: usize, may_be_votes: bool) -> Option<(u64, String)> {
+        let copy = self.cluster.nodes[at].disk.snapshot();
+        let names = copy.list().ok()?.into_iter().filter(|it| may_be_votes || it != "votes");
+        let sized = names.filter_map(|it| Some((copy.open(&it).ok()?.size().ok()?, it)));
+        sized.filter(|it| it.0 > 0).choose(&mut self.cluster.random)
+    }
+
     /// Spoils a byte under a node, which is restarted in half the cases and otherwise left to meet it.
     fn damage(&mut self, at: usize, may_forget: bool) -> Option<usize> {
-        let cluster = &mut self.cluster;
-        let (disk, copy) = (&cluster.nodes[at].disk, cluster.nodes[at].disk.snapshot());
         // Damage to the last vote looks like a torn write, and so makes an old disk.
-        let names = copy.list().ok()?.into_iter().filter(|it| may_forget || it != "votes");
-        let sized = names.filter_map(|it| Some((copy.open(&it).ok()?.size().ok()?, it)));
-        let (size, name) = sized.filter(|it| it.0 > 0).choose(&mut cluster.random)?;
+        let (size, name) = self.choose_file(at, may_forget)?;
+        let cluster = &mut self.cluster;
         tracing::info!(at, name, "damaging");
-        disk.spoil(&name, cluster.random.random_range(0..size));
+        cluster.nodes[at].disk.spoil(&name, cluster.random.random_range(0..size));
         cluster.audit.damaged(at);
         cluster.count_forfeits();
         if name == "votes" {

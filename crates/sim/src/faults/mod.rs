@@ -44,6 +44,8 @@ pub(crate) enum Fault {
     Restore,
     TooManyCopies,
     DamagedDisk,
+    /// It is not among [`Self::ALL`], since a longer list would change the run of every seed.
+    ReadError,
     Lie,
     Fork,
     Stranger,
@@ -99,6 +101,8 @@ pub(crate) struct Limits {
     pub(crate) rolled_back: Option<usize>,
     /// The producers that have lost a disk and not been seen to recover.
     lost: BTreeSet<usize>,
+    /// The nodes of whose disks some bytes cannot be read for now.
+    unreadable: BTreeSet<usize>,
     backups: BTreeMap<usize, MemDisk>,
     /// The disks that were taken out of a majority of producers.
     own_disks: BTreeMap<usize, MemDisk>,
@@ -122,6 +126,10 @@ impl Run {
             Fault::Kill | Fault::PowerCut | Fault::FailedWrite | Fault::FullDisk => {
                 self.fell(fault, at)
             }
+            Fault::ReadError => match self.fail_reads(at)? {
+                Some(at) => Repair::Restart(at),
+                None => return Ok(()),
+            },
             Fault::EmptyDisk | Fault::OldDisk | Fault::DamagedDisk => {
                 match self.spoil_disk(fault, at) {
                     Some(at) => Repair::Restart(at),
@@ -174,6 +182,11 @@ impl Run {
                 (cluster.nodes[at].job_ms, cluster.nodes[at].skew_ms) = (1, skew_ms);
             }
             Repair::Restart(at) => {
+                // What could not be read is read again only at a start.
+                if self.limits.unreadable.remove(&at) {
+                    cluster.nodes[at].disk.mend_reads();
+                    cluster.kill(at);
+                }
                 let node = &cluster.nodes[at];
                 node.disk.fail_after(None);
                 node.disk.set_capacity(None);

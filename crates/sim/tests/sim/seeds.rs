@@ -1,6 +1,6 @@
 //! Runs drawn from seeds.
 
-use marrowgate_sim::{Seen, Sweep, simulate};
+use marrowgate_sim::{FIRST_SEED_WITH_READ_ERRORS, Seen, Sweep, simulate};
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
     let sweep = Sweep::run(seeds, producers, 2, 1);
@@ -14,6 +14,11 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     for &seen in Seen::ALL {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
+}
+
+#[test]
+fn seeds_with_read_errors_that_pass_lose_no_block() {
+    passes((FIRST_SEED_WITH_READ_ERRORS..).take(300), None);
 }
 
 #[test]
