@@ -13,5 +13,6 @@ It listens only while the chain stands still. Otherwise a follower of a branch t
 **Cost.** A restored producer waits for followers for 4 to 16 s, a lone one too. Whoever shows a later certificate and withholds its blocks holds a restore up until it is shut out. The log names it.
 
 **Left.** A follower that is no archive gives only the blocks in its log. The older ones of its backup stay on its disk, where no producer can ask for them, since they have no seal.
+`known-bugs/cases/disks/follower_restores_no_old_blocks.py` shows it.
 
 **Tests.** `crates/sim/tests/cluster/restored_followers.rs`, and `known-bugs/run F180`.

@@ -7,7 +7,8 @@ Likewise a segment that met a read error while it was being sealed stayed lackin
 
 **Cause.** A table was made only from the log, and only once. Every later try asked the peers.
 
-**Fix.** Whenever the peers have failed to give a segment, the node tries its log again, or else reads the blocks out of the whole, checks that they form a chain, and makes the table anew (`mend_alone`).
+**Fix.** When the peers have failed to give a seal, the node reads the blocks out of the whole, checks that they form a chain, and makes the table anew (`table_from_whole`).
+A log that has failed once now counts in the survey that follows, so it is read again.
 
 **Cost.** A segment that is really damaged in the log is read again at each try, which is at least every ten minutes.
 

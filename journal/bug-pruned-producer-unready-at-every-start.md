@@ -14,5 +14,6 @@ The number is saved, and told to the other nodes. Such segments are still asked 
 **Cost.** The first start after the upgrade still waits, for about 15 s.
 
 **Left.** History that was lost after format 1, through too many lost disks, still counts as lacking and is waited for at each start, for up to 36 s.
+`known-bugs/cases/disks/follower_restores_no_old_blocks.py --restart` shows it.
 
 **Tests.** `known-bugs/run F181`, and `a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone` in `crates/sim/tests/cluster/rebuilding.rs`.

@@ -19,3 +19,4 @@ They now also accept a refusal that leaves the home to 0.1.0, if the room that i
 **The segments that most producers had deleted** are now [counted apart](bug-pruned-producer-unready-at-every-start.md), so `lacking_segments` falls to 0. They still rest on the disks that kept them,
 as they did under 0.1.0. Each producer logs that, and the backup of any other fails and names the way to find that one (F199). Their blocks are proved by their hashes, but their receipts by nothing.
 Letting the others seal one producer's word would let one liar give every node false receipts. Sharing them out soundly means running the old chain again from its genesis, which was not tried.
+`known-bugs/cases/admitted/upgrade_lacks_for_ever.py --blocks` shows it.

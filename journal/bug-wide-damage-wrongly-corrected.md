@@ -14,6 +14,6 @@ The correction is served only once a node that is caught up and linked has asked
 **Cost.** The first request for such a block waits 5 s where no peer has it. A node that is cut off does not serve it, and a block of the open segment waits until that is complete.
 
 **Left.** Where the node has the only copy, as a lone producer does, the correction is served unchecked. One flipped bit and the wider damage that imitates it give the same bytes,
-so refusing would lose 5 million sound blocks for each wrong one. Only running the old chain again from its genesis could tell them apart, and that was not tried.
+so refusing would lose 5 million sound blocks for each wrong one. Only running the old chain again from its genesis could tell them apart, and that was not tried. The script shows it with `--alone`.
 
 **Tests.** `crates/cli/tests/nodes/corrections.rs`, and `known-bugs/run F4 F179`.

@@ -3,9 +3,10 @@ returns to 0.
 
 Three producers of four ran 0.1.0 with `keep_blocks`, and the fourth kept everything. It serves those blocks,
 but the others never get them or their share, so the wait that the documents demand before a disk is replaced
-never ends. With --control nobody had pruned.
+never ends. With --control nobody had pruned. With --blocks the others must also give those blocks.
 """
 
+import sys
 import time
 
 from harness.case import CONTROL, first_release, say, verdict, wait_for
@@ -25,6 +26,8 @@ deadline = time.time() + 60
 while any(lacking := [net.metrics(i).get("lacking_segments") for i in range(4)]) and time.time() < deadline:
     time.sleep(1)
 say("lacking segments:", lacking, "; block 10 gives", [net.block(10, i)[0] for i in range(4)])
+if "--blocks" in sys.argv:
+    verdict(net.block(10)[0] != 200, "the old blocks rest on one disk", "the old blocks are shared out")
 verdict(
     any(lacking),
     "60 s after the upgrade producers still lack segments that a running producer holds",

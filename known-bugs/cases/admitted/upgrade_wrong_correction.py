@@ -3,10 +3,11 @@
 Four bytes of one receipt's fee are overwritten on one producer of four. They are *chosen* so that the CRC
 points at one flipped bit, as random damage does once in 2^32 / bits times. Release 0.1.0 would have refused
 the record. The upgraded node serves it, and disagrees with its peers. With --control the four bytes are
-others, and the damage is seen.
+others, and the damage is seen. With --alone there is one producer, so no other copy.
 """
 
 import struct
+import sys
 import time
 import zlib
 
@@ -15,12 +16,13 @@ from harness.case import CONTROL, first_release, say, verdict, wait_for
 from harness.loopback import http
 from harness.net import Net
 
-net = Net(4, block_time="100ms", binary=first_release())
+last = 0 if "--alone" in sys.argv else 3
+net = Net(last + 1, block_time="100ms", binary=first_release())
 paid = net.json("transfer", someone("payee"), 5)
-wait_for(lambda: net.height(3) > 200)
-fee = int(net.get(f"/v1/transactions/{paid['id']}", 3)["fee"])
+wait_for(lambda: net.height(last) > 200)
+fee = int(net.get(f"/v1/transactions/{paid['id']}", last)["fee"])
 net.stop()
-file = net.files(3, "blocks-*")[0]
+file = net.files(last, "blocks-*")[0]
 content, at = bytearray(file.read_bytes()), 12
 while True:
     length, seal, check = struct.unpack_from("<III", content, at)
@@ -50,14 +52,14 @@ file.write_bytes(content)
 say(f"{pattern.bit_count()} bits are flipped in a record of {length} bytes")
 net.upgrade()
 time.sleep(5)
-replies = [http(f"{net.api(i)}/v1/transactions/{paid['id']}", timeout=12)[1] for i in (0, 3)]
+replies = [http(f"{net.api(i)}/v1/transactions/{paid['id']}", timeout=12)[1] for i in (0, last)]
 say(
-    f"the fee was {fee}; nodes 0 and 3 say",
+    f"the fee was {fee}; nodes 0 and {last} say",
     [{k: it.get(k) for k in ("fee", "final", "code")} for it in replies],
-    net.log(3, 6),
+    net.log(last, 6),
 )
 verdict(
     int(replies[1].get("fee") or fee) != fee,
-    f"node 3 serves the fee {replies[1].get('fee')} for {fee}",
+    f"node {last} serves the fee {replies[1].get('fee')} for {fee}",
     "no wrong fee is served",
 )

@@ -160,14 +160,9 @@ impl Draft {
     }
 }
 
-/// Makes what no peer has given of a segment from this node's own disk, if that can be done.
-pub(super) fn mend_alone(store: &BlockStore, segment: u64) -> Result<(), LogError> {
-    let shelf = &store.shelf;
-    // What kept the log from giving the segment may have been a read error that has passed.
-    if store.is_logged(segment) && shelf.lacking(segment).contains(&Part::Whole) {
-        let last = Height(*shelf.heights_of(segment).end());
-        Draft::begin(shelf, segment, false)?.grow(store, last)?;
-    } else if shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_none() {
+/// Makes a segment's table again from its whole, if the one is lost and the other is here.
+pub(super) fn table_from_whole(shelf: &Shelf, segment: u64) -> Result<(), LogError> {
+    if shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_none() {
         Draft::begin(shelf, segment, false)?.finish_from_whole(shelf)?;
     }
     Ok(())

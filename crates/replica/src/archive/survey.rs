@@ -34,6 +34,7 @@ pub(super) type Outlines = Vec<Vec<Stripe>>;
 /// a table, needs no survey.
 pub(super) fn outlines(store: &BlockStore, segment: u64) -> Result<Option<Outlines>, LogError> {
     let shelf = &store.shelf;
+    // A log that has failed to give a table, perhaps for a read error that has passed, is read again.
     let awaits_table = store.is_logged(segment) && !shelf.is_wanted(segment, Part::Whole);
     if shelf.stage(segment).map_or(awaits_table, Stage::is_sealed) {
         return Ok(None);

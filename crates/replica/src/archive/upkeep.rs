@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::Height;
 
-use super::build::{Draft, Fill, mend_alone, scrub};
+use super::build::{Draft, Fill, scrub, table_from_whole};
 use super::files::Part;
 use super::forgone::Forgone;
 use super::gather::{Gatherer, MOST_STRIPES};
@@ -292,7 +292,8 @@ impl Upkeep {
         if lacks_seal && shelf.me.is_some() && self.survey.is_none() {
             self.survey = Some(Survey::begin(io, segment, sources));
         }
-        let work = move || Ok(way.abandon(&store).and_then(|()| mend_alone(&store, segment))?);
+        let work =
+            move || Ok(way.abandon(&store).and_then(|()| table_from_whole(&shelf, segment))?);
         run(io, JobKind::Archive, work, move |archive, ()| archive.stepped(segment, None));
     }
 
