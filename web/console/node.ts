@@ -34,6 +34,8 @@ export type { Loading };
 
 export const LIVE = () => 1_000;
 export const SLOW = () => 4_000;
+/** For what never changes once it exists. */
+export const UNTIL_FOUND = (found: unknown) => (found ? null : SLOW());
 
 /** How many of the page's loads are old. The banner shows that, so no page can leave it out. */
 const oldLoads = new Watched(0);

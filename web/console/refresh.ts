@@ -3,7 +3,7 @@
 import { BadValue, messageOf, Refused } from "../client/index.ts";
 
 const RETRY_MS = 2_000;
-/** An answer whose successor is this much overdue is old. */
+/** An answer is old if it took this long, or if its successor is this much overdue. */
 const LATE_MS = 3_000;
 /** A load that has taken this long is made again beside the first, and then ever more seldom. */
 const LOST_MS = { first: 4_000, most: 32_000 };
@@ -47,7 +47,7 @@ export function refresh<T>(
     skipped = document.hidden && "value" in last;
     if (skipped) return;
     made += 1;
-    const turn = made;
+    const [turn, began] = [made, performance.now()];
     schedule(patienceMs, Math.min(2 * patienceMs, LOST_MS.most));
     try {
       const value = await load();
@@ -55,7 +55,8 @@ export function refresh<T>(
       const waitMs = again(value);
       [answered, skipped] = [waitMs === null ? made : turn, false];
       clear();
-      tell({ value });
+      // Its first part may have been read when the load began.
+      tell({ value, old: waitMs !== null && performance.now() - began > LATE_MS });
       if (waitMs === null) return;
       schedule(waitMs);
       late = window.setTimeout(() => tell({ ...last, old: true }), waitMs + LATE_MS);

@@ -57,6 +57,31 @@ test("a view that is never answered is asked again within seconds", async (t) =>
   await tab.page.getByText("of all shares voted").waitFor({ timeout: 40_000 });
 });
 
+test("figures that took long to come are marked as old when they do", async (t) => {
+  const fund = await net.createTreasury(crowd(3));
+  const tab = await visit(t, browser, net.api);
+  await tab.page.route(/\/view\?/, async (route) => {
+    await setTimeout(3_500);
+    await route.continue().catch(() => {});
+  });
+  await tab.open("treasury", fund);
+  await tab.see("Coins held");
+  await tab.page.getByText(OLD).waitFor({ timeout: 2_000 });
+  await tab.page.unrouteAll();
+  await gone(tab, OLD);
+});
+
+test("a treasury that is missing at first is shown once the node has it", async (t) => {
+  const fund = await net.createTreasury(crowd(3));
+  const tab = await visit(t, browser, net.api);
+  const json = { code: "not_found", message: "not yet" };
+  await tab.page.route(/\/v1\/contracts\//, (route) => route.fulfill({ status: 404, json }));
+  await tab.open("treasury", fund);
+  await tab.see("There is no treasury");
+  await tab.page.unrouteAll();
+  await tab.see("Coins held");
+});
+
 test("what a hidden tab has not refreshed is marked before it is seen again", async (t) => {
   const tab = await visit(t, browser, net.api);
   const hide = (value: boolean) =>

@@ -3,7 +3,7 @@
 import { type Contract, genesisHash, Treasury } from "../../client/index.ts";
 import { visitedTreasuries } from "../device.ts";
 import { count, shorten } from "../format.ts";
-import { confirmed, node, SLOW, useChain, useLoad } from "../node.ts";
+import { confirmed, node, SLOW, UNTIL_FOUND, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
   Badge,
@@ -97,10 +97,14 @@ function ContractDetails({ contract: { info, methods } }: { contract: Contract }
 }
 
 function Membership({ fund, address }: { fund: string; address: string }) {
-  const { value: treasury } = useLoad(async () => {
-    const treasury = await Treasury.open(node, fund);
-    return (await treasury?.member({ Address: address })) ? treasury : null;
-  }, [fund, address]);
+  const { value: treasury } = useLoad(
+    async () => {
+      const treasury = await Treasury.open(node, fund);
+      return (await treasury?.member({ Address: address })) ? treasury : null;
+    },
+    [fund, address],
+    UNTIL_FOUND,
+  );
   if (!treasury) return null;
   return (
     <Card title="Membership" aside={<a href={routes.treasury(fund)}>Treasury {shorten(fund)}</a>}>

@@ -11,7 +11,7 @@ import {
   type Who,
 } from "../../client/index.ts";
 import { count, moment } from "../format.ts";
-import { SLOW, useChain, useLoad } from "../node.ts";
+import { UNTIL_FOUND, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
   BlockLink,
@@ -185,11 +185,7 @@ function Paid(props: Props) {
 }
 
 export function DividendPage({ treasury, id }: { treasury: Treasury; id: string }) {
-  const payment = useLoad(
-    () => treasury.payment(id),
-    [id],
-    (found) => (found ? null : SLOW()),
-  );
+  const payment = useLoad(() => treasury.payment(id), [id], UNTIL_FOUND);
   const isDividend = payment.value?.order.kind === "Dividend";
   const none = (
     <Notice tone="warn">

@@ -4,7 +4,7 @@ import type { ComponentChildren } from "preact";
 import { Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
 import { count, shorten } from "../format.ts";
-import { node, SLOW, useChain, useComputations, useLoad } from "../node.ts";
+import { node, SLOW, UNTIL_FOUND, useChain, useComputations, useLoad } from "../node.ts";
 import {
   AccountLink,
   Card,
@@ -31,11 +31,15 @@ export function InTreasury({
   children: (treasury: Treasury) => ComponentChildren;
 }) {
   const { chain } = useChain().status;
-  const treasury = useLoad(async () => {
-    const treasury = await Treasury.open(node, fund);
-    if (treasury) noteVisit(chain, treasury.address);
-    return treasury;
-  }, [fund]);
+  const treasury = useLoad(
+    async () => {
+      const treasury = await Treasury.open(node, fund);
+      if (treasury) noteVisit(chain, treasury.address);
+      return treasury;
+    },
+    [fund],
+    UNTIL_FOUND,
+  );
   const none = (
     <Notice tone="bad">
       There is no treasury at <Text>{fund}</Text>.
