@@ -19,6 +19,8 @@ use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 const LIGHT_BYTES: u64 = 4 << 20;
 /// With less room than this, segments are sealed one at a time, and no such whole is made.
 const TIGHT_BYTES: u64 = 256 << 20;
+/// A file that says that this disk began empty, with `--trust-disk`. Fetching all history may take more than one start.
+const TRUSTED_MARK: &str = "began-trusting";
 
 /// The result of looking for a block.
 #[derive(Debug)]
@@ -44,6 +46,8 @@ impl<T> Lookup<T> {
 pub struct BlockStore {
     pub(super) log: BlockLog,
     pub(super) shelf: Arc<Shelf>,
+    /// Whether the operator has vouched for whatever the other producers were restored from.
+    pub(super) trusts_copies: bool,
     window: Window,
     /// The first block and the first file of the log that were needed at the last checkpoint.
     base: Arc<Mutex<Option<Base>>>,
@@ -69,7 +73,11 @@ impl BlockStore {
         let settings = &config.settings;
         let window =
             settings.keep_blocks.map_or(Window::Bytes(settings.window_bytes), Window::Blocks);
+        if config.trust_disk && *log.heights().end() == Height::ZERO {
+            disk.replace(TRUSTED_MARK, &[]).map_err(LogError::io(TRUSTED_MARK))?;
+        }
         Ok(Self {
+            trusts_copies: disk.find(TRUSTED_MARK).map_err(LogError::io(TRUSTED_MARK))?.is_some(),
             log,
             shelf: Arc::new(Shelf::open(disk.clone(), config)?),
             window,

@@ -7,7 +7,8 @@
 //! They agree on a block if as many as make a seal give one outline. They also agree if a final
 //! quorum has answered and all who have the block give the same. A final quorum ran that block, so
 //! the two have an honest producer in common unless lies and lost disks are more than finality
-//! survives. Disk format 1 let honest producers delete blocks, so its segments need the first rule.
+//! survives. Disk format 1 let honest producers delete blocks, so its segments need the first rule,
+//! except at a producer that began on an empty disk with its operator's word for the others'.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -107,7 +108,7 @@ fn began_in_format_1(store: &BlockStore, segment: u64) -> Result<Lookup<bool>, L
 pub(super) struct Patch {
     segment: u64,
     outlines: Outlines,
-    /// Whether fewer than make a seal stand behind some block.
+    /// Whether fewer than make a seal stand behind some block, and the operator does not either.
     is_thin: bool,
     draft: Option<Draft>,
 }
@@ -124,7 +125,7 @@ impl Patch {
                 || answers.values().filter_map(|it| it.get(index).filter(|it| !it.is_empty()));
             let backers = |outline| given().filter(|&it| it == outline).count();
             given().find(|&it| backers(it) >= shelf.code.vouchers).cloned().or_else(|| {
-                is_thin = true;
+                is_thin = !judge.store.trusts_copies;
                 let is_undisputed = |&it: &_| backers(it) == given().count();
                 given()
                     .next()
