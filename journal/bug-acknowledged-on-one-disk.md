@@ -9,9 +9,18 @@ The project's own records admitted it.
 **No fix keeps the other promises.** A node that is cut off is promised to take transfers and cancels. It can reach no other disk, so whatever it acknowledges then is on its own alone. It must either
 refuse, or depend on that disk. The script is that very case: the follower is the only node that runs.
 
-**What could be done, and was not.** A node that has peers could wait for a keeper, as it does for a call to a locked contract. Every transaction would then cost a second copy, a second sync and a round trip, to close a window of
-under a slot. An acknowledgement would still be no promise of two disks, so a sender could do nothing differently: what is saved is what is final, and until then it keeps the signed bytes and sends them again, as both clients do.
-That change was not tried.
+**What was tried, and undone.** Every acknowledgement waited for a keeper, as a call to a locked contract does, and stood on one disk only if no peer was heard or none took it in 4 s.
+The default workload bears that. These are single runs of `scenarios/transfers.toml` for 20 s, with four producers on one loaded machine:
+
+| | Mean admission | Median wait | Cores of a node | A node sends |
+| --- | --- | --- | --- | --- |
+| one disk | 11 ms | 1,167 ms | 0.10 | 194 kB/s |
+| two | 30 ms | 1,195 ms | 0.16 | 280 kB/s |
+
+Overload and ordinary links do not. Two of the four tests in `crates/sim/tests/overload.rs` failed, and four of the nine in `links.rs`: the copies pass by flow control, an import through a busy node was not all taken,
+and transactions were sent twice. A node that had just been cut off also answered only once it knew that. That was worse than a window of under a slot, in which a sender keeps the signed bytes and sends them again, as both clients do.
+
+**What is left to try.** No second copy: the node that gets a batch or a forwarded list anyway stores it, and its receipt releases the acknowledgement. That stays within flow control, but a producer would have to seal for every request.
 
 **What narrows it.** A follower's transactions now leave it in a halt, when it has no place, and at any signal that stops it (F78, F144, F56).
 

@@ -92,6 +92,11 @@ impl Effort {
         (self.until, self.offered) = (self.spent + nanoseconds, nanoseconds);
     }
 
+    /// Makes what is left a quarter of the offer again, if it is less.
+    pub(crate) fn restore_quarter(&mut self) {
+        self.until = self.until.max(self.spent + self.offered / 4);
+    }
+
     pub(crate) fn offered(&self) -> u64 {
         self.offered
     }

@@ -53,7 +53,14 @@ pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
-        if begin(block, &call, input, false)? {
+        let (left, on_bytes) = (block.effort.left(), block.effort.on_bytes());
+        let began = begin(block, &call, input, false)?;
+        // Nothing foretells a run's bytes, so the last of the first half could take the second too.
+        let quarter = block.effort.offered() / 4;
+        if left > 2 * quarter && block.effort.on_bytes() - on_bytes > quarter {
+            block.effort.restore_quarter();
+        }
+        if began {
             return Ok(());
         }
         (Lane::Long, Wait::Place)

@@ -184,3 +184,21 @@ fn but_only_the_last_output_of_a_call() {
     chain.block();
     assert!(calls.iter().all(|&id| chain.receipt(id).unwrap().status == Status::Succeeded));
 }
+
+#[test]
+fn calls_that_are_dear_by_their_bytes_park_no_cheap_call() {
+    let mut chain = Sandbox::with_params(Params { block_time_ms: 200, ..Params::default() });
+    let contracts = puppets(&mut chain, 200, 0);
+    // Depth that a call makes itself is in no fee, so its units do not show what it will make.
+    let dig = (0..60).fold(script(), |script, len| {
+        let key = |last: u8| [&DEEP_KEY[..len], &[last]].concat();
+        script.set(&key(0x10), &[7]).set(&key(0x01), &[7])
+    });
+    for &contract in &contracts[1..] {
+        send(&mut chain, bob(), capped(hoard(dig.clone(), 0, 60).on(contract), 2_500));
+    }
+    let cheap = capped(script().on(contracts[0]), 40);
+    let cheap: Vec<_> = (0..100).map(|_| send(&mut chain, alice(), cheap.clone())).collect();
+    let parked: Vec<_> = chain.block().parked().collect();
+    assert!(parked.len() > 10 && !parked.iter().any(|id| cheap.contains(id)), "{}", parked.len());
+}

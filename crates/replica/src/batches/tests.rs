@@ -191,6 +191,19 @@ fn a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share() {
     assert!(proposed && cancels == targets.len(), "{cancels}");
 }
 
+#[test]
+fn a_batch_takes_its_cancels_along_though_they_are_held_back() {
+    let mut leader = Leader::new();
+    let target = leader.receive(0, BatchKind::Ordinary, 100);
+    leader.made += 1;
+    let cancel =
+        leader.transaction(Action::Cancel { nonce: target.transactions()[0].body().nonce });
+    let cancels = HeldBatch::new(Batch::new(ProducerId(0), BatchKind::Urgent, vec![cancel]));
+    leader.batches.insert(cancels.clone());
+    leader.batches.hold_back([cancels.hash()].into());
+    assert_eq!(leader.choose(0).len(), 2);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
