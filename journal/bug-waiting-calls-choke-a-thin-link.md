@@ -10,6 +10,8 @@ And after 10 s the follower blamed its upstream, left it, and sent its whole poo
 **Fix.** A follower's requests go on after their senders have been answered, and a sender who asks again is told how they stand. No more than the window is unanswered, however long that takes.
 A grant shows that the link moves, so nothing behind it is copied to a spare or sent again, and the upstream is kept. Without that last part the link was as choked as before.
 
-**Tests.** `a_crowd_that_keeps_asking_gets_through_half_a_megabit` and `a_crowd_gets_through_a_link_on_which_every_answer_is_late`, at 0.2 Mbit/s, in `crates/sim/tests/cluster/admission/custody.rs`, and `known-bugs/run F25`.
+Transfers choked it too: the least window took longer than the 3 s after which a flight counts as lost, so more was sent than the link carried. A follower's window now halves, down to 16 KiB, with each flight that takes 2 s.
+
+**Tests.** `a_crowd_of_transfers_gets_through_half_a_megabit`, `a_crowd_that_keeps_asking_gets_through_half_a_megabit` and `a_crowd_gets_through_a_link_on_which_every_answer_is_late`, at 0.2 Mbit/s, in `crates/sim/tests/cluster/admission/custody.rs`, and `known-bugs/run F25`.
 
 **Cost.** A follower's requests are half as large. If one is lost on a link that stays up, its senders are answered `in_doubt` for 10 s before it is made again.

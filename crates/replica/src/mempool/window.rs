@@ -16,6 +16,10 @@ use crate::Peer;
 const QUEUE_MS: u64 = 120;
 /// The window of a node that has been idle: 20 ms of 100 Mbit/s.
 const LEAST_BYTES: usize = 256 << 10;
+/// On a thin link that is seconds. So each flight of a follower that takes this long halves the
+/// window, down to the second figure, and quick ones earn it back.
+const CRAWLING_MS: u64 = 2_000;
+const THINNEST_BYTES: usize = 16 << 10;
 /// Until a flight has landed, the quickest is taken to be this.
 const FIRST_GUESS_MS: u64 = 500;
 /// A flight that has not landed in this time is lost, and nothing of it is still queued.
@@ -173,6 +177,12 @@ impl Window {
                 self.landed.push_back((now_ms, flight.bytes));
                 self.landed_bytes += flight.bytes;
                 times_ms.push(took_ms);
+            }
+            if self.stalls && took_ms >= CRAWLING_MS {
+                self.least_bytes = (self.least_bytes / 2).max(THINNEST_BYTES);
+                self.size_bytes /= 2;
+            } else if self.stalls && took_ms <= horizon_ms {
+                self.least_bytes = (self.least_bytes + flight.bytes).min(LEAST_BYTES);
             }
             // Slow flights that add up to a window take half of it.
             let cut_bytes = if took_ms > horizon_ms { flight.bytes / 2 } else { 0 };

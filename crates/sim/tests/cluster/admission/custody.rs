@@ -270,3 +270,24 @@ fn a_cancel_that_a_stopping_follower_hands_over_does_not_stand_by() {
     net.until("both are final", 20_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
     net.until_paid(ALICE, 0);
 }
+
+#[test]
+fn a_crowd_of_transfers_gets_through_half_a_megabit() {
+    [2_000, 10_000].into_iter().for_each(transfers_cross_thin_link);
+}
+
+fn transfers_cross_thin_link(at_once: usize) {
+    let mut net = Net::new(4, 1);
+    net.nodes[4].line.kbit_per_s = Some(500);
+    let mut left = net.transfers(ALICE, 15_000);
+    let least_ms = left.iter().map(Transaction::size_bytes).sum::<usize>() as u64 / 62;
+    let began_ms = net.now_ms();
+    while net.view(0).finalized.state.balance(ALICE).unwrap().0 < 15_000 {
+        let offered: Vec<_> = left.drain(..left.len().min(at_once)).collect();
+        let verdicts = offered.clone().into_iter().zip(net.submit(4, offered));
+        left.extend(verdicts.filter(|(_, it)| it.is_err()).map(|(transfer, _)| transfer));
+        net.run_ms(500);
+        let paid = net.view(0).finalized.state.balance(ALICE).unwrap();
+        assert!(net.now_ms() - began_ms < 2 * least_ms, "{paid:?} are paid");
+    }
+}
