@@ -161,8 +161,12 @@ impl Inbox {
             },
         };
         let mut after = before.clone();
+        let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
+        // A target's node sends it again as it starts, sooner than a follower can send the cancel. So
+        // a producer answers for a forwarded cancel as for a client's.
+        let is_owed = matches!(source, Source::Client(_)) || is_cancel && self.overdue.is_none();
         match source {
-            Source::Client(_) if !before.acknowledged => {
+            Source::Client(_) | Source::Follower if is_owed && !before.acknowledged => {
                 sitting.acknowledged.push(transaction.clone());
                 (after.record, after.acknowledged) = (before.record.or(Some(sitting.record)), true);
             }
@@ -174,7 +178,6 @@ impl Inbox {
         }
         if before.standing == Standing::Standby {
             // A cancel that is handed over cannot stand by, since its target may be in a batch.
-            let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
             match source {
                 // A repeat can only bring the time forward, and only once, or repeats would fill the list.
                 Source::Keep { blocks, .. }

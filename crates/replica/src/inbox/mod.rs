@@ -4,8 +4,9 @@
 //! block holds that very transaction. One that has since lost its nonce, expired or run out of
 //! money still goes into a block, because that is how its sender learns its fate.
 //!
-//! What comes up the follower tree is judged at every step, as a client's is, but stays in memory.
-//! So repeats and transactions that cannot pay get no further than the first honest node.
+//! What comes up the follower tree is judged at every step, as a client's is, but stays in memory
+//! unless it is a cancel at a producer. So repeats and transactions that cannot pay get no further
+//! than the first honest node.
 //!
 //! What another node asks this one to keep, and what undone blocks held, is on disk too. It *stands
 //! by* in the pool, and is sent on only if no block has taken it by the time that it is due.

@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use marrowgate_types::{Transaction, TxId};
+use marrowgate_types::{Hash, Transaction, TxId, encode};
 
 use super::window::{Name, Window};
 use super::{Around, Exchange};
@@ -97,6 +97,12 @@ fn unshared(io: &Io<'_>) -> Refusal {
 }
 
 impl Custody {
+    /// Each run numbers its requests from another start, since a keeper may yet answer the last run's.
+    pub(super) fn new(entropy: [u8; 32]) -> Self {
+        let [a, b, c, d, ..] = Hash::of(&encode(&("custody", entropy))).0;
+        Self { last_id: u64::from(u32::from_le_bytes([a, b, c, d])) << 31, ..Self::default() }
+    }
+
     /// How much more of calls to locked contracts the node may take from clients.
     pub(super) fn room_bytes(&self, io: &Io<'_>, window: &Window) -> usize {
         let requests = self.consignments.iter().flat_map(|consignment| &consignment.requests);
@@ -294,7 +300,7 @@ impl Request {
             return false;
         }
         // A producer's requests go round its peers, since one lossy connection carries little.
-        let first = if around.io.me.producer().is_some() { self.id as usize } else { 0 };
+        let first = if around.io.me.producer().is_some() { self.id as u16 as usize } else { 0 };
         let in_turn = keepers.iter().cycle().skip(first % keepers.len().max(1)).take(keepers.len());
         let mut unasked = in_turn.filter(|keeper| !self.asked.contains(keeper));
         let Some(&keeper) = unasked.next().filter(|_| self.asked.len() < MAX_TRIES) else {

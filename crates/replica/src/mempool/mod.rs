@@ -127,13 +127,13 @@ impl Around<'_> {
 }
 
 impl Mempool {
-    pub(crate) fn new(inbox: Inbox) -> Self {
-        let (outbox, relay, custody, receipts, withheld, upstream, stopping) = Default::default();
+    pub(crate) fn new(inbox: Inbox, entropy: [u8; 32]) -> Self {
+        let (outbox, relay, receipts, withheld, upstream, stopping) = Default::default();
         Self {
             intake: Intake::new(inbox),
             outbox,
             relay,
-            custody,
+            custody: Custody::new(entropy),
             receipts,
             withheld,
             upstream,

@@ -26,7 +26,8 @@ pub(super) fn open(
             && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
     };
     let me = Peer::of(committee, config.key.address());
-    Inbox::open(disk.clone(), committee, me, params, pool_bytes, logged).map(Mempool::new)
+    let inbox = Inbox::open(disk.clone(), committee, me, params, pool_bytes, logged)?;
+    Ok(Mempool::new(inbox, config.entropy))
 }
 
 impl Replica {

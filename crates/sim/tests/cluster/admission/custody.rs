@@ -1,5 +1,8 @@
 //! Transactions that outlive the node which took them.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use marrowgate_replica::{Exchange, Message, Refusal, Update};
 use marrowgate_sim::Cluster;
 use marrowgate_types::{Action, Amount, Transaction, Units};
@@ -290,4 +293,57 @@ fn transfers_cross_thin_link(at_once: usize) {
         let paid = net.view(0).finalized.state.balance(ALICE).unwrap();
         assert!(net.now_ms() - began_ms < 2 * least_ms, "{paid:?} are paid");
     }
+}
+
+#[test]
+fn a_cancel_that_a_follower_took_in_a_halt_wins_though_producers_restart() {
+    let mut lost = Vec::new();
+    for (slots, restarted) in (0..4).flat_map(|slots| [(slots, 0..1), (slots, 1..2), (slots, 0..2)])
+    {
+        let mut net = Net::new(4, 1);
+        net.run_slots(slots);
+        net.mid_slot();
+        (2..4).for_each(|producer| net.kill(producer));
+        net.run_slots(10);
+        let target = net.transfers(ALICE, 1);
+        let cancel = net.sign(Action::Cancel { nonce: target[0].body().nonce });
+        let ids = [target[0].id(), cancel.id()];
+        assert_eq!([net.submit(0, target), net.submit(4, vec![cancel])], [[Ok(())], [Ok(())]]);
+        net.run_slots(5);
+        restarted.clone().for_each(|producer| net.kill(producer));
+        restarted.clone().for_each(|producer| net.start(producer));
+        net.run_ms(12_000);
+        (2..4).for_each(|producer| net.start(producer));
+        net.until("both are final", 30_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
+        net.run_slots(2);
+        let paid = net.view(0).finalized.state.balance(ALICE).unwrap();
+        lost.extend((paid.0 > 0).then_some((slots, restarted)));
+    }
+    assert_eq!(lost, []);
+}
+
+#[test]
+fn a_keepers_answer_from_before_a_restart_acknowledges_nothing() {
+    let (mut net, calls) = locked(4, 0);
+    let asked = Rc::new(Cell::new(0));
+    let last_id = asked.clone();
+    net.tamper = Some(Box::new(move |_, _, message| match message {
+        Message::Mempool(Exchange::Keep { id, .. }) => {
+            last_id.set(id);
+            None
+        }
+        message => Some(message),
+    }));
+    Cluster::submit(&mut net, 3, calls[..1].to_vec());
+    net.run_ms(50);
+    let id = asked.get();
+    net.kill(3);
+    net.start(3);
+    net.until("it is ready", 20_000, |net| net.view(3).ready);
+    let ticket = Cluster::submit(&mut net, 3, calls[1..2].to_vec());
+    net.run_ms(50);
+    (0..3)
+        .for_each(|from| net.deliver(from, 3, Message::Mempool(Exchange::Kept { id, all: true })));
+    net.until("it is answered", 5_000, |net| net.answer(ticket).is_some());
+    assert!(matches!(net.answer(ticket), Some([Err(Refusal::Unshared { .. })])));
 }
