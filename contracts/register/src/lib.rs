@@ -122,6 +122,12 @@ mod methods {
         REGISTER.summary()
     }
 
+    /// The latest recovery that the officers have approved.
+    #[view]
+    fn recovery() -> Option<Recovery> {
+        RECOVERY.get().map(|(recovery, _)| recovery)
+    }
+
     #[view]
     fn officers() -> Officers {
         REGISTER.term().officers

@@ -9,6 +9,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use proc_macro2::LineColumn;
+use unicode_width::UnicodeWidthChar;
 use wasmparser::{BinaryReaderError, Parser, Payload};
 
 use crate::declaration::sole_constant;
@@ -17,6 +18,7 @@ use crate::inclusion::Inclusions;
 const RECORD: &[u8] = b"marrowgate.site:";
 const MADE_AT_RUN_TIME: &[u8] = b"marrowgate.made-at-run-time";
 const SURVEYED: &[u8] = b"marrowgate.surveyed";
+const TAB_COLUMNS: usize = 4;
 
 /// Why a contract's collections cannot be kept apart.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -142,7 +144,14 @@ impl<'a> Site<'a> {
     /// If its file can be read: the name of its constant, unless it may make several.
     fn name(&self, dir: &Path) -> Option<Option<String>> {
         let source = std::fs::read_to_string(self.source(dir)?).ok()?;
-        let place = LineColumn { line: self.line as usize, column: self.column as usize - 1 };
+        // The compiler counts columns as it shows them, and the parser counts characters.
+        let line = source.lines().nth(self.line as usize - 1).unwrap_or_default();
+        let ends = line.chars().scan(0, |end, c| {
+            *end += if c == '\t' { TAB_COLUMNS } else { c.width().unwrap_or(1) };
+            Some(*end)
+        });
+        let column = ends.take_while(|&end| end < self.column as usize).count();
+        let place = LineColumn { line: self.line as usize, column };
         Some(syn::parse_file(&source).ok().and_then(|file| sole_constant(&file, place)))
     }
 }

@@ -99,6 +99,12 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
         format!("mod {name} {{ const P: u8 = {prefix}; pub mod it {{ include!(\"book.rs\"); }} }}")
     };
     with(&(module("a", 1) + &module("b", 2)), "a::it::ROWS.set(&n); b::it::ROWS.set(&n)").unwrap();
+    for (name, gap) in
+        [("BIDS", "\t".repeat(9)), ("会員の出資金と借入金の残高の一覧表", String::new())]
+    {
+        let items = format!("const {name}:{gap}Value<u8> = Value::new(b'c');");
+        with(&items, &format!("{name}.set(&n)")).unwrap();
+    }
     let apart = "const BIDS: Value<u8> = Value::new(b'c');
         const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
     with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
-use marrowgate_treasury_types::MAX_PAGE;
+use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
 use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
@@ -131,6 +131,15 @@ impl Reader {
     /// Every dividend, oldest first.
     pub async fn dividends(&self) -> Result<Vec<Payment>> {
         self.list(self.treasury.fund, "dividends", &()).await
+    }
+
+    /// The latest recovery, if it is the one of `proposal` and its officers still serve.
+    pub async fn recovery_of(&self, proposal: ProposalId) -> Result<Option<Recovery>> {
+        let register = self.treasury.register;
+        let latest: Option<Recovery> = view(&self.client, register, "recovery", &()).await?;
+        let term = self.basis(register).await?.term;
+        Ok(latest
+            .filter(|&it| proposal_id(register, term, &RegisterAction::Recover(it)) == proposal))
     }
 
     /// What `proposal` paid, unless it did so under an earlier release.

@@ -219,6 +219,21 @@ fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
 }
 
 #[test]
+fn three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row() {
+    let read = |delimiter: &str, cell| {
+        let text = format!("member|address|shares\na|@1|\"{cell}\"\nb|@2|10\n");
+        shares_of(&text.replace('|', delimiter))
+    };
+    for (delimiter, cell) in [(",", "12.000"), (";", "12,000"), ("\t", "12.000"), ("\t", "12,000")]
+    {
+        assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
+    }
+    for (delimiter, cell) in [(",", "12,000"), (";", "12.000")] {
+        assert_eq!(read(delimiter, cell), Ok(vec![12_000, 10]));
+    }
+}
+
+#[test]
 fn a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read() {
     for (headings, cells, expected) in [
         ("shares,joined", ["1,200", "35", "2,500"], Err(vec![2, 4])),

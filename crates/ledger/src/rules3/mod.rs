@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "527041b4e433b5f60e0a0c633cce86495acdf4fe4e4e2dcc00bfa9c297c201f7",
+            "99ae62ad778b0c5ee8508903efb6a6fee0b35bfceac30b3d859620f72795b328",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

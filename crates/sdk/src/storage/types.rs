@@ -112,7 +112,9 @@ const fn begins_with(whole: &Shape, head: &Shape) -> bool {
     let Some(first) = field(whole, 0) else { return false };
     let mut index = 0;
     while let (Some(own), Some(stored)) = (field(head, index), field(whole, index)) {
-        if field(head, index + 1).is_none() && begins_with(stored, own) {
+        if !has_same_name(whole, head, index) {
+            break;
+        } else if field(head, index + 1).is_none() && begins_with(stored, own) {
             return true;
         } else if !is_same(stored, own) {
             break;
@@ -120,6 +122,12 @@ const fn begins_with(whole: &Shape, head: &Shape) -> bool {
         index += 1;
     }
     begins_with(first, head)
+}
+
+/// A tuple's parts have no names, and go by their places alone.
+const fn has_same_name(one: &Shape, other: &Shape, index: usize) -> bool {
+    let (Shape::Struct(one), Shape::Struct(other)) = (one, other) else { return true };
+    is_same(&Shape::Plain(one[index].0), &Shape::Plain(other[index].0))
 }
 
 const fn is_same(one: &Shape, other: &Shape) -> bool {
@@ -148,6 +156,16 @@ mod tests {
         assert!(!is_head::<u32>() && !is_head::<i128>() && !is_head::<(u128, u16)>());
         assert!(!is_head::<((u128, u8), u16, String)>());
         assert!(!is_head::<((u128, u8), (u16, u32), String, u8)>());
+    }
+
+    #[test]
+    fn a_head_that_names_its_fields_has_the_names_of_the_first_ones() {
+        const ACCOUNT: Shape = Shape::Struct(&[("debt", u64::SHAPE), ("deposit", u64::SHAPE)]);
+        assert!(begins_with(&ACCOUNT, &Shape::Struct(&[("debt", u64::SHAPE)])));
+        assert!(begins_with(&ACCOUNT, &<(u64, u64)>::SHAPE));
+        assert!(!begins_with(&ACCOUNT, &Shape::Struct(&[("deposit", u64::SHAPE)])));
+        let swapped = Shape::Struct(&[("deposit", u64::SHAPE), ("debt", u64::SHAPE)]);
+        assert!(!begins_with(&ACCOUNT, &swapped));
     }
 
     /// Deployed contracts hold their fingerprints for good.

@@ -59,7 +59,7 @@ impl<'a> Members<'a> {
             id_lines: HashMap::new(),
             address_lines: HashMap::new(),
             splits: delimiter.map(Splits::new),
-            marks: Marks::default(),
+            marks: Marks::new(delimiter),
             doubtful: Vec::new(),
             totals: Vec::new(),
             notes: Vec::new(),

@@ -35,6 +35,7 @@ pub(super) struct Reading {
 /// What a column's cells show of the meaning of each of [`DECIMAL_MARKS`] in it.
 #[derive(Default)]
 pub(super) struct Marks {
+    delimiter: Option<char>,
     /// Some cell has no mark, so the column is not shown to three decimal places.
     has_bare: bool,
     /// Some cell of a thousand or more has no mark, so the column does not group thousands.
@@ -48,9 +49,15 @@ struct Uses {
     as_point: bool,
     /// In a doubtful cell that ends in 0. A fraction does so only in a column of fixed places.
     before_last_zero: bool,
+    /// In one that ends in 000, as every cell does where whole numbers are shown to three places.
+    before_three_zeros: bool,
 }
 
 impl Marks {
+    pub(super) fn new(delimiter: Option<char>) -> Self {
+        Self { delimiter, ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, cell: &str, reading: Reading) {
         if is_digits(cell) {
             self.has_bare = true;
@@ -60,6 +67,9 @@ impl Marks {
         for (mark, uses) in DECIMAL_MARKS.into_iter().zip(&mut self.uses) {
             match cell.contains(mark) {
                 false => {}
+                true if reading.is_doubtful && cell.ends_with("000") => {
+                    uses.before_three_zeros = true
+                }
                 true if reading.is_doubtful => uses.before_last_zero |= cell.ends_with('0'),
                 true if read_with(cell, mark).is_some() => uses.as_point = true,
                 true => uses.as_group = true,
@@ -68,11 +78,17 @@ impl Marks {
     }
 
     /// Whether the column shows that the mark in this doubtful cell groups thousands.
+    /// A bare cell below three places may have been typed later, so zeros alone show it only if the
+    /// file's delimiter is that of the locales which group by this mark.
     pub(super) fn group_thousands_in(&self, cell: &str) -> bool {
-        let groups = |uses: &Uses| uses.as_group || (uses.before_last_zero && self.has_bare);
         let own = usize::from(cell.contains(DECIMAL_MARKS[1]));
+        let is_usual = self.delimiter == Some([';', ','][own]);
+        let groups = |uses: &Uses, trusts_zeros: bool| {
+            let is_shown = uses.before_last_zero || (uses.before_three_zeros && trusts_zeros);
+            uses.as_group || (is_shown && self.has_bare)
+        };
         let (own, other) = (&self.uses[own], &self.uses[1 - own]);
-        groups(own) && !(own.as_point || groups(other) || self.has_ungrouped)
+        groups(own, is_usual) && !(own.as_point || groups(other, true) || self.has_ungrouped)
     }
 }
 

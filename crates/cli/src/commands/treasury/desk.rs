@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::{Level, TransactionInfo};
+use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
 use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment, ProposalId, Treasury};
 use marrowgate_treasury::{
     approval_nonce, next_attempt, on, paying_call, revocation_nonce, without_basis,
@@ -190,17 +190,8 @@ impl Desk<'_> {
             let call = self.session.join(call.id).await?;
             return self.report(&call, |_: Decision<T>, notes| describe(decision, notes));
         }
-        let (client, mut notes) = (&self.books.client, Notes::default());
-        if self.until == Until::Final {
-            let seen = client.status().await?.confirmed_height;
-            self.ask(async {
-                while client.status().await?.final_height < seen {
-                    sleep(FINALITY_POLL).await;
-                }
-                Ok(())
-            })
-            .await?;
-        }
+        let mut notes = Notes::default();
+        await_what_was_read(&self.session).await?;
         describe(decision, &mut notes);
         notes.print(self.global)
     }
@@ -261,6 +252,13 @@ impl Desk<'_> {
         })
     }
 
+    /// Why `call` would fail if this officer sent it now.
+    pub(super) async fn refusal_of(&self, call: Call) -> anyhow::Result<Option<String>> {
+        let caller = Some(self.session.signer.address());
+        let request = CallRequest { caller, ..CallRequest::new(&call.method, call.input) };
+        Ok(self.books.client.simulate(call.contract, &request).await?.failure.map(|it| it.message))
+    }
+
     async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
         self.session.unless_stalled(&Notify::new(), question).await
     }
@@ -318,6 +316,21 @@ impl Desk<'_> {
             }
         }
     }
+}
+
+/// Waits until the confirmed state that has been read is final, if the session asks for that.
+pub(super) async fn await_what_was_read(session: &Session<'_>) -> anyhow::Result<()> {
+    if session.is_hasty() || session.wait().level != Level::Final {
+        return Ok(());
+    }
+    let seen = session.client.status().await?.confirmed_height;
+    let finality = async {
+        while session.client.status().await?.final_height < seen {
+            sleep(FINALITY_POLL).await;
+        }
+        Ok::<_, Error>(())
+    };
+    session.unless_stalled(&Notify::new(), finality).await
 }
 
 pub(super) fn under_way(id: TxId) -> TxId {

@@ -2,13 +2,12 @@
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{
     Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
     ProposalId, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
     deciding_call, proposed_import, strands,
 };
-use marrowgate_types::{Address, Call, Hash};
+use marrowgate_types::{Address, Hash};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -23,6 +22,8 @@ const UNSEEN: &str = "the rows of this import are not published, or are not the 
 const NOT_PENDING: &str = "no such proposal is pending: it may be done, or have lapsed because the \
     register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
     lists those that are";
+/// What the contracts say of a proposal that is recorded, and no longer stands.
+const LAPSED: &str = "has lapsed";
 const MAY_BE_PAID: &str = "If it was for a payment, run that command with the same --id, which \
     gives its result and never pays twice";
 
@@ -175,6 +176,16 @@ async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyh
     if let Some(payment) = reader.payment_of(id).await? {
         return desk.report_paid(payment).await;
     }
+    // The same action has the same id if it is proposed again, so an earlier result may not be its own.
+    let refusal = desk.refusal_of(desk.treasury.approve(Part::Register, id, 0)).await?;
+    if let Some(refusal) = refusal.filter(|it| it.contains(LAPSED)) {
+        bail!("nothing was sent: {refusal}");
+    }
+    if let Some(recovery) = reader.recovery_of(id).await?
+        && desk.refusal_of(desk.treasury.recover_from_ballots()).await?.is_none()
+    {
+        return rescue::finish_recovery(desk, recovery).await;
+    }
     if let Some(call) = deciding_call::<Summary>(client, officer, id).await? {
         let summary = reader.summary().await?;
         ensure!(
@@ -210,10 +221,7 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
 /// Which of the contracts that cannot list their proposals has this officer's approval of `id`.
 async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<Part> {
     for &part in unlisted {
-        let Call { contract, method, input, .. } = desk.treasury.revoke(part, id);
-        let caller = Some(desk.session.signer.address());
-        let request = CallRequest { caller, ..CallRequest::new(&method, input) };
-        if desk.books.client.simulate(contract, &request).await?.failure.is_none() {
+        if desk.refusal_of(desk.treasury.revoke(part, id)).await?.is_none() {
             return Ok(part);
         }
     }
@@ -228,8 +236,18 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
         ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
     }
     let desk = send.open(global).await?;
-    desk.decide(desk.treasury.set_officers(&Officers { addresses, threshold }), sheet::describe)
-        .await
+    let (officers, mut present) =
+        (Officers { addresses, threshold }, desk.books.reader.officers().await?);
+    present.addresses.sort_unstable();
+    if present == officers {
+        return report_unchanged(&desk).await;
+    }
+    desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
+}
+
+/// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
+async fn report_unchanged(desk: &Desk<'_>) -> anyhow::Result<()> {
+    desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
 }
 
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
@@ -241,6 +259,7 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
     ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
     let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
     let change = match reader.member(&Who::Id(id.clone())).await? {
+        Some(member) if member.address == address => return report_unchanged(&desk).await,
         // The register refuses this unless the address was this member's own.
         Some(member) if left.is_some_and(Cause::retires) => {
             eprintln!("this address is retired: asking to bring it back");

@@ -77,6 +77,11 @@ pub(super) async fn approve_recovery(
         return desk
             .report(&desk.session.join(approved.id).await?, desk.if_taken(|_: Summary, _| ()));
     }
+    finish_recovery(desk, recovery).await
+}
+
+/// Has the ballots pay their part of a recovery that the register has made.
+pub(super) async fn finish_recovery(desk: &Desk<'_>, recovery: Recovery) -> anyhow::Result<()> {
     let recovered = |_: Amount, notes: &mut Notes| {
         notes.add("decision", "done");
         notes.add_money("recovered", total(recovery), desk.books.params.decimals);

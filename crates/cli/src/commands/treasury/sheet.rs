@@ -12,7 +12,7 @@ use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
-use super::desk::Desk;
+use super::desk::{Desk, await_what_was_read};
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
@@ -102,11 +102,9 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let Some(plan) = plan? else {
         review::note(Difference::default(), &Review::unchanged(&members), &mut notes);
         if !args.consent.dry_run {
-            describe_decision(
-                Decision::AlreadyDone(reader.summary().await?),
-                args.treasury,
-                &mut notes,
-            );
+            let decision = Decision::AlreadyDone(reader.summary().await?);
+            await_what_was_read(&Session::open(global, &args.wait).await?).await?;
+            describe_decision(decision, args.treasury, &mut notes);
         }
         return notes.print(global);
     };

@@ -180,3 +180,33 @@ fn of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands() {
     office.until(first, "waiting");
     assert_eq!(block_on(client.wait(second, Wait::FINAL, |_| {})).unwrap().failure, None);
 }
+
+#[test]
+fn a_finished_move_or_change_of_officers_run_again_proposes_nothing() {
+    let office = Office::open();
+    let treasury = office.create(&members(2));
+    let moving = format!("treasury move {treasury} m00001 {}", office.address("member"));
+    office.run("ann", &moving);
+    pair(&office, treasury);
+    let [ann, bob] = ["ann", "bob"].map(|key| office.address(key));
+    for words in [moving, format!("treasury officers {treasury} {bob} {ann} --threshold 2")] {
+        assert_eq!(office.run("ann", &words)["decision"], "already_done");
+    }
+}
+
+#[test]
+fn a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier() {
+    let (office, members) = (Office::open(), members(2));
+    let treasury = office.create(&members);
+    pair(&office, treasury);
+    let moving = |id, to: Address| format!("treasury move {treasury} {id} {to}");
+    let make = |words: &str| office.run("bob", &approval_of(&office, treasury, words));
+    let (there, back) = (office.address("member"), members[1].address);
+    let [away, home] = [there, back].map(|to| moving("m00001", to));
+    for words in [&away, &home, &away, &home] {
+        make(words);
+    }
+    let approve = approval_of(&office, treasury, &away);
+    make(&moving("m00000", office.address("bob")));
+    office.refuses("bob", &approve, "has lapsed");
+}
