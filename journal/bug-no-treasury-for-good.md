@@ -6,6 +6,6 @@
 
 **Cause.** The page loaded the treasury once, and took its absence for lasting too. An account's card of membership did the same.
 
-**Fix.** Both ask again every 4 s until they find it.
+**Fix.** No load ends on an answer that something is missing: it is made again every 4 s, whatever its page says. And every page must say how often its answer can change, where the default was never. That also renews a block that is not final, and the hint for a mistyped id.
 
 **Test.** `a treasury that is missing at first…` in `web/test/staleness.test.ts`, and `known-bugs/cases/console/no_treasury_for_good.py`.

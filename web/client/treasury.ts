@@ -7,6 +7,7 @@ import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
 import { castMs } from "./dating.ts";
 import { Refused, WouldFail } from "./errors.ts";
+import { stopwatch } from "./stopwatch.ts";
 
 export type Who = { Id: string } | { Address: Address };
 
@@ -181,7 +182,7 @@ export class Treasury {
     choice: number,
     nowMs = Date.now(),
   ): Promise<PreparedVote> {
-    const [who, asked] = [{ Address: voter }, performance.now()];
+    const [who, elapsedMs] = [{ Address: voter }, stopwatch()];
     const last = this.ballotBox
       .view<string | null>("last_cast_ms", { ballot, who })
       .catch((error) => {
@@ -202,7 +203,7 @@ export class Treasury {
       chain_ms,
       slot_ms: params.block_time_ms,
       last_ms: lastMs === null ? 0 : String(BigInt(lastMs) + BigInt(waiting)),
-      elapsed_ms: Math.round(performance.now() - asked),
+      elapsed_ms: elapsedMs(),
     });
     if (cast_ms === null) throw new WouldFail(VOTED_MEANWHILE);
     return {

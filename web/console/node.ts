@@ -1,7 +1,7 @@
 // The node that served the page, and how pages keep what they show up to date.
 
 import { createContext } from "preact";
-import { useContext, useEffect, useState } from "preact/hooks";
+import { useContext, useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { Client, type Computations, type Genesis, type Status } from "../client/index.ts";
 import { type Loading, refresh } from "./refresh.ts";
 import { useWatched, Watched } from "./storage.ts";
@@ -34,8 +34,8 @@ export type { Loading };
 
 export const LIVE = () => 1_000;
 export const SLOW = () => 4_000;
-/** For what never changes once it exists. */
-export const UNTIL_FOUND = (found: unknown) => (found ? null : SLOW());
+/** For what cannot change once it is there. */
+export const SETTLED = () => null;
 
 /** How many of the page's loads are old. The banner shows that, so no page can leave it out. */
 const oldLoads = new Watched(0);
@@ -48,7 +48,7 @@ export function useAnythingOld(): boolean {
 export function useLoad<T>(
   load: () => Promise<T>,
   inputs: (string | number | null | undefined)[],
-  again: (value: T) => number | null = () => null,
+  again: (value: T) => number | null,
 ): Loading<T> & { reload: () => void } {
   const [round, setRound] = useState(0);
   const subject = JSON.stringify(inputs);
@@ -58,7 +58,8 @@ export function useLoad<T>(
     [subject, round],
   );
   const current: Loading<T> = state.subject === subject ? state : {};
-  useEffect(() => {
+  // Before the page is painted, so that no old answer is seen without the banner.
+  useLayoutEffect(() => {
     if (!current.old) return undefined;
     oldLoads.value += 1;
     return () => {

@@ -1,10 +1,18 @@
 // Keeping one answer up to date, and knowing when it is not.
+//
+// An answer is as old as the start of its load, which may have read any part of it then. One that
+// says that something is missing is never the last.
 
 import { BadValue, messageOf, Refused } from "../client/index.ts";
+import { stopwatch } from "../client/stopwatch.ts";
 
 const RETRY_MS = 2_000;
 /** An answer is old if it took this long, or if its successor is this much overdue. */
 const LATE_MS = 3_000;
+/** How often an answer's age is looked at. One long timer would stand still while the device sleeps. */
+const LOOK_MS = 250;
+/** How soon something that is missing is asked for again, where the page names no time. */
+const MISSING_MS = 4_000;
 /** A load that has taken this long is made again beside the first, and then ever more seldom. */
 const LOST_MS = { first: 4_000, most: 32_000 };
 
@@ -23,7 +31,7 @@ const isAnswer = (error: unknown) =>
 
 /**
  * Loads now, after a failure, and after the time that `again` gives for an answer, though not again
- * while the tab is hidden. Gives the function that ends it.
+ * while the tab is hidden. `again` gives null for an answer that cannot change. Gives the function that ends it.
  */
 export function refresh<T>(
   load: () => Promise<T>,
@@ -42,24 +50,31 @@ export function refresh<T>(
     clearTimeout(next);
     next = window.setTimeout(() => attempt(patienceMs), waitMs);
   };
-  const clear = () => [next, late].forEach(clearTimeout);
+  const clear = () => {
+    clearTimeout(next);
+    clearInterval(late);
+  };
   const attempt = async (patienceMs: number) => {
     skipped = document.hidden && "value" in last;
     if (skipped) return;
     made += 1;
-    const [turn, began] = [made, performance.now()];
+    const [turn, ageMs] = [made, stopwatch()];
     schedule(patienceMs, Math.min(2 * patienceMs, LOST_MS.most));
     try {
       const value = await load();
       if (turn <= answered) return;
-      const waitMs = again(value);
+      const waitMs = again(value) ?? (value === null ? MISSING_MS : null);
       [answered, skipped] = [waitMs === null ? made : turn, false];
       clear();
-      // Its first part may have been read when the load began.
-      tell({ value, old: waitMs !== null && performance.now() - began > LATE_MS });
-      if (waitMs === null) return;
-      schedule(waitMs);
-      late = window.setTimeout(() => tell({ ...last, old: true }), waitMs + LATE_MS);
+      if (waitMs === null) return tell({ value });
+      const isOld = () => ageMs() > waitMs + LATE_MS;
+      tell({ value, old: ageMs() > LATE_MS });
+      // A slow load shortens the pause, but leaves the node some rest.
+      schedule(Math.max(waitMs - ageMs(), waitMs / 2));
+      late = window.setInterval(
+        () => !last.old && isOld() && tell({ ...last, old: true }),
+        LOOK_MS,
+      );
     } catch (error) {
       if (turn <= answered) return;
       tell({ ...last, error: messageOf(error), old: "value" in last || !isAnswer(error) });

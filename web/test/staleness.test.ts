@@ -1,5 +1,6 @@
 // No page shows an old figure as current, whichever of its reads fails. In Chromium, on real nodes.
 
+import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { cp, rm } from "node:fs/promises";
@@ -124,4 +125,42 @@ test("a node that was restored from a backup is not believed by the pages that w
   await tab.see("has gone back from final block");
   await tab.see("has replaced blocks that were final");
   await tab.miss("succeeded");
+});
+
+test("a figure is as old as the load that brought it, however lately that ended", async (t) => {
+  const fund = await net.createTreasury(crowd(3));
+  const tab = await visit(t, browser, net.api);
+  await tab.open("treasury", fund);
+  await tab.see("1,000,000");
+  // The balance is read at once, and shown when the views are in.
+  await tab.page.route(/\/view\?/, async (route) => {
+    await setTimeout(8_000);
+    await route.continue().catch(() => {});
+  });
+  await net.run("transfer", fund, "234567");
+  const shown = await tab.page.waitForFunction(() => {
+    const text = document.querySelector("main")?.textContent;
+    return text?.includes("1,234,567") && text;
+  });
+  await setTimeout(1_000);
+  assert.match(`${await shown.jsonValue()}`, new RegExp(OLD));
+  assert.match(await tab.page.locator("main").innerText(), new RegExp(OLD));
+  await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+  await gone(tab, OLD);
+});
+
+test("what was loaded before the device slept is marked once it wakes", async (t) => {
+  const tab = await visit(t, browser, net.api);
+  await tab.open("account", net.signer.address);
+  await tab.see("verified in this browser");
+  // Only the date shows a sleep. No timer runs out, as the reads go on being answered.
+  await tab.page.evaluate(() => {
+    const now = Date.now;
+    let sleptMs = 0;
+    Date.now = () => now() + sleptMs;
+    setInterval(() => {
+      sleptMs += 3_600_000;
+    }, 1_000);
+  });
+  await tab.page.getByText(OLD).waitFor({ timeout: 30_000 });
 });

@@ -178,6 +178,25 @@ test("a press that a stalled connection held up replaces no later vote", async (
   assert.deepEqual([await counted("stalled"), hasSigned(phone), signing], [1, false, 1]);
 });
 
+test("a press that a sleep of the device held up replaces no later vote", async (t) => {
+  await ballot("open", "asleep", "Sure?");
+  const laptop = await asAnn(t, "asleep");
+  const phone = (await Treasury.open(net.client, fund)) ?? assert.fail();
+  const view = phone.ballotBox.view.bind(phone.ballotBox);
+  t.mock.method(phone.ballotBox, "view", async (method: string, args: object) => {
+    const now = performance.now.bind(performance);
+    const fellAsleep = now();
+    await setTimeout(2_500);
+    await vote(laptop, "no");
+    await laptop.see("Your vote for no is final");
+    const answer = await view(method, args);
+    const sleptMs = now() - fellAsleep;
+    t.mock.method(performance, "now", () => now() - sleptMs);
+    return answer;
+  });
+  await assert.rejects(phone.prepareVote(ann.address, "asleep", 0), /voted elsewhere meanwhile/);
+});
+
 test("nothing is signed once the member has left the ballot's page", async (t) => {
   await ballot("open", "left", "Sure?");
   const tab = await asAnn(t, "left");

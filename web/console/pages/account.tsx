@@ -3,7 +3,7 @@
 import { type Contract, genesisHash, Treasury } from "../../client/index.ts";
 import { visitedTreasuries } from "../device.ts";
 import { count, shorten } from "../format.ts";
-import { confirmed, node, SLOW, UNTIL_FOUND, useChain, useLoad } from "../node.ts";
+import { confirmed, node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
   Badge,
@@ -103,7 +103,7 @@ function Membership({ fund, address }: { fund: string; address: string }) {
       return (await treasury?.member({ Address: address })) ? treasury : null;
     },
     [fund, address],
-    UNTIL_FOUND,
+    SETTLED,
   );
   if (!treasury) return null;
   return (

@@ -2,7 +2,7 @@
 
 import type { BlockInfo, Hex } from "../../client/index.ts";
 import { count, moment } from "../format.ts";
-import { confirmed, useChain, useLoad } from "../node.ts";
+import { confirmed, SLOW, useChain, useLoad } from "../node.ts";
 import {
   Card,
   Fact,
@@ -90,7 +90,7 @@ export function BlockPage({ height }: { height: number }) {
     const exists = level > 0 || height <= (await confirmed.status()).confirmed_height;
     return exists ? confirmed.block(height) : null;
   };
-  const block = useLoad(load, [height, level]);
+  const block = useLoad(load, [height, level], (found) => (found?.final ? null : SLOW()));
   const future = (
     <Notice tone="plain">The chain has only reached block {count(confirmed_height)}.</Notice>
   );

@@ -11,7 +11,7 @@ import {
   type Who,
 } from "../../client/index.ts";
 import { count, moment } from "../format.ts";
-import { UNTIL_FOUND, useChain, useLoad } from "../node.ts";
+import { SETTLED, useChain, useLoad } from "../node.ts";
 import {
   AccountLink,
   BlockLink,
@@ -73,7 +73,7 @@ function EarlierHolder(props: Props & { id: string; present: Row | null; none?: 
     setFrom(next);
     return undefined;
   };
-  const found = useLoad(search, [Number(asked), from]);
+  const found = useLoad(search, [Number(asked), from], SETTLED);
   const ofPresent = none ?? <Paying dividend={dividend} row={present} />;
   if (asked) {
     return (
@@ -114,7 +114,11 @@ function Rows({ treasury, dividend }: Props) {
   // Where each page so far begins.
   const [starts, setStarts] = useState<(Address | null)[]>([null]);
   const from = starts.at(-1) ?? null;
-  const rows = useLoad(() => treasury.rows(dividend.order.id, from, ROWS_PER_PAGE), [from]);
+  const rows = useLoad(
+    () => treasury.rows(dividend.order.id, from, ROWS_PER_PAGE),
+    [from],
+    SETTLED,
+  );
   const next = rows.value?.next ?? null;
   const turn = (page: number) => setStarts([...starts, next].slice(0, page + 1));
   return (
@@ -185,7 +189,7 @@ function Paid(props: Props) {
 }
 
 export function DividendPage({ treasury, id }: { treasury: Treasury; id: string }) {
-  const payment = useLoad(() => treasury.payment(id), [id], UNTIL_FOUND);
+  const payment = useLoad(() => treasury.payment(id), [id], SETTLED);
   const isDividend = payment.value?.order.kind === "Dividend";
   const none = (
     <Notice tone="warn">

@@ -2,7 +2,7 @@
 
 import type { Action, TransactionInfo } from "../../client/index.ts";
 import { count } from "../format.ts";
-import { confirmed, LIVE, node, useLoad } from "../node.ts";
+import { confirmed, LIVE, node, SETTLED, useLoad } from "../node.ts";
 import {
   AccountLink,
   Badge,
@@ -105,10 +105,11 @@ function Returned({
 }
 
 function Details({ info, cancelled }: Props) {
-  const signed = useLoad(() => node.signedTransaction(info.id), [info.id]);
+  const signed = useLoad(() => node.signedTransaction(info.id), [info.id], SETTLED);
   const contract = useLoad(
     async () => (info.contract ? confirmed.contract(info.contract) : null),
     [info.contract],
+    SETTLED,
   ).value;
   const action = signed.value?.transaction.action;
   const method = contract?.methods.find(

@@ -4,7 +4,7 @@ import type { ComponentChildren } from "preact";
 import { Treasury, type Who } from "../../client/index.ts";
 import { noteVisit } from "../device.ts";
 import { count, shorten } from "../format.ts";
-import { node, SLOW, UNTIL_FOUND, useChain, useComputations, useLoad } from "../node.ts";
+import { node, SETTLED, SLOW, useChain, useComputations, useLoad } from "../node.ts";
 import {
   AccountLink,
   Card,
@@ -38,7 +38,7 @@ export function InTreasury({
       return treasury;
     },
     [fund],
-    UNTIL_FOUND,
+    SETTLED,
   );
   const none = (
     <Notice tone="bad">

@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { node, useChain, useLoad } from "../node.ts";
+import { node, SETTLED, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
 import { Deliberate } from "./deliberate.tsx";
@@ -20,10 +20,14 @@ export function useCancelling(id: Hex, info: TransactionInfo | null | undefined)
   const subject = `${useChain().status.chain} cancel ${id.toLowerCase()}`;
   const attempts = useAttempts(subject);
   const winner = info?.failure?.winner;
-  const lostToCancel = useLoad(async () => {
-    const action = winner ? (await node.signedTransaction(winner)).transaction.action : null;
-    return action?.type === "cancel" && action.nonce === info?.nonce;
-  }, [winner]).value;
+  const lostToCancel = useLoad(
+    async () => {
+      const action = winner ? (await node.signedTransaction(winner)).transaction.action : null;
+      return action?.type === "cancel" && action.nonce === info?.nonce;
+    },
+    [winner],
+    SETTLED,
+  ).value;
   const cancelled =
     info?.failure?.code === "cancelled" ||
     lostToCancel === true ||

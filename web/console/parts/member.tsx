@@ -31,11 +31,15 @@ export function useStatement(treasury: Treasury, who: Who): Loading<Statement | 
 }
 
 function IdHint({ treasury, id }: { treasury: Treasury; id: string }) {
-  const similar = useLoad(async () => {
-    const spellings = [id.toUpperCase(), id.toLowerCase(), id.replace(/^0+(?=.)/, "")];
-    const others = [...new Set(spellings)].filter((spelling) => spelling !== id);
-    return (await Promise.all(others.map((Id) => treasury.member({ Id })))).find(Boolean) ?? null;
-  }, [id]).value;
+  const similar = useLoad(
+    async () => {
+      const spellings = [id.toUpperCase(), id.toLowerCase(), id.replace(/^0+(?=.)/, "")];
+      const others = [...new Set(spellings)].filter((spelling) => spelling !== id);
+      return (await Promise.all(others.map((Id) => treasury.member({ Id })))).find(Boolean) ?? null;
+    },
+    [id],
+    SLOW,
+  ).value;
   if (similar) {
     return (
       <>

@@ -2,18 +2,18 @@
 
 import type { Computation, Payment, Waiting } from "../../client/index.ts";
 import { count, counted, duration, percent } from "../format.ts";
-import { node, useChain, useLoad } from "../node.ts";
+import { node, SETTLED, useChain, useLoad } from "../node.ts";
 import { routes } from "../routes.ts";
 import { AccountLink, Badge, Bar, Text } from "./basics.tsx";
 
 /** A treasury starts a payment with `propose`, which tells a member less than the order does. */
-async function orderName({ id, method }: Computation): Promise<string | null> {
-  if (method !== "propose" && method !== "propose_on") return null;
+async function orderName({ id, method }: Computation): Promise<string> {
+  if (method !== "propose" && method !== "propose_on") return method;
   const { args } = await node.signedTransaction(id);
   const order = (args as { order?: Partial<Payment["order"]> } | null)?.order;
   const named =
     (order?.kind === "Dividend" || order?.kind === "Grant") && typeof order.id === "string";
-  return named ? `${order.kind} ${order.id?.slice(0, 64)}` : null;
+  return named ? `${order.kind} ${order.id?.slice(0, 64)}` : method;
 }
 
 /** A slot has time for this many units at the worst. */
@@ -30,7 +30,7 @@ export function Place({ waiting: { place, estimate_ms } }: { waiting: Waiting })
 }
 
 export function Progress({ live }: { live: Computation }) {
-  const name = useLoad(() => orderName(live), [live.id]).value ?? live.method;
+  const name = useLoad(() => orderName(live), [live.id], SETTLED).value ?? live.method;
   const [{ moving }, left] = [useChain(), `${useRoughly()} ${duration(live.estimate_ms)} left`];
   const used = percent(live.units, live.max_units);
   return (
