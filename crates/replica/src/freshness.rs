@@ -6,6 +6,9 @@
 //! before the oldest of them. A follower has only its
 //! upstream's word, which carries the age of the upstream's own knowledge.
 //!
+//! A producer's own votes count against it in the same way, also if it is the only one: its followers
+//! may have a certificate before it has saved and indexed the block itself.
+//!
 //! Likewise a word names the last vote to finalize. That gives a second date, for the final
 //! state alone, which stands still while the fate of such a vote is unknown.
 //!
@@ -43,8 +46,6 @@ pub enum AsOf {
     Never,
     /// Then, by its own steady clock.
     Time(Moment),
-    /// It is the only producer, so nothing happens without it.
-    Always,
 }
 
 impl AsOf {
@@ -53,7 +54,6 @@ impl AsOf {
         match self {
             Self::Never => None,
             Self::Time(time) => Some(now.ms_since(time)),
-            Self::Always => Some(0),
         }
     }
 }

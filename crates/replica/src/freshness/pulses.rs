@@ -2,7 +2,7 @@
 
 use marrowgate_types::{Params, Round};
 
-use super::{AsOf, Moment, Now, Pulse, Reach, Trail, Witnesses, Word, window_ms};
+use super::{AsOf, Dates, Moment, Now, Pulse, Reach, Trail, Witnesses, Word, window_ms};
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
@@ -127,14 +127,15 @@ impl Pulses {
 
     fn count_witnesses(&mut self, around: &mut Around<'_>) {
         let (needed, now) = (around.witnesses_needed(), around.now.steady);
-        if needed == 0 {
-            (self.as_of, self.final_as_of, self.has_news) = (AsOf::Always, AsOf::Always, true);
+        let dates = if needed == 0 {
+            // The only producer has its own word at every moment, and wakes to renew its date.
+            around.io.reached(around.io.uptime_ms + PUBLISH_GAP_MS);
+            Dates { heard: Some(now), reached: Some(now), finality: Some(now) }
+        } else if self.counted.replace(around.ours) == Some(around.ours) {
             return;
-        }
-        if self.counted.replace(around.ours) == Some(around.ours) {
-            return;
-        }
-        let dates = self.witnesses.dates(around.ours, needed);
+        } else {
+            self.witnesses.dates(around.ours, needed)
+        };
         if dates.heard > self.heard {
             self.heard = dates.heard;
             if self.has_word(around.io.params, now) {

@@ -211,3 +211,32 @@ fn nobody_is_current_while_a_block_may_be_confirmed_at_one_producer_alone() {
         net.views().all(|it| it.activity == Activity::Current)
     });
 }
+
+#[test]
+fn the_only_producer_claims_no_time_at_which_its_follower_had_a_final_block_that_it_lacks() {
+    let mut net = Net::new(1, 1);
+    net.run_slots(10);
+    net.nodes[0].job_ms = 400;
+    // When the follower first had each final height.
+    let mut shown = std::collections::BTreeMap::new();
+    let mut behind = 0;
+    for _ in 0..2_000 {
+        net.run_ms(STEP_MS);
+        shown.entry(net.final_height(1)).or_insert(net.clock(0).steady);
+        if let Some((_, &then)) = shown.range(net.final_height(0) + 1..).next() {
+            assert_ne!(net.view(0).final_as_of.age_ms(then), Some(0));
+            behind += 1;
+        }
+    }
+    assert!(behind > 10, "the slow disk must leave the producer behind its follower");
+}
+
+#[test]
+fn the_only_producer_renews_its_date_between_blocks() {
+    let mut net = Net::with(1, 0, |params, _| params.block_time_ms = 10_000);
+    net.run_ms(35_000);
+    for _ in 0..100 {
+        net.run_ms(STEP_MS);
+        assert!(net.view(0).final_as_of.age_ms(net.clock(0).steady).unwrap() <= 100);
+    }
+}
