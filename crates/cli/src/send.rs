@@ -53,6 +53,13 @@ pub(crate) struct WaitArgs {
     timeout: Option<Duration>,
 }
 
+impl WaitArgs {
+    /// As [`connect`], with a client that keeps to `--timeout`.
+    pub(crate) async fn connect(&self, global: &Global) -> anyhow::Result<Client> {
+        connect::connect_within(global, self.timeout).await
+    }
+}
+
 #[derive(clap::Args)]
 pub(crate) struct CallArgs {
     /// The units to prepay. What is not used is refunded [default: the expected cost and a margin]
@@ -104,10 +111,7 @@ fn is_progress(info: &TransactionInfo, highest: &mut Height) -> bool {
 impl<'a> Session<'a> {
     pub(crate) async fn open(global: &'a Global, args: &WaitArgs) -> anyhow::Result<Self> {
         let key = global.secret_key()?;
-        let mut client = connect(global).await?;
-        if let Some(timeout) = args.timeout.filter(|&timeout| timeout < client.patience()) {
-            client = client.with_patience(timeout);
-        }
+        let client = args.connect(global).await?;
         let params = client.genesis().await?.params.clone();
         let (signer, sent_before) = (client.signer(key).await?, OnceLock::new());
         Ok(Self { signer, client, params, global, args: *args, sent_before })

@@ -29,6 +29,8 @@ pub struct Client {
     pub(crate) patience: Duration,
     /// The patience with a node that says that it is not ready.
     pub(crate) halt_patience: Duration,
+    /// How long the caller waits for any one reply, if they have said.
+    pub(crate) reply_limit: Option<Duration>,
     pub(crate) level: Level,
     pub(crate) allow_stale: bool,
     pub(crate) genesis: Arc<OnceCell<Genesis>>,
@@ -93,6 +95,7 @@ impl Client {
             nodes: Arc::new(Nodes::new([http()?, http()?], endpoints)),
             patience: PATIENCE,
             halt_patience: PATIENCE,
+            reply_limit: None,
             level: Level::Final,
             allow_stale: false,
             genesis: Arc::default(),
@@ -104,6 +107,14 @@ impl Client {
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, halt_patience: patience, ..self }
+    }
+
+    /// Gives up a try that has had no reply for `limit`. Later ones then get only a moment, until one is
+    /// answered, so a series of requests does not multiply the limit. A view or a simulation may take
+    /// longer while its node answers other requests.
+    #[must_use]
+    pub fn with_reply_limit(self, limit: Duration) -> Self {
+        Self { reply_limit: Some(limit), ..self }
     }
 
     /// How long a request is retried.

@@ -5,8 +5,8 @@
 //! in time, and a program that is run after another sees what that one did.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use marrowgate_api::{Level, header};
@@ -24,6 +24,8 @@ pub(crate) struct Seen {
     pub(crate) stale_age: Mutex<Option<Duration>>,
     /// Why the last request failed, if it did.
     pub(crate) trouble: Mutex<Option<String>>,
+    /// Whether the last try to end had waited for its reply as long as it might.
+    pub(crate) has_timed_out: AtomicBool,
 }
 
 pub(crate) fn number(headers: &HeaderMap, name: &str) -> Option<u64> {
@@ -32,8 +34,16 @@ pub(crate) fn number(headers: &HeaderMap, name: &str) -> Option<u64> {
 
 impl Seen {
     pub(crate) fn new() -> Self {
-        let (chain, height, final_height, stale_age, trouble) = Default::default();
-        Self { made: Instant::now(), chain, height, final_height, stale_age, trouble }
+        let (chain, height, final_height, stale_age, trouble, has_timed_out) = Default::default();
+        Self {
+            made: Instant::now(),
+            chain,
+            height,
+            final_height,
+            stale_age,
+            trouble,
+            has_timed_out,
+        }
     }
 
     /// Whether a reply names no chain, or the first that this client met.

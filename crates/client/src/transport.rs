@@ -3,6 +3,7 @@
 //! Only a body that is a `Problem` is a node's refusal. Any other failure may come from a gateway,
 //! after the node has done what was asked.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +28,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// long is made on another too. A larger one may just be slow to send.
 const SECOND_TRY_BYTES: usize = 16 << 10;
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(10);
+/// What a try gets once the caller's limit has been spent on silence.
+const LAST_CHANCE: Duration = Duration::from_millis(500);
 /// How often a node that runs a view or a simulation is asked whether it is still there.
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
@@ -36,12 +39,13 @@ pub(crate) struct Request<'a> {
     /// The media type of the body and of the reply.
     media_type: &'static str,
     body: Option<Bytes>,
-    timeout: Duration,
+    /// The time for one that runs a contract.
+    run_time: Option<Duration>,
 }
 
 impl<'a> Request<'a> {
     fn get(route: &'a str, media_type: &'static str) -> Self {
-        Self { route, media_type, body: None, timeout: REQUEST_TIMEOUT }
+        Self { route, media_type, body: None, run_time: None }
     }
 
     pub(crate) fn binary(route: &'a str, body: &(impl BorshSerialize + ?Sized)) -> Self {
@@ -94,6 +98,7 @@ impl Client {
         request: reqwest::RequestBuilder,
     ) -> Result<Response> {
         let response = request.send().await.map_err(|error| self.unreachable(node, error))?;
+        self.nodes.seen.has_timed_out.store(false, Relaxed);
         let (status, headers) = (response.status(), response.headers());
         if !self.nodes.seen.is_our_chain(headers) {
             return Err(Error::OtherChain { url: self.shown(node) });
@@ -111,8 +116,20 @@ impl Client {
         })
     }
 
+    /// How long a try that runs no contract may take.
+    fn reply_time(&self) -> Duration {
+        match self.reply_limit {
+            Some(limit)
+                if limit < REQUEST_TIMEOUT && self.nodes.seen.has_timed_out.load(Relaxed) =>
+            {
+                limit.min(LAST_CHANCE)
+            }
+            limit => limit.map_or(REQUEST_TIMEOUT, |limit| limit.min(REQUEST_TIMEOUT)),
+        }
+    }
+
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
-        let Request { route, media_type, ref body, timeout } = *request;
+        let Request { route, media_type, ref body, run_time } = *request;
         let (_place, http) = self.nodes.place(route == SUBMIT).await;
         if let Some(problem) = self.nodes.standing_refusal(node).filter(|_| route == SUBMIT) {
             return Err(problem.into());
@@ -125,6 +142,7 @@ impl Client {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),
         };
+        let timeout = run_time.unwrap_or_else(|| self.reply_time());
         let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await;
         if let (Err(Error::Refused(problem)), SUBMIT) = (&response, route) {
             self.nodes.note_refusal(node, problem);
@@ -143,7 +161,7 @@ impl Client {
 
     /// The same, with a second try beside a first that stays unanswered.
     pub(crate) async fn try_fetch_twice(&self, request: &Request<'_>) -> Tried<Bytes> {
-        let is_light = request.timeout == REQUEST_TIMEOUT
+        let is_light = request.run_time.is_none()
             && request.body.as_ref().is_none_or(|body| body.len() <= SECOND_TRY_BYTES);
         let mut first = std::pin::pin!(self.try_fetch(request));
         tokio::select! {
@@ -189,7 +207,8 @@ impl Client {
         timeout: Duration,
     ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("the API's types have only text keys");
-        let request = Request { route, media_type: JSON, body: Some(body.into()), timeout };
+        let request =
+            Request { route, media_type: JSON, body: Some(body.into()), run_time: Some(timeout) };
         // Its answer may take minutes, so only another request can show that the node has gone.
         let gone = async {
             loop {
@@ -242,6 +261,7 @@ impl Client {
     }
 
     fn unreachable(&self, node: usize, error: reqwest::Error) -> Error {
+        self.nodes.seen.has_timed_out.store(error.is_timeout() && !error.is_connect(), Relaxed);
         let mut error: &dyn std::error::Error = &error.without_url();
         while let Some(source) = error.source() {
             error = source;

@@ -56,3 +56,25 @@ async fn a_client_leaves_a_dead_node_for_a_far_one_and_stays_there() {
     let moves = client.until_moved_from(client.node());
     assert!(tokio::time::timeout(Duration::from_secs(3), moves).await.is_err());
 }
+
+#[tokio::test]
+async fn a_series_of_requests_into_silence_spends_the_reply_limit_once() {
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let answer = {
+        let is_silent = is_silent.clone();
+        async move || match is_silent.load(Ordering::Relaxed) {
+            true => std::future::pending().await,
+            false => "well",
+        }
+    };
+    let url = serve(Router::new().route("/metrics", get(answer))).await;
+    let limit = Duration::from_secs(5);
+    let client = Client::new(&url).unwrap().with_patience(Duration::ZERO).with_reply_limit(limit);
+    let began = std::time::Instant::now();
+    for _ in 0..5 {
+        assert!(matches!(client.metrics().await, Err(Error::Unreachable { .. })));
+    }
+    assert!((limit..4 * limit).contains(&began.elapsed()), "{:?}", began.elapsed());
+    is_silent.store(false, Ordering::Relaxed);
+    assert_eq!(client.with_patience(4 * limit).metrics().await.unwrap(), "well");
+}

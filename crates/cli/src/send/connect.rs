@@ -5,6 +5,7 @@ use std::time::Duration;
 use marrowgate_client::Client;
 use marrowgate_client::api::Status;
 
+use super::GRACE;
 use crate::Global;
 
 /// A wrong address is reported after this long.
@@ -15,7 +16,15 @@ const STALE_PATIENCE: Duration = Duration::from_secs(10);
 /// A client that answers only from a current node. It reports a wrong address at once, and
 /// afterwards is patient enough to sit out a restart.
 pub(crate) async fn connect(global: &Global) -> anyhow::Result<Client> {
-    let (client, status) = greet(global).await?;
+    connect_within(global, None).await
+}
+
+/// The same for a command with this `--timeout`, which no request then outlasts by much.
+pub(super) async fn connect_within(
+    global: &Global,
+    timeout: Option<Duration>,
+) -> anyhow::Result<Client> {
+    let (client, status) = greet(global, timeout).await?;
     if let Some(reason) = status.reason {
         eprintln!("note: {reason}");
     }
@@ -25,7 +34,7 @@ pub(crate) async fn connect(global: &Global) -> anyhow::Result<Client> {
 /// A client for a command that only shows things. If no node is current it shows what is final,
 /// and [`Global::print`] says how old that is.
 pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
-    let (client, status) = greet(global).await?;
+    let (client, status) = greet(global, None).await?;
     if !status.stale || status.r#final.is_none() {
         return Ok(client);
     }
@@ -35,8 +44,12 @@ pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
         .clone())
 }
 
-async fn greet(global: &Global) -> anyhow::Result<(Client, Status)> {
-    let client = global.client_of(global.url())?;
+async fn greet(global: &Global, timeout: Option<Duration>) -> anyhow::Result<(Client, Status)> {
+    let mut client = global.client_of(global.url())?;
+    if let Some(timeout) = timeout {
+        let patience = timeout.min(client.patience());
+        client = client.with_patience(patience).with_reply_limit(timeout.saturating_add(GRACE));
+    }
     let status = match client.clone().with_patience(FIRST_PATIENCE).status().await {
         // A gateway that limits the rate of requests is no wrong address.
         Err(marrowgate_client::Error::Gateway { status: 429 | 503, .. }) => client.status().await,

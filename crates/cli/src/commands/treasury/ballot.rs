@@ -102,7 +102,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 chain_ms,
                 slot_ms: desk.books.params.block_time_ms,
                 last_ms,
-                elapsed_ms: asked.elapsed().as_millis().try_into()?,
+                elapsed_ms: elapsed_ms(asked, asked_ms)?,
             };
             let cast_ms = dating.cast_ms().context(
                 "nothing was sent: the node was slow, and either this machine's clock is wrong or you \
@@ -197,4 +197,24 @@ fn describe_until(ballot: Ballot, closes_ms: Option<u64>, notes: &mut Notes) {
         results.push(json!({ "choice": choice, "shares": shares.to_string(), "voters": voters }));
     }
     notes.json.insert("tally".into(), results.into());
+}
+
+/// The time since the moment that both clocks name. The steady one may stand still while the machine is
+/// suspended, and the date may be set back, so the one that has run further counts.
+fn elapsed_ms(steady: Instant, wall_ms: u64) -> anyhow::Result<u64> {
+    let steady_ms: u64 = steady.elapsed().as_millis().try_into()?;
+    Ok(steady_ms.max(in_ms(SystemTime::now())?.saturating_sub(wall_ms)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vote_is_not_prompt_after_a_suspension_or_a_clock_that_was_set_back() {
+        let (now, now_ms) = (Instant::now(), in_ms(SystemTime::now()).unwrap());
+        assert!(elapsed_ms(now, now_ms - 60_000).unwrap() >= 60_000);
+        let earlier = now.checked_sub(Duration::from_secs(3)).unwrap();
+        assert!(elapsed_ms(earlier, now_ms + 60_000).unwrap() >= 3_000);
+    }
 }

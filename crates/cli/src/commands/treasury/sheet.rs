@@ -18,7 +18,7 @@ use super::reserve::Reservation;
 use super::review::{self, Consent};
 use crate::Global;
 use crate::progress::Progress;
-use crate::send::{Session, WaitArgs, connect};
+use crate::send::{Session, WaitArgs};
 
 #[derive(clap::Args)]
 struct Sheet {
@@ -89,7 +89,7 @@ pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> a
 
 pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> {
     let members = read(&args.sheet, &[])?;
-    let client = connect(global).await?.at(Level::Confirmed);
+    let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
     let plan = treasury::plan_import(&client, reader.treasury(), &members, replaced).await;
