@@ -1,0 +1,13 @@
+# F255: a short time-out waited out a silent proxy
+
+**Found by** an independent, model-run test of the clients.
+
+**How it showed.** A command with `--timeout 2s` took 30 to 62 s before it had sent anything.
+
+**Cause.** The time-out bounded retries and the wait for a block. Each try of a read still had 30 s, and a command makes several whose failure it ignores.
+
+**Fix.** From its first request on, no try of a command outlasts `--timeout` by more than 2 s. After one has run out, later ones get half a second until a reply comes.
+
+**Not changed.** A simulation may take longer while its node answers other requests, since a long one cannot be told from a lost one.
+
+**Test.** `a_series_of_requests_into_silence…` in `crates/client/tests/silence.rs`, and `known-bugs/run F255`.
