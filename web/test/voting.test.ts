@@ -197,6 +197,19 @@ test("a press that a sleep of the device held up replaces no later vote", async 
   await assert.rejects(phone.prepareVote(ann.address, "asleep", 0), /voted elsewhere meanwhile/);
 });
 
+test("a press in a tab whose status is old from being hidden replaces an earlier vote", async (t) => {
+  await ballot("open", "hidden", "Sure?");
+  const [phone, laptop] = [await asAnn(t, "hidden"), await asAnn(t, "hidden")];
+  await phone.see("You have not voted");
+  // It stays hidden, so the press comes before any refresh however slow this machine is.
+  await phone.page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+  await setTimeout(5_000);
+  await vote(laptop, "no");
+  await laptop.see("Your vote for no is final");
+  await vote(phone, "yes");
+  await laptop.see("You voted yes");
+});
+
 test("nothing is signed once the member has left the ballot's page", async (t) => {
   await ballot("open", "left", "Sure?");
   const tab = await asAnn(t, "left");
