@@ -12,7 +12,7 @@ from harness.net import Net
 
 net, shop = Net(4, block_time="1s"), someone("shop")
 treasury = net.treasury(sheet([("a", someone("a"), 1)]))["treasury"]
-(ann, _), (bob, _), _ = net.board(treasury, 3, 2)
+(ann, _), (bob, _) = net.board(treasury, 3, 2)[:2]
 for turn in range(12):
     id = f"rent-{turn}"
     wrong = net.json("treasury", "withdraw", treasury, shop, 100, "--id", id, key=ann)["proposal"]

@@ -12,7 +12,7 @@ from harness.net import Net
 
 net, first, second = Net(), someone("A"), someone("B")
 treasury = net.treasury(sheet([("m", first, 1), ("n", someone("n"), 1)]))["treasury"]
-(ann, _), (bob, _), _ = net.board(treasury, 3, 2)
+(ann, _), (bob, _) = net.board(treasury, 3, 2)[:2]
 
 
 def propose(member: str, to: str) -> str:

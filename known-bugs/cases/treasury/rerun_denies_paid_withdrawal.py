@@ -12,7 +12,7 @@ from harness.net import Net
 
 net, shop = Net(block_time="2s"), someone("shop")
 treasury = net.treasury(sheet([("a", someone("a"), 1)]))["treasury"]
-(ann, _), (bob, _), _ = net.board(treasury, 3, 2)
+(ann, _), (bob, _) = net.board(treasury, 3, 2)[:2]
 words = ("treasury", "withdraw", treasury, shop, 100, *["--id", "rent"] * CONTROL)
 assert "is unknown" in net.run(*words, "--timeout", "200ms", key=ann).stderr
 wait_for(lambda: net.json("treasury", "proposals", treasury)["proposals"])
