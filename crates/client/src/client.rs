@@ -110,8 +110,8 @@ impl Client {
     }
 
     /// Gives up a try that has had no reply for `limit`. Later ones then get only a moment, until one is
-    /// answered, so a series of requests does not multiply the limit. A view or a simulation may take
-    /// longer while its node answers other requests.
+    /// answered, so a series of requests does not multiply the limit. A view or a simulation has `limit`
+    /// for all its tries together.
     #[must_use]
     pub fn with_reply_limit(self, limit: Duration) -> Self {
         Self { reply_limit: Some(limit), ..self }

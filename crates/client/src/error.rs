@@ -22,6 +22,9 @@ pub enum Error {
     /// What stands in front of the node answered for it. The node may have had the request.
     #[error("the gateway at {url} answers {} in place of a node", phrase(*status))]
     Gateway { url: String, status: u16, retry_after: Option<Duration> },
+    /// A view or a simulation has outlasted the client's reply limit.
+    #[error("the node at {url} has not run the contract within the time-out: give it longer")]
+    RunTimedOut { url: String },
     #[error("the node at {url} is of another chain than the first: name nodes of one chain")]
     OtherChain { url: String },
     #[error("there is no certificate to trust ({0}): give one in a PEM file")]

@@ -218,9 +218,13 @@ impl Client {
                 }
             }
         };
+        let limit = self.reply_limit.map_or(timeout, |limit| limit.min(timeout));
         tokio::select! {
             reply = self.fetch(request) => self.decode_json(&reply?),
             error = gone => Err(error),
+            () = tokio::time::sleep(limit), if limit < timeout => {
+                Err(Error::RunTimedOut { url: self.url().into() })
+            }
         }
     }
 

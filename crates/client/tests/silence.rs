@@ -78,3 +78,15 @@ async fn a_series_of_requests_into_silence_spends_the_reply_limit_once() {
     is_silent.store(false, Ordering::Relaxed);
     assert_eq!(client.with_patience(4 * limit).metrics().await.unwrap(), "well");
 }
+
+#[tokio::test]
+async fn a_simulation_keeps_to_the_reply_limit_though_its_node_answers_other_requests() {
+    let run = axum::routing::post(std::future::pending::<()>);
+    let node = Router::new().route("/v1/contracts/{address}/simulate", run);
+    let url = serve(node.fallback(async || "well")).await;
+    let client = Client::new(&url).unwrap().with_reply_limit(Duration::from_secs(3));
+    let call = CallRequest::new("work", Vec::new());
+    let simulation = client.simulate(Address([1; 32]), &call);
+    let ended = tokio::time::timeout(Duration::from_secs(20), simulation).await;
+    assert!(matches!(ended, Ok(Err(Error::RunTimedOut { .. }))), "{ended:?}");
+}

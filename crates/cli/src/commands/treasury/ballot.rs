@@ -10,7 +10,6 @@ use super::books::{Books, ReadArgs};
 use super::desk::SendArgs;
 use super::notes::Notes;
 use super::trial::DryRun;
-use crate::send::connect;
 use crate::{Global, show};
 
 /// The last moment that RFC 3339 can write.
@@ -119,7 +118,7 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             desk.decide(desk.treasury.close_ballot(&id), describe).await
         }
         Command::Tally { target: Target { send, id }, dry_run: true } => {
-            let books = Books::confirmed(&connect(global).await?, send.treasury).await?;
+            let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
             let members = find(&books.reader, &id).await?.members;
             let run =
                 DryRun::of(&books, books.reader.treasury().tally(&id, members), &send.call, global);

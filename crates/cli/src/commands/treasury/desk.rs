@@ -32,7 +32,7 @@ pub(super) struct SendArgs {
     #[command(flatten)]
     pub(super) call: CallArgs,
     #[command(flatten)]
-    wait: WaitArgs,
+    pub(super) wait: WaitArgs,
 }
 
 /// A treasury to send calls to. It reads the confirmed state, on which they will run.

@@ -12,7 +12,7 @@ use super::notes::Notes;
 use super::rows;
 use super::trial::DryRun;
 use crate::Global;
-use crate::send::{connect, parse_coins};
+use crate::send::parse_coins;
 
 #[derive(clap::Args)]
 pub(super) struct Dividend {
@@ -79,7 +79,7 @@ async fn pay_all(
     if !is_dry {
         return pay(send, id, kind, coins, global).await;
     }
-    let books = Books::confirmed(&connect(global).await?, send.treasury).await?;
+    let books = Books::confirmed(&send.wait.connect(global).await?, send.treasury).await?;
     let order = Order { id, kind, amount: parse_coins(coins, &books.params)? };
     dry_run(&books, &order, send, global).await
 }
