@@ -78,7 +78,7 @@ pub use replica::Replica;
 pub use stages::{Lap, StageTimes, WaitStage};
 pub use verify::Verifier;
 pub use view::{
-    Activity, Condition, Counters, PeerView, ProducerView, Relation, Tip, Update, View,
+    Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
 pub use vitals::{Strain, Vitals};
 pub use votes::{create_producer, create_unproven_producer};

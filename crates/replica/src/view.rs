@@ -20,6 +20,14 @@ pub struct Tip {
     pub certificate: Option<Arc<Certificate>>,
 }
 
+/// The rounds of the last blocks that a node has told its followers are confirmed and final.
+#[derive(Debug, Clone, Copy, Default)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct PassedOn {
+    pub confirmed: Round,
+    pub finalized: Round,
+}
+
 /// A node at one moment.
 #[derive(Debug, Clone)]
 pub struct View {
@@ -47,6 +55,8 @@ pub struct View {
     pub confirmed: Tip,
     /// The last final block.
     pub finalized: Tip,
+    /// What its followers may show already. It passes a block on before it has run and saved it.
+    pub passed_on: PassedOn,
     /// The producers who vote on the next block.
     pub committee: Arc<Committee>,
     /// How each of them is doing, by id.
@@ -259,4 +269,6 @@ pub enum Update {
     Ready(bool),
     /// It has later word that it lacks nothing.
     Fresh,
+    /// It is about to send followers a certificate. Its view must be published before that leaves.
+    PassingOn,
 }

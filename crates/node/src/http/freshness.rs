@@ -14,8 +14,8 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use marrowgate_api::{Demand, ErrorCode, Health, Level, Problem, header};
-use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, View, window_ms};
-use marrowgate_types::{Height, Timestamp};
+use marrowgate_replica::{Activity, AsOf, Hindrance, Moment, PassedOn, View, window_ms};
+use marrowgate_types::{Height, Round, Timestamp};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -45,6 +45,9 @@ pub(super) struct Standing {
     serves: bool,
     height: Height,
     final_height: Height,
+    /// The rounds of those two blocks.
+    round: Round,
+    final_round: Round,
     /// Of the snapshot, which may be older than the view.
     as_of: AsOf,
     final_as_of: AsOf,
@@ -66,6 +69,8 @@ impl Standing {
             serves: false,
             height: view.confirmed.block.height,
             final_height: view.finalized.block.height,
+            round: view.confirmed.block.round,
+            final_round: view.finalized.block.round,
             as_of: AsOf::Never,
             final_as_of: AsOf::Never,
             doubts_finality: false,
@@ -92,6 +97,12 @@ impl Standing {
     /// Whether the snapshot has all that was confirmed by `then`.
     pub(super) fn knows_all_as_of(&self, then: Moment) -> bool {
         self.as_of.age_ms(then) == Some(0)
+    }
+
+    /// Whether a follower that was told of `passed_on` may show more at `level` than this node.
+    fn trails(&self, passed_on: PassedOn, level: Level) -> bool {
+        self.final_round < passed_on.finalized
+            || level == Level::Confirmed && self.round < passed_on.confirmed
     }
 
     fn is_cut_off(&self) -> bool {
@@ -211,6 +222,8 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             serves: snapshot.is_some(),
             height: confirmed.block.height,
             final_height: finalized.block.height,
+            round: confirmed.block.round,
+            final_round: finalized.block.round,
             block_time: confirmed.state.time(),
             ..standing
         });
@@ -259,18 +272,21 @@ pub(super) async fn guard_state(
 }
 
 async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next) -> Reply {
-    let standing = await_demand(api, asked).await?;
+    let (standing, trails) = await_demand(api, asked).await?;
     let ages = [standing, standing.at(Level::Final)].map(|it| (it, it.health()));
     let mut response = next.run(request).await;
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
     let (standing, health) = ages[usize::from(denies_finality)];
-    label_age(health, response.headers_mut());
-    let is_stale = standing.is_cut_off() || (denies_finality && health.stale);
+    label_age(Health { stale: health.stale || trails, ..health }, response.headers_mut());
+    let is_stale = standing.is_cut_off() || trails || (denies_finality && health.stale);
     if !is_stale {
         return Ok(response);
     }
     if response.status() == StatusCode::NOT_FOUND {
         standing.require_current()?;
+        if trails {
+            return Err(not_ready("the node is behind: it is saving the latest blocks").into());
+        }
     }
     mark_stale(response, health.age_ms).await
 }
@@ -286,14 +302,17 @@ pub(super) fn denying_finality(does: bool, mut response: Response) -> Response {
     response
 }
 
-/// Waits a moment for a node that may soon meet `demand`.
-async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<Standing> {
+/// Waits a moment for a node that may soon meet `demand`. A request that names no age also waits for
+/// the blocks that the node has passed on to its followers, and is told whether it still trails them.
+async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<(Standing, bool)> {
+    let passed_on = demand.max_age_ms.is_none().then(|| api.node.view().passed_on);
     let (came, deadline, mut watch) =
         (moment(), Instant::now() + PATIENCE, api.standing.subscribe());
     loop {
         let standing = watch.borrow_and_update().at(level);
-        let met = standing.require(demand, came).map(|()| standing);
-        let is_settled = met.is_ok() || !standing.serves || standing.is_cut_off();
+        let trails = passed_on.is_some_and(|it| standing.trails(it, level));
+        let met = standing.require(demand, came).map(|()| (standing, trails));
+        let is_settled = met.is_ok() && !trails || !standing.serves || standing.is_cut_off();
         if is_settled || !matches!(timeout_at(deadline, watch.changed()).await, Ok(Ok(()))) {
             return met;
         }

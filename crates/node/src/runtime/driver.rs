@@ -256,6 +256,7 @@ impl Driver {
                     // The client may have hung up.
                     let _ = reply.send(verdicts);
                 }
+                Action::Publish(Update::PassingOn) => self.publish(&std::mem::take(&mut updates)),
                 Action::Publish(update) => updates.push(update),
                 Action::Halt(halt) => return Err(halt),
             }

@@ -61,8 +61,11 @@ impl Narrator {
                 }
                 Update::Final(block) => tracing::debug!(height = block.height.0, "final"),
                 // The replica logs these itself.
-                Update::Abandoned { .. } | Update::Synced(_) | Update::Ready(_) | Update::Fresh => {
-                }
+                Update::Abandoned { .. }
+                | Update::Synced(_)
+                | Update::Ready(_)
+                | Update::Fresh
+                | Update::PassingOn => {}
             }
         }
         self.warn_of_waits(view);

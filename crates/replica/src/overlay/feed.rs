@@ -16,7 +16,7 @@ use crate::limits::{MAX_HOLDS, batch_interval_ms, fill};
 use crate::pace::forwarded_bytes_per_s;
 use crate::peers::{Link, Peers};
 use crate::tree::Tree;
-use crate::{Allowance, HeldBatch, Message, Peer, Place};
+use crate::{Action, Allowance, HeldBatch, Message, PassedOn, Peer, Place, Update};
 
 /// A producer gathers batches for this long, or up to this size. A follower passes them on at once.
 const GATHER_MS: u64 = 20;
@@ -45,6 +45,7 @@ pub(crate) struct Feed {
     confirmed: Round,
     finalized: Round,
     pub(crate) last_confirmed: Option<Arc<Block>>,
+    pub(crate) passed_on: PassedOn,
 }
 
 /// A new follower is sent the batches of this long ago, which covers one that left for being behind.
@@ -97,9 +98,30 @@ impl Feed {
         }
         for certificate in tree.best_confirmed.iter().chain(&tree.best_final).cloned() {
             let block = self.block_of(tree, &certificate);
-            io.send(vec![peer], &Message::Certified { certificate, block });
+            self.pass_on(io, vec![peer], certificate, block);
         }
         io.send(vec![peer], &Message::UpToDate);
+    }
+
+    /// A follower may show the block before this node does, so this node's readers are told first.
+    fn pass_on(
+        &mut self,
+        io: &mut Io<'_>,
+        to: Vec<Peer>,
+        certificate: Arc<Certificate>,
+        block: Option<Arc<Block>>,
+    ) {
+        if to.is_empty() {
+            return;
+        }
+        let (round, PassedOn { confirmed, finalized }) =
+            (certificate.block.round, &mut self.passed_on);
+        *confirmed = round.max(*confirmed);
+        if certificate.phase == Phase::Finalize {
+            *finalized = round.max(*finalized);
+        }
+        io.act(Action::Publish(Update::PassingOn));
+        io.send(to, &Message::Certified { certificate, block });
     }
 
     fn remember(&mut self, batches: Vec<HeldBatch>, io: &Io<'_>) {
@@ -169,7 +191,7 @@ impl Feed {
                 let block = self.block_of(tree, &certificate).filter(|_| new);
                 self.confirmed = self.confirmed.max(round);
                 self.finalized = if is_final { round } else { self.finalized };
-                io.send(downstream.clone(), &Message::Certified { certificate, block });
+                self.pass_on(io, downstream.clone(), certificate, block);
             }
         }
         if let Some((hash, block)) = proposed {

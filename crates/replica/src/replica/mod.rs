@@ -247,6 +247,7 @@ impl Replica {
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
             finalized: self.chain.finalized().clone(),
+            passed_on: self.feed.passed_on,
             peers: self.peers.view(self.role.is_producer()),
             double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),
             counters: Counters {

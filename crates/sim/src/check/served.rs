@@ -88,7 +88,7 @@ impl Audit {
                 node.tip = Some(tip.block.hash);
                 self.counts[Seen::StateSync] += 1;
             }
-            Update::Ready(_) | Update::Fresh => {}
+            Update::Ready(_) | Update::Fresh | Update::PassingOn => {}
         }
         Ok(())
     }
