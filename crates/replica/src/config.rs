@@ -31,7 +31,7 @@ pub struct Config {
     /// It lets a chain go on after most of its producers, or its only one, were restored from
     /// copies. It is off because a copy may lack final blocks, which are then lost and may be
     /// contradicted. Turn it on for one start, when the node says that it waits for witnesses who
-    /// will not come. See `journal/old-disks.md`.
+    /// will not come. See `journal/old-disks.md`. A follower then shows its disk without a peer's word.
     pub trust_disk: bool,
     /// Whether this node is known, from outside its disk, to have started before. A vote record
     /// that has never been started on is then a copy.

@@ -27,7 +27,8 @@ pub(crate) struct Args {
     #[arg(default_value = "warn,marrowgate=info")]
     log: String,
     /// Let a restored producer go on where too few others can vouch for the chain. Blocks that no
-    /// running node holds are lost, even final ones. Use it for one start only
+    /// running node holds are lost, even final ones. Use it for one start only. A follower that reaches
+    /// no producer then shows what its disk has, as stale
     // It gains a chain that goes on, and is off because of that loss. `Config::trust_disk` says when
     // to turn it on, and `journal/old-disks.md` why nothing safer will do.
     #[arg(long)]

@@ -99,7 +99,8 @@ impl Mempool {
         transactions: Vec<Transaction>,
     ) {
         let retry_after_ms = around.io.params.block_time_ms;
-        let refusal = if !around.ready || self.stopping {
+        let takes = if matches!(source, Source::Follower) { around.relays } else { around.ready };
+        let refusal = if !takes || self.stopping {
             Refusal::NotReady { retry_after_ms }
         } else if self.intake.queued_bytes >= MAX_QUEUED_BYTES {
             Refusal::Full { retry_after_ms }

@@ -68,6 +68,8 @@ pub(crate) struct Around<'a> {
     pub(crate) signed: bool,
     /// Whether the node has caught up.
     pub(crate) ready: bool,
+    /// Whether it takes forwarded transactions and sends cancels on, as it may before that in a halt.
+    pub(crate) relays: bool,
     /// A follower's upstream, while blocks come through it.
     pub(crate) upstream: Option<Peer>,
     /// The batches that have come, each with whether the store took it as new.
@@ -152,7 +154,7 @@ impl Mempool {
 
     /// What went to the last upstream may have gone no further, so a follower sends it all again.
     fn notice_new_upstream(&mut self, around: &mut Around<'_>) {
-        let Some(peer) = around.upstream.filter(|_| around.ready) else { return };
+        let Some(peer) = around.upstream.filter(|_| around.relays) else { return };
         let link = (peer, around.peers.links[&peer].since_ms);
         if self.upstream.replace(link).is_some_and(|last| last != link) {
             let pool = self.pool();

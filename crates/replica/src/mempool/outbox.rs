@@ -150,6 +150,9 @@ impl Outbox {
         if around.io.me.producer().is_none() {
             return self.forward(around);
         }
+        if around.relays && !around.ready && self.bytes() > 0 {
+            self.seal(around, true);
+        }
         if !around.ready || self.bytes() == 0 && self.spreader.is_idle() {
             return self.seal_at = None;
         }
@@ -223,7 +226,7 @@ impl Outbox {
 
     fn forward(&mut self, around: &mut Around<'_>) {
         let (params, now_ms) = (around.io.params, around.io.uptime_ms);
-        let upstream = around.upstream.filter(|_| around.ready);
+        let upstream = around.upstream.filter(|_| around.relays);
         self.window.allow_for_stalls();
         self.window.update(now_ms, 1);
         let Some(upstream) = upstream else {
@@ -234,7 +237,11 @@ impl Outbox {
         }
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
             while self.forwarded.due_ms() <= now_ms
-                && queue.may_go(true, has_room(&self.window, class), now_ms)
+                && queue.may_go(
+                    around.ready || class.kind().is_pressing(),
+                    has_room(&self.window, class),
+                    now_ms,
+                )
             {
                 let before = queue.bytes;
                 let most_bytes = self.window.flight_bytes(class.in_background()).min(FORWARD_BYTES);

@@ -96,11 +96,16 @@ impl Feed {
             self.resent.spend(io.uptime_ms, bytes, forwarded_bytes_per_s(io.params));
             send_in_bundles(io, &[peer], &lacking);
         }
+        self.show_latest(io, tree, peer);
+        io.send(vec![peer], &Message::UpToDate);
+    }
+
+    /// Sends a follower the latest certificates.
+    pub(crate) fn show_latest(&mut self, io: &mut Io<'_>, tree: &Tree, peer: Peer) {
         for certificate in tree.best_confirmed.iter().chain(&tree.best_final).cloned() {
             let block = self.block_of(tree, &certificate);
             self.pass_on(io, vec![peer], certificate, block);
         }
-        io.send(vec![peer], &Message::UpToDate);
     }
 
     /// A follower may show the block before this node does, so this node's readers are told first.

@@ -27,7 +27,7 @@ pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
-use crate::{Action, Config, Endpoint, Peer, Place};
+use crate::{Action, Config, Endpoint, Peer, Place, Status};
 
 /// What the two ends of a link in the tree say besides asking for places and granting them.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -53,6 +53,8 @@ pub(crate) struct Around<'a> {
     pub(crate) random: &'a mut ChaCha8Rng,
     /// Whether the node has caught up.
     pub(crate) ready: bool,
+    /// Whether it takes forwarded transactions, and sends cancels on.
+    pub(crate) relays: bool,
     /// The last confirmed block that the node knows of.
     pub(crate) known: Height,
     /// The peers whose links have been closed.
@@ -62,7 +64,8 @@ pub(crate) struct Around<'a> {
 impl Around<'_> {
     fn position(&self) -> Position<'_> {
         let Io { params, me, producers, uptime_ms, .. } = self.io;
-        Position { peers: self.peers, params, me, producers, uptime_ms, ready: self.ready }
+        let Self { ready, relays, .. } = *self;
+        Position { peers: self.peers, params, me, producers, uptime_ms, ready, relays }
     }
 
     /// Whether a peer claims blocks that this node should have heard of by now.
@@ -85,6 +88,7 @@ pub(crate) struct Position<'a> {
     pub(crate) producers: usize,
     pub(crate) uptime_ms: u64,
     pub(crate) ready: bool,
+    pub(crate) relays: bool,
 }
 
 impl Position<'_> {
@@ -145,9 +149,12 @@ impl Position<'_> {
     /// The nodes from a producer to this one along its way up, if it has that and no path.
     pub(crate) fn outlet(self) -> Vec<Peer> {
         match self.way_up() {
-            _ if !self.ready || !self.path().is_empty() => Vec::new(),
+            _ if !self.relays || !self.path().is_empty() => Vec::new(),
             _ if self.me.producer().is_some() => vec![self.me],
-            Some(peer) => [&self.peers.links[&peer].status.outlet[..], &[self.me]].concat(),
+            Some(peer) => {
+                let Status { path, outlet, .. } = &self.peers.links[&peer].status;
+                [path, outlet, &[self.me][..]].concat()
+            }
             None => Vec::new(),
         }
     }

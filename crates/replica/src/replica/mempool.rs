@@ -36,7 +36,7 @@ impl Replica {
         &mut self,
         work: impl FnOnce(&mut Mempool, &mut Around<'_>) -> T,
     ) -> T {
-        let upstream = self.position().way_up();
+        let (upstream, relays) = (self.position().way_up(), self.is_relaying());
         let mut around = Around {
             io: io!(self),
             peers: &self.peers,
@@ -45,6 +45,7 @@ impl Replica {
             verifier: &self.verifier,
             signed: self.config.sign_votes,
             ready: self.readiness.ready,
+            relays,
             upstream,
             arrived: Vec::new(),
             coming: Vec::new(),

@@ -127,7 +127,7 @@ impl Replica {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
-            readiness: readiness::Readiness::open(&*disk, &config.settings, me)?,
+            readiness: readiness::Readiness::open(&*disk, &config, me)?,
             conflict: conflict::Conflict::default(),
             health: health::Health::new(&committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {

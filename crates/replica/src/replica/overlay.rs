@@ -16,12 +16,14 @@ impl Replica {
         work: impl FnOnce(&mut Role, &mut Feed, &Tree, &mut Around<'_>) -> T,
     ) -> T {
         let known = self.target().map_or(Height::ZERO, |target| target.height);
+        let relays = self.is_relaying();
         let mut around = Around {
             io: io!(self),
             config: &self.config,
             peers: &mut self.peers,
             random: &mut self.random,
             ready: self.readiness.ready,
+            relays,
             known,
             dropped: Vec::new(),
         };
@@ -42,7 +44,8 @@ impl Replica {
     pub(super) fn position(&self) -> Position<'_> {
         let Self { peers, params, me, uptime_ms, .. } = self;
         let (producers, ready) = (self.verifier.committee.size(), self.readiness.ready);
-        Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready }
+        let relays = self.is_relaying();
+        Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready, relays }
     }
 
     pub(super) fn is_quiet(&self, link: &Link) -> bool {
@@ -108,6 +111,11 @@ impl Replica {
             let holds = around.peers.links.get_mut(&peer).and_then(|link| link.holds.take());
             if places::join(around, &status, peer, asked, can_wait) {
                 feed.welcome(&mut around.io, tree, peer, holds);
+            } else if status.path.is_empty()
+                && around.peers.links.get(&peer).is_some_and(|link| link.gives == Place::Spare)
+            {
+                // In a halt nobody is fed, and it may have missed the last blocks.
+                feed.show_latest(&mut around.io, tree, peer);
             }
         });
     }

@@ -4,6 +4,10 @@
 //! challenge, and a follower from its upstream. It is ready once it has reached the confirmed and
 //! final blocks that it knew of then, is close to the latest, and has read its inbox back. It stays ready until it learns
 //! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
+//!
+//! A node that starts in a halt never gets that far. It may still show what it has, as stale, and carry
+//! cancels. But nothing on a follower's disk tells a restart from a volume that was rolled back, so a
+//! follower does so only once it is *level*: as far as a peer that is linked to a producer.
 
 mod mark;
 
@@ -13,19 +17,23 @@ use marrowgate_types::{BlockRef, Height};
 
 use super::{Replica, Role};
 use crate::limits::blocks_in;
-use crate::{Activity, Halt, JobKind, Peer, Settings, Update};
+use crate::{Activity, Config, Halt, JobKind, Peer, Update};
 
 pub(super) struct Readiness {
     pub(super) ready: bool,
     goal: Option<Goal>,
     /// Whether this is a follower that has never caught up on this very disk.
     lacks_mark: bool,
+    /// Whether this is a follower that has not been seen to be level since it started.
+    may_be_rolled_back: bool,
 }
 
 impl Readiness {
-    pub(super) fn open(disk: &dyn Disk, settings: &Settings, me: Peer) -> Result<Self, Halt> {
-        let lacks_mark = me.producer().is_none() && !mark::is_on(disk, settings)?;
-        Ok(Self { ready: false, goal: None, lacks_mark })
+    pub(super) fn open(disk: &dyn Disk, config: &Config, me: Peer) -> Result<Self, Halt> {
+        let is_doubted = me.producer().is_none();
+        let lacks_mark = is_doubted && !mark::is_on(disk, &config.settings)?;
+        let may_be_rolled_back = is_doubted && !config.trust_disk;
+        Ok(Self { ready: false, goal: None, lacks_mark, may_be_rolled_back })
     }
 }
 
@@ -76,6 +84,9 @@ impl Replica {
             }) && behind <= blocks_in(&self.params, 500, 1)
                 && self.mempool.knows_its_inbox()
         };
+        if self.readiness.may_be_rolled_back && (ready || self.is_level()) {
+            (self.readiness.may_be_rolled_back, self.pass_due) = (false, true);
+        }
         if ready != self.readiness.ready {
             tracing::info!(ready, height = %confirmed.block.height, "readiness has changed");
             (self.readiness.ready, self.readiness.goal) = (ready, None);
@@ -92,13 +103,31 @@ impl Replica {
         }
     }
 
+    /// Whether some peer leads to a producer, none that does is ahead, and no known block is lacking.
+    fn is_level(&self) -> bool {
+        let statuses = self.peers.links.values().map(|link| &link.status);
+        let linked = statuses.filter(|it| !it.path.is_empty() || !it.outlet.is_empty());
+        let (ours, known_final) = (self.chain.confirmed().block, &self.chain.tree.best_final);
+        linked.map(|it| it.confirmed).max().is_some_and(|theirs| theirs <= ours.height)
+            && known_final.iter().all(|it| it.block.round <= self.chain.finalized().block.round)
+    }
+
+    /// Whether it takes forwarded transactions, and sends cancels on.
+    pub(super) fn is_relaying(&self) -> bool {
+        self.readiness.ready
+            || !self.sync.is_under_way()
+                && self.mempool.knows_its_inbox()
+                && self.has_something_to_show()
+    }
+
     /// Whether what is on the disk is worth serving as stale, though the node may never have been
-    /// ready. It is not if the disk is empty or a known copy, or a peer shows it to be old.
+    /// ready. It is not if the disk is empty or may be old, or a peer shows it to be.
     fn has_something_to_show(&self) -> bool {
         let height = self.chain.confirmed().block.height;
         let far = height.0 + blocks_in(&self.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        let is_restored = self.has_old_disk() || self.readiness.lacks_mark;
+        let Readiness { lacks_mark, may_be_rolled_back, .. } = self.readiness;
+        let is_restored = self.has_old_disk() || lacks_mark || may_be_rolled_back;
         !is_restored && (self.readiness.ready || height > Height::ZERO && !is_old)
     }
 

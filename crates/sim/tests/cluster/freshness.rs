@@ -105,8 +105,11 @@ fn a_follower_on_a_copied_disk_shows_nothing_in_a_halt_until_it_has_once_caught_
     for is_readable in [false, true] {
         [4, 5].into_iter().for_each(|node| net.start(node));
         net.run_slots(20);
+        assert_eq!([4, 5].map(|node| net.view(node).is_readable()), [false; 2]);
+        net.start(0);
+        net.run_slots(20);
         assert_eq!([4, 5].map(|node| net.view(node).is_readable()), [is_readable; 2]);
-        (0..4).for_each(|node| net.start(node));
+        (1..4).for_each(|node| net.start(node));
         net.until("all are ready", 60_000, |net| net.views().all(|view| view.ready));
         net.run_slots(1);
         (0..6).for_each(|node| net.kill(node));

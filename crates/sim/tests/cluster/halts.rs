@@ -123,3 +123,64 @@ fn a_leader_whose_votes_come_back_before_its_batches_proposes_nothing_that_was_c
         net.until_paid(ALICE, 0);
     }
 }
+
+#[test]
+fn a_cancel_wins_though_every_node_that_runs_has_restarted_in_the_halt() {
+    let mut lost = Vec::new();
+    for (slots, follower_restarts) in (0..4).flat_map(|slots| [(slots, false), (slots, true)]) {
+        let mut net = Net::new(4, 1);
+        net.run_slots(4 + slots);
+        net.mid_slot();
+        (2..4).for_each(|at| net.kill(at));
+        net.run_slots(10);
+        let payment = net.transfers(ALICE, 1).remove(0);
+        let cancel = net.sign(Action::Cancel { nonce: payment.body().nonce });
+        let ids = [payment.id(), cancel.id()];
+        assert_eq!(net.submit(0, vec![payment]), [Ok(())]);
+        (0..2).for_each(|at| net.kill(at));
+        assert_eq!(net.submit(4, vec![cancel]), [Ok(())]);
+        if follower_restarts {
+            net.kill(4);
+            net.start(4);
+        }
+        (0..2).for_each(|at| net.start(at));
+        net.run_ms(12_000);
+        net.kill(4);
+        (2..4).for_each(|at| net.start(at));
+        net.until("the payment has ended", 30_000, |net| net.audit.is_final(ids[0]));
+        net.run_slots(2);
+        let paid = net.view(0).finalized.state.balance(ALICE).unwrap();
+        lost.extend((paid.0 > 0).then_some((slots, follower_restarts)));
+    }
+    assert_eq!(lost, []);
+}
+
+#[test]
+fn a_follower_on_a_snapshot_shows_nothing_until_it_has_caught_up_though_the_halt_goes_on() {
+    let mut net = Net::new(4, 1);
+    net.run_slots(10);
+    let snapshot = net.nodes[4].disk.snapshot();
+    net.run_slots(3);
+    net.mid_slot();
+    let shown = net.final_height(4);
+    (0..5).for_each(|at| net.kill(at));
+    net.replace_disk(4, snapshot);
+    for (starts, is_readable) in [(4, false), (0, true)] {
+        net.start(starts);
+        for _ in 0..1_500 {
+            net.run_ms(10);
+            assert!(!net.view(4).is_readable() || net.final_height(4) >= shown);
+        }
+        assert_eq!(net.view(4).is_readable(), is_readable);
+    }
+}
+
+#[test]
+fn a_follower_that_starts_alone_shows_its_disk_on_its_operators_word() {
+    let mut net = Net::new(4, 1);
+    net.run_slots(10);
+    (0..5).for_each(|at| net.kill(at));
+    net.nodes[4].config.trust_disk = true;
+    net.start(4);
+    net.until("it is readable", 10_000, |net| net.view(4).is_readable());
+}
