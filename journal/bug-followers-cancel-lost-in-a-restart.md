@@ -8,8 +8,13 @@ An independent, model-run test of cancels under faults suspected it from the cod
 
 **Fix.** A producer stores a forwarded cancel as it does a client's.
 
-**Test.** `a_cancel_that_a_follower_took_in_a_halt_wins_though_producers_restart` in `crates/sim/tests/cluster/admission/custody.rs`.
+**The same loss with the steps in another order.** A cancel that a follower took after the restarts, or had only on its disk, reached nobody: a node that starts in a halt is never ready, and
+was no way up. Such a node now takes what followers forward, and sends cancels on, if its disk is fit to be shown. One with an empty or old disk does not, since it would drop a cancel
+whose sender it thinks too poor.
 
-**Cost.** A sync at the producer for each admission that has a forwarded cancel.
+**Tests.** `a_cancel_that_a_follower_took_in_a_halt_wins_though_producers_restart` in `crates/sim/tests/cluster/admission/custody.rs`,
+`a_cancel_wins_though_every_node_that_runs_has_restarted_in_the_halt` in `halts.rs` beside it, and `known-bugs/run F214`.
 
-**Limit.** A cancel that a follower takes when every running producer has restarted in the halt reaches none of them before the halt ends.
+**Cost.** A sync at the producer for each admission that has a forwarded cancel. A restarted follower may send a cancel that a block already holds.
+
+**Limit.** A cancel still loses if its node [reaches no other](bug-cancel-out-of-reach.md).

@@ -13,7 +13,4 @@ gained what it lacked (`http/submit/funds.rs`).
 
 **Cost.** A request with a transaction that cannot pay is answered up to half a second later.
 
-**Left.** A follower whose volume is rolled back in place, and which reaches nobody, serves its old state marked as stale, and that script still
-shows it. Nothing on its disk tells it from a follower that has only restarted in a halt. I tried serving only once some peer had
-told its height. But in a halt a restarted follower gets no peer, so it showed nothing for the whole halt, and three tests of that promise failed. The third fault is in
-[bug-cut-off-node-answers-as-current.md](bug-cut-off-node-answers-as-current.md).
+The other two are in [bug-cut-off-node-answers-as-current.md](bug-cut-off-node-answers-as-current.md) and [bug-follower-snapshot-goes-back.md](bug-follower-snapshot-goes-back.md).

@@ -10,8 +10,10 @@
 
 **Fix.** That special case is gone. The only producer dates its knowledge as every other does: it stands still while a vote of its own is for a block that it has not reached. It renews the date every 50 ms.
 
-**Not changed.** Any node may still feed a certificate before it shows the block. A read that demands nothing may then lack the block, within the window, and its age says so. Both clients always demand an age.
+**Reads that name no age** still lacked the block, unmarked, since any node feeds a certificate before it shows the block. Feeding later would add a sync and an index to every level of the tree.
+So a node notes the last blocks that it has passed on, and publishes that before the certificate leaves. Such a read waits for them, and after a second is marked stale.
+A test that raced a follower's stream against its producer passed without this fix, since the producer won every race, and was dropped. The script slows the disk.
 
-**Cost.** A client's first read at a lone producer waits up to 100 ms, or for the sync under way. One whose disk takes longer than the window answers 503.
+**Cost.** A client's first read at a lone producer waits up to 100 ms, or for the sync under way. One whose disk takes longer than the window answers 503. At a node that feeds followers, a read with no `max_age_ms` waits for the block that is being saved.
 
 **Test.** `the_only_producer_claims_no_time…` in `crates/sim/tests/cluster/freshness.rs`, and `known-bugs/run F251`.

@@ -8,6 +8,9 @@
 
 **Fix.** From its first request on, no try of a command outlasts `--timeout` by more than 2 s. After one has run out, later ones get half a second until a reply comes.
 
-**Not changed.** A simulation may take longer while its node answers other requests, since a long one cannot be told from a lost one.
+**A first fix left simulations out**, since a long one cannot be told from a lost one. But whoever gives a time-out has said how long is too long. A view or a simulation
+now has that limit too, and its own error. A treasury's `--dry-run` had made a client with no limit at all.
 
-**Test.** `a_series_of_requests_into_silence…` in `crates/client/tests/silence.rs`, and `known-bugs/run F255`.
+**Cost.** A command whose simulation needs more than its `--timeout` fails, and sends nothing.
+
+**Test.** `a_series_of_requests_into_silence…` and `a_simulation_keeps_to_the_reply_limit…` in `crates/client/tests/silence.rs`, and `known-bugs/run F255`.
