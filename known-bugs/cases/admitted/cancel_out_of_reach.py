@@ -1,7 +1,7 @@
 """A cancel loses to a later block if its node reaches no other producer until that block is made.
 
-Producer 1 has a payment on its disk. Producer 0 takes the cancel while it runs alone, and is paused before the
-others come back. With --control it is not paused.
+Producer 1 has a payment on its disk. Producer 0 takes the cancel while it runs alone, and is paused before
+the others come back. With --control it is not paused.
 """
 
 import signal
@@ -32,5 +32,6 @@ def ending() -> object:
     return status in ("succeeded", "failed") and status
 
 
-assert (status := until(ending, 60))
+status = until(ending, 60)
+assert status
 verdict(status == "succeeded", "the cancel lost", "the cancel won")
