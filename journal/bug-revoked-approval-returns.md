@@ -7,8 +7,8 @@ the second, and one more officer took over a 2-of-3 treasury.
 
 **Cause.** Only a payment's approvals shared a nonce, and `revoke` shared none with anything.
 
-**Fix.** Every approval takes the first unused nonce of a sequence that its proposal fixes, and `revoke` takes
-the next one, trying again if a late approval wins it.
+**First fix.** Every approval takes the first unused nonce of a sequence that its proposal fixes. `revoke` took
+the next one, which caused [F260](bug-correction-undoes-revocation.md) and is undone.
 
 **Test.** `a_copy_of_an_approval_that_arrives_after_its_revocation_counts_for_nothing` in
 `crates/cli/tests/nodes/treasury/boards.rs` failed with the released commands. It holds back one copy from

@@ -1,11 +1,14 @@
-# F265: a waiting vote from a fast clock beats a later one
+# F265: a waiting vote from a fast clock beat a later one
 
 **Found by** an independent, model-run test of the clients and the treasury.
 
-**How it shows.** While the ballots are locked, a vote from a fast clock beats its member's next vote if that follows within two slots. The later one fails, and says why.
+**How it showed.** While the ballots were locked, a vote from a fast clock beat its member's next vote if that followed within two slots.
 
-**Cause, as far as known.** `crates/cli/src/commands/treasury/ballot.rs` dates a vote only after one that stands, and does not read the dates of those that wait.
+**Cause.** The command and the TypeScript client dated a vote after the one that stands, and only counted those that wait.
 
-**Test.** `known-bugs/run F265`.
+**Fix.** Both read the dates of the waiting votes, and then the one that stands, so that none is missed as it lands.
 
-It is open, as there has been no time to try a fix.
+**Test.** `a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits` in `crates/cli/tests/nodes/treasury/reruns.rs`, its like in
+`web/test/voting.test.ts`, and `known-bugs/run F265`.
+
+**Cost.** One more round trip before a vote, and two while another waits.

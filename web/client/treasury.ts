@@ -183,26 +183,32 @@ export class Treasury {
     nowMs = Date.now(),
   ): Promise<PreparedVote> {
     const [who, elapsedMs] = [{ Address: voter }, stopwatch()];
-    const last = this.ballotBox
-      .view<string | null>("last_cast_ms", { ballot, who })
+    const dates = this.#waitingDates(voter, ballot);
+    // Read last, so that a vote which lands meanwhile is not missed.
+    const last = dates
+      .then(() => this.ballotBox.view<string | null>("last_cast_ms", { ballot, who }))
       .catch((error) => {
         // The simulation fails likewise, and `WouldFail` says why.
         if (error instanceof Refused && error.code === "call_failed") return null;
         throw error;
       });
-    const [lastMs, { calls }, chain_ms, { params }] = await Promise.all([
+    const [lastMs, waiting, chain_ms, { params }] = await Promise.all([
       last,
-      this.client.openCalls(voter),
+      dates,
       this.client.time(),
       this.client.genesis(),
     ]);
-    // Each vote that still waits may have taken the next date after the one that stands.
-    const waiting = calls.filter((call) => call.contract === this.ballotBox.info.address).length;
+    // A vote that the node cannot show may have taken the next date.
+    const unread = BigInt(waiting.filter((date) => date === null).length);
+    const latest = waiting.reduce<bigint>(
+      (most, date) => (date !== null && date > most ? date : most),
+      BigInt(lastMs ?? 0),
+    );
     const cast_ms = castMs({
       asked_ms: nowMs,
       chain_ms,
       slot_ms: params.block_time_ms,
-      last_ms: lastMs === null ? 0 : String(BigInt(lastMs) + BigInt(waiting)),
+      last_ms: String(latest + unread),
       elapsed_ms: elapsedMs(),
     });
     if (cast_ms === null) throw new WouldFail(VOTED_MEANWHILE);
@@ -210,5 +216,23 @@ export class Treasury {
       ...(await this.ballotBox.prepare(voter, "cast", { ballot, choice, cast_ms })),
       lastMs,
     };
+  }
+
+  /** The dates of a voter's calls that wait: 0 for another ballot, and null if the node lacks one. */
+  async #waitingDates(voter: Address, ballot: string): Promise<(bigint | null)[]> {
+    const { calls } = await this.client.openCalls(voter);
+    const box = this.ballotBox.info.address;
+    const casts = calls.filter((call) => call.contract === box && call.method === "cast");
+    return Promise.all(
+      casts.map(async ({ id }) => {
+        const signed = await this.client.signedTransaction(id).catch((error) => {
+          if (error instanceof Refused) return null;
+          throw error;
+        });
+        if (signed === null) return null;
+        const vote = signed.args as { ballot: string; cast_ms: string } | null;
+        return vote?.ballot === ballot ? BigInt(vote.cast_ms) : 0n;
+      }),
+    );
   }
 }

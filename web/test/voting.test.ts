@@ -307,6 +307,21 @@ test("of two votes that wait behind one from a fast clock, the later stands", as
   assert.equal((await net.client.wait(last)).status, "succeeded");
 });
 
+test("a vote is dated after one from a fast clock that still waits", async () => {
+  await ballot("open", "faster", "Sure?");
+  const [box, signer] = [treasury.ballotBox, await net.client.signer(bob)];
+  const tally = net.signer.sign(box.call("tally", { id: "hall" }, 100_000_000));
+  const tallying = await net.client.submit(tally);
+  await until(async () => (await net.client.transaction(tallying))?.progress);
+  const early = box.call("cast", { ballot: "faster", choice: 1, cast_ms: 2 ** 50 }, 250);
+  const first = await net.client.submit(signer.sign(early));
+  await until(async () => (await net.client.transaction(first))?.waiting);
+  const { action } = await treasury.prepareVote(bob.address, "faster", 0);
+  const last = await net.client.submit(signer.sign(action));
+  await net.send({ type: "cancel", nonce: tally.nonce });
+  assert.equal((await net.client.wait(last)).status, "succeeded");
+});
+
 test("a running dividend is shown by its name", async (t) => {
   await net.run("treasury", "dividend", fund, "1000", "--id", "q1", "--wait", "none");
   const { open, see } = await visit(t, browser, net.api);

@@ -116,6 +116,11 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn revoke_all(proposal: ProposalId) -> bool {
+        APPROVALS.revoke_all(proposal)
+    }
+
     /// A vote that replaces the member's earlier one, unless that is another choice and its
     /// `cast_ms` is no earlier.
     #[call(max_input = MAX_VOTE_BYTES)]

@@ -70,6 +70,11 @@ mod methods {
         APPROVALS.revoke(proposal);
     }
 
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn revoke_all(proposal: ProposalId) -> bool {
+        APPROVALS.revoke_all(proposal)
+    }
+
     /// Indexes the ids that an earlier release has paid.
     #[call(guard = ledger_only)]
     fn take_over() {

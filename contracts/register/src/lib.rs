@@ -36,6 +36,8 @@ const APPROVALS: Approvals<RegisterAction> = Approvals::new(b'p', REGISTER, |_| 
 const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 /// By an import's root: what its proposer says that it holds. Only the officers' clients read it.
 const PUBLISHED: Map<(Digest, u32), Vec<u8>> = Map::new(b'u');
+/// The proposals whose action was taken, and has not been proposed since. One that recurs keeps its id.
+const TAKEN: Map<ProposalId, ()> = Map::new(b'P');
 
 #[contract]
 mod methods {
@@ -70,6 +72,11 @@ mod methods {
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn revoke(proposal: ProposalId) {
         APPROVALS.revoke(proposal);
+    }
+
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn revoke_all(proposal: ProposalId) -> bool {
+        APPROVALS.revoke_all(proposal)
     }
 
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
@@ -186,6 +193,13 @@ mod methods {
             .collect()
     }
 
+    /// Whether the proposal's action was taken when it was last proposed, unless that was under an
+    /// earlier release.
+    #[view]
+    fn was_taken(proposal: ProposalId) -> bool {
+        TAKEN.contains(&proposal)
+    }
+
     #[view]
     fn proposals(after: Option<ProposalId>) -> Vec<Proposal<RegisterAction>> {
         APPROVALS.pending(after)
@@ -229,7 +243,14 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
             require!(*to != NOBODY && *to != context().contract, "the money would stay stranded");
         }
     }
-    APPROVALS.decide(action, basis, |action, _| take(action))
+    let decision = APPROVALS.decide(action, basis, |action, proposal| {
+        TAKEN.insert(&proposal, &());
+        take(action)
+    });
+    if let Decision::Pending { proposal, .. } = &decision {
+        TAKEN.remove(proposal);
+    }
+    decision
 }
 
 fn take(action: RegisterAction) -> Summary {

@@ -14,8 +14,8 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, MAX_PROPOSALS_PER_PAGE, Proposal, ProposalId,
-    RegisterAction, proposal_id,
+    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE, Proposal,
+    ProposalId, RegisterAction, proposal_id,
 };
 
 use crate::layout::{Register, TAKEN_OVER_MS, Term, waited_since_ms};
@@ -104,10 +104,7 @@ impl Lapse {
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
             Self::MaybeRevoked => "an earlier release may have taken its revocation",
-            Self::Revoked => fail!(
-                "you have revoked this approval: to give it again, send it with the present basis, \
-                 as the `treasury` commands do"
-            ),
+            Self::Revoked => fail!("{IS_REVOKED}"),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
     }
@@ -268,20 +265,28 @@ impl<A: Action> Approvals<A> {
         present.lapse_of_recorded(&action, basis).map_or(action, |lapse| lapse.fail())
     }
 
-    /// Takes back the caller's approval, and every copy of it. A proposal that nobody approves is removed.
+    /// As [`Self::revoke_all`], but fails unless an approval is recorded.
     pub fn revoke(&self, id: ProposalId) {
+        self.recorded(&(self.register.term().number, id));
+        require!(self.revoke_all(id), "you have not approved this proposal");
+    }
+
+    /// Takes back every approval of a proposal that the caller has signed so far, whether or not it
+    /// has arrived, and says whether one was recorded. A proposal that nobody approves is removed.
+    pub fn revoke_all(&self, id: ProposalId) -> bool {
         let (key, caller) = ((self.register.term().number, id), context().caller);
-        let (mut proposal, basis) = self.recorded(&key);
-        require!(proposal.approvers.contains(&caller), "you have not approved this proposal");
-        proposal.approvers.retain(|approver| *approver != caller);
         let count = revocations() + 1;
         REVOCATION_COUNT.set(&count);
         REVOKED.insert(&(id, caller), &count);
+        let recorded = self.proposals.get(&key).filter(|(it, _)| it.approvers.contains(&caller));
+        let Some((mut proposal, basis)) = recorded else { return false };
+        proposal.approvers.retain(|approver| *approver != caller);
         if proposal.approvers.is_empty() {
             self.proposals.remove(&key);
         } else {
             self.proposals.insert(&key, &(proposal, basis));
         }
+        true
     }
 
     /// A page of the proposals that have not lapsed, in the order of their ids.

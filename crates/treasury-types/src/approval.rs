@@ -8,6 +8,10 @@ pub const MAX_OFFICERS: usize = 32;
 /// The most proposals that one view returns. It returns fewer if they are large, and none only at the end.
 pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 
+/// What an approval fails with if its officer has taken it back.
+pub const IS_REVOKED: &str = "you have revoked this approval: to give it again, send it with the \
+    present basis, as the `treasury` commands do";
+
 /// The hash of an action, of the contract that would take it, and of the officers' term.
 pub type ProposalId = [u8; 32];
 

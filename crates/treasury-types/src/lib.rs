@@ -14,8 +14,8 @@ mod payment;
 mod register;
 
 pub use approval::{
-    Basis, Decision, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal, ProposalId,
-    proposal_id,
+    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal,
+    ProposalId, proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, Question, Standing,

@@ -1,19 +1,20 @@
 //! What the calls that run or wait at a treasury will do, which its state does not show yet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
-use marrowgate_client::api::{CallRequest, Level, TxStatus};
-use marrowgate_treasury_types::{proposal_id, skeleton};
+use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
+use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, TxId};
 
 use crate::{
-    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, units,
-    without_basis,
+    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, Who,
+    units, without_basis,
 };
 
-/// How many of one officer's waiting calls are looked at, so that junk slows nobody else down.
-const CALLS_PER_OFFICER: usize = 32;
+/// How many reads are under way at once, so that a long line takes few round trips.
+const READS_AT_ONCE: usize = 16;
 
 /// The payments that a new call to the fund would wait for.
 pub struct Ahead {
@@ -21,10 +22,24 @@ pub struct Ahead {
     pub balance: Amount,
     /// Each with its call, in the order in which they are made.
     pub payments: Vec<(Order, TxId)>,
-    /// The proposals as they will stand by then.
-    proposals: Vec<Proposal<FundAction>>,
+    /// Their indexes, by the skeletons of their ids.
+    taken: BTreeMap<String, usize>,
+    /// The orders and their approvers, as they will stand by then.
+    proposals: BTreeMap<ProposalId, (Order, BTreeSet<Address>)>,
+    /// The revocations in line. Each voids its officer's approvals that are signed before it has run.
+    revocations: BTreeMap<(ProposalId, Address), TxId>,
+    fund: Address,
+    basis: Basis,
     threshold: usize,
     members: u64,
+}
+
+/// A call that runs or waits.
+struct InLine {
+    id: TxId,
+    sender: Address,
+    call: Call,
+    is_running: bool,
 }
 
 impl Ahead {
@@ -34,36 +49,70 @@ impl Ahead {
         let reader = Reader::new(client, reader.treasury());
         let officers = reader.officers().await?;
         let line = line(client, fund, &officers.addresses).await?;
+        let standing = |it: Proposal<FundAction>| {
+            (it.id, (it.action.order, BTreeSet::from_iter(it.approvers)))
+        };
         let mut ahead = Self {
             balance: client.account(fund).await?.balance,
             payments: Vec::new(),
-            proposals: reader.proposals_of(fund).await?,
+            taken: BTreeMap::new(),
+            proposals: reader.proposals_of(fund).await?.into_iter().map(standing).collect(),
+            revocations: BTreeMap::new(),
+            fund,
+            basis: reader.basis(fund).await?,
             threshold: officers.threshold.into(),
             members: reader.summary().await?.members,
         };
-        let now = reader.basis(fund).await?;
-        for (id, is_running) in line {
-            let Some((sender, call)) = sent(client, id).await? else { continue };
-            let (call, given) = without_basis(call);
-            let Some(order) = ahead.order_of(&call) else { continue };
-            // Asked after the balance was read, so that a payment which lands now counts only once.
-            if ahead.like(&order).is_some() || reader.payment(&order.id).await?.is_some() {
-                continue;
-            }
-            let pays = if is_running && !only_approves(client, id).await? {
-                true
-            } else {
-                let then = given.unwrap_or(now);
-                let action = action_on(&order, then);
-                let proposal = proposal_id(fund, then.term, &action);
-                stands(&order, then, now) && ahead.approve(proposal, action, sender)
-            };
-            if let Some(left) = ahead.balance.checked_sub(ahead.cost(&order)).filter(|_| pays) {
-                ahead.balance = left;
-                ahead.payments.push((order, id));
-            }
+        // Asked after the balance was read, so that a payment which lands now counts only once.
+        let orders = line.iter().filter_map(|it| ahead.order_of(&without_basis(it.call.clone()).0));
+        let ids = BTreeSet::from_iter(orders.map(|order| order.id));
+        let paid = read_all(&ids, |id| reader.payment(id)).await?;
+        let paid = BTreeSet::from_iter(paid.into_iter().map(|payment| payment.order.id));
+        for next in line {
+            ahead.pass(client, next, &paid).await?;
         }
         Ok(ahead)
+    }
+
+    /// Takes the next call into account.
+    async fn pass(
+        &mut self,
+        client: &Client,
+        next: InLine,
+        paid: &BTreeSet<String>,
+    ) -> Result<(), Error> {
+        let (id, sender, (call, given)) = (next.id, next.sender, without_basis(next.call.clone()));
+        if let ("revoke" | "revoke_all", Ok(proposal)) = (&*call.method, call.input[..].try_into())
+        {
+            let was_recorded = self.take_back(proposal, sender);
+            if was_recorded || call.method == "revoke_all" {
+                self.revocations.insert((proposal, sender), id);
+            }
+            return Ok(());
+        }
+        let is_free = |order: &Order| self.like(order).is_none() && !paid.contains(&order.id);
+        let Some(order) = self.order_of(&call).filter(is_free) else { return Ok(()) };
+        let is_paying = next.is_running && !only_approves(client, id).await?;
+        if !is_paying {
+            let then = given.unwrap_or(self.basis);
+            if !stands(&order, then, self.basis)
+                || self.revocation(&order, sender).is_some()
+                || is_revoked(client, sender, &next.call, self.basis).await?
+            {
+                return Ok(());
+            }
+            if !self.is_decided_by(&order, sender) {
+                let proposal = self.proposals.entry(self.proposal_of(&order));
+                proposal.or_insert((order, BTreeSet::new())).1.insert(sender);
+                return Ok(());
+            }
+        }
+        if let Some(left) = self.balance.checked_sub(self.cost(&order)) {
+            self.balance = left;
+            self.taken.insert(skeleton(&order.id), self.payments.len());
+            self.payments.push((order, id));
+        }
+        Ok(())
     }
 
     /// What the fund must hold for `order` to begin.
@@ -74,32 +123,41 @@ impl Ahead {
 
     /// The payment that takes the id of `order`, or one that looks like it.
     pub fn like(&self, order: &Order) -> Option<&(Order, TxId)> {
-        self.payments.iter().find(|(other, _)| skeleton(&other.id) == skeleton(&order.id))
+        self.taken.get(&skeleton(&order.id)).map(|&index| &self.payments[index])
     }
 
     /// Whether `officer`'s approval of `order` would be the last.
     pub fn is_decided_by(&self, order: &Order, officer: Address) -> bool {
-        let proposals = self.proposals.iter().filter(|it| it.action.order == *order);
-        let approvers = proposals.flat_map(|it| &it.approvers).chain([&officer]);
-        BTreeSet::from_iter(approvers).len() >= self.threshold
+        let approvers =
+            self.proposals.get(&self.proposal_of(order)).into_iter().flat_map(|it| &it.1);
+        approvers.filter(|&&other| other != officer).count() + 1 >= self.threshold
+    }
+
+    /// The call in line that would void `officer`'s approval of `order`.
+    pub fn revocation(&self, order: &Order, officer: Address) -> Option<TxId> {
+        self.revocations.get(&(self.proposal_of(order), officer)).copied()
+    }
+
+    fn proposal_of(&self, order: &Order) -> ProposalId {
+        proposal_id(self.fund, self.basis.term, &action_on(order, self.basis))
     }
 
     fn order_of(&self, call: &Call) -> Option<Order> {
         match call.method.as_str() {
             "propose" => borsh::from_slice(&call.input).ok(),
-            "approve" => {
-                let proposal = self.proposals.iter().find(|it| call.input == it.id)?;
-                Some(proposal.action.order.clone())
-            }
+            "approve" => Some(self.proposals.get(&call.input[..])?.0.clone()),
             _ => None,
         }
     }
 
-    /// Records an approval, and returns whether it is the last.
-    fn approve(&mut self, id: ProposalId, action: FundAction, officer: Address) -> bool {
-        let is_last = self.is_decided_by(&action.order, officer);
-        self.proposals.push(Proposal { id, action, approvers: vec![officer] });
-        is_last
+    /// Removes an approval, and returns whether there was one.
+    fn take_back(&mut self, proposal: ProposalId, officer: Address) -> bool {
+        let Some((_, approvers)) = self.proposals.get_mut(&proposal) else { return false };
+        let was_recorded = approvers.remove(&officer);
+        if approvers.is_empty() {
+            self.proposals.remove(&proposal);
+        }
+        was_recorded
     }
 }
 
@@ -115,21 +173,54 @@ pub(crate) fn stands(order: &Order, then: Basis, now: Basis) -> bool {
     now == Basis { revision, revocations: now.revocations, ..then }
 }
 
+/// Whether a revocation that has run voids `officer`'s `approval`.
+pub(crate) async fn is_revoked(
+    client: &Client,
+    officer: Address,
+    approval: &Call,
+    now: Basis,
+) -> Result<bool, Error> {
+    // The count begins at 1.
+    let seen = without_basis(approval.clone()).1.map_or(0, |then| then.revocations).max(1);
+    Ok(seen < now.revocations
+        && (trial(client, officer, approval).await?.failure)
+            .is_some_and(|failure| failure.message.contains(IS_REVOKED)))
+}
+
 /// Whether the running call `id` only records an approval, and leaves its action to a later one.
 pub async fn only_approves(client: &Client, id: TxId) -> Result<bool, Error> {
     let Some((sender, call)) = sent(client, id).await? else { return Ok(false) };
+    let trial = trial(client, sender, &call).await?;
+    Ok(trial.failure.is_none()
+        && matches!(borsh::from_slice(&trial.output), Ok(Decision::<()>::Pending { .. })))
+}
+
+/// The date that a vote of `voter`'s must pass to replace the one that stands and all that wait, or 0.
+pub async fn date_to_pass(reader: &Reader, ballot: &str, voter: Address) -> Result<u64, Error> {
+    let (client, ballots) = (reader.client(), reader.treasury().ballots);
+    let open = client.open_calls(voter).await?.calls;
+    let casts = open.iter().filter(|it| it.contract == ballots && it.method == "cast");
+    let waiting = read_all(casts, async |it| sent(client, it.id).await.map(Some)).await?;
+    // Read last, so that a vote which lands meanwhile is not missed.
+    let stands = reader.last_cast_ms(ballot, &Who::Address(voter)).await?.unwrap_or(0);
+    // A vote that the node cannot show may have taken the next date.
+    let unread = waiting.iter().filter(|it| it.is_none()).count() as u64;
+    let votes = waiting.iter().flatten().flat_map(|(_, call)| borsh::from_slice(&call.input));
+    let dates = votes.filter_map(|(id, _, ms): (String, u8, u64)| (id == ballot).then_some(ms));
+    Ok(dates.fold(stands, u64::max).saturating_add(unread))
+}
+
+async fn trial(client: &Client, sender: Address, call: &Call) -> Result<Simulation, Error> {
     let request = CallRequest {
         caller: Some(sender),
         max_units: Some(units::TRIAL),
         ..CallRequest::new(&call.method, call.input.clone())
     };
-    let trial = client.at(Level::Confirmed).simulate(call.contract, &request).await?;
-    Ok(trial.failure.is_none()
-        && matches!(borsh::from_slice(&trial.output), Ok(Decision::<()>::Pending { .. })))
+    Ok(client.at(Level::Confirmed).simulate(call.contract, &request).await?)
 }
 
 /// The call `id` with its sender, if the node still has it.
-async fn sent(client: &Client, id: TxId) -> Result<Option<(Address, Call)>, Error> {
+pub async fn sent(client: &Client, id: TxId) -> Result<Option<(Address, Call)>, Error> {
     let signed = client.signed_transaction(id).await?;
     Ok(match signed.map(|it| it.transaction.into_parts().0) {
         Some(Body { sender, action: Action::Call(call), .. }) => Some((sender, call)),
@@ -137,23 +228,34 @@ async fn sent(client: &Client, id: TxId) -> Result<Option<(Address, Call)>, Erro
     })
 }
 
-/// The call that runs at `fund` and the officers' that wait there, in order, and which it is that runs.
-async fn line(
-    client: &Client,
-    fund: Address,
-    officers: &[Address],
-) -> Result<Vec<(TxId, bool)>, Error> {
+/// What `read` finds for each of `keys`.
+async fn read_all<K, T, F: Future<Output = Result<Option<T>, Error>>>(
+    keys: impl IntoIterator<Item = K>,
+    read: impl FnMut(K) -> F,
+) -> Result<Vec<T>, Error> {
+    let found: Vec<_> = stream::iter(keys).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// The call that runs at `fund` and the officers' that wait there, in order.
+async fn line(client: &Client, fund: Address, officers: &[Address]) -> Result<Vec<InLine>, Error> {
     let mut ids = BTreeSet::new();
     for &officer in officers {
         let calls = client.open_calls(officer).await?.calls.into_iter();
-        ids.extend(calls.filter(|it| it.contract == fund).take(CALLS_PER_OFFICER).map(|it| it.id));
+        ids.extend(calls.filter(|it| it.contract == fund).map(|it| it.id));
     }
     // Its sender may be an officer no longer.
     ids.extend(client.account(fund).await?.computation);
-    let mut calls = Vec::new();
-    for id in ids {
-        calls.extend(client.transaction(id).await?.filter(|call| !call.status.has_ended()));
-    }
-    calls.sort_by_key(|call| call.waiting.as_ref().map(|waiting| waiting.place));
-    Ok(calls.iter().map(|call| (call.id, call.status == TxStatus::Running)).collect())
+    let mut calls = read_all(ids, async |id| {
+        let live = client.transaction(id).await?.filter(|call| !call.status.has_ended());
+        let Some(live) = live else { return Ok(None) };
+        let (place, is_running) =
+            (live.waiting.map(|it| it.place), live.status == TxStatus::Running);
+        Ok(sent(client, id)
+            .await?
+            .map(|(sender, call)| (place, InLine { id, sender, call, is_running })))
+    })
+    .await?;
+    calls.sort_by_key(|(place, _)| *place);
+    Ok(calls.into_iter().map(|(_, call)| call).collect())
 }

@@ -182,6 +182,12 @@ impl Treasury {
         call(self.address_of(part), "revoke", &proposal, units::PROPOSAL)
     }
 
+    /// Takes back every approval of a proposal that the sender has signed, even one that arrives
+    /// later. Its output says whether one was recorded.
+    pub fn revoke_all(&self, part: Part, proposal: ProposalId) -> Call {
+        call(self.address_of(part), "revoke_all", &proposal, units::PROPOSAL)
+    }
+
     /// One of the three addresses.
     pub fn address_of(&self, part: Part) -> Address {
         match part {

@@ -19,7 +19,7 @@ pub struct Dating {
     pub chain_ms: u64,
     /// The length of a slot.
     pub slot_ms: u64,
-    /// The date of the member's vote that stands, or 0, read after the asking too.
+    /// The latest date of the member's votes that stand or wait, or 0, read after the asking too.
     pub last_ms: u64,
     /// The time from the asking until both were read.
     pub elapsed_ms: u64,

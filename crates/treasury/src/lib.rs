@@ -2,7 +2,7 @@
 //!
 //! [`Treasury`] builds every operation as a plain call and does no I/O. [`Reader`] reads a treasury
 //! through a node, and [`create`] and [`import`] send the many transactions that a sheet takes.
-//! Ask [`next_attempt`] before sending a payment that may have been sent before.
+//! Ask [`next_attempt`], and then look [`Ahead`], before sending a payment that may have been sent before.
 //! Bind an approval with [`on`] to what its officer saw, and sign it with its [`approval_nonce`].
 
 mod ahead;
@@ -23,10 +23,8 @@ pub mod sheet;
 mod stranding;
 pub mod units;
 
-pub use ahead::{Ahead, only_approves};
-pub use attempt::{
-    Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call, revocation_nonce,
-};
+pub use ahead::{Ahead, date_to_pass, only_approves, sent};
+pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
 pub use dating::Dating;

@@ -142,6 +142,12 @@ impl Reader {
             .filter(|&it| proposal_id(register, term, &RegisterAction::Recover(it)) == proposal))
     }
 
+    /// Whether the register took the action of `proposal` when that was last proposed, unless it did
+    /// so under an earlier release.
+    pub async fn was_taken(&self, proposal: ProposalId) -> Result<bool> {
+        view(&self.client, self.treasury.register, "was_taken", &proposal).await
+    }
+
     /// What `proposal` paid, unless it did so under an earlier release.
     pub async fn payment_of(&self, proposal: ProposalId) -> Result<Option<Payment>> {
         view(&self.client, self.treasury.fund, "payment_of", &proposal).await

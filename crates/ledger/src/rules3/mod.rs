@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "99ae62ad778b0c5ee8508903efb6a6fee0b35bfceac30b3d859620f72795b328",
+            "7aee1ccae474e4db0020c734f6babd4387404a64375272885c060c3b303af275",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -85,6 +85,17 @@ fn the_contracts_do_what_the_docs_say() {
     }
 }
 
+#[test]
+fn one_officers_calls_may_arrive_in_any_order() {
+    let world = World::new(Contracts::Current);
+    let reached = tell_all(seeds(0..60), |seed| begin(&world, seed).with_second_thoughts());
+    for rule in [Rule::RevokedStaysSo, Rule::RevocationComesFirst] {
+        for has_waited in [false, true] {
+            assert!(reached.contains(&(rule, has_waited)), "none was decided by {rule:?}");
+        }
+    }
+}
+
 /// Before the upgrade, a step is left out if the old contracts give one of its calls a wrong end.
 fn upgraded(world: &World, seed: u64) -> Story {
     let mut story = begin(world, seed);

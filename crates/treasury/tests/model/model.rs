@@ -199,6 +199,19 @@ impl Model {
                 }
                 Ok((Verdict::Nothing, Rule::NeedsProposal))
             }
+            Request::RevokeAll(act, seen) => {
+                is_officer?;
+                let (term, Approvals { all, revoked, .. }) =
+                    (self.term, self.approvals(act.part()));
+                revoked.push((act.clone(), *seen, at.sender));
+                let mut records = all.iter_mut().filter(|(known, then, _)| {
+                    known == act && then.term == term && Self::is_one_proposal(act, *then, *seen)
+                });
+                Ok(match records.any(|(.., approvers)| approvers.remove(&at.sender)) {
+                    true => (Verdict::Revoked(true), Rule::NeedsProposal),
+                    false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
+                })
+            }
             Request::Vote { ballot, choice, cast_ms, owner } => self.vote(
                 ballot,
                 Vote { key: at.sender, cast_ms: *cast_ms, choice: *choice },
@@ -219,6 +232,11 @@ impl Model {
                 Ok((Verdict::Tallied(shares), Rule::TallyIsExact))
             }
         }
+    }
+
+    fn is_one_proposal(act: &Act, one: Seen, other: Seen) -> bool {
+        let is_payout = act.part() == Part::Fund && act.uses_members();
+        one.term == other.term && (!is_payout || one.revision == other.revision)
     }
 
     fn still_holds(act: &Act, then: Seen, now: Seen) -> Result<(), Rule> {
@@ -252,9 +270,7 @@ impl Model {
         let is_late = seen.is_of_second_release && at.held_ms > self.second_until_ms;
         require(!is_late || threshold == 1, Rule::MayBeRevoked)?;
         let is_this = |(known, then, officer): &(Act, Seen, Address)| {
-            let is_payout = act.part() == Part::Fund && act.uses_members();
-            (known, then.term, *officer) == (act, seen.term, at.sender)
-                && (!is_payout || then.revision == seen.revision)
+            (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
         };
         let since = &self.approvals(act.part()).revoked[seen.revocations..];
         require(!since.iter().any(is_this), Rule::RevokedStaysSo)?;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use marrowgate_treasury::{
-    Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced,
+    Basis, Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced,
 };
 use marrowgate_types::{Action, Address, Amount, Call, Hash, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -60,6 +60,12 @@ impl Story {
         let mut steps: Vec<_> = kept.flat_map(|(step, times)| vec![step; times]).collect();
         steps.push(Self::wait);
         Self { world, rng, steps, acts: Vec::new(), imports: Vec::new(), in_the_post: Vec::new() }
+    }
+
+    /// A story in which officers often change their minds.
+    pub(crate) fn with_second_thoughts(mut self) -> Self {
+        self.steps.extend([Self::think_again as Step; 8]);
+        self
     }
 
     pub(crate) fn step(&mut self) -> Checked {
@@ -189,6 +195,42 @@ impl Story {
             return Ok(());
         }
         self.deliver()
+    }
+
+    /// An officer signs approvals, revocations and corrections of one act, which arrive in any order.
+    /// Then another approves it.
+    fn think_again(&mut self) -> Checked {
+        let last = self.acts.last().filter(|(act, _)| !matches!(act, Act::Import { .. }));
+        let Some((act, call)) = last.cloned() else { return Ok(()) };
+        let (officer, part, treasury) = (self.officer(), act.part(), self.world.chain.treasury);
+        for _ in 0..self.rng.random_range(2..6) {
+            let (act, call) = match &act {
+                Act::Pay(order) if self.chance(0.3) => {
+                    let order = Order { amount: order.amount + Amount(1), ..order.clone() };
+                    (Act::Pay(order.clone()), treasury.pay(&order, ROOM))
+                }
+                _ => (act.clone(), call.clone()),
+            };
+            let (approval, seen) = self.world.bound(call.clone(), part);
+            let (call, request) = if self.chance(0.5) {
+                (approval, Request::Approve { act, seen, joins: false })
+            } else {
+                let basis: Basis = self.world.chain.view(call.contract, "basis", ());
+                let revision = match act {
+                    Act::Pay(_) => encode(&act.uses_members().then_some(basis.revision)),
+                    _ => Vec::new(),
+                };
+                let named = [encode(&(call.contract, basis.term)), call.input, revision].concat();
+                (treasury.revoke_all(part, Hash::of(&named).0), Request::RevokeAll(act, seen))
+            };
+            self.in_the_post.push((officer, call, request));
+            if self.chance(0.3) {
+                self.deliver()?;
+            }
+        }
+        (0..self.rng.random_range(0..6)).try_for_each(|_| self.deliver())?;
+        let other = self.officer();
+        self.approve(other, &act, &call)
     }
 
     pub(crate) fn set_officers(&mut self) -> Checked {

@@ -67,6 +67,8 @@ pub(crate) enum Request {
         joins: bool,
     },
     Revoke(Act),
+    /// Of the proposal that the act had when its officer saw this.
+    RevokeAll(Act, Seen),
     /// `owner` had the key when a block first held the vote.
     Vote {
         ballot: String,
@@ -84,7 +86,7 @@ pub(crate) enum Request {
 impl Request {
     pub(crate) fn part(&self) -> Part {
         match self {
-            Self::Approve { act, .. } | Self::Revoke(act) => act.part(),
+            Self::Approve { act, .. } | Self::Revoke(act) | Self::RevokeAll(act, _) => act.part(),
             Self::Vote { .. } | Self::Tally { .. } => Part::Ballots,
         }
     }
@@ -96,6 +98,8 @@ pub(crate) enum Verdict {
     Nothing,
     Pending(usize),
     Done,
+    /// Whether an approval was recorded.
+    Revoked(bool),
     Tallied(Vec<u128>),
 }
 
@@ -109,6 +113,7 @@ pub(crate) enum Rule {
     LapsesWithCancel,
     OldApprovalsLapsed,
     RevokedStaysSo,
+    RevocationComesFirst,
     MayBeRevoked,
     NeedsProposal,
     HalfLoaded,

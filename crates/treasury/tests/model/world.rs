@@ -265,6 +265,7 @@ impl World {
         match request {
             _ if receipt.failure().is_some() => Verdict::Nothing,
             Request::Revoke(_) => Verdict::Nothing,
+            Request::RevokeAll(..) => Verdict::Revoked(borsh::from_slice(output).unwrap()),
             Request::Vote { .. } => Verdict::Done,
             Request::Tally { .. } => {
                 Verdict::Tallied(borsh::from_slice::<Tally>(output).unwrap().shares)

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use marrowgate_treasury::{Ballot, Dating, Question, Reader, Tally, Who};
+use marrowgate_treasury::{Ballot, Dating, Question, Reader, Tally, date_to_pass};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -84,23 +84,19 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Vote { target: Target { send, id }, choice } => {
             let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
             let mut desk = send.open(global).await?;
-            let (sender, ballots) = (desk.session.signer.address(), desk.treasury.ballots);
-            let (ballot, open) =
-                tokio::join!(find(&desk.books.reader, &id), desk.books.client.open_calls(sender));
+            let (reader, sender) = (&desk.books.reader, desk.session.signer.address());
+            let (ballot, last_ms) =
+                tokio::join!(find(reader, &id), date_to_pass(reader, &id, sender));
             let choices = ballot?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
-            // Each vote that still waits may have taken the next date after the one that stands.
-            let waiting = open?.calls.iter().filter(|call| call.contract == ballots).count();
-            let last_ms = desk.books.reader.last_cast_ms(&id, &Who::Address(sender)).await?;
-            let last_ms = last_ms.map_or(0, |ms| ms.saturating_add(waiting as u64));
             let chain_ms = desk.books.client.time().await?.0;
             let dating = Dating {
                 asked_ms,
                 chain_ms,
                 slot_ms: desk.books.params.block_time_ms,
-                last_ms,
+                last_ms: last_ms?,
                 elapsed_ms: elapsed_ms(asked, asked_ms)?,
             };
             let cast_ms = dating.cast_ms().context(

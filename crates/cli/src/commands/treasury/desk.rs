@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
-use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment, ProposalId, Treasury};
+use marrowgate_treasury::{Ahead, Attempt, Decision, Error, FundAction, Order, Payment, Proposal};
 use marrowgate_treasury::{
-    approval_nonce, next_attempt, on, paying_call, revocation_nonce, without_basis,
+    Treasury, approval_nonce, next_attempt, on, paying_call, sent, without_basis,
 };
 use marrowgate_types::{Action, Address, Call, Nonce, Transaction, TxId};
 use serde_json::Map;
@@ -97,26 +97,9 @@ impl Desk<'_> {
         Ok(signer.sign_with(nonce, Action::Call(call))?)
     }
 
-    /// Sends `call`, which revokes `proposal`, until no late copy of an approval takes its nonce.
-    pub(super) async fn revoke(
-        &self,
-        call: Call,
-        proposal: ProposalId,
-        order: Option<&Order>,
-    ) -> anyhow::Result<TransactionInfo> {
-        let (Session { client, signer, .. }, call) = (&self.session, self.prepare(call).await?);
-        loop {
-            let nonce = revocation_nonce(client, self.treasury, signer.address(), proposal, order);
-            let transaction = signer.sign_with(nonce.await?, Action::Call(call.clone()))?;
-            let sent = self.session.send_until(transaction, self.until).await?;
-            let Some(winner) = sent.failure.as_ref().and_then(|it| it.winner) else {
-                return Ok(sent);
-            };
-            // A cancel has a nonce of its own, and was meant to stop this.
-            if client.transaction(winner).await?.is_none_or(|it| it.nonce != sent.nonce) {
-                return Ok(sent);
-            }
-        }
+    /// Sends a short call whatever else is under way, and follows it as far as `--wait` says.
+    pub(super) async fn send_anew(&self, call: Call) -> anyhow::Result<TransactionInfo> {
+        self.session.send_until(self.sign(call).await?, self.until).await
     }
 
     /// An approval that lapses if what it depends on changes from now on.
@@ -133,18 +116,28 @@ impl Desk<'_> {
     /// Sends `call`, which approves `order`, unless it is paid or enough calls for that are under way.
     pub(super) async fn pay(&self, order: &Order, call: Call) -> anyhow::Result<()> {
         let Session { client, signer, .. } = &self.session;
-        let attempt = match self.books.running_as(&call, signer.address()).await? {
-            Some(id) => Attempt::Follow(id),
-            None => self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?,
-        };
-        let id = match attempt {
-            Attempt::Follow(id) => under_way(id),
-            Attempt::Send(nonce) => {
-                let paid = self.books.reader.payment(&order.id).await?;
-                if let Some(paid) = paid.filter(|paid| paid.order == *order) {
-                    return self.report_paid(paid).await;
-                }
-                self.check_ahead(order).await?;
+        if let Some(id) = self.books.running_as(&call, signer.address()).await? {
+            return self.follow_payment(under_way(id)).await;
+        }
+        let attempt =
+            self.ask(next_attempt(client, self.treasury, signer.address(), order)).await?;
+        let ahead = Ahead::read(&self.books.reader).await?;
+        // Asked last, so that a payment which lands meanwhile is not missed.
+        let paid = self.books.reader.payment(&order.id).await?;
+        if let Some(paid) = paid.filter(|paid| paid.order == *order) {
+            return self.report_paid(paid).await;
+        }
+        let payer = ahead.like(order).filter(|(same, _)| same == order).map(|(_, call)| *call);
+        if let (None, Some(revocation)) = (payer, ahead.revocation(order, signer.address())) {
+            bail!(
+                "nothing was sent: your revocation of this, transaction {revocation}, is still in \
+                 line and would void it. Run this again when that has ended"
+            );
+        }
+        let id = match (attempt, payer) {
+            (Attempt::Follow(id), _) | (_, Some(id)) => under_way(id),
+            (Attempt::Send(nonce), None) => {
+                self.check(&ahead, order)?;
                 self.attempt(nonce, call).await?
             }
         };
@@ -152,16 +145,13 @@ impl Desk<'_> {
     }
 
     /// Stops if the payments that are under way would make this officer's approval of `order` fail.
-    async fn check_ahead(&self, order: &Order) -> anyhow::Result<()> {
-        let ahead = Ahead::read(&self.books.reader).await?;
+    fn check(&self, ahead: &Ahead, order: &Order) -> anyhow::Result<()> {
         let obstacle = match ahead.like(order) {
-            // Another officer was a moment faster, so this call is a spare that pays nothing.
-            Some((same, _)) if same == order => None,
             Some((other, call)) => Some(pay::taken_by(&self.books, other, *call)),
             // With none ahead, the fund's own trial says it.
             None if ahead.payments.is_empty() => None,
             None if !ahead.is_decided_by(order, self.session.signer.address()) => None,
-            None => pay::shortfall(&self.books, &ahead, order).map(|(_, words)| words),
+            None => pay::shortfall(&self.books, ahead, order).map(|(_, words)| words),
         };
         obstacle.map_or(Ok(()), |obstacle| bail!("nothing was sent: {obstacle}"))
     }
@@ -209,11 +199,45 @@ impl Desk<'_> {
         let Attempt::Send(nonce) = self.ask(attempt).await? else {
             bail!("nothing was sent: the new id {:?} is in use", order.id)
         };
-        self.check_ahead(order).await?;
+        self.check(&Ahead::read(&self.books.reader).await?, order)?;
         let transaction = signer.sign_with(nonce, Action::Call(self.prepare(call).await?))?;
         eprintln!("to repeat this from any machine without paying twice, add --id {}", order.id);
         self.report_payment(
             &self.session.send_payment_until(intent, transaction, self.until).await?,
+        )
+    }
+
+    /// Says what has become of the order that an `earlier` command's call approved. Its output is
+    /// old news, unless it paid.
+    pub(super) async fn report_since(&self, earlier: &TransactionInfo) -> anyhow::Result<()> {
+        let Books { client, reader, .. } = &self.books;
+        let Some(Ok(Decision::<Payment>::Pending { .. })) =
+            earlier.output.as_deref().map(borsh::from_slice)
+        else {
+            return self.report_payment(earlier);
+        };
+        let call = sent(client, earlier.id).await?.map(|(_, call)| without_basis(call).0);
+        let order: Order =
+            call.and_then(|call| borsh::from_slice(&call.input).ok()).with_context(|| {
+                format!("this node no longer has transaction {}: ask an archive", earlier.id)
+            })?;
+        // The proposals first, so that a payment which lands meanwhile is not missed.
+        let proposals: Vec<Proposal<FundAction>> = reader.proposals_of(self.treasury.fund).await?;
+        if let Some(paid) = reader.payment(&order.id).await?.filter(|paid| paid.order == order) {
+            return self.report_paid(paid).await;
+        }
+        if let Some(now) = proposals.into_iter().find(|it| it.action.order == order) {
+            let threshold = reader.officers().await?.threshold;
+            let approvals = now.approvers.len().try_into()?;
+            let pending = Decision::Pending { proposal: now.id, approvals, threshold };
+            let describe = self.if_taken(|(), _| ());
+            return self.report(earlier, |_: Decision<Payment>, notes| describe(pending, notes));
+        }
+        self.report(earlier, |_: Decision<Payment>, notes| _ = notes.add("decision", "lapsed"))?;
+        bail!(
+            "it is not paid, and its approval has lapsed or was revoked. To propose it again, add \
+             --id {}",
+            order.id
         )
     }
 
@@ -222,7 +246,7 @@ impl Desk<'_> {
         self.report_payment(&self.session.join(id).await?)
     }
 
-    pub(super) fn report_payment(&self, info: &TransactionInfo) -> anyhow::Result<()> {
+    fn report_payment(&self, info: &TransactionInfo) -> anyhow::Result<()> {
         let decimals = self.books.params.decimals;
         self.report(info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
     }

@@ -7,7 +7,7 @@ use marrowgate_treasury::{
     ProposalId, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
     deciding_call, proposed_import, strands,
 };
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::{Address, Hash, encode};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -19,11 +19,11 @@ use crate::{Global, show};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
-const NOT_PENDING: &str = "no such proposal is pending: it may be done, or have lapsed because the \
-    register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
+const NOT_PENDING: &str = "no such proposal is pending: it may be done or revoked, or it has lapsed \
+    because the register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
     lists those that are";
-/// What the contracts say of a proposal that is recorded, and no longer stands.
-const LAPSED: &str = "has lapsed";
+const NOT_APPROVED: &str = "you have not approved this proposal, or had revoked it already, or it was \
+    done first. Any approval of yours that is still on its way will not count";
 const MAY_BE_PAID: &str = "If it was for a payment, run that command with the same --id, which \
     gives its result and never pays twice";
 
@@ -172,30 +172,27 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
 
 /// Gives the result of a proposal that is not pending, if its action is known to have been taken.
 async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<()> {
-    let (Books { client, reader, .. }, officer) = (&desk.books, desk.session.signer.address());
+    let (reader, officer) = (&desk.books.reader, desk.session.signer.address());
     if let Some(payment) = reader.payment_of(id).await? {
         return desk.report_paid(payment).await;
     }
-    // The same action has the same id if it is proposed again, so an earlier result may not be its own.
-    let refusal = desk.refusal_of(desk.treasury.approve(Part::Register, id, 0)).await?;
-    if let Some(refusal) = refusal.filter(|it| it.contains(LAPSED)) {
-        bail!("nothing was sent: {refusal}");
-    }
-    if let Some(recovery) = reader.recovery_of(id).await?
-        && desk.refusal_of(desk.treasury.recover_from_ballots()).await?.is_none()
-    {
-        return rescue::finish_recovery(desk, recovery).await;
-    }
-    if let Some(call) = deciding_call::<Summary>(client, officer, id).await? {
+    // The same action has the same id if it is proposed again, so an earlier call's result proves nothing.
+    if reader.was_taken(id).await? {
+        if let Some(recovery) = reader.recovery_of(id).await?
+            && desk.refusal_of(desk.treasury.recover_from_ballots()).await?.is_none()
+        {
+            return rescue::finish_recovery(desk, recovery).await;
+        }
         let summary = reader.summary().await?;
         ensure!(
             summary.unfinished_import().is_none(),
             "this was approved, but the register is half loaded: `treasury import` with the sheet \
              resumes it"
         );
-        return desk.report_earlier(Some(call), sheet::describe, summary).await;
+        let call = deciding_call::<Summary>(reader, officer, id).await?;
+        return desk.report_earlier(call, sheet::describe, summary).await;
     }
-    if let Some(call) = deciding_call::<Ballot>(client, officer, id).await?
+    if let Some(call) = deciding_call::<Ballot>(reader, officer, id).await?
         && let Some(Ok(Decision::Done(ballot))) = call.output.as_deref().map(borsh::from_slice)
     {
         return desk.report_earlier(Some(call), ballot::describe, ballot).await;
@@ -207,15 +204,14 @@ async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyh
 pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> {
     let desk = args.send.open(global).await?;
     let (id, (all, unlisted)) = (args.proposal.0, pending(&desk.books).await?);
-    let (part, action, order) = match all.into_iter().find(|pending| pending.id == id) {
-        Some(Pending { part, action, subject: Subject::Payment(order), .. }) => {
-            (part, action, Some(order))
-        }
-        Some(Pending { part, action, .. }) => (part, action, None),
-        None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string(), None),
+    let (part, action) = match all.into_iter().find(|pending| pending.id == id) {
+        Some(Pending { part, action, .. }) => (part, action),
+        None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string()),
     };
-    let revoked = desk.revoke(desk.treasury.revoke(part, id), id, order.as_ref()).await?;
-    desk.report(&revoked, |(), notes| _ = notes.add("revoked", action))
+    let sent = desk.send_anew(desk.treasury.revoke_all(part, id)).await?;
+    let found_none = sent.output.as_deref() == Some(&encode(&false));
+    ensure!(!found_none, NOT_APPROVED);
+    desk.report(&sent, |_: bool, notes| _ = notes.add("revoked", action))
 }
 
 /// Which of the contracts that cannot list their proposals has this officer's approval of `id`.
@@ -225,7 +221,9 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
             return Ok(part);
         }
     }
-    bail!(NOT_PENDING)
+    bail!(
+        "nothing was sent: {NOT_PENDING}. To take back a first approval that is still on its way, `cancel` it"
+    )
 }
 
 pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::Result<()> {

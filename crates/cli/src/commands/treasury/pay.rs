@@ -164,7 +164,7 @@ pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<
     let intent = format!("withdraw {} from {} to {to}", desk.books.coins(amount), send.treasury);
     // This comes first, since the earlier payment may have left too little for a trial of this one.
     if let Some(earlier) = desk.session.earlier_payment(&intent).await? {
-        return desk.report_payment(&earlier);
+        return desk.report_since(&earlier).await;
     }
     let id = format!("withdrawal-{:016x}", getrandom::u64().map_err(anyhow::Error::msg)?);
     let order = Order { id, kind, amount };

@@ -95,9 +95,42 @@ fn a_copy_of_an_approval_that_arrives_after_its_revocation_counts_for_nothing() 
     }
 }
 
+#[test]
+fn a_revocation_holds_in_every_order_of_its_officers_calls() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let (reader, client) = (board(&office, &members(1)), office.network.client(0));
+    let (treasury, shop) = (reader.treasury().fund, members(2)[1].address);
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (id, order) in orders.into_iter().enumerate() {
+        let withdraw = |coins| format!("treasury withdraw {treasury} {shop} {coins} --id {id}");
+        let wrong = office.run("ann", &withdraw(100));
+        let revoke = format!("treasury revoke {treasury} {}", wrong["proposal"].as_str().unwrap());
+        let calls = [withdraw(100), revoke, withdraw(10)].map(|it| office.intercept("ann", &it));
+        for index in order {
+            _ = block_on(client.send(&calls[index], Wait::FINAL, |_| {}));
+        }
+        office.refuses("bob", &approve(treasury, &wrong), "no such proposal");
+    }
+    assert_eq!(office.balance(shop), Amount::ZERO);
+}
+
+#[test]
+fn a_revocation_that_overtakes_its_approval_voids_it() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let (reader, client) = (board(&office, &members(1)), office.network.client(0));
+    let (treasury, shop) = (reader.treasury().fund, members(2)[1].address);
+    let proposed = office.run("ann", &format!("treasury withdraw {treasury} {shop} 1 --id w"));
+    let late = office.intercept("bob", &format!("treasury withdraw {treasury} {shop} 1 --id w"));
+    let revoke = format!("treasury revoke {treasury} {}", proposed["proposal"].as_str().unwrap());
+    office.refuses("bob", &revoke, "you have not approved");
+    _ = block_on(client.send(&late, Wait::FINAL, |_| {}));
+    assert_eq!(office.balance(shop), Amount::ZERO);
+    assert_eq!(office.run("bob", &approve(treasury, &proposed))["decision"], "done");
+}
+
 impl Office {
     /// The transaction that a command signs, when a gateway keeps it from the node.
-    fn intercept(&self, key: &str, words: &str) -> Transaction {
+    pub(super) fn intercept(&self, key: &str, words: &str) -> Transaction {
         let (api, (keep, kept)) = (self.network.devnet.node(0).api().to_string(), mpsc::channel());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let words = format!("{words} --key {key} --api http://{}", listener.local_addr().unwrap());

@@ -210,3 +210,110 @@ fn a_lapsed_proposal_is_not_called_done_because_the_same_was_done_earlier() {
     make(&moving("m00000", office.address("bob")));
     office.refuses("bob", &approve, "has lapsed");
 }
+
+#[test]
+fn nor_is_one_that_was_revoked_or_that_a_change_of_officers_ended() {
+    let (office, members) = (Office::open(), members(2));
+    let treasury = office.create(&members);
+    pair(&office, treasury);
+    let make = |words: &str| office.run("bob", &approval_of(&office, treasury, words));
+    let [ann, bob, there] = ["ann", "bob", "member"].map(|key| office.address(key));
+    let [away, home] =
+        [there, members[1].address].map(|to| format!("treasury move {treasury} m00001 {to}"));
+    for words in [&away, &home, &away, &home] {
+        make(words);
+    }
+    let approve = approval_of(&office, treasury, &away);
+    office.run("ann", &approve.replace("approve", "revoke"));
+    office.refuses("bob", &approve, "no such proposal");
+    assert_eq!(approval_of(&office, treasury, &away), approve);
+    make(&format!("treasury officers {treasury} {ann} {bob} {there} --threshold 2"));
+    office.refuses("bob", &approve, "no such proposal");
+}
+
+#[test]
+fn an_approval_that_was_not_the_last_says_when_run_again_that_another_has_finished() {
+    let office = Office::open();
+    let treasury = office.create(&members(2));
+    pair(&office, treasury);
+    for words in [
+        format!("treasury move {treasury} m00001 {}", office.address("member")),
+        format!("treasury ballot open {treasury} --id agm Merge?"),
+    ] {
+        let approve = approval_of(&office, treasury, &words);
+        let (last, again) = (office.run("bob", &approve), office.run("ann", &approve));
+        assert_eq!((&again["decision"], &again["id"]), (&json!("already_done"), &last["id"]));
+    }
+}
+
+#[test]
+fn the_rerun_of_an_unnamed_withdrawal_says_what_has_become_of_it_since() {
+    let office = Office::on(Network::launch(1, 0, |_| ()));
+    let (treasury, shop) = (office.create(&members(2)), office.address("member"));
+    pair(&office, treasury);
+    let (withdraw, client) =
+        (format!("treasury withdraw {treasury} {shop} 1"), office.network.client(0));
+    let lands_unseen_and_then = |key, verb| {
+        block_on(client.send(&office.intercept("ann", &withdraw), Wait::FINAL, |_| {})).unwrap();
+        let listed = office.run("bob", &format!("treasury proposals {treasury}"));
+        let proposal = listed["proposals"][0]["proposal"].as_str().unwrap();
+        office.run(key, &format!("treasury {verb} {treasury} {proposal}"))
+    };
+    let (paid, again) = (lands_unseen_and_then("bob", "approve"), office.run("ann", &withdraw));
+    assert_eq!((&again["decision"], &again["id"]), (&json!("already_done"), &paid["id"]));
+    lands_unseen_and_then("ann", "revoke");
+    let again = Ran::of(&mut command(office.dir(), &office.words("ann", &withdraw)));
+    assert!(again.err.contains("has lapsed or was revoked"), "{}", again.err);
+    lands_unseen_and_then("ann", "approve");
+    let again = office.run("ann", &withdraw);
+    assert_eq!((&again["decision"], &again["sent_before"]), (&json!("pending"), &json!(true)));
+    assert_eq!(office.balance(shop), Amount(1_000_000));
+}
+
+#[test]
+fn every_payment_ahead_is_counted_however_many_one_officer_has_sent() {
+    let (office, treasury) = slow_office(1);
+    let (client, shop) = (office.network.client(0), office.address("member"));
+    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
+    office
+        .until(office.start("ann", &format!("treasury dividend {treasury} 500 --id d")), "running");
+    let withdraw = |n| Action::Call(parts.withdraw(&format!("w{n}"), shop, Amount(12_000_000)));
+    let calls = Vec::from_iter((0..40).map(|n| office.network.sign(withdraw(n))));
+    block_on(client.submit(&calls)).unwrap();
+    calls.iter().for_each(|call| office.until(call.id(), "waiting"));
+    let grant = format!("treasury grant {treasury} 0.003 --id g --dry-run");
+    office.refuses("ann", &grant, "will be 40.000000 short");
+}
+
+#[test]
+fn a_revocation_that_waits_is_counted_as_the_fund_will_count_it() {
+    let (office, treasury) = slow_office(1);
+    pair(&office, treasury);
+    let withdraw = format!("treasury withdraw {treasury} {} 400 --id w", office.address("member"));
+    let approve = approval_of(&office, treasury, &withdraw);
+    let dividend =
+        approval_of(&office, treasury, &format!("treasury dividend {treasury} 500 --id d"));
+    office.until(office.start("bob", &dividend), "running");
+    office.until(office.start("ann", &approve.replace("approve", "revoke")), "waiting");
+    office.until(office.start("bob", &withdraw), "waiting");
+    let fits = office.run("ann", &format!("treasury grant {treasury} 0.015 --id g --dry-run"));
+    assert_eq!(fits["balance"], json!(Amount(500_000_000)));
+    office.refuses("ann", &withdraw, "your revocation");
+}
+
+#[test]
+fn a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits() {
+    let (office, treasury) = slow_office(1);
+    office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("ann")));
+    let ballot = |verb, id| format!("treasury ballot {verb} {treasury} --id {id}");
+    for (verb, id) in [("open", "old Which?"), ("close", "old"), ("open", "agm Merge?")] {
+        office.run("ann", &ballot(verb, id));
+    }
+    let client = office.network.client(0);
+    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
+    office.until(office.start("ann", &ballot("tally", "old")), "running");
+    let early = office.network.sign(Action::Call(parts.cast("agm", 0, 1 << 50)));
+    block_on(client.submit(std::slice::from_ref(&early))).unwrap();
+    office.until(early.id(), "waiting");
+    assert_eq!(office.run("ann", &ballot("vote", "agm no"))["status"], "succeeded");
+}
