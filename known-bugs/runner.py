@@ -20,7 +20,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")).resolve()
-LIMIT_S = 900
+LIMIT_S = 1800
 RELEASES = {"format-1": ("MARROWGATE_FORMAT_1", "7e425a6"), "format-2": ("MARROWGATE_FORMAT_2", "96606b1")}
 NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 

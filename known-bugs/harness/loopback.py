@@ -22,7 +22,7 @@ def free_ports(count: int) -> int:
 
 def http(url: str, body: object = None, timeout: float = 10) -> tuple[int, Any]:
     """The status, which is 0 if nothing answered, and the reply."""
-    data = None if body is None else json.dumps(body).encode()
+    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     request = urllib.request.Request(url, data, {"content-type": "application/json"})
     try:
         try:

@@ -5,36 +5,28 @@ of 1,600 options, and a list of 340,000 of them is 544 MB. The limit of 64 KiB o
 afterwards. The node has 8 threads (the default with 8 cores) and 2 GiB. --control gives the struct one field.
 """
 
-import json
 import threading
 import time
 import urllib.request
 
 from harness.case import CONTROL, say, verdict
+from harness.greedy import EMPTY_STRUCTS, option_taker
 from harness.loopback import OPENER
-from harness.modules import module
 from harness.net import Net
 from harness.signing import Account
 
-fields = [{"name": f"{i:x}", "type": {"option": "u8"}} for i in range(1 if CONTROL else 1600)]
-method = {
-    "name": "m",
-    "kind": "view",
-    "inputs": [{"name": "a", "type": {"list": {"struct": fields}}}],
-    "output": "unit",
-}
 net = Net(start=False)
 net.edit(0, "threads = 2", "threads = 8")
 net.start(0, "prlimit", f"--data={2 << 30}", "--core=0")
 assert net.ready(0) == "ready", net.log(0, 3)
-contract = Account(net, 20_000).deploy(module('(func (export "m"))', {"version": 1, "methods": [method]}))
+contract = Account(net, 20_000).deploy(option_taker(1) if CONTROL else option_taker())
 answers: list[object] = []
-body, peak = json.dumps({"method": "m", "args": {"a": [{}] * 340_000}}, separators=(",", ":")).encode(), 0
+peak = 0
 
 
 def ask() -> None:
     request = urllib.request.Request(
-        f"{net.api(0)}/v1/contracts/{contract}/view", body, {"content-type": "application/json"}
+        f"{net.api(0)}/v1/contracts/{contract}/view", EMPTY_STRUCTS, {"content-type": "application/json"}
     )
     try:
         answers.append(OPENER.open(request, timeout=120).status)

@@ -16,21 +16,12 @@ import time
 from collections.abc import Callable
 
 from harness.case import CONTROL, say, verdict
-from harness.modules import DEEPEN, module
+from harness.greedy import deep_writer
 from harness.net import Net
 from harness.signing import Account, call
 
 PRODUCERS, CAP = (1, 2 << 30) if "--one" in sys.argv else (4, 1 << 30)
-CODE = module(f"""(memory 1)
-  {DEEPEN}
-  (func (export "write") (local $i i32)
-    (call $origin (i32.const 1028))
-    (loop $again
-      (i32.store (i32.const 1024) (local.get $i))
-      (call $storage_set (i32.const 0) (i32.const 256) (i32.const 1024) (i32.const 12))
-      {"" if CONTROL else "(call $snapshot_keep (i32.const 0) (i32.const 0) (i32.const 0))"}
-      (br_if $again
-        (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 8)))))""")
+CODE = deep_writer(not CONTROL)
 
 net = Net(PRODUCERS, block_time="2s", start=False)
 everyone = range(PRODUCERS)

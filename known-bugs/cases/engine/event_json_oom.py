@@ -13,21 +13,12 @@ import sys
 import time
 
 from harness.case import CONTROL, say, verdict
+from harness.greedy import boaster
 from harness.loopback import http
-from harness.modules import module
 from harness.net import Net
 from harness.signing import Account, call
 
-INTERFACE = {"version": 1, "methods": [], "events": [{"name": "e", "type": {"list": "unit"}}]}
-CODE = module(
-    f"""(memory 1) (data (i32.const 0) "e") (func (export "run") (local $i i32)
-  (i32.store (i32.const 4) (i32.const {0 if CONTROL else 1_000_000}))
-  (loop $again
-    (call $event (i32.const 0) (i32.const 1) (i32.const 4) (i32.const 4))
-    (br_if $again
-      (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 700)))))""",
-    INTERFACE,
-)
+CODE = boaster(0) if CONTROL else boaster()
 
 request: tuple[str, object]
 net, deaths = Net(start=False), 0

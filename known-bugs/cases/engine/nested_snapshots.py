@@ -16,17 +16,12 @@ import shutil
 import time
 
 from harness.case import CONTROL, say, verdict
+from harness.greedy import nester
 from harness.modules import module
 from harness.net import Net
 from harness.signing import Account, call
 
-CODE = module(f"""(memory 1) (data (i32.const 0) "ab")
-  (func (export "keep") (local $i i32)
-    (loop $again
-      (call $snapshot_keep (i32.const {int(CONTROL)})
-        (i32.and (local.get $i) (i32.const 1)) (i32.const 1))
-      (br_if $again
-        (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 120)))))""")
+CODE = nester(not CONTROL)
 
 net = Net(5, block_time="40ms")
 stranger = Account(net, 62_500_000)

@@ -14,41 +14,17 @@ import threading
 import time
 
 from harness.case import CONTROL, say, verdict
+from harness.greedy import deep_hoarder, wide_hoarder
 from harness.loopback import http
-from harness.modules import module
 from harness.net import Net
 from harness.signing import Account
 
-KEEP = "(call $snapshot_keep (i32.const 0) (i32.const 0) (i32.const {}))"
-if "--simulate" in sys.argv:
-    route, code = (
-        "simulate",
-        f"""(memory 1) (func (export "run") (local $i i32)
-      (loop $again
-        (i32.store (i32.const 0)
-          (i32.and (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 1023)))
-        (i32.store (i32.const 16) (local.get $i))
-        (call $storage_set (i32.const 0) (i32.const 4) (i32.const 16) (i32.const 100))
-        {"" if CONTROL else KEEP.format(4)} (br $again)))""",
-    )
-else:  # Keys of zeros, of every length, lie under one branch for each length.
-    route, code = (
-        "view",
-        f"""(memory 1) (func (export "run") (local $i i32)
-      (loop $keys
-        (call $storage_set (i32.const 0) (local.get $i) (i32.const 0) (i32.const 0))
-        (br_if $keys
-          (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 257))))
-      (loop $again
-        (i32.store (i32.const 1024) (local.tee $i (i32.add (local.get $i) (i32.const 1))))
-        (call $storage_set (i32.const 0) (i32.const 256) (i32.const 1024) (i32.const 4))
-        {"" if CONTROL else KEEP.format(0)} (br $again)))""",
-    )
+route, hoarder = ("simulate", wide_hoarder) if "--simulate" in sys.argv else ("view", deep_hoarder)
 
 net = Net(start=False)
 net.start(0, "prlimit", f"--data={2 << 30}", "--core=0")
 assert net.ready(0) == "ready", net.log(0, 3)
-contract = Account(net, 1000).deploy(module(code))
+contract = Account(net, 1000).deploy(hoarder(not CONTROL))
 say(f"the node has {net.megabytes()} MB. One POST to /{route}")
 answers: list[object] = []
 peak = 0

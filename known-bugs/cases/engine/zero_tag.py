@@ -3,7 +3,7 @@ restart.
 
 A frozen call's pages are linked from rows, and a page that it has not written is a gap: the link of 32 zero
 bytes. Skimmer::read looks that hash up in the packs' index, which knows only 40 bits of a hash, and takes a
-lone candidate unhashed. The module below was chosen (by a search of 6 minutes on 4 cores) so that its chunk's
+lone candidate unhashed. The module was chosen (by a search of 6 minutes on 4 cores) so that its chunk's
 hash begins with 40 zero bits. The chunk is the same on every chain. Once a checkpoint has written it, any
 long call that first touches a gap in a later step gets the module for a page. That is a fault, so the node
 stops. Code is never pruned.
@@ -19,10 +19,11 @@ from blake3 import blake3
 
 from harness.addresses import sheet, someone
 from harness.case import CONTROL, say, spawn, verdict
+from harness.greedy import zero_tag
 from harness.net import Net
-from harness.signing import Account, deploy, le
+from harness.signing import Account, deploy
 
-MODULE = b"\0asm\1\0\0\0" + b"\0\x33\0" + bytes(42) + le(410016, 4) + le(1724949367 + (CONTROL << 24), 4)
+MODULE = zero_tag(not CONTROL)
 say("the module's chunk has the hash", blake3(b"\0\0\0" + MODULE).hexdigest()[:20] + "…")
 
 net = Net(4, block_time="200ms")

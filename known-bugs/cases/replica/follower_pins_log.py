@@ -8,8 +8,6 @@ replies through.
 """
 
 import os
-import socket
-import threading
 import time
 from contextlib import suppress
 
@@ -17,7 +15,7 @@ from harness.addresses import someone
 from harness.case import BEGAN, CONTROL, say, until, verdict
 from harness.disks import move_to_small_disk
 from harness.faults import as_group, nft
-from harness.loopback import serve
+from harness.greedy import stalling_relay
 from harness.modules import SPIN, module
 from harness.net import Net
 from harness.signing import Account, call, submit, transfer
@@ -28,31 +26,8 @@ net.up()
 contract, signer = net.deploy(module(SPIN)), Account(net, 10**15)
 submit(net, 0, [signer.sign(transfer(someone(str(i)), 1)) for i in range(2000)])
 until(lambda: net.height(3) > 140, 60)
-lanes = iter(range(10**6))
-
-
-def relay(follower: socket.socket) -> None:
-    def pipe(source: socket.socket, sink: socket.socket, room: float) -> None:
-        with suppress(OSError):
-            while part := source.recv(1 << 16):
-                sink.sendall(part[: int(max(0, min(room, len(part))))])
-                room -= len(part)
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
-    with suppress(OSError), follower, socket.create_connection(("127.0.0.1", net.port + 7)) as producer:
-        producer.sendall(greeting := follower.recv(77, socket.MSG_WAITALL))
-        is_replies = greeting[-1:] == b"\2" and not CONTROL
-        threading.Thread(
-            target=pipe,
-            args=(producer, follower, (800 if next(lanes) else 2000) if is_replies else 1e18),
-            daemon=True,
-        ).start()
-        pipe(follower, producer, 1e18)
-
-
 nft([f"meta skgid 40004 tcp dport {net.port + 2 * i + 1} reject" for i in range(4)])
-follower = net.join(serve(relay), wrapper=as_group(4))
+follower = net.join(stalling_relay(net.port + 7, not CONTROL), wrapper=as_group(4))
 began = net.height(3)
 until(lambda: net.height(0) > began + 300, 60)
 while net.alive(3) and net.height(0) < began + 1250 and time.time() - BEGAN < 170:
