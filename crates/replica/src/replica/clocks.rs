@@ -8,9 +8,9 @@
 //! The chain is a clock too: the last block's time, and what has passed since. A clock that is *behind*
 //! that by more than a leader may date its block ahead is wrong, or the chain's time is, and either way
 //! no block could be made by it. If under a majority are behind, the slowest of the other clocks counts,
-//! which is no later than any that is right. Where that one may be fast, it gives only the pace, and the
-//! chain goes on from its own time. If a majority are behind, the chain's time goes on at half speed, until
-//! the clocks have caught up with it.
+//! which is no later than any that is right. Where that one may be fast, the chain goes on from its own
+//! time, and no faster than this node's steady clock. If a majority are behind, the chain's time goes on
+//! at half speed, until the clocks have caught up with it.
 
 use marrowgate_types::{Committee, Height, ProducerId, Timestamp};
 
@@ -44,9 +44,9 @@ struct Reading {
     uptime_ms: u64,
 }
 
-/// The time in the chain's last block, and the uptime at which this node had that block.
+/// A time, and the uptime at which this node saw it.
 #[derive(Debug, Clone, Copy)]
-struct LastBlock {
+struct Sighting {
     time: Timestamp,
     seen_ms: u64,
 }
@@ -60,12 +60,14 @@ pub(super) struct Clocks {
     correction_ms: i64,
     /// How far the time that is kept stays behind that clock, if the clock is in doubt.
     held_back_ms: u64,
+    /// The time that was kept when a clock that no majority bears out was first followed.
+    followed_alone: Option<Sighting>,
     /// This node's clocks when they were last read.
     read_at: Option<Now>,
     /// After a jump, the uptime at which to believe this node's clock if no majority has been measured.
     doubts_until_ms: Option<u64>,
     /// There is none at the genesis, whose time may be a start that was agreed on.
-    last_block: Option<LastBlock>,
+    last_block: Option<Sighting>,
     /// Whether the clock that is followed is behind the chain.
     is_behind: bool,
     /// The uptime from which to say so again.
@@ -86,6 +88,7 @@ impl Clocks {
             readings: vec![None; producers],
             correction_ms: 0,
             held_back_ms: 0,
+            followed_alone: None,
             read_at: None,
             doubts_until_ms: None,
             last_block: None,
@@ -113,7 +116,7 @@ impl Clocks {
         }
         let ahead_ms = self.correction_ms.saturating_sub_unsigned(self.held_back_ms);
         let followed = Timestamp(now.wall.0.saturating_add_signed(ahead_ms));
-        let slowed = |last: LastBlock| last.time.after_ms((uptime_ms - last.seen_ms) / 2);
+        let slowed = |last: Sighting| last.time.after_ms((uptime_ms - last.seen_ms) / 2);
         self.last_block.filter(|_| self.is_behind).map_or(followed, |it| slowed(it).max(followed))
     }
 
@@ -145,7 +148,7 @@ impl Clocks {
 
     fn see_block(&mut self, time: Timestamp, uptime_ms: u64) {
         if self.last_block.is_none_or(|last| last.time != time) {
-            self.last_block = Some(LastBlock { time, seen_ms: uptime_ms });
+            self.last_block = Some(Sighting { time, seen_ms: uptime_ms });
         }
     }
 
@@ -175,7 +178,17 @@ impl Clocks {
         let lead = slots(shows(self.correction_ms).ms_since(chain));
         let is_near = lead <= slots(self.correction_ms.abs_diff(clocks[spare])) / 3;
         let are_many = clocks.len() - behind > (self.readings.len() - self.majority).max(1);
-        self.held_back_ms = if passes_over && !are_many && !is_near { lead * slot_ms } else { 0 };
+        self.held_back_ms = 0;
+        if passes_over && !are_many {
+            let (followed, held) = (shows(self.correction_ms), if is_near { 0 } else { lead });
+            let time = Timestamp(followed.0.saturating_sub(held * slot_ms));
+            let first = *self.followed_alone.get_or_insert(Sighting { time, seen_ms: uptime_ms });
+            let passed_ms = uptime_ms - first.seen_ms;
+            let latest = first.time.after_ms(passed_ms + passed_ms / DRIFT);
+            self.held_back_ms = held.max(slots(followed.ms_since(latest))) * slot_ms;
+        } else if !self.is_behind {
+            self.followed_alone = None;
+        }
         self.doubts_until_ms = None;
     }
 
@@ -316,6 +329,30 @@ mod tests {
             }
         }
         assert_eq!(kept(4, &[-5_000, 0, HOUR_MS]), 0);
+    }
+
+    #[test]
+    fn a_lone_clock_that_gains_takes_the_chain_no_further_ahead() {
+        // This node's clock is right, and the chain is 6 s ahead. The only other is far, or stays near.
+        for (start_ms, percent) in
+            [HOUR_MS as u64, 6_000].into_iter().flat_map(|it| [(it, 10), (it, 100)])
+        {
+            let (mut clocks, mut block) =
+                (Clocks::among(3, 2, ProducerId(0)), TRUE.after_ms(6_000));
+            for ms in (0..=600_000).step_by(100) {
+                let now = Now { wall: TRUE.after_ms(ms), steady: Moment(ms as i64) };
+                let fast = now.wall.after_ms(start_ms + ms * percent / 100);
+                clocks.see_block(block, ms);
+                clocks.measure(ProducerId(1), (fast, 0), now.wall, ms);
+                clocks.agree(now.wall, 2_000, ms);
+                block = block.max(Timestamp(clocks.time(now, ms).0 / 2_000 * 2_000));
+            }
+            let ahead_ms = block.ms_since(TRUE.after_ms(600_000));
+            assert!(
+                (4_000..=8_000).contains(&ahead_ms),
+                "{ahead_ms} from {start_ms} at {percent}%"
+            );
+        }
     }
 
     #[test]
