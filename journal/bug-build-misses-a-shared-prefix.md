@@ -18,5 +18,5 @@ two modules. The build now counts the modules that are made of each source file,
 
 **Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`.
 
-**Cost.** Sound constants of traits are refused too, and so are sound ones that take a field of a pair. Each build runs one more check. An
-`include!` whose path is computed, or which a macro writes, is not counted.
+**Cost.** Sound constants of traits are refused too, and so are sound ones that take a field of a pair. Each build runs one more check. What
+the count missed is [F310](bug-macro-modules-share-a-prefix.md).

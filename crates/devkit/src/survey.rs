@@ -52,6 +52,12 @@ pub enum BadStorage {
          overwrite each other: give each module's its own prefix"
     )]
     Repeated(String),
+    #[error(
+        "the collection at {0} is in a file that several modules may be made of, since a macro, \
+         `cfg_attr` or a computed path names files: declare it in `src/lib.rs`, or write each \
+         `mod` and `include!` out"
+    )]
+    Uncounted(String),
 }
 
 /// Where a collection is declared.
@@ -110,6 +116,11 @@ pub(crate) fn check(
     };
     if let Some(site) = sites.iter().find(is_repeated) {
         return Err(BadStorage::Repeated(site.to_string()));
+    }
+    let is_uncounted =
+        |it: &&Site<'_>| it.source(dir).is_some_and(|it| inclusions.may_miss_copies(&it));
+    if let Some(site) = sites.iter().find(is_uncounted) {
+        return Err(BadStorage::Uncounted(site.to_string()));
     }
     let shared = sites.chunk_by(|a, b| a.prefix == b.prefix).find(|sites| sites.len() > 1);
     let fingerprints = sites.iter().flat_map(|site| site.fingerprint).collect();

@@ -87,6 +87,7 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
         .unwrap();
     for twice in [
         "mod book; use book as a; #[path = \"book.rs\"] mod b;",
+        "mod r#book; use book as a; #[path = \"book.rs\"] mod b;",
         "mod a { include!(\"book.rs\"); } mod b { include!(\"../src/book.rs\"); }",
         "#[path = \"bank.rs\"] mod a; #[path = \"bank.rs\"] mod b;",
     ] {
@@ -94,6 +95,23 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
             with(&format!("const P: u8 = 1; {twice}"), "a::ROWS.set(&n); b::ROWS.set(&n)");
         let refusal = refusal.unwrap_err().to_string();
         assert!(refusal.contains("would overwrite each other"), "{refusal}");
+    }
+    for hidden in [
+        "macro_rules! m { ($n:ident) => { #[path = \"book.rs\"] mod $n; } } m!(a); m!(b);",
+        "macro_rules! m { ($n:ident) => { mod $n; } } m!(book); use book as a; #[path = \"book.rs\"] mod b;",
+        "mod book; use book as a; #[cfg_attr(all(), path = \"book.rs\")] mod b;",
+        "mod book; use book as a; mod b { include!(concat!(\"book\", \".rs\")); }",
+    ] {
+        let refusal =
+            with(&format!("const P: u8 = 1; {hidden}"), "a::ROWS.set(&n); b::ROWS.set(&n)");
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("several modules may be made of"), "{refusal}");
+    }
+    for once in [
+        "mod book; #[cfg(test)] #[path = \"book.rs\"] mod again;",
+        "macro_rules! m { ($n:ident) => { mod $n; } } m!(book);",
+    ] {
+        with(&format!("const P: u8 = 1; {once}"), "book::ROWS.set(&n)").unwrap();
     }
     let module = |name, prefix| {
         format!("mod {name} {{ const P: u8 = {prefix}; pub mod it {{ include!(\"book.rs\"); }} }}")
