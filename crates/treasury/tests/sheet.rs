@@ -213,8 +213,9 @@ fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
         (["1,200", "35", "2.500"], Err(vec![2, 4])),
     ] {
         let [a, b, c] = cells;
-        let text = format!("member;address;shares\na;@1;{a}\nb;@2;{b}\nc;@3;{c}\n");
-        assert_eq!(shares_of(&text), expected, "{cells:?}");
+        let text = format!("member|address|shares\na|@1|\"{a}\"\nb|@2|\"{b}\"\nc|@3|\"{c}\"\n");
+        let usual = if a.contains(',') { "," } else { ";" };
+        assert_eq!(shares_of(&text.replace('|', usual)), expected, "{cells:?}");
     }
 }
 
@@ -225,6 +226,10 @@ fn three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row() {
         shares_of(&text.replace('|', delimiter))
     };
     for (delimiter, cell) in [(",", "12.000"), (";", "12,000"), ("\t", "12.000"), ("\t", "12,000")]
+    {
+        assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
+    }
+    for (delimiter, cell) in [(",", "12.500"), (";", "12,500"), ("\t", "12.500"), ("\t", "12,500")]
     {
         assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
     }

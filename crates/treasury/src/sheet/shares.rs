@@ -49,8 +49,6 @@ struct Uses {
     as_point: bool,
     /// In a doubtful cell that ends in 0. A fraction does so only in a column of fixed places.
     before_last_zero: bool,
-    /// In one that ends in 000, as every cell does where whole numbers are shown to three places.
-    before_three_zeros: bool,
 }
 
 impl Marks {
@@ -67,9 +65,6 @@ impl Marks {
         for (mark, uses) in DECIMAL_MARKS.into_iter().zip(&mut self.uses) {
             match cell.contains(mark) {
                 false => {}
-                true if reading.is_doubtful && cell.ends_with("000") => {
-                    uses.before_three_zeros = true
-                }
                 true if reading.is_doubtful => uses.before_last_zero |= cell.ends_with('0'),
                 true if read_with(cell, mark).is_some() => uses.as_point = true,
                 true => uses.as_group = true,
@@ -84,8 +79,7 @@ impl Marks {
         let own = usize::from(cell.contains(DECIMAL_MARKS[1]));
         let is_usual = self.delimiter == Some([';', ','][own]);
         let groups = |uses: &Uses, trusts_zeros: bool| {
-            let is_shown = uses.before_last_zero || (uses.before_three_zeros && trusts_zeros);
-            uses.as_group || (is_shown && self.has_bare)
+            uses.as_group || (uses.before_last_zero && trusts_zeros && self.has_bare)
         };
         let (own, other) = (&self.uses[own], &self.uses[1 - own]);
         groups(own, is_usual) && !(own.as_point || groups(other, true) || self.has_ungrouped)
