@@ -9,7 +9,7 @@ use marrowgate_treasury::{Ahead, Attempt, Decision, Error, FundAction, Order, Pa
 use marrowgate_treasury::{
     Treasury, approval_nonce, next_attempt, on, paying_call, sent, without_basis,
 };
-use marrowgate_types::{Action, Address, Call, Nonce, Transaction, TxId};
+use marrowgate_types::{Action, Address, Call, Height, Nonce, Transaction, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -23,6 +23,8 @@ use crate::send::{CallArgs, Session, Until, WaitArgs};
 use crate::{Global, show};
 
 const FINALITY_POLL: Duration = Duration::from_millis(200);
+/// A call that any node has taken misses at most the block in the making and the next.
+const BLOCKS_TO_ARRIVE: u64 = 3;
 
 /// The arguments of a command that sends one call.
 #[derive(clap::Args)]
@@ -75,11 +77,11 @@ impl Desk<'_> {
         call: Call,
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
-        let id = match self.books.running_as(&call, self.session.signer.address()).await? {
-            Some(id) => under_way(id),
+        let info = match self.books.running_as(&call, self.session.signer.address()).await? {
+            Some(id) => self.session.join(under_way(id)).await?,
             None => self.start(call).await?,
         };
-        self.report(&self.session.join(id).await?, describe)
+        self.report(&info, describe)
     }
 
     /// Sends a short call that another depends on, and waits until it has ended in a confirmed block.
@@ -108,7 +110,7 @@ impl Desk<'_> {
         Ok(on(approval, basis))
     }
 
-    async fn start(&self, call: Call) -> anyhow::Result<TxId> {
+    async fn start(&self, call: Call) -> anyhow::Result<TransactionInfo> {
         let until = if self.session.is_hasty() { Until::None } else { Until::Held };
         self.send_or_follow(self.sign(call.clone()).await?, &call, until).await
     }
@@ -134,14 +136,13 @@ impl Desk<'_> {
                  line and would void it. Run this again when that has ended"
             );
         }
-        let id = match (attempt, payer) {
-            (Attempt::Follow(id), _) | (_, Some(id)) => under_way(id),
+        match (attempt, payer) {
+            (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
             (Attempt::Send(nonce), None) => {
                 self.check(&ahead, order)?;
-                self.attempt(nonce, call).await?
+                self.report_payment(&self.attempt(nonce, call).await?)
             }
-        };
-        self.follow_payment(id).await
+        }
     }
 
     /// Stops if the payments that are under way would make this officer's approval of `order` fail.
@@ -181,7 +182,7 @@ impl Desk<'_> {
             return self.report(&call, |_: Decision<T>, notes| describe(decision, notes));
         }
         let mut notes = Notes::default();
-        await_what_was_read(&self.session).await?;
+        await_what_was_read(&self.session, self.books.client.height()).await?;
         describe(decision, &mut notes);
         notes.print(self.global)
     }
@@ -251,8 +252,8 @@ impl Desk<'_> {
         self.report(info, self.if_taken(|payment, notes| pay::describe(&payment, decimals, notes)))
     }
 
-    /// Sends a payment's call, and returns the transaction that has its nonce.
-    async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TxId> {
+    /// Sends a payment's call, and follows the transaction that has its nonce.
+    async fn attempt(&self, nonce: Nonce, call: Call) -> anyhow::Result<TransactionInfo> {
         // Only a block shows it to the other officers' commands, so even `--wait none` waits for one.
         let is_alone = self.books.reader.officers().await?.addresses.len() == 1;
         let until = if is_alone && self.session.is_hasty() { Until::None } else { Until::Held };
@@ -261,19 +262,22 @@ impl Desk<'_> {
         self.send_or_follow(transaction, &call, until).await
     }
 
-    /// Sends a transaction that makes `call`. Returns its id, or that of a like one that took its nonce.
+    /// Sends a transaction that makes `call`. Follows it, or a like one that took its nonce.
     async fn send_or_follow(
         &self,
         transaction: Transaction,
         call: &Call,
         until: Until,
-    ) -> anyhow::Result<TxId> {
+    ) -> anyhow::Result<TransactionInfo> {
         let sent = self.session.send_until(transaction, until).await?;
-        Ok(match sent.failure.and_then(|failure| failure.winner) {
+        let id = match sent.failure.as_ref().and_then(|failure| failure.winner) {
             // An earlier attempt was still pending. If a cancel won instead, this has failed.
             Some(winner) if self.books.is_like(winner, call).await? => under_way(winner),
+            // Only the node that took it knows it yet, and a balancer may ask another.
+            _ if self.session.is_hasty() => return Ok(sent),
             _ => sent.id,
-        })
+        };
+        self.session.join(id).await
     }
 
     /// Why `call` would fail if this officer sent it now.
@@ -342,12 +346,36 @@ impl Desk<'_> {
     }
 }
 
-/// Waits until the confirmed state that has been read is final, if the session asks for that.
-pub(super) async fn await_what_was_read(session: &Session<'_>) -> anyhow::Result<()> {
+/// Waits until the calls that this officer has already sent to `register` have ended. Before that, a
+/// register that is as it was asked to be may yet be changed by the mistake that is to be undone.
+pub(super) async fn await_own_calls(
+    session: &Session<'_>,
+    register: Address,
+) -> anyhow::Result<()> {
+    let (client, moved) = (session.client.at(Level::Confirmed), Notify::new());
+    let ending = async {
+        let first = client.open_calls(session.signer.address()).await?.height;
+        let mut last = first;
+        loop {
+            sleep(FINALITY_POLL).await;
+            let open = client.open_calls(session.signer.address()).await?;
+            let is_open = open.calls.iter().any(|call| call.contract == register);
+            if !is_open && open.height.0 >= first.0 + BLOCKS_TO_ARRIVE {
+                return Ok::<_, Error>(());
+            }
+            if std::mem::replace(&mut last, open.height) < open.height {
+                moved.notify_one();
+            }
+        }
+    };
+    session.unless_stalled(&moved, ending).await
+}
+
+/// Waits until the state that has been read, up to block `seen`, is final, if the session asks for that.
+pub(super) async fn await_what_was_read(session: &Session<'_>, seen: Height) -> anyhow::Result<()> {
     if session.is_hasty() || session.wait().level != Level::Final {
         return Ok(());
     }
-    let seen = session.client.status().await?.confirmed_height;
     let finality = async {
         while session.client.status().await?.final_height < seen {
             sleep(FINALITY_POLL).await;

@@ -11,7 +11,7 @@ use marrowgate_types::{Address, Hash, encode};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
-use super::desk::{Desk, SendArgs, under_way};
+use super::desk::{Desk, SendArgs, await_own_calls, under_way};
 use super::notes::Notes;
 use super::review::{self, Consent, ROWS_SHOWN};
 use super::{ballot, pay, rescue, sheet};
@@ -234,13 +234,28 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
         ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
     }
     let desk = send.open(global).await?;
-    let (officers, mut present) =
-        (Officers { addresses, threshold }, desk.books.reader.officers().await?);
-    present.addresses.sort_unstable();
-    if present == officers {
+    let officers = Officers { addresses, threshold };
+    let is_so = async || {
+        let mut present = desk.books.reader.officers().await?;
+        present.addresses.sort_unstable();
+        Ok(present == officers)
+    };
+    if stays(&desk, is_so).await? {
         return report_unchanged(&desk).await;
     }
     desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
+}
+
+/// Whether the register `is_so`, and still is once this officer's earlier calls have ended.
+async fn stays(
+    desk: &Desk<'_>,
+    is_so: impl AsyncFn() -> anyhow::Result<bool>,
+) -> anyhow::Result<bool> {
+    if !is_so().await? {
+        return Ok(false);
+    }
+    await_own_calls(&desk.session, desk.treasury.register).await?;
+    is_so().await
 }
 
 /// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
@@ -255,9 +270,13 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
         bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
     }
     ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
+    let who = Who::Id(id.clone());
+    let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
+    if stays(&desk, is_so).await? {
+        return report_unchanged(&desk).await;
+    }
     let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
-    let change = match reader.member(&Who::Id(id.clone())).await? {
-        Some(member) if member.address == address => return report_unchanged(&desk).await,
+    let change = match reader.member(&who).await? {
         // The register refuses this unless the address was this member's own.
         Some(member) if left.is_some_and(Cause::retires) => {
             eprintln!("this address is retired: asking to bring it back");

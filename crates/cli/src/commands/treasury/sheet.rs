@@ -12,7 +12,7 @@ use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
-use super::desk::{Desk, await_what_was_read};
+use super::desk::{Desk, await_own_calls, await_what_was_read};
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
@@ -92,7 +92,13 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
-    let plan = treasury::plan_import(&client, reader.treasury(), &members, replaced).await;
+    let planning = || treasury::plan_import(&client, reader.treasury(), &members, replaced);
+    let mut plan = planning().await;
+    if matches!(plan, Ok(None)) && !args.consent.dry_run {
+        let session = Session::open(global, &args.wait).await?;
+        await_own_calls(&session, reader.treasury().register).await?;
+        plan = planning().await;
+    }
     if let Err(treasury::Error::BadMembers(BadMembers::Retired(retired))) = &plan {
         // Only the sheet knows the lines.
         read(&args.sheet, retired)?;
@@ -103,7 +109,7 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
         review::note(Difference::default(), &Review::unchanged(&members), &mut notes);
         if !args.consent.dry_run {
             let decision = Decision::AlreadyDone(reader.summary().await?);
-            await_what_was_read(&Session::open(global, &args.wait).await?).await?;
+            await_what_was_read(&Session::open(global, &args.wait).await?, client.height()).await?;
             describe_decision(decision, args.treasury, &mut notes);
         }
         return notes.print(global);

@@ -1,5 +1,7 @@
 //! Commands that are run again, or while another's call is under way.
 
+use marrowgate_treasury::Who;
+
 use super::*;
 
 /// Ann and Bob decide together.
@@ -316,4 +318,20 @@ fn a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits() {
     block_on(client.submit(std::slice::from_ref(&early))).unwrap();
     office.until(early.id(), "waiting");
     assert_eq!(office.run("ann", &ballot("vote", "agm no"))["status"], "succeeded");
+}
+
+#[test]
+fn an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it() {
+    // Each command ends just after a block, so the mistake has nearly a whole slot to wait.
+    let office = Office::on(Network::launch(1, 0, |plan| plan.params.block_time_ms = 2_000));
+    let treasury = office.create(&members(1));
+    let (right, wrong) = (office.address("member"), office.address("bob"));
+    let move_to = |address| format!("treasury move {treasury} m00000 {address}");
+    office.run("ann", &move_to(right));
+    let mistake = office.start("ann", &move_to(wrong));
+    office.run("ann", &move_to(right));
+    office.until(mistake, "succeeded");
+    let reader = block_on(Reader::open(&office.network.client(0).at(Level::Confirmed), treasury));
+    let member = block_on(reader.unwrap().member(&Who::Id("m00000".into()))).unwrap();
+    assert_eq!(member.unwrap().address, right);
 }
