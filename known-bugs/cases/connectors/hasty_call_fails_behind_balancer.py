@@ -1,4 +1,4 @@
-"""Behind a round-robin balancer of sound nodes, the treasury's commands with `--wait none` exit with an error.
+"""Behind a round-robin balancer of sound nodes, the treasury's commands with `--wait none` fail.
 
 The call is accepted, and is made a moment later. But the command then asks for its status, the balancer
 gives that to the next node, and only the first knows a pending transaction. It says that "the node no longer

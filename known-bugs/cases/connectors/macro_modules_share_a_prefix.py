@@ -1,8 +1,8 @@
 """`contract build` accepts one file as two modules if a macro writes them, and a debt reads as a deposit.
 
 The count of a file's modules, from F99's fix, sees only a plain `mod` with a plain `#[path]`. It misses one
-in a macro, one with `cfg_attr(…, path = …)`, and `mod r#name`. With --control the two are written by hand, and
-the build is refused.
+in a macro, one with `cfg_attr(…, path = …)`, and `mod r#name`. With --control the two are written by hand,
+and the build is refused.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""An officer's undo of a mistaken `move` or `officers` says `already_done`, sends nothing, and the mistake wins.
+"""An officer's undo of a mistaken `move` or `officers` says `already_done`, and the mistake wins.
 
 The officer moves ann to a wrong address, sees it, presses Ctrl-C, and at once moves her back, as the manual
 says. The first call is on its way to a block. The second command reads only the register, finds it as it

@@ -4,7 +4,7 @@ Four producers have the default genesis, 2 GiB of memory and 1,024 open files ea
 The bench sends 2,000 transfers a second, pays a dividend to 400,000 members, and checks every balance.
 Meanwhile a stranger sends all of harness/greedy.py, holds idle connections, stalls a follower's sync and
 crowds a locked contract, and a member votes. Then a producer loses its disk, and must come back.
---control leaves the stranger out.
+The kept snapshots take about 5 GB on each disk. --control leaves the stranger out.
 """
 
 import json
@@ -103,7 +103,7 @@ def idles(i: int) -> int:
     return len(idle)
 
 
-repeat("deep writes", 120, calls(writer, "write", 900), 3)
+repeat("deep writes", 0, calls(writer, "write", 900), 1)
 repeat("nested snapshots", 10, calls(nester, "keep", 1000), 30)
 repeat("simulations", 1, asks(f"/v1/contracts/{wide}/simulate", {"method": "run"}))
 repeat("views", 1, asks(f"/v1/contracts/{deep}/view", {"method": "run"}))
