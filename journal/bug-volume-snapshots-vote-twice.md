@@ -32,4 +32,11 @@ Each way out denies a step.
 | a copy of the last vote's round outside `data` | 1, if `data` has a volume of its own | the documented home is one folder on one volume |
 | the files' change times | 1, for bytes written in place | a real snapshot restores those too |
 
+The first way was built and run. Every record counted as [unproven](../docs/consensus.md#copies) at every start, which is one condition in `votes.rs`, and needs no new rule of voting.
+The script turned clear, since the three waited. But its control never became ready: three sound producers of four made no block. Ten of 203 tests of the simulated cluster failed too. A majority
+that is connected must advance every computation, so it was undone.
+
+A milder form would let them confirm blocks and hold back only finality. It was not built. Their confirm votes would make anchors above X, so a new rule would have to give those up when D returns. And
+after a power cut, one dead machine of 60 would stop finality until an operator acts, while snapshots of all four would still replace X.
+
 The last two would turn the script clear, which writes into the files under `data`, and would leave the bug. So it stays open, and an operator who restores a snapshot must create `data/chain/COPY`.

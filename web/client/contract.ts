@@ -47,9 +47,9 @@ export class Contract {
     return this.info.interface?.methods ?? [];
   }
 
-  /** Runs a view. `T` is the caller's word for the type of its result. */
-  async view<T = Json>(method: string, args: object = {}): Promise<T> {
-    return (await this.#run<{ result: T }>("view", this.#level, { method, args })).result;
+  /** Runs a view on the latest block at `level`. `T` is the caller's word for the type of its result. */
+  async view<T = Json>(method: string, args: object = {}, level = this.#level): Promise<T> {
+    return (await this.#run<{ result: T }>("view", level, { method, args })).result;
   }
 
   /** What a call would do if it began on the latest confirmed block. */

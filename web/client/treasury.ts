@@ -184,9 +184,10 @@ export class Treasury {
   ): Promise<PreparedVote> {
     const [who, elapsedMs] = [{ Address: voter }, stopwatch()];
     const dates = this.#waitingDates(voter, ballot);
+    // The vote will run on the confirmed state, which is known even while the final one is not.
     // Read last, so that a vote which lands meanwhile is not missed.
     const last = dates
-      .then(() => this.ballotBox.view<string | null>("last_cast_ms", { ballot, who }))
+      .then(() => this.ballotBox.view<string | null>("last_cast_ms", { ballot, who }, "confirmed"))
       .catch((error) => {
         // The simulation fails likewise, and `WouldFail` says why.
         if (error instanceof Refused && error.code === "call_failed") return null;

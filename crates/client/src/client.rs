@@ -33,6 +33,8 @@ pub struct Client {
     pub(crate) reply_limit: Option<Duration>,
     pub(crate) level: Level,
     pub(crate) allow_stale: bool,
+    /// Whether it takes an answer from before it was made only if the node has marked that stale.
+    pub(crate) requires_mark: bool,
     pub(crate) genesis: Arc<OnceCell<Genesis>>,
 }
 
@@ -98,6 +100,7 @@ impl Client {
             reply_limit: None,
             level: Level::Final,
             allow_stale: false,
+            requires_mark: false,
             genesis: Arc::default(),
         })
     }
@@ -138,6 +141,13 @@ impl Client {
     #[must_use]
     pub fn allow_stale(&self) -> Self {
         Self { allow_stale: true, ..self.clone() }
+    }
+
+    /// The same, but no answer is old without [`Self::stale_age`] saying so. A node that is a little
+    /// behind marks nothing, and is waited for.
+    #[must_use]
+    pub fn allow_marked_stale(&self) -> Self {
+        Self { requires_mark: true, ..self.allow_stale() }
     }
 
     /// How old the last stale answer was, if any has been taken.

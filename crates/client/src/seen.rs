@@ -32,6 +32,12 @@ pub(crate) fn number(headers: &HeaderMap, name: &str) -> Option<u64> {
     headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
+/// Whether a reply may lack a block from before the last `time`, and is not marked stale.
+pub(crate) fn is_unmarked_but_older(headers: &HeaderMap, time: Duration) -> bool {
+    !headers.contains_key(header::STALE)
+        && number(headers, header::AGE_MS).map(Duration::from_millis) > Some(time)
+}
+
 impl Seen {
     pub(crate) fn new() -> Self {
         let (chain, height, final_height, stale_age, trouble, has_timed_out) = Default::default();
@@ -49,6 +55,11 @@ impl Seen {
     /// Whether a reply names no chain, or the first that this client met.
     pub(crate) fn is_our_chain(&self, headers: &HeaderMap) -> bool {
         headers.get(header::CHAIN).is_none_or(|it| it == self.chain.get_or_init(|| it.clone()))
+    }
+
+    /// How long ago the client was made.
+    pub(crate) fn lifetime(&self) -> Duration {
+        self.made.elapsed()
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -79,7 +90,7 @@ impl Seen {
         let heights = format!("min_height={height}&min_final_height={final_height}");
         match allow_stale {
             true => heights,
-            false => format!("{heights}&max_age_ms={}", self.made.elapsed().as_millis()),
+            false => format!("{heights}&max_age_ms={}", self.lifetime().as_millis()),
         }
     }
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::nodes::Fitness;
-use crate::seen::number;
+use crate::seen::{is_unmarked_but_older, number};
 use crate::{Client, Error, Result};
 
 const JSON: &str = "application/json";
@@ -130,25 +130,31 @@ impl Client {
 
     async fn fetch_from(&self, node: usize, request: &Request<'_>) -> Result<(Bytes, Fitness)> {
         let Request { route, media_type, ref body, run_time } = *request;
-        let (_place, http) = self.nodes.place(route == SUBMIT).await;
+        let (place, http) = self.nodes.place(route == SUBMIT).await;
         if let Some(problem) = self.nodes.standing_refusal(node).filter(|_| route == SUBMIT) {
             return Err(problem.into());
         }
         let separator = if route.contains('?') { '&' } else { '?' };
-        let demand = self.nodes.seen.demand(self.allow_stale);
+        let (demand, lived) =
+            (self.nodes.seen.demand(self.allow_stale), self.nodes.seen.lifetime());
         let url = format!("{route}{separator}at={}&{demand}", self.level);
         let url = self.nodes.endpoints[node].join(&url);
-        let request = match body {
+        let sent = match body {
             Some(body) => http.post(url).header(CONTENT_TYPE, media_type).body(body.clone()),
             None => http.get(url),
         };
         let timeout = run_time.unwrap_or_else(|| self.reply_time());
-        let response = self.open(node, request.header(ACCEPT, media_type).timeout(timeout)).await;
+        let response = self.open(node, sent.header(ACCEPT, media_type).timeout(timeout)).await;
         if let (Err(Error::Refused(problem)), SUBMIT) = (&response, route) {
             self.nodes.note_refusal(node, problem);
         }
         let response = response?;
         if !ALWAYS_SERVED.contains(&route) {
+            if self.requires_mark && is_unmarked_but_older(response.headers(), lived) {
+                drop((place, response));
+                let strict = Self { allow_stale: false, requires_mark: false, ..self.clone() };
+                return Box::pin(strict.fetch_from(node, request)).await;
+            }
             self.nodes.seen.note_staleness(response.headers());
         }
         let fitness = Fitness::of(response.headers());

@@ -31,3 +31,19 @@ async fn a_balancer_is_asked_until_it_picks_the_node_that_holds_the_state() {
     let read = client.with_patience(Duration::ZERO).balances(&addresses).await.unwrap();
     assert!(read.balances == vec![Amount::ZERO; addresses.len()]);
 }
+
+#[tokio::test]
+async fn a_node_that_is_a_little_behind_and_marks_nothing_is_asked_again_with_an_age() {
+    let answer = async |uri: axum::http::Uri| {
+        let is_demanded = uri.query().is_some_and(|it| it.contains("max_age_ms"));
+        let (height, age_ms) = if is_demanded { (Height(2), "0") } else { (Height(1), "600000") };
+        let balances = Balances { height, state_root: Hash::ZERO, balances: vec![Amount::ZERO] };
+        ([(marrowgate_client::api::header::AGE_MS, age_ms)], encode(&balances))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    for (client, height) in [(client.allow_stale(), 1), (client.allow_marked_stale(), 2)] {
+        assert_eq!(client.balances(&[Address([1; 32])]).await.unwrap().height, Height(height));
+    }
+}

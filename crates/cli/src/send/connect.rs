@@ -40,7 +40,7 @@ pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
     }
     Ok(global
         .may_be_stale
-        .get_or_init(|| client.allow_stale().with_patience(STALE_PATIENCE))
+        .get_or_init(|| client.allow_marked_stale().with_patience(STALE_PATIENCE))
         .clone())
 }
 

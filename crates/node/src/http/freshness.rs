@@ -30,6 +30,8 @@ use crate::runtime::NO_PLACE;
 /// How long a request waits for the node to meet its demand.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_MS: u64 = 250;
+/// With this many confirmed blocks not final, a doubt about the final state will not pass in a moment.
+const UNFINAL_BLOCKS: u64 = 3;
 const REBUILDING: &str =
     "this producer is getting its share of history back, so replace no other producer's disk yet";
 
@@ -109,6 +111,15 @@ impl Standing {
         self.serves && self.activity == Activity::CutOff
     }
 
+    /// Whether it has all that can be known for now, though that is not current: it is cut off, or
+    /// blocks go on while nobody in reach knows which is the last final one.
+    fn shows_stale(&self) -> bool {
+        let has_lost_finality = self.doubts_finality
+            && !self.is_current(moment())
+            && self.height.0 >= self.final_height.0 + UNFINAL_BLOCKS;
+        self.is_cut_off() || has_lost_finality
+    }
+
     pub(super) fn health(&self) -> Health {
         let now = moment();
         let age_ms =
@@ -169,7 +180,7 @@ impl Standing {
 
     /// Refuses unless the node meets the `demand` of a request that `came` at that time.
     pub(super) fn require(&self, demand: Demand, came: Moment) -> Reply<()> {
-        if demand.max_age_ms.is_some() || !self.is_cut_off() {
+        if demand.max_age_ms.is_some() || !self.shows_stale() {
             self.require_current()?;
         }
         let cause = if self.height < demand.min_height {
@@ -278,7 +289,7 @@ async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
     let (standing, health) = ages[usize::from(denies_finality)];
     label_age(Health { stale: health.stale || trails, ..health }, response.headers_mut());
-    let is_stale = standing.is_cut_off() || trails || (denies_finality && health.stale);
+    let is_stale = standing.shows_stale() || trails || (denies_finality && health.stale);
     if !is_stale {
         return Ok(response);
     }
@@ -366,4 +377,35 @@ pub(super) fn document(mut reads: OpenApiRouter<Arc<Api>>) -> OpenApiRouter<Arc<
         }
     }
     reads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_final_state_that_stays_in_doubt_is_stale_for_a_read_that_demands_no_age() {
+        let standing = Standing {
+            window_ms: 600_000,
+            activity: Activity::Current,
+            hindrance: None,
+            lacks_place: false,
+            is_rebuilding: false,
+            serves: true,
+            height: Height(20),
+            final_height: Height(10),
+            round: Round(20),
+            final_round: Round(10),
+            as_of: AsOf::Time(moment()),
+            final_as_of: AsOf::Never,
+            doubts_finality: false,
+            block_time: crate::now(),
+            confirmed_at: moment(),
+        };
+        let (plain, doubted) = (Demand::default(), standing.at(Level::Final));
+        assert!(doubted.require(plain, moment()).is_ok() && doubted.health().stale);
+        assert!(doubted.require(Demand { max_age_ms: Some(u64::MAX), ..plain }, moment()).is_err());
+        assert!(Standing { height: Height(11), ..doubted }.require(plain, moment()).is_err());
+        assert!(!standing.at(Level::Confirmed).shows_stale());
+    }
 }

@@ -12,7 +12,7 @@ use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
-use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals};
+use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals, window_ms};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
 const SLOW_MS: u64 = 250;
@@ -40,6 +40,8 @@ pub(super) struct Health {
     /// Turns from before the node started are not counted.
     since: Timestamp,
     last: BlockRef,
+    /// The uptime at which that block came.
+    last_ms: u64,
     seen: Vec<Seen>,
     /// What the driver has measured of this node's machine.
     pub(super) measured: Vitals,
@@ -50,11 +52,12 @@ pub(super) struct Health {
 impl Health {
     pub(super) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
         let seen = vec![Seen::default(); committee.size()];
-        Self { since, last, seen, measured: Vitals::default(), capacity: Units::ZERO }
+        Self { since, last, last_ms: 0, seen, measured: Vitals::default(), capacity: Units::ZERO }
     }
 
     /// Takes the next confirmed block.
-    pub(super) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock) {
+    pub(super) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock, now_ms: u64) {
+        self.last_ms = now_ms;
         let (block, last) = (&logged.block, std::mem::replace(&mut self.last, logged.reference));
         let skipped = (block.parent == last.hash).then_some(last.round.next().0..block.round.0);
         for round in skipped.into_iter().flatten() {
@@ -111,7 +114,9 @@ impl Replica {
         let ids = self.verifier.committee.ids();
         let mut views: Vec<_> = ids.map(|id| self.producer_view(id, slow_ms)).collect();
         if !self.role.is_producer() {
-            if self.activity() != Activity::Current {
+            // A chain that stands still shows nothing, though producers with hung disks give word.
+            let is_still = self.uptime_ms > self.health.last_ms + window_ms(&self.params);
+            if is_still || self.activity() != Activity::Current {
                 views.iter_mut().for_each(|view| view.condition = Condition::Unknown);
             }
             return views;

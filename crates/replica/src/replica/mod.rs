@@ -403,9 +403,11 @@ impl Replica {
 
     fn publish(&mut self, update: Update) {
         match (&update, self.role.producer_mut()) {
-            (Update::Confirmed(logged), _) => {
-                self.health.confirmed(self.verifier.seats.of(&logged.reference), logged)
-            }
+            (Update::Confirmed(logged), _) => self.health.confirmed(
+                self.verifier.seats.of(&logged.reference),
+                logged,
+                self.uptime_ms,
+            ),
             (Update::Final(block), Some(producer)) => {
                 producer.stages.committed(block, self.uptime_ms)
             }

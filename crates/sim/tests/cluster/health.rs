@@ -180,3 +180,12 @@ fn a_node_with_a_fast_clock_takes_a_transaction_that_has_not_expired() {
     }
     net.until_paid(to, 2);
 }
+
+#[test]
+fn a_follower_names_no_margin_while_hung_disks_have_stopped_the_chain() {
+    let mut net = at_the_users_pace(4, 1);
+    (2..4).for_each(|at| net.nodes[at].job_ms = 1_000_000_000);
+    net.run_slots(10);
+    let seen = net.view(4).producers;
+    assert!(seen.iter().all(|it| it.condition == Condition::Unknown), "{seen:?}");
+}
