@@ -4,7 +4,8 @@
 //! replacing that takes one round trip. Each node's status carries its path from a producer, and
 //! nobody takes an upstream whose path runs through itself.
 //!
-//! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. With
+//! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. Only
+//! when it has long had no way to any producer does it dial all its seeds in each turn. With
 //! no upstream, a spare that can feed it is asked at once, whatever else is under way. With
 //! one, it may move to a better spare, and leaves the old upstream only when the new one has agreed.
 //!
@@ -143,6 +144,10 @@ impl Follower {
         if let Some(spare) = rescue.or_else(|| self.move_due(around)) {
             self.ask(around, feed, spare, Place::Fed);
         } else if self.need != Need::Nothing && around.io.reached(self.until_ms) {
+            if self.backoff.suspects_halt() && around.position().way_up().is_none() {
+                self.leads.sweep(around).into_iter().for_each(|it| around.io.act(Action::Dial(it)));
+                return self.fail(around);
+            }
             match self.leads.next(around) {
                 Some(endpoint) => {
                     around.io.act(Action::Dial(endpoint.clone()));

@@ -3,7 +3,7 @@
 //! It starts at a seed. A node that is full names others, and the latest names are tried first, which
 //! is a random walk down the tree.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -55,6 +55,11 @@ impl Backoff {
         PATIENCE_MS * u64::from(1 + self.failures.min(16) / 4)
     }
 
+    /// Whether so many have failed that the chain has probably stopped.
+    pub(super) fn suspects_halt(&self) -> bool {
+        self.failures >= HASTY_FAILURES
+    }
+
     /// Counts a failure, and gives the pause before the next attempt, which is at least `least_ms`.
     /// It has jitter, so that many followers do not move in step.
     pub(super) fn fail(&mut self, around: &mut Around<'_>, need: Need, least_ms: u64) -> u64 {
@@ -93,6 +98,15 @@ impl Leads {
         let used = around.peers.endpoints(|_, link| link.gets != Place::None);
         self.endpoints.retain(|lead| !used.contains(lead));
         self.endpoints.pop_front()
+    }
+
+    /// The next lead and every seed. Producers that are being restored wait only two turns for a
+    /// follower's chain, and any one of the seeds may be the only one that asks for it.
+    pub(super) fn sweep(&mut self, around: &mut Around<'_>) -> BTreeSet<Endpoint> {
+        let next = self.next(around);
+        let seeds = around.config.seeds.iter().chain(&self.more_seeds).cloned();
+        let linked = around.peers.endpoints(|_, _| true);
+        seeds.filter(|seed| !linked.contains(seed)).chain(next).collect()
     }
 
     /// Counts a step that found no upstream, and says whether that ends a walk.

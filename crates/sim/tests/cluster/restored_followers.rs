@@ -6,6 +6,13 @@ use crate::ALICE;
 use crate::archive::{recall_all, until_settled};
 use crate::net::Net;
 
+fn lose_producers(net: &mut Net, producers: usize) {
+    for at in 0..producers {
+        net.replace_disk(at, MemDisk::new());
+        net.nodes[at].config.trust_disk = true;
+    }
+}
+
 /// Every producer loses its disk, or all but the start of it, while an archive follows the chain.
 fn restore_from_follower(producers: usize, keep_blocks: Option<u64>, has_old_copy: bool) {
     let mut net = Net::set_up(producers, 1, |setup| {
@@ -18,10 +25,7 @@ fn restore_from_follower(producers: usize, keep_blocks: Option<u64>, has_old_cop
     net.run_slots(100);
     net.mid_slot();
     let (last, backup) = (net.final_height(producers), net.nodes[producers].disk.copy());
-    for at in 0..producers {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-    }
+    lose_producers(&mut net, producers);
     if has_old_copy {
         net.replace_disk(0, old_copy);
     }
@@ -52,4 +56,18 @@ fn a_lone_producer_with_an_old_backup_goes_on_from_a_followers_newer_one() {
 #[test]
 fn producers_take_the_state_and_the_segments_of_a_follower_whose_log_begins_later() {
     restore_from_follower(4, Some(4), false);
+}
+
+#[test]
+fn a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone() {
+    let mut net = Net::new(4, 1);
+    net.pay(0, ALICE, 50);
+    net.until_paid(ALICE, 50);
+    lose_producers(&mut net, 4);
+    net.kill(4);
+    net.nodes[4].config.seeds = (100..160).chain([2]).map(|it| it.to_string()).collect();
+    net.start(4);
+    net.run_ms(30_000);
+    (0..4).for_each(|at| net.start(at));
+    net.until_paid(ALICE, 50);
 }
