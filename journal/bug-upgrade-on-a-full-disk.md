@@ -16,7 +16,9 @@ They now also accept a refusal that leaves the home to 0.1.0, if the room that i
 
 **Cost.** The estimate errs high, so some full disks that would just have got through are refused. It does not count a long absence, whose blocks need room too.
 
-**The segments that most producers had deleted** are now [counted apart](bug-pruned-producer-unready-at-every-start.md), so `lacking_segments` falls to 0. They still rest on the disks that kept them,
-as they did under 0.1.0. Each producer logs that, and the backup of any other fails and names the way to find that one (F199). Their blocks are proved by their hashes, but their receipts by nothing.
-Letting the others seal one producer's word would let one liar give every node false receipts. Sharing them out soundly means running the old chain again from its genesis, which was not tried.
-`known-bugs/cases/admitted/upgrade_lacks_for_ever.py --blocks` shows it.
+**The segments that most producers had deleted** rested on the disks that kept them. Their blocks are proved by their hashes, but their receipts by nothing,
+and letting the others seal one producer's word would let one liar give every node false receipts. The others now [salvage](bug-follower-backup-restores-nothing.md) them, which computes the receipts anew.
+So a producer that had pruned gets its share of that history, and needs the room for it. `known-bugs/cases/admitted/upgrade_lacks_for_ever.py --blocks` shows it.
+
+**Left.** If every node had deleted block 1, the chain cannot be run again, and nothing can prove what one producer says of the later blocks that only it kept.
+Those are [counted apart](bug-pruned-producer-unready-at-every-start.md), and last as long as that disk, as they did under 0.1.0. The script shows it with `--all`.

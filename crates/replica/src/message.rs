@@ -120,6 +120,8 @@ pub struct Status {
     pub first_held: Height,
     /// How many of the chain's first segments may have been deleted for good under disk format 1.
     pub forgone_below: u64,
+    /// The first segment that it knows to have a seal. No later one was deleted in that way.
+    pub first_sealed: Option<u64>,
     /// Whether it is a producer that is about to go on from an old or empty disk.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.

@@ -243,6 +243,8 @@ pub struct Counters {
     pub lacking_segments: u64,
     /// Beside those, the segments that it lacks because disk format 1 left too few copies to seal.
     pub forgone_segments: u64,
+    /// The first block that is known to have a seal, or 0.
+    pub sealed_blocks_from: u64,
     /// Where the blocks on another producer's disk begin, if that is before this node's. Otherwise 0.
     pub older_blocks_from: u64,
     /// Those of which it does not know every piece to be held.

@@ -3,7 +3,8 @@
 Four bytes of one receipt's fee are overwritten on one producer of four. They are *chosen* so that the CRC
 points at one flipped bit, as random damage does once in 2^32 / bits times. Release 0.1.0 would have refused
 the record. The upgraded node serves it, and disagrees with its peers. With --control the four bytes are
-others, and the damage is seen. With --alone there is one producer, so no other copy.
+others, and the damage is seen. With --alone there is one producer, so no other copy. With --pruned
+that one has also deleted its first blocks, so the chain cannot be run again.
 """
 
 import struct
@@ -16,13 +17,18 @@ from harness.case import CONTROL, first_release, say, verdict, wait_for
 from harness.loopback import http
 from harness.net import Net
 
-last = 0 if "--alone" in sys.argv else 3
-net = Net(last + 1, block_time="100ms", binary=first_release())
+is_pruned = "--pruned" in sys.argv
+last = 0 if "--alone" in sys.argv or is_pruned else 3
+net = Net(last + 1, block_time="100ms", binary=first_release(), start=False)
+if is_pruned:
+    net.set(0, "keep_blocks", 400)
+net.up()
+wait_for(lambda: not is_pruned or net.block(1)[0] == 410, 120)
 paid = net.json("transfer", someone("payee"), 5)
-wait_for(lambda: net.height(last) > 200)
+wait_for(lambda: net.height(last) > 200 + is_pruned * paid["height"])
 fee = int(net.get(f"/v1/transactions/{paid['id']}", last)["fee"])
 net.stop()
-file = net.files(last, "blocks-*")[0]
+file = next(it for it in net.files(last, "blocks-*") if bytes.fromhex(paid["id"]) in it.read_bytes())
 content, at = bytearray(file.read_bytes()), 12
 while True:
     length, seal, check = struct.unpack_from("<III", content, at)

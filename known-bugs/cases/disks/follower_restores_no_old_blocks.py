@@ -1,7 +1,8 @@
 """The full backup of a follower that is no archive restores the state, but not the blocks behind its log.
 
-They are in the backup, with no seal, so no producer can ask for them. With --restart the verdict is on what
-follows from any such gap: a producer is not ready for a long while after each start.
+They are in the backup, with no seal, so no producer can ask for them. With --restart the backup is partial,
+so they are gone, and the verdict is on what follows from any such gap: a producer is not ready for a long
+while after each start.
 
 With --control the backup is put into a producer's home.
 """
@@ -15,7 +16,8 @@ from harness.operators import Operators
 
 net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=16"])
 assert net.reach(400, 4)
-net.json("backup", "--home", net.home(4), net.dir / "backup")
+partial = ["--partial"] if "--restart" in sys.argv and not CONTROL else []
+net.json("backup", *partial, "--home", net.home(4), net.dir / "backup")
 net.stop()
 for i in range(5):
     shutil.rmtree(net.home(i) / "data")

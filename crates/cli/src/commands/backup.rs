@@ -134,7 +134,8 @@ async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
 }
 
 /// Gives `None` only if a producer has sought the block in vain for the whole wait, with all others
-/// in reach, none still getting its history back, and none that says it has the block.
+/// in reach, none still getting its history back, and none that says it has the block or a seal of an
+/// earlier one. Release 0.1.0 deleted the oldest first.
 async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<Vec<u8>>> {
     let patience =
         PATIENCE + 4 * Duration::from_millis(client.genesis().await?.params.block_time_ms);
@@ -164,8 +165,14 @@ async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<V
         if !are_in_reach {
             sought_since = Instant::now();
         } else if sought_since.elapsed() > patience && all_are(&["healthy", "slow"]) {
+            let metrics = client.metrics().await?;
+            let is_earlier = |name| anyhow::Ok((1..=height.0).contains(&gauge(&metrics, name)?));
             anyhow::ensure!(
-                !(1..=height.0).contains(&older_blocks_from(client).await?),
+                !is_earlier("marrowgate_sealed_blocks_from")?,
+                "no producer gives it, though they have earlier blocks"
+            );
+            anyhow::ensure!(
+                !is_earlier("marrowgate_older_blocks_from")?,
                 "another producer has it, but too few for it to be shared out. Back up the one whose \
                  `marrowgate_older_blocks_from` is 0"
             );
@@ -179,9 +186,7 @@ async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<V
     }
 }
 
-/// The first block on another producer's disk, if this producer's blocks begin later. Otherwise 0.
-async fn older_blocks_from(client: &Client) -> anyhow::Result<u64> {
-    let metrics = client.metrics().await?;
-    let found = metrics.lines().find_map(|it| it.strip_prefix("marrowgate_older_blocks_from "));
-    Ok(found.context("the node does not say whether another producer has it")?.parse()?)
+fn gauge(metrics: &str, name: &str) -> anyhow::Result<u64> {
+    let found = metrics.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(' '));
+    Ok(found.with_context(|| format!("the node does not report `{name}`"))?.parse()?)
 }

@@ -46,3 +46,8 @@ fn wide_damage_that_passes_for_one_bit_is_mended_from_the_peers() {
 fn a_flipped_bit_is_corrected_where_no_peer_has_a_better_copy() {
     assert_fee_outlasts(1, &[0, 1, 2, 3]);
 }
+
+#[test]
+fn wide_damage_that_passes_for_one_bit_is_mended_by_a_rerun_where_no_peer_has_a_better_copy() {
+    assert_fee_outlasts(LIKE_ONE_BIT, &[0, 1, 2, 3]);
+}

@@ -69,6 +69,11 @@ impl Gauges {
                 counters.lacking_segments,
             ),
             (
+                "sealed_blocks_from",
+                "The first block that is known to have a seal, or 0",
+                counters.sealed_blocks_from,
+            ),
+            (
                 "forgone_segments",
                 "Segments that it lacks for good, since too few producers kept them under 0.1.0",
                 counters.forgone_segments,

@@ -107,9 +107,16 @@ impl Draft {
             if height > last {
                 return Ok(Some(self));
             }
-            let read = intact(store.log.packed(height, |bytes| self.extend(shelf, bytes)))?;
+            let read = store.log.packed(height, |bytes| self.extend(shelf, bytes));
+            let read = match read {
+                Err(LogError::Doubtful(_)) => {
+                    shelf.doubt(segment);
+                    None
+                }
+                read => intact(read)?,
+            };
             if read.is_none() {
-                shelf.want(segment, Part::Whole);
+                shelf.miss(segment);
             }
             if read.flatten().is_none_or(|block| !self.end_block(&block)) {
                 return self.discard(shelf).map(|()| None);

@@ -3,21 +3,22 @@
 //! That format deleted the oldest blocks first, so one number says where they end. A segment before it
 //! is *forgone* at a node that has no file of it. It is still asked for now and then, but nobody waits
 //! for it. A producer finds the number by a survey or from the word of as many as make a seal, and a
-//! follower from its upstream. It is saved, so that no later start waits either.
+//! follower from its upstream. It is saved, so that no later start waits either. It never passes a
+//! segment that some producer has a seal of, since a later one may have too few copies through damage.
 
 use std::collections::BTreeSet;
 
-use marrowgate_disk::{Format, load_record, save_record};
-use marrowgate_types::encode;
+use marrowgate_disk::Format;
+use marrowgate_types::Height;
 
+use super::Archive;
+use super::notes::Note;
 use super::store::BlockStore;
-use super::{Archive, run};
-use crate::JobKind;
+use crate::Place;
 use crate::io::Io;
 use crate::peers::Peers;
 
-const NAME: &str = "forgone";
-const FORMAT: Format = Format { magic: *b"MGFG", version: 1 };
+const NOTE: Note = Note { name: "forgone", format: Format { magic: *b"MGFG", version: 1 } };
 
 #[derive(Default)]
 pub(crate) struct Forgone {
@@ -28,14 +29,8 @@ pub(crate) struct Forgone {
 }
 
 impl Forgone {
-    /// A number that cannot be read is found out again.
     pub(super) fn load(store: &BlockStore) -> Self {
-        let saved = load_record(&*store.shelf.disk, NAME, FORMAT).unwrap_or_else(|error| {
-            tracing::warn!(%error, "passing over a damaged or unreadable file");
-            None
-        });
-        let below = saved.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or(0);
-        Self { below, ..Self::default() }
+        Self { below: NOTE.load(store), ..Self::default() }
     }
 
     pub(crate) fn below(&self) -> u64 {
@@ -66,8 +61,26 @@ impl Archive {
         &self.upkeep.forgone
     }
 
+    /// The first block of the first segment that this node, or one that it gets history from, has a seal of.
+    pub(crate) fn first_sealed(&self) -> Option<Height> {
+        self.first_sealed.map(|it| Height(*self.store.shelf.heights_of(it).start()))
+    }
+
+    /// What this node tells the others of that. A producer speaks only of its own seals, so that no
+    /// false word goes round for ever.
+    pub(crate) fn first_sealed_told(&self) -> Option<u64> {
+        if self.judge.is_some() { self.store.shelf.first_sealed() } else { self.first_sealed }
+    }
+
     pub(super) fn hear_of_forgone(&mut self, io: &mut Io<'_>, peers: &Peers) {
         let (shelf, forgone) = (&self.store.shelf, &mut self.upkeep.forgone);
+        let above = peers
+            .links
+            .iter()
+            .filter(|(it, link)| it.producer().is_some() || link.gets == Place::Fed);
+        let sealed = above.filter_map(|(_, link)| link.status.first_sealed);
+        self.first_sealed =
+            sealed.chain(shelf.first_sealed()).min().filter(|&it| it < self.frontier);
         let heard = if shelf.me.is_some() {
             let others = peers.links.iter().filter(|(peer, _)| peer.producer().is_some());
             let claims = others.map(|(_, link)| link.status.forgone_below);
@@ -77,22 +90,25 @@ impl Archive {
         } else {
             peers.upstream().map(|(_, link)| link.status.forgone_below)
         };
-        let below = heard.unwrap_or(0).min(self.frontier).max(forgone.surveyed);
-        if below <= forgone.below {
+        let below = heard.unwrap_or(0).min(self.frontier).max(forgone.surveyed).max(forgone.below);
+        let below = self.first_sealed.map_or(below, |sealed| below.min(sealed));
+        let was = std::mem::replace(&mut forgone.below, below);
+        if below == was {
             return;
         }
-        forgone.below = below;
         self.upkeep.reconsider(&self.store);
         // One upstream's word is not worth keeping.
-        if shelf.me.is_some() {
+        if shelf.me.is_none() {
+            return;
+        }
+        NOTE.save(io, &self.store, &below);
+        if below > was {
             tracing::warn!(
-                "too few producers kept the blocks up to {} under release 0.1.0 for them to be shared \
-                 out. They last only as long as the disks or backups of those that have them",
+                "too few producers kept the blocks up to {} under release 0.1.0 to seal them. Unless \
+                 some node gives every one of them, they last only as long as the disks or backups \
+                 of those that have them",
                 below * shelf.segment_blocks
             );
-            let disk = shelf.disk.clone();
-            let save = move || Ok(save_record(&*disk, NAME, FORMAT, &encode(&below))?);
-            run(io, JobKind::Archive, save, |_, ()| {});
         }
     }
 }

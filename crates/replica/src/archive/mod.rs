@@ -25,10 +25,15 @@ mod code;
 mod copy;
 mod dictionary;
 mod doubts;
+mod download;
 mod files;
 mod forgone;
 mod gather;
+mod notes;
 mod rebuild;
+mod rerun;
+mod salvage;
+mod scratch;
 mod share;
 mod shelf;
 mod store;
@@ -48,8 +53,8 @@ pub use self::code::{Seal, has_pieces};
 pub use self::copy::{Fetch, Incomplete, complete_copy};
 use self::doubts::Doubts;
 use self::files::{Part, Stage};
-use self::forgone::Forgone;
 use self::gather::Gatherer;
+use self::salvage::Salvage;
 use self::share::{Judge, Sharing};
 pub use self::shelf::{Item, Need};
 pub use self::store::{BlockStore, Lookup};
@@ -74,11 +79,14 @@ pub(crate) struct Archive {
     sharing: Sharing,
     gatherer: Gatherer,
     doubts: Doubts,
+    salvage: Salvage,
     random: ChaCha8Rng,
     /// The uptime at the last pass.
     now_ms: u64,
     /// The segments below this are final.
     frontier: u64,
+    /// The first that this node, or one that it gets history from, has a seal of.
+    first_sealed: Option<u64>,
     questions: Vec<(Peer, Talk)>,
     reads: BTreeMap<Peer, usize>,
     answers: Vec<(Peer, Talk)>,
@@ -110,15 +118,17 @@ impl Archive {
         });
         let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
         let mut archive = Self {
-            upkeep: Upkeep::new(random.next_u64() % segments, Forgone::load(&store)),
+            upkeep: Upkeep::new(random.next_u64() % segments, &store),
             store,
             judge,
             random,
             sharing: Sharing::default(),
             gatherer: Gatherer::default(),
             doubts: Doubts::new(),
+            salvage: Salvage::new(),
             now_ms: 0,
             frontier: 0,
+            first_sealed: None,
             questions: Vec::new(),
             reads: BTreeMap::new(),
             answers: Vec::new(),
@@ -136,6 +146,8 @@ impl Archive {
         let skipped = first_logged > *shelf.heights_of(self.frontier).start();
         let lacking = self.upkeep.lacking()
             + usize::from((skipped || !caught_up) && shelf.share().count() > 0);
+        // A forgone segment still counts while there is hope for it.
+        let lacking = lacking.max(self.salvage.is_hopeful().into());
         (lacking as u64, self.sharing.count() as u64)
     }
 
@@ -156,6 +168,7 @@ impl Archive {
                 }
             }
             Talk::Answer(item, it) => {
+                self.salvage.take(from, item, &it);
                 return self.gatherer.take(&self.store.shelf, from, (item, it), self.now_ms);
             }
             question => self.questions.push((from, question)),
@@ -187,11 +200,17 @@ impl Archive {
         };
         self.upkeep.seal(io, &self.store, finalized);
         self.hear_of_forgone(io, peers);
-        self.settle_doubts(io, caught_up && !sources.is_empty());
+        self.settle_doubts(io, finalized, caught_up && !sources.is_empty());
         if caught_up {
-            self.upkeep.fill(io, &self.store, &mut self.gatherer, &sources);
+            self.upkeep.fill(io, &self.store, &mut self.gatherer, &sources, self.first_sealed);
             self.upkeep.scrub(io, &self.store);
         }
+        if caught_up && self.judge.is_some() {
+            let gives =
+                || peers.matching(|it, link| it.producer().is_some() || link.gives != Place::None);
+            self.salvage(io, gives);
+        }
+        self.upkeep.rebuild.save(io, &self.store);
         if let Some(judge) = &self.judge {
             self.sharing.pass(io, judge, &sources);
             if let Some(survey) = self.upkeep.survey.take_if(|survey| survey.has_ended(io)) {
@@ -229,8 +248,10 @@ impl Archive {
     fn answer(&mut self, io: &mut Io<'_>, peers: &Peers, from: Peer, question: Talk) {
         let is_colleague = self.judge.is_some() && from.producer().is_some();
         let is_above = peers.upstream().is_some_and(|(upstream, _)| upstream == from);
-        let has_place =
-            is_above || peers.links.get(&from).is_some_and(|link| link.gives != Place::None);
+        let has_place = peers.links.get(&from).is_some_and(|link| {
+            link.gives != Place::None || link.gets != Place::None && from.producer().is_some()
+        });
+        let has_place = is_above || has_place;
         let followers = self.reads.iter().filter(|(peer, _)| peer.producer().is_none());
         let has_turn = is_colleague
             || has_place

@@ -1,30 +1,54 @@
 //! Whether a producer is still getting its share of history back, so that no other disk may be lost yet.
 //!
 //! That follows from its files alone, so a restart in the middle changes nothing. It ends when the share
-//! is here, or nobody has given what is lacking for a while.
+//! is here, or nobody has given what is lacking for a while. What it has given up is saved as *excused*, so
+//! that no later start waits for it again, until one such segment comes after all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use marrowgate_disk::Format;
 use marrowgate_types::Height;
 
 use super::Archive;
 use super::files::Part;
+use super::notes::Note;
 use super::store::BlockStore;
+use crate::io::Io;
 use crate::peers::Peers;
 
 /// A segment is no longer awaited once tries at it have waited this long in vain.
 const SEGMENT_PATIENCE_MS: u64 = 12_000;
 /// Nor is any, while the tries since the last success have.
 const TOTAL_PATIENCE_MS: u64 = 30_000;
+const NOTE: Note = Note { name: "excused", format: Format { magic: *b"MGEX", version: 1 } };
 
 #[derive(Default)]
 pub(super) struct Rebuild {
     /// The segments of which the share must come from others, each with the time spent in vain.
     awaited: BTreeMap<u64, u64>,
     fruitless_ms: u64,
+    excused: BTreeSet<u64>,
+    is_unsaved: bool,
 }
 
 impl Rebuild {
+    pub(super) fn load(store: &BlockStore) -> Self {
+        let mut excused: BTreeSet<u64> = NOTE.load(store);
+        let count = excused.len();
+        excused.retain(|&segment| lacks_share(store, segment));
+        Self { is_unsaved: excused.len() < count, excused, ..Self::default() }
+    }
+
+    pub(super) fn save(&mut self, io: &mut Io<'_>, store: &BlockStore) {
+        if std::mem::take(&mut self.is_unsaved) {
+            NOTE.save(io, store, &self.excused);
+        }
+    }
+
+    fn excuse(&mut self, segments: impl IntoIterator<Item = u64>) {
+        segments.into_iter().for_each(|segment| self.is_unsaved |= self.excused.insert(segment));
+    }
+
     /// Takes a final segment that has come to lack something.
     pub(super) fn consider(&mut self, store: &BlockStore, segment: u64) {
         if lacks_share(store, segment) {
@@ -34,8 +58,15 @@ impl Rebuild {
 
     /// Takes a segment whose files may have been written.
     pub(super) fn review(&mut self, store: &BlockStore, segment: u64) {
-        if !lacks_share(store, segment) && self.awaited.remove(&segment).is_some() {
+        if lacks_share(store, segment) {
+            return;
+        }
+        if self.awaited.remove(&segment).is_some() {
             self.fruitless_ms = 0;
+        }
+        if self.excused.contains(&segment) {
+            self.excused.retain(|it| *it != segment && !self.awaited.contains_key(it));
+            self.is_unsaved = true;
         }
     }
 
@@ -55,6 +86,10 @@ impl Rebuild {
                 "no node that is linked can give this producer its share of a segment"
             );
             self.awaited.remove(&segment);
+            self.excuse([segment]);
+        }
+        if self.fruitless_ms >= TOTAL_PATIENCE_MS {
+            self.excuse(Vec::from_iter(self.awaited.keys().copied()));
         }
     }
 }
@@ -68,7 +103,8 @@ fn lacks_share(store: &BlockStore, segment: u64) -> bool {
 
 impl Archive {
     pub(crate) fn is_rebuilding(&self, peers: &Peers) -> bool {
-        let (shelf, Rebuild { awaited, fruitless_ms }) = (&self.store.shelf, &self.upkeep.rebuild);
+        let (shelf, Rebuild { awaited, fruitless_ms, excused, .. }) =
+            (&self.store.shelf, &self.upkeep.rebuild);
         let first = |segment| Height(*shelf.heights_of(segment).start());
         // The newest blocks can be fetched only once their segment is sealed. They are safe meanwhile
         // if as many others have them in their logs as make a seal, and more than one.
@@ -86,6 +122,7 @@ impl Archive {
         shelf.me.is_some()
             && has_sources
             && (has_skipped && is_at_risk(self.frontier)
-                || *fruitless_ms < TOTAL_PATIENCE_MS && awaited.keys().any(|&it| is_at_risk(it)))
+                || *fruitless_ms < TOTAL_PATIENCE_MS
+                    && awaited.keys().any(|&it| !excused.contains(&it) && is_at_risk(it)))
     }
 }

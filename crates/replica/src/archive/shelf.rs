@@ -46,6 +46,13 @@ pub struct Item {
     pub(super) stripe: Option<u32>,
 }
 
+impl Item {
+    /// The first stripe of a segment's headers, which are asked for as the block after its last.
+    pub(super) fn headers(shelf: &Shelf, segment: u64) -> Self {
+        Self { segment, block: Some(shelf.segment_blocks as u32), stripe: Some(0) }
+    }
+}
+
 impl Need {
     pub(super) fn seal(segment: u64) -> Self {
         Self { item: Item { segment, block: None, stripe: None }, stripe: None }
@@ -77,6 +84,19 @@ struct Catalog {
     changed: BTreeSet<u64>,
     /// The segments with a [doubtful](super::doubts) block, and whether the node has conceded.
     doubts: BTreeMap<u64, bool>,
+    /// The segments of which a follower may have the last copy, in its log.
+    kept: BTreeSet<u64>,
+    first_sealed: Option<u64>,
+}
+
+impl Catalog {
+    fn add(&mut self, segment: u64, part: Part) {
+        self.files.insert((segment, part));
+        self.spoilt.remove(&(segment, part));
+        if matches!(part, Part::Seal(stage) if stage.is_sealed()) {
+            self.first_sealed = self.first_sealed.into_iter().chain([segment]).min();
+        }
+    }
 }
 
 fn parts(files: &BTreeSet<(u64, Part)>, segment: u64) -> impl DoubleEndedIterator<Item = Part> {
@@ -102,7 +122,7 @@ impl Shelf {
         let names = disk.list().map_err(LogError::io("the archive"))?;
         let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
         for name in &names {
-            catalog.files.extend(Part::parse(name));
+            Part::parse(name).into_iter().for_each(|(segment, part)| catalog.add(segment, part));
             if name.ends_with(PARTIAL) || name.starts_with(dictionary::PREFIX) && !has_wholes {
                 disk.remove(name).map_err(LogError::io(name))?;
             }
@@ -181,6 +201,16 @@ impl Shelf {
         Some(files.range((segment, Part::Whole)..).next().or(files.first())?.0)
     }
 
+    /// The first segment that this node knows to have a seal.
+    pub(super) fn first_sealed(&self) -> Option<u64> {
+        self.catalog.lock().first_sealed
+    }
+
+    /// Whether this is its chain's only producer.
+    pub(super) fn is_alone(&self) -> bool {
+        self.me.is_some() && self.code.pieces == 1
+    }
+
     /// Whether this node keeps every segment whole.
     pub(super) fn keeps_wholes(&self) -> bool {
         self.is_archive || self.me.is_some() && !self.code.divides()
@@ -217,6 +247,7 @@ impl Shelf {
         let mut catalog = self.catalog.lock();
         let files = catalog.files.split_off(&(first, Part::Whole));
         catalog.changed.extend(files.iter().map(|&(segment, _)| segment));
+        catalog.first_sealed = catalog.first_sealed.filter(|&it| it < first);
         drop(catalog);
         self.cache.clear();
         if !files.is_empty() {
@@ -257,6 +288,33 @@ impl Shelf {
         self.catalog.lock().doubts.remove(&segment);
     }
 
+    /// Has a segment that was in doubt made from the log after all.
+    pub(super) fn settle_doubt(&self, segment: u64) {
+        let mut catalog = self.catalog.lock();
+        if catalog.doubts.remove(&segment).is_some() {
+            catalog.extra.remove(&(segment, Part::Whole));
+            catalog.changed.insert(segment);
+        }
+    }
+
+    /// Has a follower make a segment's whole before its log drops the blocks.
+    pub(super) fn keep(&self, segment: u64) {
+        if !self.is_wanted(segment, Part::Whole) {
+            self.catalog.lock().kept.insert(segment);
+            self.want(segment, Part::Whole);
+        }
+    }
+
+    pub(super) fn is_kept(&self, segment: u64) -> bool {
+        self.catalog.lock().kept.contains(&segment)
+    }
+
+    /// Notes that the log cannot give a segment, which is therefore to be fetched.
+    pub(super) fn miss(&self, segment: u64) {
+        self.catalog.lock().kept.remove(&segment);
+        self.want(segment, Part::Whole);
+    }
+
     pub(super) fn concede(&self, segment: u64) {
         self.catalog.lock().doubts.insert(segment, true);
     }
@@ -267,7 +325,9 @@ impl Shelf {
 
     /// Stops wanting the wholes that stood in for the log's blocks before `segment`.
     pub(super) fn unwant_wholes_before(&self, segment: u64) {
-        self.catalog.lock().extra.retain(|&(at, part)| at >= segment || part != Part::Whole);
+        let mut catalog = self.catalog.lock();
+        catalog.extra.retain(|&(at, part)| at >= segment || part != Part::Whole);
+        catalog.kept.retain(|&at| at >= segment);
     }
 
     pub(super) fn take_changed(&self) -> BTreeSet<u64> {
@@ -276,9 +336,7 @@ impl Shelf {
 
     /// Notes a file that has just been given its name.
     pub(super) fn add(&self, segment: u64, part: Part) {
-        let mut catalog = self.catalog.lock();
-        catalog.files.insert((segment, part));
-        catalog.spoilt.remove(&(segment, part));
+        self.catalog.lock().add(segment, part);
     }
 
     pub(super) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::Disk;
-use marrowgate_types::{Hash, Height, encode};
+use marrowgate_types::{Block, BlockHash, Genesis, Hash, Height, encode};
 use parking_lot::Mutex;
 
 use super::code::{STRIPE_BYTES, Seal};
@@ -19,7 +19,9 @@ use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 const LIGHT_BYTES: u64 = 4 << 20;
 /// With less room than this, segments are sealed one at a time, and no such whole is made.
 const TIGHT_BYTES: u64 = 256 << 20;
-/// A file that says that this disk began empty, with `--trust-disk`. Fetching all history may take more than one start.
+/// A file that says that this producer's disk began empty. It takes the second name at a start with
+/// `--trust-disk`. Fetching all history may take more than one start.
+const EMPTY_MARK: &str = "began-empty";
 const TRUSTED_MARK: &str = "began-trusting";
 
 /// The result of looking for a block.
@@ -46,6 +48,7 @@ impl<T> Lookup<T> {
 pub struct BlockStore {
     pub(super) log: BlockLog,
     pub(super) shelf: Arc<Shelf>,
+    pub(super) genesis: Arc<Genesis>,
     /// Whether the operator has vouched for whatever the other producers were restored from.
     pub(super) trusts_copies: bool,
     window: Window,
@@ -73,13 +76,20 @@ impl BlockStore {
         let settings = &config.settings;
         let window =
             settings.keep_blocks.map_or(Window::Bytes(settings.window_bytes), Window::Blocks);
-        if config.trust_disk && *log.heights().end() == Height::ZERO {
-            disk.replace(TRUSTED_MARK, &[]).map_err(LogError::io(TRUSTED_MARK))?;
+        let shelf = Arc::new(Shelf::open(disk.clone(), config)?);
+        let is_marked = |mark| disk.find(mark).map(|it| it.is_some()).map_err(LogError::io(mark));
+        let is_empty = shelf.me.is_some() && *log.heights().end() == Height::ZERO;
+        if is_empty && !is_marked(EMPTY_MARK)? {
+            disk.replace(EMPTY_MARK, &[]).map_err(LogError::io(EMPTY_MARK))?;
+        }
+        if config.trust_disk && is_marked(EMPTY_MARK)? {
+            disk.rename(EMPTY_MARK, TRUSTED_MARK).map_err(LogError::io(TRUSTED_MARK))?;
         }
         Ok(Self {
-            trusts_copies: disk.find(TRUSTED_MARK).map_err(LogError::io(TRUSTED_MARK))?.is_some(),
+            trusts_copies: is_marked(TRUSTED_MARK)?,
             log,
-            shelf: Arc::new(Shelf::open(disk.clone(), config)?),
+            shelf,
+            genesis: config.genesis.clone(),
             window,
             base: Arc::default(),
             outside: Arc::default(),
@@ -149,6 +159,35 @@ impl BlockStore {
         })
     }
 
+    /// The hash of the final block at `height`, which its child may have to give.
+    pub(super) fn hash(&self, height: Height) -> Result<Lookup<BlockHash>, LogError> {
+        match self.log.hash(height) {
+            Some(hash) => Ok(Lookup::Found(hash)),
+            None => Ok(self.summary(height.next())?.map(|child| child.block.parent)),
+        }
+    }
+
+    /// A segment's blocks without their batches, if this node has them all.
+    pub(super) fn headers(&self, segment: u64) -> Result<Option<Vec<Arc<Block>>>, LogError> {
+        let header = |height| {
+            let logged = intact(self.log.header(height))?.flatten().map(|it| it.block);
+            Ok(logged.or_else(|| self.archived(height).ok().map(|it| it.block)))
+        };
+        self.shelf.heights_of(segment).map(Height).map(header).collect()
+    }
+
+    /// Has a follower keep the segments from `first` on that are in its log, until they have a seal.
+    /// Producers that are being restored may have no other copy of them.
+    pub(crate) fn keep_from(&self, first: Height) {
+        let logged = self.log.heights();
+        if first <= *logged.end() && !self.is_archive() && !self.is_tight() {
+            let [first, last] =
+                [first.max(*logged.start()), *logged.end()].map(|it| self.shelf.segment_of(it));
+            let is_logged = |&it: &u64| *self.shelf.heights_of(it).start() >= logged.start().0;
+            (first..=last).filter(is_logged).for_each(|segment| self.shelf.keep(segment));
+        }
+    }
+
     fn find<T>(
         &self,
         height: Height,
@@ -163,7 +202,12 @@ impl BlockStore {
             Err(error) if !error.is_damage() => return Err(error),
             Err(_) if self.shelf.is_wanted(segment, Part::Whole) => {}
             Err(error) => {
-                tracing::warn!(%error, %height, "mending a damaged block from the archive");
+                match is_doubtful {
+                    true => tracing::warn!(%error, "holding a block back until it is proved"),
+                    false => {
+                        tracing::warn!(%error, %height, "mending a damaged block from the archive")
+                    }
+                }
                 self.shelf.want(segment, Part::Whole);
             }
         }
@@ -226,7 +270,7 @@ impl BlockStore {
         self.is_tight() && self.shelf.unshared().iter().any(waits)
     }
 
-    fn is_tight(&self) -> bool {
+    pub(super) fn is_tight(&self) -> bool {
         self.shelf.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
     }
 
@@ -269,7 +313,7 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Whether this node does its part for a segment without the log. Followers have none to do.
+    /// Whether this node does its part for a segment without the log. Followers seldom have any.
     fn is_behind_log(&self, segment: u64) -> bool {
         let (shelf, stage) = (&self.shelf, self.shelf.sound_stage(segment));
         let is_last_copy =
@@ -282,7 +326,8 @@ impl BlockStore {
         {
             shelf.want(segment, Part::Whole);
         }
-        let whole = is_last_copy || shelf.me.is_some() && shelf.is_wanted(segment, Part::Whole);
+        let is_due = shelf.me.is_some() || shelf.is_kept(segment);
+        let whole = is_last_copy || is_due && shelf.is_wanted(segment, Part::Whole);
         let mut parts = shelf.share().chain(whole.then_some(Part::Whole));
         parts.all(|part| stage.is_some() && shelf.holds(segment, part))
     }

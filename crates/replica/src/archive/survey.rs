@@ -9,10 +9,11 @@
 //! the two have an honest producer in common unless lies and lost disks are more than finality
 //! survives. Disk format 1 let honest producers delete blocks, so its segments need the first rule,
 //! except at a producer that began on an empty disk with its operator's word for the others'.
+//! What too few have is also left to [salvage](super::salvage).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_types::{BlockHash, Height, ProducerId, Rules};
+use marrowgate_types::{Height, ProducerId, Rules};
 
 use super::build::Draft;
 use super::code::{STRIPE_BYTES, Stripe};
@@ -79,12 +80,16 @@ impl Survey {
         let work = move || {
             answers.extend(outlines(&judge.store, segment)?.map(|own| (judge.me, own)));
             let patch = Patch::agreed(&judge, segment, &answers);
-            let has_too_few = answers.len() == judge.store.shelf.code.pieces
-                && patch.as_ref().is_none_or(|patch| patch.is_thin);
+            let (seats, is_short) =
+                (judge.store.shelf.code.pieces, patch.as_ref().is_none_or(|patch| patch.is_thin));
+            let has_too_few = is_short && answers.len() == seats;
             let is_forgone = has_too_few.then(|| began_in_format_1(&judge.store, segment));
-            Ok((patch, is_forgone.transpose()?))
+            Ok((patch, is_short && answers.len() > seats / 2, is_forgone.transpose()?))
         };
-        super::run(io, JobKind::Archive, work, move |archive, (patch, is_forgone)| {
+        super::run(io, JobKind::Archive, work, move |archive, (patch, is_short, is_forgone)| {
+            if is_short {
+                archive.salvage.extend(segment + 1);
+            }
             patch.into_iter().for_each(|patch| archive.upkeep.patch(segment, patch));
             match is_forgone {
                 Some(Lookup::Found(true)) => archive.upkeep.forgone.note(segment),
@@ -172,12 +177,9 @@ impl Patch {
     /// Whether the last block is the one that this node's chain goes on from, and may be taken.
     fn is_anchored(&self, store: &BlockStore) -> Result<Lookup<bool>, LogError> {
         let height = Height(*store.shelf.heights_of(self.segment).end());
-        let ours: BlockHash = match store.log.reference(height)? {
-            Some((reference, _)) => reference.hash,
-            None => match store.summary(height.next())? {
-                Lookup::Found(next) => next.block.parent,
-                Lookup::Elsewhere(needs) => return Ok(Lookup::Elsewhere(needs)),
-            },
+        let ours = match store.hash(height)? {
+            Lookup::Found(hash) => hash,
+            Lookup::Elsewhere(needs) => return Ok(Lookup::Elsewhere(needs)),
         };
         Ok(self.block(store, self.outlines.len() - 1)?.map(|last| {
             last.is_some_and(|(last, _)| {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature};
+use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature, encode};
 
 use super::code::{self, Piece, STRIPE_BYTES, Seal, Stripe};
 use super::files::Stage;
@@ -64,11 +64,12 @@ impl Talk {
     ) -> Result<Vec<Claim>, BadMessage> {
         let colleague = from.producer().filter(|_| is_producer);
         let claims = match self {
-            Self::Poll(_)
-            | Self::Holding(_, None)
-            | Self::Survey(_)
-            | Self::Outlines(..)
-            | Self::Ask { item: Item { block: Some(_), .. }, .. } => colleague.map(|_| Vec::new()),
+            Self::Poll(_) | Self::Holding(_, None) | Self::Survey(_) | Self::Outlines(..) => {
+                colleague.map(|_| Vec::new())
+            }
+            Self::Ask { item: Item { block: Some(_), .. }, .. } => {
+                from.producer().map(|_| Vec::new())
+            }
             Self::Holding(_, Some(Holding { digest, signature, .. })) => colleague
                 .and_then(|signer| code::claim(committee, *digest, (signer, *signature)))
                 .map(|claim| vec![claim]),
@@ -100,12 +101,15 @@ pub(super) fn holding(shelf: &Shelf, key: Option<&SecretKey>, segment: u64) -> O
     Some(Holding { digest, signature, pieces: shelf.sound_pieces(segment) })
 }
 
-/// A stripe of one block. The block's others are kept for the questions that follow.
+/// A stripe of one block, or of a segment's headers. The others are kept for the questions that follow.
 pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, LogError> {
     let shelf = &store.shelf;
-    let height = item.block.and_then(|it| shelf.heights_of(item.segment).nth(it as usize));
-    if let Some(height) = height.filter(|_| !shelf.cache.has(item)) {
-        let packed = store.packed(Height(height))?.unwrap_or_default();
+    if let Some(index) = item.block.filter(|_| !shelf.cache.has(item)) {
+        let packed = match shelf.heights_of(item.segment).nth(index as usize) {
+            Some(height) => store.packed(Height(height))?,
+            None => store.headers(item.segment)?.map(|headers| encode(&headers)),
+        };
+        let packed = packed.unwrap_or_default();
         shelf.cache.make_room_for_block(packed.len().div_ceil(STRIPE_BYTES));
         for (index, bytes) in (0..).zip(packed.chunks(STRIPE_BYTES)) {
             shelf.cache.keep_stripe(Item { stripe: Some(index), ..item }, Arc::new(bytes.to_vec()));

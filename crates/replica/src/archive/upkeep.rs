@@ -3,7 +3,8 @@
 //! A segment that lacks something is first tried from the log. What the log cannot give is filled in
 //! from peers, the newest first, and tried again less and less often. The two run beside each other,
 //! so a long past to fetch never holds up the sealing of new blocks. Where there is no seal to fill
-//! from, a producer patches the segment together after a survey.
+//! from, a producer patches the segment together after a survey, and the sealed ones before such a hole
+//! do not wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,6 +81,14 @@ struct Filling {
     progress_ms: u64,
 }
 
+impl Filling {
+    /// Whether it has written nothing, and no job has it.
+    fn awaits_seal(&self) -> bool {
+        let seal = Need::seal(self.segment);
+        matches!(&self.waiting, Some((Way::Fill(_), needs)) if needs == &[seal])
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Upkeep {
     /// The segments below this are final, and have been looked at.
@@ -93,9 +102,13 @@ pub(super) struct Upkeep {
     ungrown: u64,
     unfilled: BTreeMap<u64, Retry>,
     filling: Option<Filling>,
+    /// The segment whose files a [salvage](super::salvage) is writing.
+    pub(super) lent: Option<u64>,
     pub(super) survey: Option<Survey>,
     pub(super) rebuild: Rebuild,
     pub(super) forgone: Forgone,
+    /// Whether fills go upward from the first sealed segment, since a later one has no seal.
+    is_passing_a_hole: bool,
     /// No fill is due before this.
     idle_until_ms: u64,
     next_to_scrub: u64,
@@ -105,8 +118,9 @@ pub(super) struct Upkeep {
 
 impl Upkeep {
     /// Scrubbing starts at `segment`, so that a node which often restarts reaches all in time.
-    pub(super) fn new(segment: u64, forgone: Forgone) -> Self {
-        Self { next_to_scrub: segment, scrub_due_ms: Some(0), forgone, ..Self::default() }
+    pub(super) fn new(segment: u64, store: &BlockStore) -> Self {
+        let (forgone, rebuild) = (Forgone::load(store), Rebuild::load(store));
+        Self { next_to_scrub: segment, scrub_due_ms: Some(0), forgone, rebuild, ..Self::default() }
     }
 
     /// The final segments of which this node lacks some of its share, but for those forgone.
@@ -121,11 +135,32 @@ impl Upkeep {
             && self.untried.first().into_iter().chain(&self.sealing).all(|&it| it > segment)
     }
 
-    /// Looks again at every lacking segment, now that more are forgone.
+    pub(super) fn is_unfilled(&self, segment: u64) -> bool {
+        self.unfilled.contains_key(&segment)
+    }
+
+    pub(super) fn unfilled_below(&self, below: u64) -> impl Iterator<Item = u64> {
+        self.unfilled.range(..below).map(|(&segment, _)| segment)
+    }
+
+    /// Leaves a segment to a salvage, unless its files are being written.
+    pub(super) fn lend(&mut self, segment: u64) -> bool {
+        let is_free = self.sealing != Some(segment)
+            && self.filling.as_ref().is_none_or(|it| it.segment != segment || it.awaits_seal());
+        if is_free {
+            self.filling.take_if(|it| it.segment == segment);
+            self.lent = Some(segment);
+        }
+        is_free
+    }
+
+    /// Looks again at every lacking segment, now that more or fewer are forgone.
     pub(super) fn reconsider(&mut self, store: &BlockStore) {
         for &segment in self.untried.iter().chain(self.unfilled.keys()) {
             if self.forgone.review(store, segment) {
                 self.rebuild.forget(segment);
+            } else {
+                self.rebuild.consider(store, segment);
             }
         }
     }
@@ -145,6 +180,7 @@ impl Upkeep {
         let busy = [
             self.filling.as_ref().map(|it| it.segment),
             self.growing.as_ref().map(|it| it.segment),
+            self.lent,
         ];
         while self.sealing.is_none()
             && io.reached(self.paused_until_ms)
@@ -227,6 +263,7 @@ impl Upkeep {
     pub(super) fn patch(&mut self, segment: u64, patch: Patch) {
         if let Some(retry) = self.unfilled.get_mut(&segment) {
             (retry.patch, retry.due_ms, self.idle_until_ms) = (Some(patch), 0, 0);
+            self.is_passing_a_hole = false;
         }
     }
 
@@ -236,11 +273,19 @@ impl Upkeep {
         store: &BlockStore,
         gatherer: &mut Gatherer,
         sources: &[Peer],
+        first_sealed: Option<u64>,
     ) {
         let now_ms = io.uptime_ms;
         if self.filling.is_none() && io.reached(self.idle_until_ms) {
-            let due = self.unfilled.iter_mut().rfind(|(_, retry)| retry.due_ms <= now_ms);
-            self.filling = due.map(|(&segment, retry)| {
+            let is_due =
+                |(it, retry): &(&u64, &Retry)| retry.due_ms <= now_ms && Some(**it) != self.lent;
+            let beyond = first_sealed.filter(|_| self.is_passing_a_hole);
+            let beyond = beyond.and_then(|first| self.unfilled.range(first..).find(is_due));
+            let beyond = beyond.filter(|(_, retry)| retry.failures == 0);
+            self.is_passing_a_hole = beyond.is_some();
+            let due = beyond.or_else(|| self.unfilled.iter().rfind(is_due)).map(|(&it, _)| it);
+            let due = due.and_then(|it| Some((it, self.unfilled.get_mut(&it)?)));
+            self.filling = due.map(|(segment, retry)| {
                 let way = retry.patch.take().map_or(Way::Fill(Fill::new(segment)), Way::Patch);
                 Filling { segment, waiting: Some((way, Vec::new())), progress_ms: now_ms }
             });
@@ -289,6 +334,7 @@ impl Upkeep {
         retry.due_ms = now_ms + (RETRY_MS << retry.failures.min(16)).min(LONGEST_RETRY_MS);
         retry.failures += 1;
         let lacks_seal = next.item == Need::seal(segment).item && retry.failures > SEAL_FAILURES;
+        self.is_passing_a_hole = lacks_seal && first_sealed.is_some_and(|first| first < segment);
         if lacks_seal && shelf.me.is_some() && self.survey.is_none() {
             self.survey = Some(Survey::begin(io, segment, sources));
         }

@@ -154,8 +154,8 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     chain: ChainId,
-    /// Whether no other node could ever confirm a correction.
-    is_alone: bool,
+    /// The outcomes that stand in for those of [doubtful](LogError::Doubtful) blocks.
+    settled: Mutex<BTreeMap<BlockHash, Arc<Outcome>>>,
     segments: Segments,
     listings: Numbered,
     hashes: Hashes,
@@ -208,7 +208,7 @@ impl BlockLog {
         Ok((
             Self(Arc::new(Shared {
                 chain: config.genesis.chain(),
-                is_alone: config.is_alone(),
+                settled: Mutex::default(),
                 segments,
                 listings,
                 hashes,

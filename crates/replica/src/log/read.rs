@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Position;
 use marrowgate_ledger::{Outcome, Receipt};
-use marrowgate_types::{Batch, Block, BlockHash, ChainId, Height};
+use marrowgate_types::{Batch, Block, BlockHash, BlockRef, ChainId, Height};
 
 use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, intact, tag};
 use crate::HeldBatch;
@@ -53,6 +53,8 @@ impl Opened {
     }
 }
 
+type Runnable = (BlockRef, Arc<Block>, Vec<HeldBatch>);
+
 /// An outcome's bytes, as they were read.
 struct Stored {
     is_plain: bool,
@@ -66,18 +68,32 @@ impl BlockLog {
     pub fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
         self.with_entry(height, |entry| {
             let opened = self.confirmed_body(entry)?;
-            self.summarise(entry, &opened, None, self.0.is_alone)
+            self.summarise(entry, &opened, None, false)
         })
     }
 
     /// The confirmed block at `height`.
     pub fn block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
-        self.read_block(height, self.0.is_alone)
+        self.read_block(height, false)
     }
 
     /// The same, even if it is [doubtful](LogError::Doubtful).
     pub(crate) fn corrected_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
         self.read_block(height, true)
+    }
+
+    /// Takes `block`'s outcome in place of the stored one, should that be doubtful.
+    pub(crate) fn settle(&self, block: &LoggedBlock) {
+        self.0.settled.lock().insert(block.reference.hash, block.outcome.clone());
+    }
+
+    /// What it takes to run the confirmed block at `height` again, if that much is here and sound.
+    pub(crate) fn without_outcome(&self, height: Height) -> Result<Option<Runnable>, LogError> {
+        let read = |entry: Entry| {
+            let opened = self.confirmed_body(entry)?;
+            Ok((entry.block, opened.body.block.clone(), opened.batches()?))
+        };
+        Ok(intact(self.with_entry(height, read))?.flatten())
     }
 
     fn read_block(
@@ -253,8 +269,12 @@ impl BlockLog {
         despite_doubt: bool,
     ) -> Result<Arc<Outcome>, LogError> {
         let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
-        if is_plain && is_corrected && !despite_doubt {
-            return Err(LogError::Doubtful(entry.block.height));
+        if is_plain && is_corrected {
+            match self.0.settled.lock().get(&entry.block.hash) {
+                Some(settled) => return Ok(settled.clone()),
+                None if despite_doubt => {}
+                None => return Err(LogError::Doubtful(entry.block.height)),
+            }
         }
         let outcome = match is_plain {
             // No hash covers it, so one that was corrected is held against its block.
@@ -309,10 +329,11 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_in_an_outcome_of_format_1_is_corrected_and_doubted_if_there_are_peers() {
-        let (alone, among_peers) = (flipped(1).unwrap(), flipped(4).unwrap());
-        assert!(matches!(alone.block(Height(1)), Ok(Some(_))));
-        assert!(matches!(among_peers.block(Height(1)), Err(LogError::Doubtful(_))));
-        assert!(matches!(among_peers.corrected_block(Height(1)), Ok(Some(_))));
+    fn a_flipped_bit_in_an_outcome_of_format_1_is_doubted_until_it_is_settled() {
+        for log in [flipped(1).unwrap(), flipped(4).unwrap()] {
+            assert!(matches!(log.block(Height(1)), Err(LogError::Doubtful(_))));
+            log.settle(&log.corrected_block(Height(1)).unwrap().unwrap());
+            assert!(matches!(log.block(Height(1)), Ok(Some(_))));
+        }
     }
 }

@@ -15,6 +15,7 @@ impl Replica {
         (self.counters.lacking_segments, self.counters.unshared_segments) =
             self.archive.backlog(self.readiness.ready);
         self.counters.forgone_segments = self.archive.forgone().count() as u64;
+        self.counters.sealed_blocks_from = self.archive.first_sealed().map_or(0, |it| it.0);
         let producers =
             self.peers.links.iter().filter(|(peer, it)| peer.producer().is_some() && it.has_spoken);
         let first = producers.map(|(_, link)| link.status.first_held).min();

@@ -82,6 +82,7 @@ impl Replica {
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
             first_held: self.archive.store.first_held(),
             forgone_below: self.archive.forgone().below(),
+            first_sealed: self.archive.first_sealed_told(),
             seeks_chain: self.seeks_chain(),
             way_ms: self
                 .peers

@@ -43,6 +43,9 @@ impl Replica {
         let shown = tips.into_iter().filter(|_| link.status.seeks_chain);
         let shown: Vec<_> = shown.filter_map(|tip| tip.certificate.clone()).collect();
         link.gives = if shown.is_empty() { Place::None } else { Place::Spare };
+        if link.status.seeks_chain {
+            self.archive.store.keep_from(link.status.confirmed.next());
+        }
         for certificate in shown {
             self.send(vec![to], &Message::Certified { certificate, block: None });
         }
@@ -73,8 +76,8 @@ impl Replica {
         }
     }
 
-    /// Whether this producer can run a follower's blocks. It then skips none, since a follower can
-    /// give back later only the segments that have a seal.
+    /// Whether this producer can run a follower's blocks. It then skips none, since what a follower
+    /// gives back later without a seal is proved only by running the whole chain again.
     pub(super) fn can_run_followers_blocks(&self) -> bool {
         let next = self.chain.confirmed().block.height.next();
         self.seeks_chain()

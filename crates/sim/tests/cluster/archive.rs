@@ -39,7 +39,7 @@ fn copies(net: &Net, segment: u64) -> usize {
 }
 
 /// Gets a block at a node, as its API would, and says how long that took.
-fn recall_ms(net: &mut Net, at: usize, height: u64) -> u64 {
+pub(crate) fn recall_ms(net: &mut Net, at: usize, height: u64) -> u64 {
     let start_ms = net.now_ms();
     while !net.recall(at, Height(height)).unwrap() {
         assert!(net.now_ms() < start_ms + 20_000, "node {at} cannot get block {height}");

@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "eeed668f56b10286736334382c3327d276c573537228d63b6a514ed6824890ec"
+        "70cfa738b24fb27bf00972d10733bdad787f5a0caff25987de08f3991fc0c22e"
     );
 }

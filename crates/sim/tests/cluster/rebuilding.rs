@@ -63,6 +63,51 @@ fn a_producer_does_not_wait_for_ever_for_a_share_that_nobody_has() {
 }
 
 #[test]
+fn a_producer_does_not_wait_again_at_each_start_for_a_share_that_it_has_given_up() {
+    let mut net = frugal(4, 0);
+    net.kill(0);
+    (1..4).for_each(|at| net.nodes[at].disk.remove(&format!("piece-000000001-{at}")).unwrap());
+    wipe(&mut net, 0);
+    net.until("it has given up", 90_000, |net| !net.view(0).is_rebuilding);
+    net.run_slots(1);
+    net.kill(0);
+    net.start(0);
+    net.until("it is ready", 4_000, |net| net.view(0).ready && !net.view(0).is_rebuilding);
+    assert!(net.view(0).counters.lacking_segments > 0);
+}
+
+#[test]
+fn a_wiped_producer_waits_for_sealed_segments_even_if_a_later_one_is_called_forgone() {
+    let mut net = frugal(4, 0);
+    net.tamper = Some(Box::new(|_, _, message| match message {
+        Message::Status(status) => Some(Message::Status(Status { forgone_below: 4, ..status })),
+        Message::Archive(Talk::Answer(..)) => None,
+        other => Some(other),
+    }));
+    wipe(&mut net, 0);
+    net.run_slots(4);
+    let view = net.view(0);
+    assert_eq!((view.is_rebuilding, view.counters.forgone_segments), (true, 0));
+}
+
+#[test]
+fn a_wiped_producer_gets_the_sealed_segments_before_a_long_hole_before_it_is_ready() {
+    let mut net = frugal(4, 0);
+    net.run_slots(100);
+    for at in 0..4 {
+        net.kill(at);
+        let is_lost = |name: &String| (3..20).any(|it| name.contains(&format!("-{it:09}")));
+        let files = ["piece-", "whole-", "seal-", "shared-"].map(|it| net.files(at, it)).concat();
+        files.into_iter().filter(is_lost).for_each(|it| net.nodes[at].disk.remove(&it).unwrap());
+    }
+    (0..4).for_each(|at| net.start(at));
+    net.run_slots(10);
+    wipe(&mut net, 0);
+    net.until("it is ready", 90_000, |net| net.view(0).ready && !net.view(0).is_rebuilding);
+    assert!((0..3).all(|it| net.files(0, &format!("piece-{it:09}-0")).len() == 1));
+}
+
+#[test]
 fn an_archive_deep_in_the_tree_gives_back_what_the_producers_have_lost() {
     let mut net = frugal(4, 12);
     let archive = (4..16).max_by_key(|&at| depth(&net, at)).unwrap();

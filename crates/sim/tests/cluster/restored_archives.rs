@@ -1,8 +1,8 @@
 //! Old blocks on disks that are restored from copies, or wiped.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Lookup, Message, Talk};
-use marrowgate_types::{Action, Amount, Body, Height, Nonce};
+use marrowgate_replica::{Lookup, Message, Supply, Talk};
+use marrowgate_types::{Action, Amount, Block, Body, Height, Nonce};
 
 use crate::ALICE;
 use crate::archive::recall_all;
@@ -146,10 +146,15 @@ fn a_segment_is_sealed_though_no_producer_has_all_of_it() {
     recall_all(&mut net, 2, 128);
 }
 
-#[test]
-fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
+/// Producer 3 disputes a block that only producer 0 has. Without its headers nobody can prove it either.
+fn disputed(has_headers: bool) -> Net {
     let mut net = wiped_within_a_segment(4, 1..4);
-    net.tamper = Some(Box::new(|from, to, message| match message {
+    net.tamper = Some(Box::new(move |from, to, message| match message {
+        Message::Archive(Talk::Answer(item, Supply::Whole(bytes)))
+            if !has_headers && borsh::from_slice::<Vec<Block>>(&bytes).is_ok() =>
+        {
+            Some(Message::Archive(Talk::Answer(item, Supply::Nothing)))
+        }
         Message::Archive(Talk::Outlines(segment, Some(mut outlines))) if from == 3 => {
             outlines[4] = outlines[127].clone();
             Some(Message::Archive(Talk::Outlines(segment, Some(outlines))))
@@ -160,6 +165,20 @@ fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
         }
         other => Some(other),
     }));
+    net
+}
+
+#[test]
+fn a_disputed_block_is_proved_by_running_the_chain_again() {
+    let mut net = disputed(true);
+    until_first_segment_is_shared(&mut net);
+    net.kill(0);
+    recall_all(&mut net, 1, 128);
+}
+
+#[test]
+fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
+    let mut net = disputed(false);
     net.run_slots(250);
     assert!((1..3).all(|at| net.files(at, "piece-000000000").is_empty()));
     assert_eq!(net.files(0, "whole-000000000").len(), 1);
