@@ -8,12 +8,12 @@
 
 **Rejected.** Leaving a batch out while a cancel for it does not fit lets one cheap cancel delay all its senders. Giving cancels the whole block lets a stranger starve the rest.
 
-**Fix.** A batch takes the batches that cancel its transactions along, in its author's turns, and waits only if they do not fit. Cancels are sealed apart, so that no top-up passes its call that way.
-A cancel is never made ordinary: a node takes up to two blocks of them, which all leaders can hold, and refuses more.
+**Fix.** A block that holds a batch holds the cancels of its transactions too. A cancel is never made ordinary: a node takes a bounded amount, and refuses more.
+
+The first fix took whole batches of cancels along, and left cancels among the urgent transactions. That caused [F300](bug-follower-cancel-is-dropped.md), [F301](bug-top-ups-hold-back-cancels.md) and
+[F302](bug-cancels-hold-up-a-batch.md), and left [F303](bug-long-halt-strands-cancels.md). Now cancels are a kind of their own, which only admission bounds, and a leader copies the single cancels that its block needs.
 
 **Tests.** `every_cancel_that_a_node_takes_in_a_halt_wins_though_they_fill_several_blocks` in `crates/sim/tests/cluster/admission/floods.rs`,
 `a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F169`.
 
-**Cost.** While it holds any cancel, a leader looks up each transaction that it proposes. A batch can wait some blocks for its cancels, and a top-up behind up to two blocks of them.
-
-**Limit.** Worked out, and not run: each node is promised a quarter of a block of cancels, so more than twelve that all take that much at once have more than leaders hold.
+**Cost.** While it holds any cancel, a leader looks up each transaction that it proposes. See F301 and F302 for the rest.

@@ -42,7 +42,7 @@ pub(crate) fn pool_weight(capacity: Units) -> Units {
 }
 
 /// Urgent transactions beyond this share of a block are treated as any others, and so are reserved ones.
-/// Cancels never are, and are sure of as much.
+/// A node that is full takes as much of cancels.
 pub(crate) fn urgent_pool_weight(params: &Params) -> Units {
     Units(params.ordinary_units.0 / 4)
 }
@@ -64,13 +64,13 @@ pub(crate) fn send_weight(capacity: Units) -> Units {
 }
 
 /// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
-/// Honest authors stay below it.
+/// Honest authors stay below it. For cancels it is each author's own bound, since every one was promised a place.
 pub(crate) const HOLD_BLOCKS: u64 = 6;
 /// Waiting calls keep one part in this many of a block by weight, and get no more than that by size.
 /// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
 /// is spread over many blocks.
 pub(crate) const WAITING_SHARE: u64 = 8;
-/// Reserved batches go first and urgent ones next, each up to one part in this many of a block.
+/// Reserved batches go first, and then cancels and urgent ones, each up to one part in this many of a block.
 pub(crate) const URGENT_SHARE: u64 = 8;
 
 /// How often a node tells its peers its status.

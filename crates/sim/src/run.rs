@@ -1,5 +1,6 @@
 //! One run: traffic and faults for a while, then healing and the demand for progress.
 
+use marrowgate_disk::Disk;
 use marrowgate_types::{Action, Amount, Height, Params, TxId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -175,7 +176,11 @@ impl Run {
     /// Lets time pass until `done` holds. Strangers may have left more steps than the time for
     /// healing has room for. So that time lasts while blocks have held nine tenths of what they can,
     /// but only for as many steps as the calls that have yet to end have paid for by now.
-    fn await_steps(&mut self, what: &str, done: impl FnMut(&mut Self) -> bool) -> Checked {
+    pub(crate) fn await_steps(
+        &mut self,
+        what: &str,
+        done: impl FnMut(&mut Self) -> bool,
+    ) -> Checked {
         let Params { block_units, step_units, .. } = self.cluster.setup.params;
         let steps = |run: &Self| run.cluster.audit.counts[Seen::Step];
         let (before, per_block) = (steps(self), block_units.0 / step_units.0);
@@ -240,6 +245,8 @@ impl Run {
         self.demand_throughput(&honest)?;
         let cluster = &mut self.cluster;
         cluster.audit.count_forks();
+        cluster.audit.counts[Seen::ReadError] =
+            cluster.nodes.iter().map(|node| node.disk.failed_reads()).sum();
         let (counts, trace) = (cluster.audit.counts.clone(), cluster.trace());
         Ok(Report { producers: cluster.setup.producers, counts, trace, healing_ms })
     }

@@ -17,19 +17,22 @@ pub enum BatchKind {
     Ordinary,
     /// Calls to contracts that were locked when the batch was made.
     Waiting,
-    /// Transactions that must not queue behind others, such as a cancel, which races its target.
+    /// Transactions that must not queue behind others, such as a top-up, which races the end of its call.
     Urgent,
     /// What would be urgent, from the board of a reserved contract. No stranger can fill this share.
     Reserved,
+    /// Cancels and nothing else. Each races its target, so none is held back.
+    Cancels,
 }
 
 impl BatchKind {
     /// Every kind, in the order in which a node sends them.
-    pub const ALL: [Self; 4] = [Self::Reserved, Self::Urgent, Self::Ordinary, Self::Waiting];
+    pub const ALL: [Self; 5] =
+        [Self::Reserved, Self::Cancels, Self::Urgent, Self::Ordinary, Self::Waiting];
 
     /// Whether flow control lets it pass.
     pub fn is_pressing(self) -> bool {
-        matches!(self, Self::Reserved | Self::Urgent)
+        matches!(self, Self::Reserved | Self::Cancels | Self::Urgent)
     }
 }
 

@@ -14,19 +14,28 @@ use marrowgate_types::{
     BYTES_PER_UNIT, BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units,
 };
 
-use self::cancels::Cancels;
+use self::cancels::{Cancels, named};
 pub(crate) use self::checked::Checked;
 use crate::HeldBatch;
 use crate::limits::{
-    HOLD_BLOCKS, MAX_BLOCK_BATCHES, URGENT_SHARE, WAITING_SHARE, blocks_in, send_weight,
+    HOLD_BLOCKS, MAX_BLOCK_BATCHES, URGENT_SHARE, WAITING_SHARE, batch_weight, blocks_in,
+    send_weight,
 };
 
 /// For this many blocks a confirmed batch is remembered, so that a late copy is not proposed again.
 const REMEMBERED_BLOCKS: usize = 8;
+/// A block has room for at least this many batches of calls to locked contracts.
+const WAITING_BATCHES: u64 = 8;
 
-/// The size of the calls to locked contracts that one block takes at most.
+/// The largest batch of more than one call to a locked contract.
+pub(crate) fn waiting_batch_bytes(params: &Params) -> u64 {
+    params.ordinary_units.0 / WAITING_SHARE * BYTES_PER_UNIT as u64 / WAITING_BATCHES
+}
+
+/// The size of the calls to locked contracts that a block takes of a crowd. It takes only whole
+/// batches, so it may leave the room of one unused.
 pub(crate) fn waiting_bytes_per_block(params: &Params) -> u64 {
-    params.ordinary_units.0 / WAITING_SHARE * BYTES_PER_UNIT as u64
+    (WAITING_BATCHES - 1) * waiting_batch_bytes(params)
 }
 
 #[derive(Debug)]
@@ -145,9 +154,12 @@ impl Batches {
         self.backlogs_of(kind).map(|(_, backlog)| self.fill(backlog)).sum()
     }
 
-    pub(crate) fn weight_of_others(&self, kind: BatchKind) -> Units {
-        let others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
-        others.map(|(_, backlog)| backlog.bulk).sum()
+    /// The weight of the cancels in this producer's batches, and in the other authors'.
+    pub(crate) fn cancels_weight(&self) -> (Units, Units) {
+        let all: Units = self.backlogs_of(BatchKind::Cancels).map(|(_, it)| it.bulk).sum();
+        let own = self.me.and_then(|me| self.backlogs.get(&(BatchKind::Cancels, me)));
+        let own = own.map_or(Units::ZERO, |it| it.bulk);
+        (own, all - own)
     }
 
     /// What a block will take of this node's calls to locked contracts, beside the crowded authors'.
@@ -161,10 +173,13 @@ impl Batches {
 
     /// Whether this producer may send another batch of `kind`.
     pub(crate) fn may_send(&self, kind: BatchKind) -> bool {
-        let limit = match kind.is_pressing() {
-            // A cancel that is kept back may lose to its target.
-            true => HOLD_BLOCKS * self.params.ordinary_units.0 / 2,
-            false => send_weight(self.capacity).0,
+        let limit = match kind {
+            // One that is kept back may lose to its target, so only admission bounds them.
+            BatchKind::Cancels => return true,
+            BatchKind::Reserved | BatchKind::Urgent => {
+                HOLD_BLOCKS * self.params.ordinary_units.0 / 2
+            }
+            BatchKind::Ordinary | BatchKind::Waiting => send_weight(self.capacity).0,
         };
         let own = self.me.and_then(|me| self.backlogs.get(&(kind, me)));
         own.is_none_or(|own| self.fill(own) < limit / self.producers)
@@ -175,16 +190,19 @@ impl Batches {
     pub(crate) fn insert(&mut self, batch: HeldBatch) -> bool {
         let (hash, kind, author) = (batch.hash(), batch.kind(), batch.author());
         let late = Some(author) != self.me && self.confirmed.iter().any(|it| it.contains(&hash));
-        if late || self.entries.contains_key(&hash) {
+        let is_false = kind == BatchKind::Cancels
+            && (batch.transactions().is_empty()
+                || batch.transactions().iter().any(|it| named(it).is_none()));
+        if late || is_false || self.entries.contains_key(&hash) {
             return false;
         }
         let weight = batch.weight(&self.params);
         let bulk = match kind {
-            BatchKind::Ordinary | BatchKind::Urgent | BatchKind::Reserved => weight,
             BatchKind::Waiting => {
                 let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
                 weight.max(Units(WAITING_SHARE * size.0)).min(self.params.ordinary_units)
             }
+            _ => weight,
         };
         self.checked.add(&[hash]);
         self.arrivals += 1;
@@ -196,15 +214,24 @@ impl Batches {
             hash,
             Entry { batch, weight, bulk, arrival: self.arrivals, since: self.height },
         );
-        while self.total_fill(kind) > HOLD_BLOCKS * self.params.ordinary_units.0 {
-            let others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
-            let fullest = others.max_by_key(|(_, backlog)| self.fill(backlog));
-            let Some(&newest) = fullest.and_then(|(_, it)| it.hashes.values().next_back()) else {
-                break;
-            };
+        while let Some(newest) = self.surplus(kind, author) {
             self.remove(newest);
         }
         self.entries.contains_key(&hash)
+    }
+
+    /// The batch to drop, if too much of `kind` is held now that `author` has sent more.
+    fn surplus(&self, kind: BatchKind, author: ProducerId) -> Option<BatchHash> {
+        let most = HOLD_BLOCKS * self.params.ordinary_units.0;
+        let mut others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
+        let (_, fullest) = match kind {
+            BatchKind::Cancels => {
+                others.find(|&(it, backlog)| it == author && backlog.bulk.0 > most)
+            }
+            _ if self.total_fill(kind) > most => others.max_by_key(|(_, it)| self.fill(it)),
+            _ => None,
+        }?;
+        fullest.hashes.values().next_back().copied()
     }
 
     fn remove(&mut self, hash: BatchHash) {
@@ -264,33 +291,33 @@ impl Batches {
     }
 
     /// The batches for a block of at most `budget`, in the order of their arrival, without those
-    /// that its ancestors have `taken`. `turn` rotates which author goes first. No batch is chosen
-    /// without those that cancel any of its transactions.
+    /// that its ancestors have `taken`. `turn` rotates which author goes first. Beside them are the
+    /// cancels of their transactions that they lack, which the block must hold too.
     pub(crate) fn choose(
         &self,
         budget: Units,
         taken: &BTreeSet<BatchHash>,
         turn: u64,
-    ) -> Vec<BatchHash> {
+    ) -> (Vec<BatchHash>, Vec<Transaction>) {
         let (chosen, weight, waiting_bulk) = Default::default();
-        let cancels =
-            Cancels::among(self.entries.values().filter(|it| !taken.contains(&it.batch.hash())));
+        let untaken = self.entries.values().filter(|it| !taken.contains(&it.batch.hash()));
+        let cancels = Cancels::among(untaken, &self.params);
         let mut choice =
             Choice { batches: self, taken, cancels, turn, chosen, weight, waiting_bulk };
         for (kind, share) in [
             (BatchKind::Reserved, URGENT_SHARE),
+            (BatchKind::Cancels, URGENT_SHARE),
             (BatchKind::Urgent, URGENT_SHARE),
             (BatchKind::Waiting, WAITING_SHARE),
         ] {
             let most = choice.chosen.len() + MAX_BLOCK_BATCHES / share as usize;
             choice.fill(kind, budget.min(choice.weight + Units(budget.0 / share)), most);
         }
-        for kind in
-            [BatchKind::Ordinary, BatchKind::Reserved, BatchKind::Urgent, BatchKind::Waiting]
-        {
+        choice.fill(BatchKind::Ordinary, budget, MAX_BLOCK_BATCHES);
+        for kind in BatchKind::ALL.into_iter().filter(|&kind| kind != BatchKind::Ordinary) {
             choice.fill(kind, budget, MAX_BLOCK_BATCHES);
         }
-        choice.chosen.into_values().collect()
+        (choice.chosen.into_values().collect(), choice.cancels.into_copies())
     }
 }
 
@@ -301,57 +328,70 @@ struct Choice<'a> {
     turn: u64,
     /// By arrival.
     chosen: BTreeMap<u64, BatchHash>,
+    /// Of those, and of the cancels that are copied for them.
     weight: Units,
     waiting_bulk: Units,
 }
 
-impl Choice<'_> {
+impl<'a> Choice<'a> {
     /// Adds batches of `kind` up to `limit`, always from the author who has been given least. The
-    /// cancels that a batch needs go before it, and count as given to its author.
+    /// cancels that are copied for a batch count as given to its author.
     fn fill(&mut self, kind: BatchKind, limit: Units, most: usize) {
-        let Batches { entries, producers, params, withholding, held_back, .. } = self.batches;
-        let mut backlogs: Vec<_> = self
-            .batches
-            .backlogs_of(kind)
-            .map(|(_, backlog)| (backlog.hashes.values(), Vec::new()))
-            .collect();
+        let Batches { entries, producers, withholding, held_back, .. } = self.batches;
+        let mut backlogs: Vec<_> =
+            self.batches.backlogs_of(kind).map(|(_, backlog)| backlog.hashes.values()).collect();
         let count = backlogs.len().max(1);
         backlogs.rotate_left(self.turn as usize % count);
         let mut turns: BinaryHeap<_> =
             (0..backlogs.len()).map(|at| Reverse((Units::ZERO, at))).collect();
-        // A batch that is larger than the limit must not wait for ever, so the first may exceed it.
         let mut first = true;
         while let Some(Reverse((given, at))) = turns.pop().filter(|_| self.chosen.len() < most) {
-            let (hashes, next) = &mut backlogs[at];
-            if next.is_empty()
-                && let Some(hash) =
-                    hashes.find(|hash| !self.taken.contains(hash) && !held_back.contains(hash))
-            {
-                *next = self.cancels.needed_with(&entries[hash], &self.chosen);
-            }
-            let Some(&Entry { ref batch, weight, bulk, arrival, .. }) = next.pop() else {
-                continue;
-            };
-            let waiting_bulk = match batch.kind() {
-                BatchKind::Ordinary | BatchKind::Urgent | BatchKind::Reserved => self.waiting_bulk,
-                BatchKind::Waiting => self.waiting_bulk + bulk,
-            };
-            let room =
-                if first { params.ordinary_units } else { limit }.saturating_sub(self.weight);
+            let next =
+                backlogs[at].find(|hash| !self.taken.contains(hash) && !held_back.contains(hash));
+            let Some(entry) = next.map(|hash| &entries[hash]) else { continue };
             let capped =
-                withholding.contains_key(&batch.author()) && given.0 >= limit.0 / producers;
-            let fits = weight <= room && waiting_bulk <= params.ordinary_units;
-            if fits && !capped || self.chosen.contains_key(&arrival) {
-                first = false;
-                if self.chosen.insert(arrival, batch.hash()).is_none() {
-                    (self.weight, self.waiting_bulk) = (self.weight + weight, waiting_bulk);
-                }
-                turns.push(Reverse((given + weight, at)));
-            } else if batch.kind() == BatchKind::Ordinary && !capped {
-                // Waiting calls keep their order, but nothing else waits behind a big batch.
-                turns.push(Reverse((given, at)));
+                withholding.contains_key(&entry.batch.author()) && given.0 >= limit.0 / producers;
+            let weight = match self.chosen.contains_key(&entry.arrival) {
+                true => Some(entry.weight),
+                false if capped => continue,
+                false => self.add(entry, limit, first),
+            };
+            first &= weight.is_none();
+            // Waiting calls keep their order, but nothing else waits behind a big batch.
+            if weight.is_some() || kind == BatchKind::Ordinary {
+                turns.push(Reverse((given + weight.unwrap_or_default(), at)));
             }
         }
+    }
+
+    /// Adds a batch and its cancels if they fit `limit`, and says what they weigh. A batch that is larger
+    /// than the limit must not wait for ever, so the `first` may exceed it, though its cancels may not.
+    fn add(&mut self, entry: &'a Entry, limit: Units, first: bool) -> Option<Units> {
+        let (params, kind) = (&self.batches.params, entry.batch.kind());
+        let most = if first { params.ordinary_units } else { limit };
+        let is_waiting = kind == BatchKind::Waiting;
+        let waiting_bulk = self.waiting_bulk + if is_waiting { entry.bulk } else { Units::ZERO };
+        // Only a batch that holds cancels can make the block lighter by its copies.
+        if waiting_bulk > params.ordinary_units
+            || !kind.is_pressing() && self.weight + entry.weight > most
+        {
+            return None;
+        }
+        let change = self.cancels.change_for(entry);
+        let more = change.copied.saturating_sub(self.cancels.copied());
+        let weight = self.weight + entry.weight + change.copied - self.cancels.copied();
+        // Any two neighbouring batches of copies weigh more than one batch may.
+        let copy_batches = 2 * change.copied.0.div_ceil(batch_weight(params).0.max(1)) as usize;
+        if weight > most
+            || more > limit.saturating_sub(self.weight)
+            || self.chosen.len() + copy_batches >= MAX_BLOCK_BATCHES
+        {
+            return None;
+        }
+        self.cancels.apply(change);
+        self.chosen.insert(entry.arrival, entry.batch.hash());
+        (self.weight, self.waiting_bulk) = (weight, waiting_bulk);
+        Some(entry.weight + more)
     }
 }
 

@@ -63,10 +63,38 @@ impl Leader {
         (0..blocks * 80).for_each(|_| drop(self.receive(author, kind, 1_000)));
     }
 
+    /// The block's batches, and last the one of the cancels that it has copied, if any.
     fn choose(&self, turn: u64) -> Vec<HeldBatch> {
-        let chosen = self.batches.choose(BLOCK, &BTreeSet::new(), turn);
-        chosen.into_iter().map(|hash| self.batches.get(hash).unwrap()).collect()
+        let (chosen, copies) = self.batches.choose(BLOCK, &BTreeSet::new(), turn);
+        let copies = Some(copies).filter(|it| !it.is_empty());
+        let copies =
+            copies.map(|it| HeldBatch::new(Batch::new(ProducerId(0), BatchKind::Cancels, it)));
+        chosen.into_iter().map(|hash| self.batches.get(hash).unwrap()).chain(copies).collect()
     }
+
+    fn sign(&mut self, action: Action) -> Transaction {
+        self.made += 1;
+        self.transaction(action)
+    }
+
+    fn payments(&mut self, count: usize) -> Vec<Transaction> {
+        let pay = Action::Transfer { to: Address([1; 32]), amount: Default::default() };
+        (0..count).map(|_| self.sign(pay.clone())).collect()
+    }
+
+    fn cancel(&mut self, target: &Transaction) -> Transaction {
+        self.sign(Action::Cancel { nonce: target.body().nonce })
+    }
+
+    fn hold(&mut self, author: u16, kind: BatchKind, transactions: &[Transaction]) -> BatchHash {
+        let batch = HeldBatch::new(Batch::new(ProducerId(author), kind, transactions.to_vec()));
+        self.batches.insert(batch.clone());
+        batch.hash()
+    }
+}
+
+fn count(block: &[HeldBatch], transaction: &Transaction) -> usize {
+    block.iter().flat_map(|it| it.transactions()).filter(|&it| it == transaction).count()
 }
 
 fn weight(batches: &[HeldBatch], counts: impl Fn(&HeldBatch) -> bool) -> u64 {
@@ -158,7 +186,10 @@ fn a_late_copy_of_a_confirmed_batch_is_not_proposed_again() {
 #[test]
 fn a_leader_whose_receipts_are_slow_holds_back_nothing_pressing() {
     let mut leader = Leader::new();
-    let [_, _, ordinary, waiting] = BatchKind::ALL.map(|kind| leader.receive(1, kind, 100).hash());
+    let target = leader.payments(1);
+    let cancel = leader.cancel(&target[0]);
+    let [.., ordinary, waiting] =
+        BatchKind::ALL.map(|kind| leader.hold(1, kind, std::slice::from_ref(&cancel)));
     assert_eq!(BTreeSet::from_iter(leader.batches.newest_of_others()), [ordinary, waiting].into());
 }
 
@@ -166,46 +197,90 @@ fn a_leader_whose_receipts_are_slow_holds_back_nothing_pressing() {
 fn a_batch_takes_its_cancels_along_and_costs_no_other_author_its_share() {
     let mut leader = Leader::new();
     leader.flood(2, BatchKind::Ordinary, 1);
-    let pay = Action::Transfer { to: Address([1; 32]), amount: Default::default() };
-    let mut targets = Vec::new();
-    for _ in 0..500 {
-        leader.made += 1;
-        targets.push(leader.transaction(pay.clone()));
-    }
-    let cancelled = HeldBatch::new(Batch::new(ProducerId(1), BatchKind::Ordinary, targets.clone()));
-    leader.batches.insert(cancelled.clone());
+    let targets = leader.payments(500);
+    let cancelled = leader.hold(1, BatchKind::Ordinary, &targets);
+    let mut cancels = Vec::new();
     for target in &targets {
-        leader.made += 1;
-        let cancel = leader.transaction(Action::Cancel { nonce: target.body().nonce });
-        let batch = Batch::new(ProducerId(3), BatchKind::Urgent, vec![cancel]);
-        leader.batches.insert(HeldBatch::new(batch));
+        cancels.push(leader.cancel(target));
+        leader.hold(3, BatchKind::Cancels, &cancels[cancels.len() - 1..]);
     }
     assert!(weight(&leader.choose(0), by(2)) > BLOCK.0 * 2 / 5);
-    let mut cancels = 0;
     let proposed = (1..=4).any(|height| {
-        let hashes: Vec<_> = leader.choose(height).iter().map(|it| it.hash()).collect();
-        cancels += leader.choose(height).iter().filter(|it| by(3)(it)).count();
+        let block = leader.choose(height);
+        cancels.retain(|it| count(&block, it) == 0);
+        let hashes: Vec<_> = block.iter().map(|it| it.hash()).collect();
         leader.batches.confirm(Height(height), &hashes);
-        hashes.contains(&cancelled.hash())
+        hashes.contains(&cancelled)
     });
-    assert!(proposed && cancels == targets.len(), "{cancels}");
+    assert!(proposed && cancels.is_empty(), "{}", cancels.len());
 }
 
 #[test]
 fn a_batch_takes_its_cancels_along_though_they_are_held_back() {
     let mut leader = Leader::new();
-    let target = leader.receive(0, BatchKind::Ordinary, 100);
-    leader.made += 1;
-    let cancel =
-        leader.transaction(Action::Cancel { nonce: target.transactions()[0].body().nonce });
-    let cancels = HeldBatch::new(Batch::new(ProducerId(0), BatchKind::Urgent, vec![cancel]));
-    leader.batches.insert(cancels.clone());
-    leader.batches.hold_back([cancels.hash()].into());
-    assert_eq!(leader.choose(0).len(), 2);
+    let target = leader.payments(1);
+    let cancel = leader.cancel(&target[0]);
+    leader.hold(0, BatchKind::Ordinary, &target);
+    let cancels = leader.hold(0, BatchKind::Cancels, std::slice::from_ref(&cancel));
+    leader.batches.hold_back([cancels].into());
+    let block = leader.choose(0);
+    assert_eq!([&target[0], &cancel].map(|it| count(&block, it)), [1, 1]);
+}
+
+#[test]
+fn a_long_chain_of_cancels_holds_up_no_batch() {
+    let mut leader = Leader::new();
+    let mut chain = leader.payments(1);
+    leader.hold(1, BatchKind::Ordinary, &chain);
+    (0..1_000).for_each(|at| chain.push(leader.cancel(&chain[at].clone())));
+    chain[1..].rchunks(40).for_each(|some| _ = leader.hold(2, BatchKind::Cancels, some));
+    let block = leader.choose(0);
+    assert!(chain[..5].iter().all(|it| count(&block, it) == 1));
+}
+
+#[test]
+fn only_an_author_who_sends_more_cancels_than_it_may_take_loses_any() {
+    let mut leader = Leader::new();
+    let target = leader.payments(1);
+    for (author, blocks) in [(1, 5), (2, 5), (3, 9)] {
+        for _ in 0..blocks * BLOCK.0 / 233 {
+            let cancel = leader.cancel(&target[0]);
+            let hash = leader.hold(author, BatchKind::Cancels, &[cancel]);
+            assert!(author == 3 || leader.batches.get(hash).is_some());
+        }
+    }
+    assert_eq!(leader.batches.cancels_weight().1.0.div_ceil(BLOCK.0), 5 + 5 + HOLD_BLOCKS);
+    for others in [&target[..], &[]] {
+        let hash = leader.hold(1, BatchKind::Cancels, others);
+        assert!(leader.batches.get(hash).is_none(), "such batches have no other bound");
+    }
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn a_block_holds_each_cancel_of_its_payments_once_and_stays_within_its_weight(
+        sizes in prop::collection::vec((0..4u16, 1..230usize), 1..12),
+        named in prop::collection::btree_set(0..2_000usize, 0..900).prop_map(Vec::from_iter).prop_shuffle(),
+    ) {
+        let mut leader = Leader::new();
+        let payments = leader.payments(2_600);
+        let mut left = &payments[..];
+        for (author, size) in sizes {
+            leader.hold(author, BatchKind::Ordinary, left.split_off(..size).unwrap());
+        }
+        let cancels: Vec<_> = named.iter().map(|&at| leader.cancel(&payments[at])).collect();
+        for (some, author) in cancels.chunks(40).zip((0..4).cycle()) {
+            leader.hold(author, BatchKind::Cancels, some);
+        }
+        let block = leader.choose(0);
+        prop_assert!(weight(&block, |_| true) <= BLOCK.0);
+        prop_assert!(block.iter().any(|it| it.kind() == BatchKind::Ordinary));
+        for (&at, cancel) in named.iter().zip(&cancels) {
+            prop_assert!((count(&block, &payments[at])..=1).contains(&count(&block, cancel)));
+        }
+    }
+
     #[test]
     fn blocks_stay_within_their_weight_and_take_every_batch_once(
         received in prop::collection::vec((0..4u16, any::<bool>(), prop_oneof![9 => 40..3_000u64, 1 => 40..65_000u64]), 0..40),

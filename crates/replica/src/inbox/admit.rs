@@ -10,7 +10,7 @@ use marrowgate_types::{
 use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report};
-use crate::limits::{MAX_RIVALS, pool_weight, send_weight, urgent_pool_weight};
+use crate::limits::{HOLD_BLOCKS, MAX_RIVALS, pool_weight, urgent_pool_weight};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
 
@@ -27,6 +27,9 @@ const SMALL_LINE_SHARE: u64 = 256;
 const SMALL_LINES_SHARE: u64 = 8;
 /// A pressing class that is full still takes from a share that has less than one part in this many.
 const SURE_SHARE: u64 = 8;
+/// A node takes the cancels that other nodes have accepted until it holds so many blocks of cancels. Its own
+/// clients can fill half of that. Leaders hold more of each author, since they may be a block behind it.
+const RELAYED_CANCEL_BLOCKS: u64 = HOLD_BLOCKS - 2;
 
 /// How much more the outbox can take.
 #[derive(Debug, Clone, Copy)]
@@ -38,8 +41,10 @@ pub(crate) struct Room {
     pub(crate) waiting_bytes: usize,
     /// What blocks will take in good time of this node's calls to locked contracts.
     pub(crate) line_bytes: u64,
-    /// The weight of the other producers' urgent batches.
-    pub(crate) urgent_elsewhere: Units,
+    /// The weight of the cancels in its outbox and its batches. A block may have a copy of some, so the pool lacks those.
+    pub(crate) own_cancels: Units,
+    /// The same in the other producers' batches.
+    pub(crate) other_cancels: Units,
     /// Whether blocks are not taking what it has sent.
     pub(crate) congested: bool,
     /// The heaviest block that the producers can run in time.
@@ -52,7 +57,7 @@ impl Room {
             Class::Ordinary => Some(&mut self.ordinary_bytes),
             Class::Bulky => Some(&mut self.bulky_bytes),
             Class::Waiting => Some(&mut self.waiting_bytes),
-            Class::Reserved | Class::Urgent => None,
+            Class::Reserved | Class::Cancels | Class::Urgent => None,
         }
     }
 }
@@ -215,36 +220,42 @@ impl Inbox {
                 let parts = if pending.is_light { 2 } else { u64::from(is_small) };
                 pool.load.bytes >= self.pool_bytes + parts * (self.pool_bytes / SMALL_LINES_SHARE)
             }
-            BatchKind::Reserved | BatchKind::Urgent => false,
+            BatchKind::Reserved | BatchKind::Cancels | BatchKind::Urgent => false,
         }
     }
 
     /// Whether an acknowledgement would mislead, since a block would hold the transaction too late:
     /// a call after its deadline, or a cancel after its target.
-    fn would_be_late(&self, pending: &Pending, room: Room) -> bool {
+    fn would_be_late(&self, pending: &Pending, is_client: bool, room: Room) -> bool {
         let (pool, body) = (self.pool.lock(), pending.transaction.body());
         match body.action {
-            // It is in time if every leader has it, so it must fit what producers send ahead. Half
-            // of that is kept for those whose targets this node holds.
-            Action::Cancel { nonce } if pending.class == Class::Urgent => {
+            // Every leader gets and keeps each cancel that is taken, so this is all that bounds them.
+            Action::Cancel { nonce } if pending.class == Class::Cancels => {
+                let own = room.own_cancels.max(pool.load.weight(BatchKind::Cancels));
+                let blocks = |weight: Units| weight.0 / self.params.ordinary_units.0;
+                let all = blocks(own + room.other_cancels);
+                if !is_client {
+                    // Its sender has been answered, so it gets room that no producer's clients can fill.
+                    let most = RELAYED_CANCEL_BLOCKS;
+                    return blocks(own) >= most || all >= most + self.producers;
+                }
                 let claims = pool.claims(body.sender, nonce);
-                let most = send_weight(self.params.ordinary_units).0;
-                let most = if claims.targets > 0 && claims.naming == 0 { most } else { most / 2 };
-                let own = pool.weight_of(Share::Cancels);
-                own >= urgent_pool_weight(&self.params) && (own + room.urgent_elsewhere).0 >= most
+                let holds_target = claims.targets > 0 && claims.naming == 0;
+                own >= urgent_pool_weight(&self.params) && all > u64::from(holds_target)
             }
-            _ => pending.class == Class::Waiting && pool.is_behind(pending, room.line_bytes),
+            _ => {
+                is_client
+                    && pending.class == Class::Waiting
+                    && pool.is_behind(pending, room.line_bytes)
+            }
         }
     }
 
-    /// Whether a pressing class takes another transaction of `share`.
+    /// Whether the reserved or the urgent class takes another transaction of `share`.
     fn has_room_for(&self, pool: &Contents, share: Share) -> bool {
-        let taken = match share {
-            // As an ordinary transaction it could be in a later block than its target.
-            Share::Cancels => return true,
-            Share::Board(_) => pool.load.weight(BatchKind::Reserved),
-            _ => pool.load.weight(BatchKind::Urgent) - pool.weight_of(Share::Cancels),
-        };
+        let is_board = matches!(share, Share::Board(_));
+        let taken =
+            pool.load.weight(if is_board { BatchKind::Reserved } else { BatchKind::Urgent });
         let most = urgent_pool_weight(&self.params);
         taken < most || pool.weight_of(share).0 < most.0 / SURE_SHARE
     }
@@ -270,10 +281,8 @@ impl Inbox {
         let is_kept = matches!(source, Source::Keep { .. });
         let kind = if is_kept { BatchKind::Waiting } else { pending.class.kind() };
         let is_client = matches!(source, Source::Client(_));
-        // A follower may have acknowledged the cancel, but must not fill the mesh with them.
-        let is_timed = is_client || !is_kept && pending.share == Some(Share::Cancels);
         if self.is_full(&pending, kind, sitting.room)
-            || is_timed && self.would_be_late(&pending, sitting.room)
+            || self.would_be_late(&pending, is_client, sitting.room)
         {
             return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
         }
@@ -304,6 +313,9 @@ impl Inbox {
         if let Some(bytes) = room_bytes {
             *bytes = bytes.saturating_sub(transaction.size_bytes());
         }
+        if pending.class == Class::Cancels {
+            sitting.room.own_cancels += pending.weight;
+        }
         Ok(Ok(pending))
     }
 
@@ -319,18 +331,21 @@ impl Inbox {
                 admission.would_wait(call.contract)?.then_some(call.contract),
                 if bulky { None } else { admission.reservation(transaction)?.map(Share::Callers) },
             ),
-            Action::Cancel { .. } => (None, Some(Share::Cancels)),
             Action::TopUp { .. } => (None, Some(Share::TopUps)),
             Action::Stop { .. } => (None, Some(Share::Stops)),
             _ => (None, None),
         };
-        let office = urgent.map(|_| admission.office(transaction.body().sender)).transpose()?;
+        let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
+        let is_pressing = is_cancel || urgent.is_some();
+        let office =
+            is_pressing.then(|| admission.office(transaction.body().sender)).transpose()?;
         let (pool, waits) = (self.pool.lock(), awaited.is_some());
         let mut shares = office.flatten().map(Share::Board).into_iter().chain(urgent);
         let share = shares.find(|&share| self.has_room_for(&pool, share));
         let class = match share {
             Some(Share::Board(_)) => Class::Reserved,
             Some(_) => Class::Urgent,
+            None if is_cancel => Class::Cancels,
             None if waits => Class::Waiting,
             None if bulky => Class::Bulky,
             None => Class::Ordinary,

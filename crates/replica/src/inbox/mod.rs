@@ -50,6 +50,7 @@ pub(crate) struct Report {
 
 pub(crate) struct Inbox {
     params: Params,
+    producers: u64,
     pool_bytes: u64,
     pool: Pool,
     journal: Journal,
@@ -85,6 +86,7 @@ impl Inbox {
     ) -> Result<Self, Halt> {
         Ok(Self {
             params,
+            producers: committee.size() as u64,
             pool_bytes,
             pool: Pool::default(),
             journal: Journal::open(disk, committee.chain(), confirmed)?,

@@ -24,7 +24,7 @@ pub(crate) struct Pending {
     pub(crate) waits: bool,
     /// Whether it is such a call, and one of the first few of its sender to that contract.
     pub(crate) is_light: bool,
-    /// Whose room it takes, if its class is a pressing one.
+    /// Whose room it takes, if its class is reserved or urgent.
     pub(super) share: Option<Share>,
     /// The most that it can take from its sender.
     pub(super) reserved: Amount,
@@ -54,6 +54,7 @@ pub(crate) const BULKY_BYTES: usize = 2 << 10;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
     Reserved,
+    Cancels,
     Urgent,
     Ordinary,
     /// Ordinary for a block, but large, or behind a large one of its sender. An import is made of these.
@@ -63,12 +64,13 @@ pub(crate) enum Class {
 
 impl Class {
     /// Every class, the most pressing first.
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Reserved, Self::Urgent, Self::Ordinary, Self::Bulky, Self::Waiting];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Reserved, Self::Cancels, Self::Urgent, Self::Ordinary, Self::Bulky, Self::Waiting];
 
     pub(crate) fn kind(self) -> BatchKind {
         match self {
             Self::Reserved => BatchKind::Reserved,
+            Self::Cancels => BatchKind::Cancels,
             Self::Urgent => BatchKind::Urgent,
             Self::Ordinary | Self::Bulky => BatchKind::Ordinary,
             Self::Waiting => BatchKind::Waiting,
@@ -81,14 +83,13 @@ impl Class {
     }
 }
 
-/// Those who are each sure of some room in a pressing class. A number is a reservation's position.
+/// Those who are each sure of some room in the reserved or the urgent class. A number is a reservation's position.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Share {
     /// In the reserved class.
     Board(usize),
     /// The calls of anyone to a reserved contract that has no board, and what a board has no room for.
     Callers(usize),
-    Cancels,
     TopUps,
     Stops,
 }

@@ -246,6 +246,15 @@ impl Mempool {
         self.outbox.seal_for_block(around);
     }
 
+    /// Seals the cancels that this leader has copied for its block, and names their batches.
+    pub(crate) fn seal_copies(
+        &mut self,
+        around: &mut Around<'_>,
+        cancels: &[Transaction],
+    ) -> Vec<BatchHash> {
+        self.outbox.seal_copies(around, cancels)
+    }
+
     /// Drops from the outbox what the blocks that this node has caught up on already hold.
     pub(crate) fn sift_outbox(&mut self, around: &mut Around<'_>) {
         let (mut queued, pool) = (self.outbox.take_all(), self.pool());

@@ -9,15 +9,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{Action, Batch, BatchHash, BatchKind, Params, Timestamp};
+use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction};
 
 use super::Around;
 use super::queue::Queue;
 use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
+use crate::batches::waiting_batch_bytes;
 use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
-use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in};
+use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in, fill};
 use crate::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, WaitStage};
 
@@ -122,9 +123,11 @@ impl Outbox {
         let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
         let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
         let line_blocks = blocks_in(around.io.params, LINE_MS, 4);
+        let (own_cancels, other_cancels) = around.batches.cancels_weight();
         Room {
             line_bytes: line_blocks * around.batches.own_waiting_bytes_per_block(),
-            urgent_elsewhere: around.batches.weight_of_others(BatchKind::Urgent),
+            own_cancels: own_cancels + self.queues[Class::Cancels as usize].weight,
+            other_cancels,
             capacity: around.batches.capacity(),
             ordinary_bytes,
             bulky_bytes,
@@ -205,23 +208,35 @@ impl Outbox {
                 let share = window
                     .flight_bytes(class.in_background())
                     .checked_div(spreader.copies(around, queue.bytes));
-                let most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
-                let first_came = Timestamp(around.io.now.0.saturating_sub(queue.waited_ms(now_ms)));
-                // Cancels have batches of their own, which a leader may take out of turn.
-                let (cancels, rest) = queue
-                    .take(limit, most_bytes)
-                    .into_iter()
-                    .partition(|it| matches!(it.body().action, Action::Cancel { .. }));
-                for transactions in [rest, cancels].into_iter().filter(|it: &Vec<_>| !it.is_empty())
-                {
-                    let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
-                    spreader.spread(around, window, &batch, class.in_background());
-                    spreader.count(&around.io, batch.size_bytes(), true);
-                    admitted.insert(batch.hash(), first_came);
-                    around.hold(batch);
+                let mut most_bytes = share.unwrap_or(usize::MAX).max(LEAST_BATCH_BYTES);
+                if class == Class::Waiting {
+                    most_bytes = most_bytes.min(waiting_batch_bytes(around.io.params) as usize);
                 }
+                let first_came = Timestamp(around.io.now.0.saturating_sub(queue.waited_ms(now_ms)));
+                let transactions = queue.take(limit, most_bytes);
+                let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
+                admitted.insert(batch.hash(), first_came);
+                spreader.launch(around, window, batch, class.in_background());
             }
         }
+    }
+
+    /// Seals the cancels that a leader has copied for its block, and names their batches.
+    pub(super) fn seal_copies(
+        &mut self,
+        around: &mut Around<'_>,
+        cancels: &[Transaction],
+    ) -> Vec<BatchHash> {
+        let (params, mut left, mut hashes) = (around.io.params, cancels, Vec::new());
+        while let Some(author) = around.io.me.producer().filter(|_| !left.is_empty()) {
+            let weight = |it: &Transaction| it.weight(params).0 as usize;
+            let some = fill(batch_weight(params).0 as usize, left.iter().cloned(), weight);
+            left = &left[some.len()..];
+            let batch = HeldBatch::new(Batch::new(author, BatchKind::Cancels, some));
+            hashes.push(batch.hash());
+            self.spreader.launch(around, &mut self.window, batch, false);
+        }
+        hashes
     }
 
     fn forward(&mut self, around: &mut Around<'_>) {

@@ -139,16 +139,18 @@ impl Spreader {
         relays.div_ceil(self.pieces_needed(around, bytes).unwrap_or(1))
     }
 
-    /// Sends a new batch to every recipient.
-    pub(super) fn spread(
+    /// Sends a new batch to every recipient, and holds it for a block.
+    pub(super) fn launch(
         &mut self,
         around: &mut Around<'_>,
         window: &mut Window,
-        batch: &HeldBatch,
+        batch: HeldBatch,
         in_background: bool,
     ) {
         let all = self.recipients.keys().copied().collect();
-        self.send(around, window, batch, all, in_background);
+        self.send(around, window, &batch, all, in_background);
+        self.count(&around.io, batch.size_bytes(), true);
+        around.hold(batch);
     }
 
     /// Sends a batch to those who lack it, and returns the bytes that this takes.

@@ -284,12 +284,13 @@ impl Replica {
         self.seal_for_block();
         let unconfirmed =
             self.chain.tree.lineage(parent.hash).flat_map(|(_, it)| &it.block.batches);
+        let taken = unconfirmed.copied().collect();
         let budget = Units(self.batches.capacity().0 >> failed.min(MAX_HALVINGS));
-        let mut batches =
-            self.batches.choose(budget, &unconfirmed.copied().collect(), parent.height.0);
-        if !self.has_heard_of_cancels(time) {
-            batches.clear();
-        }
+        let (mut batches, cancels) = match self.has_heard_of_cancels(time) {
+            true => self.batches.choose(budget, &taken, parent.height.0),
+            false => Default::default(),
+        };
+        batches.extend(self.with_mempool(|mempool, around| mempool.seal_copies(around, &cancels)));
         let (height, parent) = (parent.height.next(), parent.hash);
         let block = Block {
             rules: Rules::CURRENT,

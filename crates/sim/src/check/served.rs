@@ -35,6 +35,8 @@ pub(super) struct Served {
     has_lost_disk: bool,
     /// Whether it has been damaged since it last started.
     damage_unmet: bool,
+    /// How often damage has stopped it.
+    damage_stops: u64,
 }
 
 impl Audit {
@@ -168,6 +170,10 @@ impl Audit {
         self.nodes[at].damaged
     }
 
+    pub(crate) fn damage_stops(&self, at: usize) -> u64 {
+        self.nodes[at].damage_stops
+    }
+
     pub(crate) fn halted(&mut self, at: usize, halt: &Halt) -> Checked {
         let state = match halt {
             Halt::State(error) | Halt::Ledger(Fault::Store(error)) => Some(error),
@@ -196,6 +202,7 @@ impl Audit {
             (_, Halt::OwnKeyInUse(_)) if node.votes_twice => {}
             _ if damage && node.damaged => {
                 (node.confirmed, node.finalized) = Default::default();
+                node.damage_stops += 1;
                 self.counts[Seen::MetDamage] += 1;
             }
             _ => return Err(violation!(Halt, "node {at} stopped: {halt}")),

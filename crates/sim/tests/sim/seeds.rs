@@ -11,14 +11,16 @@ fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> 
 #[test]
 fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let sweep = passes(0..1_000, None);
-    for &seen in Seen::ALL {
+    // Only later seeds have read errors. A load is too seldom repeated, and has a directed test.
+    for &seen in Seen::ALL.iter().filter(|it| ![Seen::ReadError, Seen::RepeatedLoad].contains(it)) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }
 
 #[test]
 fn seeds_with_read_errors_that_pass_lose_no_block() {
-    passes((FIRST_SEED_WITH_READ_ERRORS..).take(300), None);
+    let sweep = passes((FIRST_SEED_WITH_READ_ERRORS..).take(300), None);
+    assert!(sweep.seeds[Seen::ReadError] >= 30, "too few met a read error:\n{sweep}");
 }
 
 #[test]

@@ -151,9 +151,13 @@ const PROMPT_MS: u64 = 6 * SLOT_MS;
 
 /// Four producers with small blocks, and a call to each of so many locked contracts.
 fn locked(contracts: usize, pool_bytes: u64) -> (Net, Vec<Call>) {
-    let mut net = Net::with(4, 0, |params, settings| {
+    let net = Net::with(4, 0, |params, settings| {
         (params.ordinary_units, settings.pool_bytes) = (Units(70_000), pool_bytes);
     });
+    lock(net, contracts)
+}
+
+fn lock(mut net: Net, contracts: usize) -> (Net, Vec<Call>) {
     let calls: Vec<_> = (0..contracts).map(|_| net.deploy_loop(Units(10_000_000))).collect();
     let locks = calls.iter().map(|call| net.sign(call.clone())).collect();
     assert_eq!(net.submit(0, locks), vec![Ok(()); contracts]);
@@ -201,12 +205,18 @@ fn a_short_call_passes_a_crowd_at_its_own_contract() {
 
 #[test]
 fn a_node_refuses_calls_that_would_wait_long_for_a_block_however_many_keys_send_them() {
-    for nodes in [1, 4] {
-        let (mut net, calls) = locked(1, 128 << 20);
+    let small = [1, 4].map(|nodes| (nodes, 70_000, SLOT_MS, 1_000));
+    let large = [(1, 700_000, 2_000, 1_900), (1, 5_000_000, 2_000, 12_000)];
+    for (nodes, units, slot_ms, bytes) in small.into_iter().chain(large) {
+        let net = Net::with(4, 0, |params, settings| {
+            (params.ordinary_units, params.block_time_ms) = (Units(units), slot_ms);
+            settings.pool_bytes = 128 << 20;
+        });
+        let (mut net, calls) = lock(net, 1);
         let roles = strangers(&mut net, 4_000);
         let (mut refused, mut sent) = (0, net.now());
         for (turn, some) in roles.chunks(100).enumerate() {
-            let crowd = some.iter().map(|it| signed(&net, it, 0, padded(&calls[0], 1_000)));
+            let crowd = some.iter().map(|it| signed(&net, it, 0, padded(&calls[0], bytes)));
             let verdicts = net.submit(turn % nodes, crowd.collect());
             refused += verdicts.iter().filter(|it| matches!(it, Err(Refusal::Full { .. }))).count();
             sent = net.now();
@@ -215,7 +225,8 @@ fn a_node_refuses_calls_that_would_wait_long_for_a_block_however_many_keys_send_
         let is_empty = |net: &Net| net.views().all(|view| view.counters.pool_transactions == 0);
         net.until("blocks hold all that was taken", 200_000, is_empty);
         let waited_ms = net.now().ms_since(sent);
-        assert!(refused > 0 && waited_ms < 60_000, "{refused} refused, {waited_ms} ms");
+        let is_in_time = waited_ms <= 30_000 + PROMPT_MS;
+        assert!(refused > 0 && is_in_time, "{units} units: {refused} refused, {waited_ms} ms");
     }
 }
 
@@ -318,4 +329,108 @@ fn every_cancel_that_a_node_takes_in_a_halt_wins_though_they_fill_several_blocks
         net.run_slots(2);
         assert_eq!(net.view(0).finalized.state.balance(ALICE).unwrap().0, 1_500 - taken as u128);
     }
+}
+
+/// Gives each of the first `nodes` as much of a stranger's `action` as it takes, up to `most`.
+fn crowd(net: &mut Net, nodes: usize, most: usize, action: &Action) {
+    for at in 0..nodes {
+        let crowd = (0..most).map(|_| net.sign(action.clone())).collect();
+        net.submit(at, crowd);
+    }
+}
+
+/// Has `payer` take a payment of the steward, and `canceller` its cancel.
+fn pay_and_cancel(net: &mut Net, payer: usize, canceller: usize) {
+    for (at, nonce, action) in [(payer, 0, pay(1)), (canceller, 1, cancel(0))] {
+        assert_eq!(net.submit(at, vec![signed(net, "fees", nonce, action)]), [Ok(())]);
+    }
+}
+
+fn assert_cancel_wins(net: &mut Net) {
+    let is_done = |net: &Net| net.views().all(|view| view.counters.pool_transactions == 0);
+    net.until("blocks hold them all", 60_000, is_done);
+    assert_eq!(net.view(0).confirmed.state.balance(ALICE).unwrap().0, 0);
+}
+
+/// A network with small blocks and a funded steward, just after a block that will be the last for 4 s.
+fn between_slow_blocks(producers: usize, followers: usize) -> Net {
+    let mut net = Net::with(producers, followers, |params, _| {
+        (params.ordinary_units, params.block_time_ms) = (Units(70_000), 4_000);
+    });
+    fund(&mut net, other(), 1 << 20);
+    net
+}
+
+/// The funded user's cancels of nonces that it never uses.
+fn spare_cancels(net: &mut Net, count: usize) -> Vec<Transaction> {
+    let mut spare = |_| {
+        let unused = net.sign(pay(0)).body().nonce;
+        net.sign(cancel(unused.0))
+    };
+    (0..count).map(&mut spare).collect()
+}
+
+#[test]
+fn a_followers_cancel_wins_though_the_producers_take_no_more_from_clients() {
+    for payer in 0..4 {
+        let mut net = between_slow_blocks(4, 1);
+        for at in 0..4 {
+            let crowd = spare_cancels(&mut net, 400);
+            assert!(net.submit(at, crowd)[399].is_err(), "the node is full");
+        }
+        net.run_ms(2_100);
+        pay_and_cancel(&mut net, payer, 4);
+        assert_cancel_wins(&mut net);
+    }
+}
+
+#[test]
+fn a_cancel_wins_though_top_ups_fill_the_mesh() {
+    let mut net = between_slow_blocks(16, 0);
+    crowd(&mut net, 16, 9, &top_up());
+    net.run_ms(2_100);
+    pay_and_cancel(&mut net, 0, 0);
+    assert_cancel_wins(&mut net);
+}
+
+#[test]
+fn a_cancel_wins_after_a_halt_that_has_left_thousands_of_tiny_batches() {
+    let mut net = Net::with(8, 0, |params, _| params.ordinary_units = Units(5_000_000));
+    fund(&mut net, other(), 1 << 20);
+    (4..8).for_each(|producer| net.kill(producer));
+    for _ in 0..3_200 {
+        for at in 0..4 {
+            let one = spare_cancels(&mut net, 1);
+            assert_eq!(net.submit(at, one), [Ok(())]);
+        }
+        net.run_slots(1);
+    }
+    pay_and_cancel(&mut net, 0, 0);
+    net.run_slots(2);
+    (4..8).for_each(|producer| net.start(producer));
+    assert_cancel_wins(&mut net);
+}
+
+#[test]
+fn a_strangers_cancels_hold_up_no_transaction_in_the_batch_of_their_targets_or_after_it() {
+    let mut net = Net::with(4, 0, |params, _| params.ordinary_units = Units(70_000));
+    fund(&mut net, other(), 1 << 20);
+    net.mid_slot();
+    let mut baits = net.transfers(ALICE, 150);
+    let honest = [0, 1].map(|nonce| signed(&net, "fees", nonce, pay(0)));
+    assert_eq!(net.submit(0, [&baits[..], &honest[..1]].concat()), vec![Ok(()); 151]);
+    for slot in 0..3 {
+        for at in 0..4 {
+            let mut crowd = spare_cancels(&mut net, 400);
+            for named in crowd.iter_mut().step_by(35) {
+                *named = net.sign(cancel(baits.pop().unwrap().body().nonce.0));
+            }
+            assert!(net.submit(at, crowd)[399].is_err(), "the node is full");
+        }
+        if slot == 0 {
+            assert_eq!(net.submit(0, honest[1..].to_vec()), [Ok(())]);
+        }
+        net.mid_slot();
+    }
+    assert_eq!(honest.map(|it| net.replica(0).pool().contains(it.id())), [false; 2]);
 }

@@ -1,0 +1,14 @@
+# F306: followers can accept more cancels than their producer takes
+
+**Found** while fixing [F300](bug-follower-cancel-is-dropped.md).
+
+**How it shows.** A stranger fills so many followers of one producer with cancels that it holds 4 blocks of them. A follower then accepts one more, the producer drops it, and its target is paid.
+
+**Cause.** Each follower takes a quarter of a block of cancels on its own word, and there may be thousands of followers. No producer can hold all that.
+
+**What was tried.** Holding the cancel back, where it is now dropped, loses in the same way. A sure share for each link fails against a stranger who uses the same follower or its subtree.
+The follower could answer only once a producer has taken the cancel. That needs an answer across every hop, and would refuse cancels while a follower is cut off, which now win if its link returns in time. It was not built.
+
+The sender is not misled: `cancel` says that it has succeeded only once a block shows that.
+
+**Test.** `known-bugs/run F306`.
