@@ -102,6 +102,8 @@ pub(crate) struct Block {
     pub(crate) ahead_on_bytes: u64,
     /// How many calls may be released after the new transactions.
     pub(crate) owed_releases: u64,
+    /// The most effort for each unit that a new call has had beyond all estimate.
+    pub(crate) dearest_unit: u64,
     pub(crate) code: HeldCode,
 }
 
@@ -135,6 +137,7 @@ impl Block {
             lines_had: 0,
             ahead_on_bytes: 0,
             owed_releases: OWED_RELEASES,
+            dearest_unit: 0,
             code: HeldCode::default(),
         })
     }

@@ -63,6 +63,8 @@ pub(crate) struct Effort {
     pub(crate) footprint: Option<Footprint>,
     /// What the bytes so far count as.
     on_bytes: u64,
+    /// The same for bytes or far chunks, which no estimate of a run foretells.
+    unforeseen: u64,
     /// The far chunks of the run or slice that is to be counted next.
     pub(crate) far_loads: u64,
 }
@@ -71,8 +73,19 @@ impl Effort {
     /// A count that begins at `spent`, with nothing on offer.
     pub(crate) fn new(rates: &'static Rates, spent: u64) -> Self {
         let (seen, footprint) = (HashSet::new(), (rates.byte > 0).then(Footprint::default));
-        let (until, offered, loading, on_bytes, far_loads) = Default::default();
-        Self { rates, spent, until, offered, loading, seen, footprint, on_bytes, far_loads }
+        let (until, offered, loading, on_bytes, unforeseen, far_loads) = Default::default();
+        Self {
+            rates,
+            spent,
+            until,
+            offered,
+            loading,
+            seen,
+            footprint,
+            on_bytes,
+            unforeseen,
+            far_loads,
+        }
     }
 
     pub(crate) fn spent(&self) -> u64 {
@@ -85,6 +98,10 @@ impl Effort {
 
     pub(crate) fn on_bytes(&self) -> u64 {
         self.on_bytes
+    }
+
+    pub(crate) fn unforeseen(&self) -> u64 {
+        self.unforeseen
     }
 
     /// Offers this much to the next part of the block.
@@ -128,8 +145,9 @@ impl Effort {
     /// the bytes or the far chunks were the most of it.
     fn spend_time_or_bytes(&mut self, nanoseconds: u64) -> bool {
         let on_bytes = self.rates.byte * self.footprint.as_mut().map_or(0, Footprint::take_bytes);
-        self.on_bytes += on_bytes;
         let on_depth = self.rates.far_load * std::mem::take(&mut self.far_loads);
+        self.on_bytes += on_bytes;
+        self.unforeseen += on_bytes.max(on_depth);
         self.spend((nanoseconds + on_depth).max(on_bytes));
         on_bytes.max(on_depth) > nanoseconds
     }

@@ -191,7 +191,11 @@ impl Execution {
         effort: &mut Effort,
     ) -> Result<Option<Ending>> {
         self.host.footprint = effort.footprint.take();
-        self.host.most_far_loads = effort.most_far_loads(offer);
+        // A cap promises that its method takes no lock. At these prices such a run has paid for all depth
+        // but what it has just made, which is in memory and under 100,000 chunks.
+        let is_capped = self.cap().is_some_and(|cap| cap.to_fuel() <= offer);
+        let runs_whole = is_capped && self.host.prices.prices_scanned_depth;
+        self.host.most_far_loads = if runs_whole { u64::MAX } else { effort.most_far_loads(offer) };
         let ending = self.run(offer, max_units);
         // Only the last output is kept.
         if matches!(ending, Ok(Some(Ok(())))) && !self.host.effects.output.is_empty() {
@@ -202,9 +206,13 @@ impl Execution {
         ending
     }
 
+    fn cap(&self) -> Option<Units> {
+        self.host.outlook.as_ref()?.cap
+    }
+
     /// Runs one step of at most `offer`, and says how the call ended if it did.
     pub(crate) fn run(&mut self, offer: Fuel, max_units: Units) -> Result<Option<Ending>> {
-        let cap = self.host.outlook.as_ref().and_then(|it| it.cap).filter(|&cap| cap <= max_units);
+        let cap = self.cap().filter(|&cap| cap <= max_units);
         let prepaid = cap.unwrap_or(max_units).to_fuel() - self.fuel_used();
         let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
         self.pages.check()?;

@@ -23,6 +23,8 @@ const TURN_CHANGE: u64 = 30_000;
 /// Once new calls have had half of their effort, one runs only if this many like it would fit. So
 /// dear calls leave the rest to cheap ones, wherever those lie in the block.
 const ROOM: u64 = 16;
+/// Ordinary writes count as up to this many times the estimate of their call.
+const SURPRISE: u64 = 4;
 
 /// Says whether the call began. Otherwise it is long, and its run has left no trace.
 fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
@@ -46,18 +48,25 @@ pub(super) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
     let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
     let most = rates::of_first_run(&world.charter.params, bytes_to_load, call.max_units);
-    let has_room = block.effort.left() > (ROOM * most).min(block.effort.offered() / 2);
+    let units = call.max_units.min(block.first_step.to_units()).0;
+    let needed = (ROOM * most).max(2 * block.dearest_unit * units);
+    let has_room = block.effort.left() > needed.min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
     let (prices, began_on_board) = (world.charter.rules, false);
     call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
-        let (left, on_bytes) = (block.effort.left(), block.effort.on_bytes());
+        let (left, before) = (block.effort.left(), block.effort.unforeseen());
         let began = begin(block, &call, input, false)?;
-        // Nothing foretells a run's bytes, so the last of the first half could take the second too.
-        let quarter = block.effort.offered() / 4;
-        if left > 2 * quarter && block.effort.on_bytes() - on_bytes > quarter {
+        // Nothing foretells a run's bytes or depth. So the first such run must not take the second
+        // half, and later calls are judged by it.
+        let (unforeseen, quarter) =
+            (block.effort.unforeseen() - before, block.effort.offered() / 4);
+        if unforeseen > SURPRISE * most {
+            block.dearest_unit = block.dearest_unit.max(unforeseen / units.max(1));
+        }
+        if left > 2 * quarter && unforeseen > quarter {
             block.effort.restore_quarter();
         }
         if began {

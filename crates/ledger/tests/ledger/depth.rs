@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Entry, Receipt, Status};
-use marrowgate_types::{Address, Params, Rules, Units};
+use marrowgate_types::{Address, Params, Rules, Units, encode};
 
 use crate::puppet::*;
 
@@ -112,5 +112,57 @@ fn so_does_a_guaranteed_step_of_a_call_from_before_the_move() {
         assert_eq!(outcome(&receipt), outcome(&whole));
         let steps = receipt.call().unwrap().steps;
         assert!(steps + 3 >= steps_before + 100 / DIVES_IN_A_STEP, "{steps} and {steps_before}");
+    }
+}
+
+/// A key of one of two families, which is all zeros but for one nibble.
+fn tooth(family: u8, nibble: usize) -> [u8; 24] {
+    let mut key = [0; 24];
+    key[nibble / 2] = [0x10, 0x01][nibble % 2];
+    key[0] = family;
+    key
+}
+
+/// Stores keys that lie no deeper than is free, until a large value splits their buckets.
+fn prepare(chain: &mut Sandbox, contract: Address) {
+    let teeth = (2..48).flat_map(|nibble| [0, 0xf0].map(|family| tooth(family, nibble)));
+    chain.call(alice(), teeth.fold(script(), |script, key| script.set(&key, &[])).on(contract));
+}
+
+/// Splits those buckets and reads under them, for under 2,000 units that cover none of that depth.
+fn dig_and_dive() -> Script {
+    let dug = script().set(&tooth(0, 0), &[7; 4_096]).set(&tooth(0xf0, 0), &[7; 4_096]);
+    dug.open(0, b"", b"").next(0).get(0, &tooth(0, 47)).get(0, &tooth(0xf0, 47)).in_turn(2, 360)
+}
+
+#[test]
+fn depth_that_a_capped_method_makes_itself_locks_no_contract() {
+    let (mut chain, uncapped) = one_puppet(0);
+    let caps = with_section("marrowgate.caps", &encode(&(0u64, 3u8, *b"run")));
+    let contract = chain.deploy(alice(), &caps, &[]);
+    [contract, uncapped].into_iter().for_each(|it| prepare(&mut chain, it));
+    let [whole, cut] = [contract, uncapped].map(|it| chain.call(bob(), dig_and_dive().on(it)));
+    assert_eq!([&whole.status, &cut.status], [&Status::Succeeded; 2]);
+    let cut = cut.call().unwrap();
+    assert!(cut.steps > 0 && cut.used < Units(2_000), "{} and {:?}", cut.steps, cut.used);
+    assert_eq!(whole.call().unwrap().steps, 0);
+}
+
+#[test]
+fn calls_that_are_dear_by_their_depth_park_no_cheap_call() {
+    for block_time_ms in [200, 2_000] {
+        let mut chain = Sandbox::with_params(Params { block_time_ms, ..Params::default() });
+        let contracts = puppets(&mut chain, 40, 0);
+        contracts[1..].iter().for_each(|&it| prepare(&mut chain, it));
+        for &contract in &contracts[1..] {
+            send(&mut chain, bob(), capped(dig_and_dive().on(contract), 2_000));
+        }
+        let cheap = capped(script().on(contracts[0]), 40);
+        let cheap: Vec<_> = (0..100).map(|_| send(&mut chain, alice(), cheap.clone())).collect();
+        let parked: Vec<_> = chain.block().parked().collect();
+        assert!(
+            !parked.is_empty() && !parked.iter().any(|id| cheap.contains(id)),
+            "{block_time_ms}"
+        );
     }
 }

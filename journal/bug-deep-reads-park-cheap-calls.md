@@ -1,0 +1,14 @@
+# F315: calls that are dear by their depth park cheap ones
+
+**Found by** an independent, model-run test of the ledger and the engine.
+
+**How it showed.** Ten calls of 1,100 units parked all 100 calls of 10 units to another contract, at blocks of 2 s.
+
+**Cause.** The fix of F212 knew only bytes, and only one run. Each later run was again judged by its units, at 5 ms, and counted as 120.
+
+**Fix.** Depth counts like bytes there. And once a run has been far dearer than it looked, a later call of that block needs room for twice its units at that rate.
+Sixteen times, as for the estimate, was tried first, and parked the cheap calls at blocks of 200 ms.
+
+**Test.** `calls_that_are_dear_by_their_depth_park_no_cheap_call` in `crates/ledger/tests/ledger/depth.rs`, and `known-bugs/run F315`.
+
+**Cost.** In such a block, honest calls that prepay many units are parked a little sooner.
