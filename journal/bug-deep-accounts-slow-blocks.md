@@ -5,7 +5,7 @@
 **Cause.** The accounts' trie was keyed by the raw address, and anyone may pay any address. 90 dust accounts put one under 60 branches, and a transfer to it weighed the same as any other.
 The tree of staged credits is keyed likewise.
 
-**Fix**, in rules 3. The trie holds one account for each six first bytes. Any later one, a *namesake*, lies in a second tree under the hash of its address. The move sorts out what is there already.
+**Fix**, in rules 3. The trie holds one account for each six first bytes. Any later one, a *namesake*, lies in a second tree under the hash of its address. The move once sorted out what was there already, which was [F316](bug-move-runs-out-of-memory.md).
 A call that stages credits counts the far chunks on their paths as effort.
 
 | Weighed | Why not |
@@ -18,7 +18,7 @@ A call that stages credits counts the far chunks on their paths as effort.
 **Tests.** `crates/ledger/tests/ledger/namesakes.rs`, which fails with the rule off, and shows the same effort unbounded under rules 2. The clients' vectors have a namesake's proof.
 `known-bugs/run F116` now has no gap over 2.6 s.
 
-**Cost.** One more lookup for each new account and each staged credit. The move reads every account. A released verifier rejects a namesake's proof, and a lying node could show it 0.
+**Cost.** One more lookup for each new account and each staged credit. A released verifier rejects a namesake's proof, and a lying node could show it 0.
 No honest account becomes one unless a stranger pays a look-alike address before its first payment.
 
-**Left.** A sender whose base falls short looks for its credits in the tree of staged ones, and cannot wait. An hour of outbidding everyone could stage combs around 30,000 such senders. That is worked out, not run.
+**Left.** Dust that was paid before the upgrade stays where it is, and `--old` shows that it still slows blocks. A sender whose base falls short looks for its credits in the tree of staged ones, and cannot wait. An hour of outbidding everyone could stage combs around 30,000 such senders. That is worked out, not run.

@@ -73,10 +73,9 @@ impl Rows {
         self.namesakes.as_ref().filter(|tree| !tree.is_empty())
     }
 
-    /// Begins to keep namesakes apart. The rows must be committed.
-    pub(crate) fn set_namesakes_aside(&mut self) -> Result<()> {
-        self.namesakes = Some(namesakes::set_aside(&mut self.tree)?);
-        Ok(())
+    /// Begins to keep new namesakes apart. The rows must be committed.
+    pub(crate) fn set_namesakes_aside(&mut self) {
+        self.namesakes = Some(self.tree.store().tree());
     }
 
     #[inline]
@@ -219,7 +218,6 @@ impl Rows {
         }
         // A credit does not know where its row lies. So all go into the first tree, and the
         // namesakes among those that it lacked then come out again.
-        let before = self.tree.clone();
         let lacked = Vec::from_iter(changed.iter().map(|_| AtomicBool::new(false)));
         self.tree.rewrite(changed.iter().map(|it| &it.address.0[..]), &|number, stored, out| {
             lacked[number].store(stored.is_none(), Relaxed);
@@ -228,7 +226,7 @@ impl Rows {
         if let Some(tree) = &mut self.namesakes {
             let new = changed.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
             let new = Vec::from_iter(new.map(|(slot, _)| (slot.address, slot)));
-            let found = namesakes::among(&before, &new)?;
+            let found = namesakes::among(&self.tree, &new)?;
             self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
             let mut found =
                 Vec::from_iter(found.iter().map(|&(it, slot)| (namesakes::key(it), slot)));
@@ -274,10 +272,11 @@ mod tests {
         fn any_use_gives_the_rows_of_plain_writes(moves: Vec<(u8, u16, u16)>, aside_at in 0..150usize) {
             let store = Store::in_memory();
             let (mut rows, mut model) = (Rows::new(store.tree(), None), BTreeMap::<_, u128>::new());
+            let mut earlier = 0;
             for (number, (kind, first, count)) in moves.into_iter().enumerate() {
                 if number == aside_at {
-                    rows.commit()?;
-                    rows.set_namesakes_aside()?;
+                    earlier = rows.commit()?.len()?;
+                    rows.set_namesakes_aside();
                 }
                 let named = (0..count % 2_500).map(|step| address(first.wrapping_add(step)));
                 match kind % 5 {
@@ -308,7 +307,7 @@ mod tests {
             prop_assert_eq!(first.root(), plain.root());
             if let Some(tree) = rows.namesakes {
                 prop_assert_eq!(tree.root(), aside.root());
-                prop_assert!(first.len()? <= 7);
+                prop_assert!(first.len()? <= earlier + 7);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The state after a block, and what it says about accounts and contracts.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Params, Rules, Timestamp, TxId};
@@ -21,7 +21,7 @@ struct Sealed {
     root: Hash,
     world: World,
     /// A world of earlier rules, as the next block will find it.
-    upgraded: OnceLock<World>,
+    upgraded: Mutex<Option<World>>,
 }
 
 /// What the state says about an address.
@@ -85,7 +85,7 @@ impl State {
             tree,
             root,
             world,
-            upgraded: OnceLock::new(),
+            upgraded: Mutex::default(),
         })))
     }
 
@@ -99,11 +99,12 @@ impl State {
         if self.rules() == Rules::CURRENT {
             return Ok(self.world());
         }
-        if let Some(upgraded) = self.0.upgraded.get() {
-            return Ok(upgraded.clone());
+        // Readers who come together wait for one move, and do not each make it.
+        let mut upgraded = self.0.upgraded.lock().unwrap_or_else(PoisonError::into_inner);
+        match &*upgraded {
+            Some(world) => Ok(world.clone()),
+            None => Ok(upgraded.insert(self.world_under(Rules::CURRENT)?).clone()),
         }
-        let world = self.world_under(Rules::CURRENT)?;
-        Ok(self.0.upgraded.get_or_init(|| world).clone())
     }
 
     /// The rules of its block. A chain's first block brings its genesis to the current ones.

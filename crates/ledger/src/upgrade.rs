@@ -1,8 +1,8 @@
 //! The move to later rules, which also puts new treasury modules in the released ones' place.
 //!
 //! It runs inside the first block of those rules, on whichever parent that has, and goes there in one
-//! step. It rewrites no open call, no account but a namesake, and no storage but a little of a treasury's.
-//! Its time follows the number of accounts, contracts and lines, and of treasuries' payments and departures.
+//! step. It rewrites no open call, no account, and no storage but a little of a treasury's.
+//! Its time follows the number of contracts and lines, and of treasuries' payments and departures.
 
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl Released {
 pub(crate) fn make_move(world: &mut World, to: &Rulebook, modules: &Modules) -> Result<()> {
     let from = std::mem::replace(&mut Arc::make_mut(&mut world.charter).rules, to.rules);
     if to.sets_namesakes_aside {
-        world.accounts.rows.set_namesakes_aside()?;
+        world.accounts.rows.set_namesakes_aside();
     }
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
     for row in world.contracts.rows(&[]) {

@@ -3,17 +3,18 @@
 The accounts' trie is keyed by the raw address, and anyone may pay any address. So a stranger puts 90 dust
 accounts around each of 30,000 addresses, which then lie under 60 branches instead of 5. A transfer to one
 weighs the same as any other. Default genesis. --control makes as many accounts, at random addresses, and
-sends as many transfers.
+sends as many transfers. With --old the dust is paid under 0.2.0.
 """
 
 import itertools
+import sys
 import threading
 import time
 
 from blake3 import blake3
 
 from harness.addresses import encode
-from harness.case import CONTROL, say, verdict
+from harness.case import BINARY, CONTROL, say, second_release, verdict
 from harness.modules import module
 from harness.net import Net
 from harness.signing import Account, call, le, transfer
@@ -36,13 +37,15 @@ CODE = module(f"""(memory 1) (data (i32.const 200) "\\01")
   (func (export "build")
     (drop (call $input (i32.const 100) (i32.const 4))) (call $path) (call $path) (call $path))""")
 
-net = Net(block_time="2s")
+net = Net(block_time="2s", binary=second_release() if "--old" in sys.argv else BINARY)
 stranger = Account(net, 10**8)
 contract = stranger.deploy(CODE)
 signed = [stranger.sign(call(contract, "build", le(p, 4), value=273)) for p in range(0, PATHS, 3)]
 for at in range(0, len(signed), 1000):
     last = net.ended(stranger.post(signed[at : at + 1000])[-1], 200)
     assert last["status"] == "succeeded", last
+if net.binary != BINARY:
+    net.upgrade()
 keys = [blake3(le(p, 4)).digest()[:31] + b"\0" for p in range(PATHS)]
 targets = [encode(blake3(it).digest() if CONTROL else it) for it in keys]
 assert net.balance(targets[-1]) == 1

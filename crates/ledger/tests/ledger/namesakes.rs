@@ -37,7 +37,7 @@ fn chunks_to(chain: &Sandbox, address: Address, balance: Amount) -> usize {
 }
 
 #[test]
-fn no_account_lies_deep_whether_the_dust_came_before_it_or_before_the_move() {
+fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answer() {
     for rules in [Rules::FIRST, Rules::SECOND, Rules::CURRENT] {
         let mut chain = Sandbox::under_first_rules(Params::default());
         chain.go_on_under(rules);
@@ -46,19 +46,39 @@ fn no_account_lies_deep_whether_the_dust_came_before_it_or_before_the_move() {
         chain.fund(alice(), funds);
         chain.fund(early, funds);
         pay_each(&mut chain, alice(), &dust);
-        assert_eq!(chunks_to(&chain, early, funds) > 60, rules < Rules::CURRENT);
+        let depth = chunks_to(&chain, early, funds);
+        assert_eq!(depth > 60, rules < Rules::CURRENT);
+        // A proof of absence also looks among the namesakes.
+        let most = if rules < Rules::CURRENT { depth + 2 } else { MOST_CHUNKS };
 
         chain.upgrade();
         chain.block();
-        assert!(chunks_to(&chain, late, Amount::ZERO) <= MOST_CHUNKS);
+        assert!(chunks_to(&chain, late, Amount::ZERO) <= most);
         chain.fund(late, funds);
+        assert!(chunks_to(&chain, late, funds) <= MOST_CHUNKS);
         for account in [early, late] {
-            assert!(chunks_to(&chain, account, funds) <= MOST_CHUNKS);
+            assert!(chunks_to(&chain, account, funds) <= most);
             pay_each(&mut chain, account, &dust);
             assert_eq!(chain.state().account(account).unwrap().next_nonce.0, dust.len() as u64);
         }
-        assert!(dust.iter().all(|&it| chunks_to(&chain, it, Amount(3)) <= MOST_CHUNKS));
+        assert!(dust.iter().all(|&it| chunks_to(&chain, it, Amount(3)) <= most));
         assert_eq!(chain.state().money().unwrap(), money);
+    }
+}
+
+#[test]
+fn the_move_leaves_every_account_where_released_verifiers_look_for_it() {
+    let mut chain = Sandbox::under_first_rules(Params::default());
+    let (holder, funds) = (Sandbox::user(70), Amount(1 << 40));
+    chain.fund(alice(), funds);
+    chain.fund(holder, funds);
+    pay_each(&mut chain, alice(), &comb(holder));
+    chain.upgrade();
+    chain.block();
+    for address in comb(holder).into_iter().chain([holder]) {
+        let (proof, root) = (chain.state().prove_balance(address).unwrap().0, chain.state().root());
+        let accounts = proof.verifier().get(root, b"ledger.1").unwrap().unwrap().links[0];
+        assert!(proof.verifier().get(accounts, &address.0).unwrap().is_some());
     }
 }
 
