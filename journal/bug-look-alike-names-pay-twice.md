@@ -16,10 +16,15 @@ capital found eleven Greek ones that differed.
 **Test.** `a_name_pays_once_in_any_spelling_and_with_any_release` and `a_name_in_another_spacing_is_neither_paid_nor_called_paid` in `crates/cli/tests/nodes/api/payments.rs`, and the tests of
 `crates/cli/src/send/named.rs`.
 
-**Cost, and what is left.** A space, and such a letter or an accent on a Greek or Cyrillic one, each cost a fee and one
-more final block, even with `--wait none`. What 0.2.0 paid as `Straße` or `2027 Q1` is not found as `STRASSE` or `2027Q1`: it left only a hash, and the
-spellings to try grow as 2 to the length. `known-bugs/cases/admitted/old_spacing_pays_twice.py` shows that.
+**Cost.** A space, and such a letter or an accent on a Greek or Cyrillic one, each cost a fee and one
+more final block, even with `--wait none`.
+
+**Names that 0.2.0 paid** left only a hash, and the spellings to try grow as 2 to the length. I first gave up for that reason, but a second
+reading pointed out that people write few of them. So before a new name is paid, the command looks up the 200 likeliest: spaces where letters
+meet digits or signs, a space or two inside words, `ß` and the final sigma. That is up to 400 more reads, 16 at a time.
+`a_name_that_an_earlier_release_paid_is_found_in_its_usual_spellings` shows it. An old name with several spaces inside its letters, a ligature,
+Greek accents or other quotation marks is still found only as it was written. `known-bugs/cases/admitted/old_rare_spelling_pays_twice.py` shows that.
 
 **In the treasury** the fund and the ballots compare a `skeleton` of each id and choice, without spacing, capitals, ligatures or styled letters, and the move to rules 3 enters every
-old id again. Full NFKC was tried first, and made the fund 276 KB, which is over the limit of a module. So the contracts have a smaller table than the command, and half-width katakana, for one, still
-differ there. `known-bugs/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.
+old id again. Full NFKC was tried first, and made the fund 276 KB, which is over the limit of a module. A table written out in code
+followed, and missed too much: see [F263](bug-more-lookalikes-pay-twice.md). `known-bugs/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.

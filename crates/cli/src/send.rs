@@ -6,6 +6,7 @@
 mod connect;
 mod named;
 mod payment;
+mod spellings;
 mod unresolved;
 
 use std::sync::OnceLock;

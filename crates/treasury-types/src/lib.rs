@@ -12,6 +12,7 @@ mod import;
 mod name;
 mod payment;
 mod register;
+mod skeleton;
 
 pub use approval::{
     Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal,
@@ -24,11 +25,12 @@ pub use ballot::{
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,
 };
-pub use name::{BadName, check_label, check_name, check_text, likeness, skeleton};
+pub use name::{BadName, check_label, check_name, check_text, likeness};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };
+pub use skeleton::{skeleton, spaced_skeleton};
 
 use marrowgate_sdk::prelude::*;
 

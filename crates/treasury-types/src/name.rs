@@ -1,9 +1,6 @@
 //! Names that people read: the ids of members, payments and ballots, and a ballot's choices.
 //!
-//! Nothing unseen may begin or end a name, and two that look alike have the same [`skeleton`].
-//! Unicode's tables of decompositions and of confusable letters would double a module, whose size
-//! every vote pays for. So this joins accents to their letters, and otherwise knows the look-alikes
-//! that keyboards and pasting produce.
+//! Nothing unseen may begin or end a name, and two that look alike have the same [`skeleton`](crate::skeleton).
 
 use core::fmt;
 
@@ -51,7 +48,7 @@ pub fn check_label(id: &str) -> Result<(), BadName> {
     check_text(id, MAX_ID_BYTES)
 }
 
-/// Whether `text` can be told from others by its [`skeleton`].
+/// Whether `text` can be told from others by its [`skeleton`](crate::skeleton).
 pub fn check_text(text: &str, most_bytes: usize) -> Result<(), BadName> {
     check_visible(text, most_bytes)?;
     if is_nfc_quick(text.chars()) == IsNormalized::No { Err(BadName::Irregular) } else { Ok(()) }
@@ -87,98 +84,6 @@ fn is_ascii_graphic(text: &str) -> bool {
         && rest.iter().all(u8::is_ascii_graphic)
 }
 
-/// The [`likeness`] of `text` without spaces, and with each letter as its capital shows it: `ß` is
-/// `ss`, a final sigma is a sigma, and Greek has no accents or other marks. Ligatures and styled letters are spelt out.
-pub fn skeleton(text: &str) -> String {
-    let likeness = likeness(text);
-    let mut skeleton = String::with_capacity(likeness.len());
-    let mut is_after_accent = false;
-    for c in likeness.chars().filter(|&c| c != ' ') {
-        if c.is_ascii() {
-            skeleton.push(c);
-            is_after_accent = false;
-        } else if let Some(letters) = bare_greek(c) {
-            skeleton.push_str(letters);
-            is_after_accent = true;
-        } else if !(is_after_accent && matches!(c, '\u{300}'..='\u{342}')) {
-            match spelt_out(c) {
-                Some(letters) => skeleton.push_str(letters),
-                None => skeleton.push(unstyled(c)),
-            }
-            is_after_accent = false;
-        }
-    }
-    skeleton
-}
-
-/// The likeness of a small Greek letter without its marks. An iota below it is one beside its capital.
-fn bare_greek(c: char) -> Option<&'static str> {
-    Some(match c {
-        'ά' | 'ἀ'..='ἇ' | '\u{1F70}' | '\u{1F71}' | 'ᾰ' | 'ᾱ' | 'ᾶ' => "a",
-        'έ' | 'ἐ'..='ἕ' | '\u{1F72}' | '\u{1F73}' => "e",
-        'ή' | 'ἠ'..='ἧ' | '\u{1F74}' | '\u{1F75}' | 'ῆ' => "h",
-        'ί' | 'ϊ' | 'ΐ' | 'ἰ'..='ἷ' | '\u{1F76}' | '\u{1F77}' | 'ῐ'..='ῗ' | '\u{1FBE}' => {
-            "i"
-        }
-        'ό' | 'ὀ'..='ὅ' | '\u{1F78}' | '\u{1F79}' => "o",
-        'ῤ' | 'ῥ' => "p",
-        'ύ' | 'ϋ' | 'ΰ' | 'ὐ'..='ὗ' | '\u{1F7A}' | '\u{1F7B}' | 'ῠ'..='ῧ' => "y",
-        'ώ' | 'ὠ'..='ὧ' | '\u{1F7C}' | '\u{1F7D}' | 'ῶ' => "ω",
-        'ᾀ'..='ᾇ' | 'ᾲ'..='ᾷ' => "ai",
-        'ᾐ'..='ᾗ' | 'ῂ'..='ῇ' => "hi",
-        'ᾠ'..='ᾧ' | 'ῲ'..='ῷ' => "ωi",
-        _ => return None,
-    })
-}
-
-fn spelt_out(c: char) -> Option<&'static str> {
-    const ROMAN: [&str; 12] =
-        ["i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix", "x", "xi", "xii"];
-    Some(match c {
-        'ⅰ'..='ⅻ' => ROMAN[c as usize - 'ⅰ' as usize],
-        'ﬀ'..='ﬆ' => ["ff", "fi", "fl", "ffi", "ffl", "st", "st"][c as usize - 'ﬀ' as usize],
-        'ß' => "ss",
-        'ĳ' => "ij",
-        'և' => "եւ",
-        '№' => "no",
-        '™' => "tm",
-        '…' => "...",
-        // Lowering a dotted capital I leaves this.
-        '\u{307}' => "",
-        _ => return None,
-    })
-}
-
-fn unstyled(c: char) -> char {
-    let nth = |of: u8, first: char, count: u32| {
-        char::from(of + ((c as u32 - first as u32) % count) as u8)
-    };
-    match c {
-        '𝐀'..='𝚣' => nth(b'a', '𝐀', 26),
-        '𝟎'..='𝟿' => nth(b'0', '𝟎', 10),
-        'ⓐ'..='ⓩ' => nth(b'a', 'ⓐ', 26),
-        '①'..='⑨' => nth(b'1', '①', 9),
-        '₀'..='₉' => nth(b'0', '₀', 10),
-        '⁰' | '⁴'..='⁹' => nth(b'0', '⁰', 10),
-        '²' | '³' => nth(b'2', '²', 2),
-        '¹' => '1',
-        'ª' => 'a',
-        'ϐ' => 'b',
-        'ϵ' => 'e',
-        'ı' => 'i',
-        'ϰ' => 'k',
-        'µ' => 'm',
-        'º' => 'o',
-        'ϱ' => 'p',
-        'ſ' => 's',
-        'ς' => 'σ',
-        'ϑ' => 'θ',
-        'ϕ' => 'φ',
-        'ϖ' => 'π',
-        _ => c,
-    }
-}
-
 /// What is left of `text` without the case of single letters, its invisible characters, the width of its spaces,
 /// dashes and letters, the way in which accents are stored, and the alphabet of letters that
 /// several share. Released commands derive a named transfer's nonce from this, so it never changes.
@@ -188,8 +93,7 @@ pub fn likeness(text: &str) -> String {
     }
     let mut likeness = String::with_capacity(text.len());
     for word in text.split(char::is_whitespace) {
-        let is_seen = |c: &char| !c.is_control() && !is_invisible(*c) && !selects_a_form(*c);
-        let letters = composed(word.chars().filter(is_seen));
+        let letters = composed(word.chars().filter(|&c| !is_unseen(c)));
         if !letters.is_empty() && !likeness.is_empty() {
             likeness.push(' ');
         }
@@ -213,6 +117,10 @@ fn composed(text: impl Iterator<Item = char>) -> Vec<char> {
         letters.push(c);
     }
     letters
+}
+
+pub(crate) fn is_unseen(c: char) -> bool {
+    c.is_control() || is_invisible(c) || selects_a_form(c)
 }
 
 /// Unicode's default ignorable characters, and a few more that show as nothing.
@@ -267,6 +175,7 @@ fn plain(c: char) -> char {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::skeleton;
 
     #[test]
     fn texts_that_look_alike_have_one_likeness_and_others_do_not() {

@@ -12,18 +12,18 @@
 //! | the [`folded`] name | the payment's nonce | other letters for the name find its payment |
 //! | the payment, with its last bit turned | the name's mark | a name with the same nonce is not called paid |
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use caseless::Caseless;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::NonceUse;
 use marrowgate_client::api::{ErrorCode, JsonAction, Level, TransactionInfo, TxStatus};
 use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_treasury::likeness;
+use marrowgate_treasury::{likeness, spaced_skeleton};
 use marrowgate_types::{Action, Amount, Hash, Nonce, Timestamp, Transaction, TxId, encode};
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
 
+use super::spellings::spellings;
 use super::{Session, Until};
 use crate::show;
 
@@ -31,38 +31,13 @@ use crate::show;
 const FIRST_NONCE: u64 = 1 << 52;
 /// How long a payment waits for a node to take the stub beside it.
 const STUB_TIME: Duration = Duration::from_secs(2);
+/// How many spellings are looked up at once.
+const READS_AT_ONCE: usize = 16;
 
-/// The [`likeness`] of `name` under Unicode's case folding and compatibility forms. Those never
-/// change for a character once it is assigned, and `Cargo.toml` pins which are.
+/// What all names that look like `name`, and are spaced like it, have in common. For most it is their
+/// [`likeness`], from which earlier releases derive the nonce.
 fn folded(name: &str) -> String {
-    let plain = |letter: char| match letter {
-        ' ' => " ".into(),
-        // Turkish has `I` as its capital, which the folding leaves alone.
-        'ı' => "i".into(),
-        // Letter by letter, since `likeness` sees no look-alike under an accent.
-        _ => likeness(letter.encode_utf8(&mut [0; 4])),
-    };
-    likeness(
-        &likeness(&without_greek_accents(name))
-            .nfkd()
-            .default_case_fold()
-            .nfkd()
-            .map(plain)
-            .collect::<String>(),
-    )
-}
-
-/// Greek drops its accents in capitals.
-fn without_greek_accents(name: &str) -> String {
-    let mut is_greek = false;
-    let is_kept = |&it: &char| {
-        // The iota below a letter is one beside its capital.
-        let is_accent = is_combining_mark(it) && it != '\u{345}';
-        is_greek =
-            if is_combining_mark(it) { is_greek } else { ('\u{370}'..='\u{3FF}').contains(&it) };
-        !(is_greek && is_accent)
-    };
-    name.nfd().filter(is_kept).nfc().collect()
+    likeness(&spaced_skeleton(name))
 }
 
 /// The nonce of an attempt at the payment with this key, and the key's mark.
@@ -119,6 +94,9 @@ impl Session<'_> {
         let (own_key, key) = (likeness(name), folded(name));
         let mark = derive(&key, 0).1;
         let mut attempt = self.attempt(name, &own_key).await?;
+        if attempt.user.is_none() {
+            attempt = self.spelt_otherwise(name, &key, &own_key).await?.unwrap_or(attempt);
+        }
         if attempt.user.is_none() && key.contains(' ') {
             self.bar_other_spacing(name, &key.replace(' ', ""), mark).await?;
         }
@@ -167,6 +145,28 @@ impl Session<'_> {
                 _ => return Ok(Attempt { nonce, user: Some(user), is_borrowed }),
             }
         }
+    }
+
+    /// The payment of another spelling of `name`, which an earlier release makes with no stub.
+    async fn spelt_otherwise(
+        &self,
+        name: &str,
+        key: &str,
+        own_key: &str,
+    ) -> anyhow::Result<Option<Attempt>> {
+        let bare = BTreeSet::from([key, own_key].map(|it| it.replace(' ', "")));
+        let others = BTreeSet::from_iter(bare.iter().flat_map(|it| spellings(it)));
+        let attempts = stream::iter(&others).map(|other| self.attempt(name, other));
+        let attempts: Vec<_> = attempts.buffered(READS_AT_ONCE).try_collect().await?;
+        for (other, attempt) in others.iter().zip(attempts) {
+            if let Some(user) = &attempt.user
+                && self.message_of(name, user).await?.is_none()
+            {
+                ensure!(folded(other) == key, spaced_otherwise(name));
+                return Ok(Some(attempt));
+            }
+        }
+        Ok(None)
     }
 
     /// Takes the nonce of the name without spaces, unless another spacing has.
@@ -268,6 +268,8 @@ mod tests {
             ("Office", "O\u{FB03}ce"),
             ("10\u{B5}F", "10\u{3BC}F"),
             ("Q1", "𝐐𝟏"),
+            ("İzmir", "i\u{307}zmir"),
+            ("Miete „Mai“", "Miete \"Mai\""),
         ] {
             assert_eq!(folded(one), folded(twin));
         }

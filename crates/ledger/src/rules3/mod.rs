@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "7aee1ccae474e4db0020c734f6babd4387404a64375272885c060c3b303af275",
+            "1c0c6139e975d19c2d272c4aafa8fb6cd8273eb3ecaba8b9ef9105c37c4474bd",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

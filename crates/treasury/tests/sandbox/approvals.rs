@@ -5,7 +5,7 @@ use marrowgate_treasury::{
     Ballot, Change, Decision, FundAction, Member, NOBODY, Officers, Part, Payment, Proposal,
     ProposalId, Question, Summary, Tally,
 };
-use marrowgate_types::{Address, Amount, Call};
+use marrowgate_types::{Address, Amount, Call, Units};
 
 use crate::chain::*;
 
@@ -121,6 +121,35 @@ fn officers_who_could_never_agree_are_refused() {
         ((1..=33).map(|byte| Address([byte; 32])).collect(), 1, "at most 32 officers"),
     ] {
         chain.refuses(ANN, chain.treasury.set_officers(&Officers { addresses, threshold }), words);
+    }
+}
+
+#[test]
+fn the_longest_choices_in_any_script_fit_the_units_that_the_second_release_prepays() {
+    let chain = Chain::with(&members(1, 8));
+    for word in [
+        "Zoë",
+        "é",
+        "ệ",
+        "Жй",
+        "ά",
+        "ΐ",
+        "אב",
+        "أب",
+        "語",
+        "ガ",
+        "각",
+        "क्षि",
+        "น้ำ",
+        "e\u{301}",
+        "„",
+        "👍",
+    ] {
+        let filler = word.repeat(126 / word.len());
+        let choices = (0..16).map(|index| format!("{filler}{index}")).collect();
+        let question = Question { text: "?".repeat(1_024), choices, closes_ms: None };
+        let call = chain.treasury.open_ballot(&word.repeat(64 / word.len()), &question);
+        chain.clone().done::<Ballot>(ANN, Call { max_units: Units(4_000), ..call });
     }
 }
 

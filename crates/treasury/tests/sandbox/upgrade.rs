@@ -334,6 +334,20 @@ fn ids_that_the_second_release_took_are_told_from_their_twins_by_the_present_rul
     both("KASIM27").into_iter().for_each(|call| chain.refuses(ANN, call, "looks like"));
 }
 
+#[test]
+fn so_are_those_in_other_quotation_marks_compatible_forms_or_alphabets() {
+    let twins = [("Fest „Mai“", "Fest «Mai»"), ("1ᵉʳ", "1er"), ("ZOЁ", "ZOË"), ("ｶﾞｽ", "ガス")];
+    let mut chain = released(&members(1, 8));
+    let treasury = chain.treasury;
+    let both =
+        |id| [treasury.withdraw(id, NEW, Amount(1)), treasury.open_ballot(id, &yes_or_no(None))];
+    chain.run_all(twins.iter().flat_map(|(id, _)| both(id)).map(|call| (ANN, call)));
+    chain.sandbox.upgrade();
+    for call in twins.iter().flat_map(|(_, twin)| both(twin)) {
+        chain.refuses(ANN, call, "looks like");
+    }
+}
+
 /// Sends an officer's first attempt at the payment `id`, as the first release's commands did.
 fn attempt(chain: &mut Chain, officer: Address, id: &str, call: &Call) -> TxId {
     let Hash(digest) = Hash::of(&encode(&(chain.treasury.fund, id)));

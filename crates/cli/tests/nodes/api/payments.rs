@@ -244,6 +244,22 @@ fn a_name_in_another_spacing_is_neither_paid_nor_called_paid() {
 }
 
 #[test]
+fn a_name_that_an_earlier_release_paid_is_found_in_its_usual_spellings() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let pay = |name| Ran::of(net.command(&format!("transfer {shop} 10 --json --id")).arg(name));
+    for name in ["2027 Q1", "rent March 2027", "Straße1", "Maß"] {
+        block_on(net.client.send(&as_released(&net, name, shop), FINAL, |_| {})).unwrap();
+    }
+    for twin in ["2027Q1", "2027 Q 1", "rentMarch2027", "Straße 1", "STRASSE 1"] {
+        pay(twin).assert_error("only in its spaces");
+    }
+    for twin in ["STRASSE1", "MASS"] {
+        assert_eq!(pay(twin).json()["sent_before"], true);
+    }
+    assert_eq!(net.coins(shop), 40);
+}
+
+#[test]
 fn a_transfer_that_was_not_waited_for_is_not_made_again_until_it_has_ended() {
     let (net, shop) = (cut_off_follower(), user(1).address());
     let pay = format!("transfer {shop} 10 --wait none");

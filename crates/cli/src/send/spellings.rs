@@ -1,0 +1,77 @@
+//! The other ways in which a name may have been written.
+//!
+//! Release 0.2.0 left nothing of a payment's name but a hash, so a twin that it paid can only be found by
+//! guessing. There are 2 to the length, and these are the likeliest.
+
+/// Each costs a read before a new name is paid.
+const MOST: usize = 200;
+
+/// Something that may stand in place of the start of a text.
+struct Variant {
+    text: &'static str,
+    replaced_bytes: usize,
+    /// How unusual it is.
+    oddness: u8,
+}
+
+/// `bare`, which has no spaces, with spaces and with `ß` or a final sigma. The more usual come first.
+pub(super) fn spellings(bare: &str) -> Vec<String> {
+    let mut all = Vec::new();
+    for oddness in 0..=8 {
+        spell("", bare, oddness, &mut all);
+    }
+    all
+}
+
+/// Adds `done` with each spelling of `rest` that has exactly this `oddness`.
+fn spell(done: &str, rest: &str, oddness: u8, all: &mut Vec<String>) {
+    if oddness == 0 {
+        return all.extend((all.len() < MOST).then(|| format!("{done}{rest}")));
+    }
+    for (at, _) in rest.char_indices() {
+        let (before, after) = (format!("{done}{}", &rest[..at]), &rest[at..]);
+        for it in variants(before.chars().next_back(), after) {
+            if it.oddness <= oddness && all.len() < MOST {
+                let done = format!("{before}{}", it.text);
+                spell(&done, &after[it.replaced_bytes..], oddness - it.oddness, all);
+            }
+        }
+    }
+}
+
+/// The variants of the start of `rest`, which follows `last`.
+fn variants(last: Option<char>, rest: &str) -> impl Iterator<Item = Variant> {
+    let kind = |c: char| (c.is_alphabetic(), c.is_numeric());
+    let gap =
+        last.filter(|&last| last != ' ').zip(rest.chars().next()).map(|(last, next)| Variant {
+            text: " ",
+            replaced_bytes: 0,
+            oddness: if kind(last) == kind(next) { 2 } else { 1 },
+        });
+    let letters =
+        [("ss", "ß"), ("σ", "ς")].into_iter().filter(|(plain, _)| rest.starts_with(plain));
+    letters
+        .map(|(plain, text)| Variant { text, replaced_bytes: plain.len(), oddness: 1 })
+        .chain(gap)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_usual_spellings_are_among_a_bounded_number() {
+        for (bare, written) in [
+            ("2027q1", "2027 q 1"),
+            ("2027-q1", "2027 - q1"),
+            ("rentmarch2027", "rent march 2027"),
+            ("rentformarch", "rent for march"),
+            ("strasse1", "straße 1"),
+            ("miσθoσ", "miσθoς"),
+        ] {
+            assert!(spellings(bare).contains(&written.into()), "{written}");
+        }
+        assert_eq!(spellings("ab"), ["ab", "a b"]);
+        assert_eq!(spellings(&"a1".repeat(32)).len(), MOST);
+    }
+}
