@@ -7,14 +7,16 @@ register refused midway left it half loaded.
 
 **Cause.** Only the present commands check a sheet for these before they send it.
 
-**Fix.** The first is fixed. Those commands read the view `former`, and refuse a sheet that holds an address which it
+**Fix.** Those commands read the view `former`, and refuse a sheet that holds an address which it
 gives as retired. It now gives so the address with which an id left that has another. Refusing the row in `load` was
 rejected, since that is the second fault again.
 
-**Test.** `the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_retired` in
-`crates/treasury/tests/sandbox/heritage.rs`. `known-bugs/run F16` still shows the second.
+For the second, officers approve only a root, so the register first sees a bad id after the removals are in. But only those commands
+read `former`, and they do so before they send. So it now fails and names the remedy, unless the register is empty or half loaded. Refusing an
+import that names no basis would have done too, but would have broken a call that the manual of 0.2.0 lists.
 
-**Cost, and what is left.** The second is open. Officers approve only a root, so the register first sees a bad id after
-the removals are in. It could take the id, which breaks the promise that it refuses such ids, or stage every import and
-switch at the end, which was too large a change. Nothing is paid meanwhile, and importing the mended sheet finishes the
-load.
+**Test.** `the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_retired` and
+`the_first_releases_commands_can_plan_no_new_import` in `crates/treasury/tests/sandbox/heritage.rs`, and `known-bugs/run F16`.
+
+**Cost.** The commands of 0.1.0 can create a treasury and finish a load, but can neither `import` nor `move`. A bad id in the sheet that they create
+one with still leaves it half loaded, with nobody removed.

@@ -25,7 +25,12 @@ known to be of 0.2.0. Such an approval lapses if a block first holds it after th
 was ever recorded to revoke. `a_copy_of_an_approval_that_the_second_release_revoked_does_not_count_after_the_upgrade` in
 `crates/treasury/tests/sandbox/upgrade.rs` shows it, and the model's stories of 0.2.0 now hold revocations.
 
-**Cost, and what is left.** A few more reads for each approval, and one that is on its way at the upgrade must be sent again. One with
-no basis, as 0.1.0 sends it, cannot renew a revoked one. It also says nothing of when it was signed, so a copy that 0.1.0's commands
-signed and revoked before the upgrade is byte for byte an approval that they could sign afterwards. Refusing it would lock those
-commands out for good. `known-bugs/cases/upgrade/revoked_under_first_release.py` shows it.
+**From 0.1.0.** An approval with no basis does not say when it was signed, so a copy that was revoked before the upgrade is byte for byte
+one that could be signed afterwards. I first let those through, so as not to lock that release's commands out. A second reading held that to be
+a cost and no proof. They now lapse in a treasury that may have had a board under 0.1.0 and came straight from it.
+`a_copy_of_an_approval_that_the_first_release_revoked_does_not_count` and `known-bugs/cases/upgrade/revoked_under_first_release.py` show it.
+
+**Cost, and what is left.** A few more reads for each approval, and one that is on its way at the upgrade must be sent again. Such a board needs
+newer commands than 0.1.0's. Where 0.2.0 has run, an approval with no basis is still taken, since its manual lists that call and programs
+may rely on it. So a copy of one that was revoked before the upgrade counts there. 0.2.0's own commands send none.
+`known-bugs/cases/upgrade/bare_copy_revoked_under_second_release.py` shows it.

@@ -12,7 +12,10 @@
 
 **Cost.** One new route, and one request for each 1,000 contracts on the chain.
 
-**What is left.** The register itself, and so the commands of 0.1.0, still accept such a member. A contract can learn only that an
-address is a contract's, and another treasury's fund is a sound member. Refusing a row in `load` would also leave the register half
-loaded, as in [F16](bug-old-commands-skip-checks.md). The other treasury's officers can `recover` the money.
-`known-bugs/cases/admitted/old_command_strands_money.py` shows it.
+**Earlier releases' commands.** Those of 0.1.0 can [no longer begin an import](bug-old-commands-skip-checks.md), which
+`known-bugs/cases/admitted/old_command_strands_money.py` shows.
+
+**What is left.** The register itself still accepts such a member, and so do the commands of 0.2.0, and `create` of 0.1.0. A contract can learn only that an
+address is a contract's, and another treasury's fund is a sound member. A new host call could tell, but the register first sees a row in
+`load`, where a refusal leaves it half loaded. To stop those commands sooner is to stop all their imports. The other treasury's officers can `recover` the money.
+`known-bugs/cases/admitted/second_release_strands_money.py` shows it.

@@ -5,6 +5,7 @@ use marrowgate_treasury_types::{Cause, Tally, Who};
 use treasury_core::Added;
 use treasury_core::identity::Person;
 use treasury_core::layout::{Departure, Register, SECOND_RELEASE_UNTIL_MS, Seat};
+use treasury_core::past::Purpose;
 
 use crate::REGISTER;
 
@@ -95,8 +96,13 @@ impl Roll {
             Cause::Removed => it.detail.0.is_some_and(|detail| detail.awaited_in.is_some()),
             Cause::Replaced | Cause::Moved => false,
         };
-        let holders_row = holder.and_then(|seat| self.row_of(Person::seated(seat)));
-        holders_row.or_else(|| last.as_ref().is_some_and(has_no_other_key).then(leavers_row)?)
+        let holder = holder.map(Person::seated);
+        let holders_row = |purpose| REGISTER.row_in(self.register, holder.as_ref()?, purpose);
+        holders_row(Purpose::Vote).or_else(|| {
+            let seat = last.as_ref().is_some_and(has_no_other_key).then(leavers_row)??;
+            // A holder whose own row is in doubt does not get another's in its place.
+            holders_row(Purpose::Statement).is_none().then_some(seat)
+        })
     }
 
     /// The row of the member whose `key` the first release retired, for a vote that waited then.
@@ -111,7 +117,7 @@ impl Roll {
     }
 
     fn row_of(&self, person: Person) -> Option<Seat> {
-        REGISTER.row_in(self.register, &person)
+        REGISTER.row_in(self.register, &person, Purpose::Vote)
     }
 
     /// This loop may span hundreds of blocks.

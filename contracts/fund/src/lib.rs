@@ -14,6 +14,7 @@ use treasury_core::approvals::Approvals;
 use treasury_core::labels;
 use treasury_core::layout::{Register, member};
 use treasury_core::ledger_only;
+use treasury_core::past::Purpose;
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
@@ -159,7 +160,9 @@ mod methods {
     fn statement(who: Who, skip: u32) -> Vec<StatementLine> {
         let person = REGISTER.person(&who);
         let line = |dividend: Payment| {
-            let seat = person.as_ref().and_then(|it| REGISTER.row_in(paid_from(&dividend), it));
+            let seat = person
+                .as_ref()
+                .and_then(|it| REGISTER.row_in(paid_from(&dividend), it, Purpose::Statement));
             let row = seat.map(|it| row(member(it), dividend.order.amount, dividend.total_shares));
             StatementLine { dividend, row }
         };

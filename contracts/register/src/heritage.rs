@@ -7,7 +7,8 @@ use marrowgate_treasury_types::Cause;
 use treasury_core::Added;
 use treasury_core::layout::{
     ALIASES, Alias, Departure, Detail, FIRST_NUMBERS, FIRST_RELEASE_UNTIL_MS, FORMER, HOLDINGS,
-    Holding, PASTS, SECOND_RELEASE_UNTIL_MS, TAKEN_OVER_MS, TRACES, Trace, key_of,
+    Holding, MAY_HIDE_REVOCATIONS, PASTS, SECOND_RELEASE_UNTIL_MS, TAKEN_OVER_MS, TERM, TRACES,
+    Term, Trace, key_of,
 };
 use treasury_core::past::Past;
 
@@ -20,8 +21,10 @@ pub(crate) fn take_over() {
     let (summary, counts) = REGISTER.whole();
     SECOND_RELEASE_UNTIL_MS.set(&counts.changed_ms);
     TAKEN_OVER_MS.set(&context().time_ms);
-    if FIRST_RELEASE_UNTIL_MS.get().is_none() {
-        return;
+    let Some(first_until_ms) = FIRST_RELEASE_UNTIL_MS.get() else { return };
+    let had_a_board = |term: Term| term.number > 0 || term.officers.threshold > 1;
+    if first_until_ms == context().time_ms && TERM.get().is_some_and(had_a_board) {
+        MAY_HIDE_REVOCATIONS.set(&());
     }
     let last_import = summary.import.map(|import| import.revision);
     for (address, departure) in FORMER.iter().filter(|(_, it)| it.time_ms().is_some()) {

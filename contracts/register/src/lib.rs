@@ -167,11 +167,18 @@ mod methods {
         REGISTER.page_of(FORMER, from, limit, former)
     }
 
-    /// The same for the first release's clients, to whom one who has left counts as removed. If their
-    /// id has another address now, this one may be a lost key. It is given as retired, so that those
-    /// clients too refuse a sheet that holds it before they send anything.
+    /// The same for the first release's commands, which read it before they change any member. They
+    /// do not check a sheet for all that would fail it midway or strand money, so they may only finish a load.
+    ///
+    /// To them, one who has left counts as removed. If their id has another address now, this one may be
+    /// a lost key. It is given as retired, so that they too refuse a sheet that holds it.
     #[view]
     fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
+        let summary = REGISTER.summary();
+        require!(
+            summary.members == 0 || summary.unfinished_import().is_some(),
+            "the commands of 0.1.0 can no longer change the members: use the present ones"
+        );
         let mut page = departures(from, limit);
         for left in page.items.iter_mut().filter(|it| it.cause == Cause::Left) {
             let is_lost =

@@ -18,7 +18,7 @@ use marrowgate_treasury_types::{
     ProposalId, RegisterAction, proposal_id,
 };
 
-use crate::layout::{Register, TAKEN_OVER_MS, Term, waited_since_ms};
+use crate::layout::{MAY_HIDE_REVOCATIONS, Register, TAKEN_OVER_MS, Term, waited_since_ms};
 use crate::{Added, page};
 
 /// It begins at 1, which stands for those that earlier releases did not count. Their bases have 0.
@@ -103,7 +103,10 @@ impl Lapse {
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
-            Self::MaybeRevoked => "an earlier release may have taken its revocation",
+            Self::MaybeRevoked => fail!(
+                "the approval has lapsed, because an earlier release may have taken its revocation: \
+                 send it with the present basis, as the present `treasury` commands do"
+            ),
             Self::Revoked => fail!("{IS_REVOKED}"),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
@@ -228,8 +231,7 @@ impl<A: Action> Approvals<A> {
             Lapse::Unrecorded.fail();
         }
         // An approval that is enough alone was never recorded, and so never revoked.
-        if given.is_some_and(|it| it.revocations == 0 && present.term.officers.threshold > 1)
-            && TAKEN_OVER_MS.at(self.register.0).get().is_some_and(|ms| ms <= context.held_ms)
+        if present.term.officers.threshold > 1 && self.may_be_a_revoked_copy(given, context.held_ms)
         {
             Lapse::MaybeRevoked.fail();
         }
@@ -256,6 +258,17 @@ impl<A: Action> Approvals<A> {
             self.proposals.remove(&key);
         }
         Decision::Done(take(action, id))
+    }
+
+    /// Whether an approval has reached the chain since the upgrade, and may have been signed and revoked
+    /// before it. One with no basis does not say when it was signed. It is let through only where the
+    /// second release has run, whose programs may go on sending such.
+    fn may_be_a_revoked_copy(&self, given: Option<Basis>, held_ms: u64) -> bool {
+        let may_be_old = match given {
+            Some(basis) => basis.revocations == 0,
+            None => MAY_HIDE_REVOCATIONS.at(self.register.0).get().is_some(),
+        };
+        may_be_old && TAKEN_OVER_MS.at(self.register.0).get().is_some_and(|ms| ms < held_ms)
     }
 
     /// The action of a proposal that has not lapsed.

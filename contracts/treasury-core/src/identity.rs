@@ -10,6 +10,7 @@ use crate::layout::{
     ALIASES, Departure, FORMER, HANDOVERS, RENAMES, Register, SUMMARY, Seat, TRACES, first_number,
     key_of, member,
 };
+use crate::past::Purpose;
 use crate::{Added, Id};
 
 /// A member's number, with an id and an address that they have had.
@@ -81,10 +82,14 @@ impl Register {
     }
 
     /// The row that `person` had in the register as it was `kept`.
-    pub fn row_in(self, kept: Self, person: &Person) -> Option<Seat> {
+    pub fn row_in(self, kept: Self, person: &Person, purpose: Purpose) -> Option<Seat> {
         let (summary, Added(counts)) = SUMMARY.at(kept.0).get()?;
         let own = self.own_row_in(kept, summary.revision, person);
-        if counts.is_some() { own } else { self.first_row_in(kept, summary.revision, person, own) }
+        if counts.is_some() {
+            own
+        } else {
+            self.first_row_in(kept, summary.revision, person, own, purpose)
+        }
     }
 
     /// The row with their number in `kept`, which has this revision.

@@ -41,8 +41,10 @@ pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 /// When the second release, which recorded no [`HANDOVERS`], last changed the register.
 pub const SECOND_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'Z');
-/// When this code replaced that of an earlier release, if it did.
+/// The time of the last block before this code replaced that of an earlier release, if it did.
 pub const TAKEN_OVER_MS: Value<u64> = Value::new(b'T');
+/// Set if it replaced the first release's directly, and that may have had a board, whose officers could revoke.
+pub const MAY_HIDE_REVOCATIONS: Value<()> = Value::new(b'R');
 /// The least of the numbers that come from the first release's ids.
 pub const FIRST_NUMBERS: u64 = 1 << 63;
 

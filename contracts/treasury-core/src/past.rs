@@ -10,6 +10,15 @@ use marrowgate_treasury_types::Who;
 use crate::identity::Person;
 use crate::layout::{ALIASES, Holding, PASTS, Register, Seat, TRACES, key_of};
 
+/// What a row is wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Only to be shown, for which the likeliest reading of the record will do.
+    Statement,
+    /// To be counted.
+    Vote,
+}
+
 /// The addresses that one id had under the first release.
 #[data]
 #[derive(Default)]
@@ -64,15 +73,18 @@ impl Past {
     }
 
     /// Whether the id's row at `address` in `kept`, which has this revision, is that of whoever had it last.
-    fn reaches(&self, address: Address, kept: Register, revision: u64) -> bool {
+    fn reaches(&self, address: Address, kept: Register, revision: u64, purpose: Purpose) -> bool {
         // One import cannot both drop an id and reuse it, but it can shift ids along the addresses.
         let came_by_one_import = |home| {
             self.last_import == Some(revision)
                 && self.vacant.iter().all(|left| *left == home)
                 && kept.holding(&Who::Address(home)).is_none()
         };
+        // An import since may have corrected the id and reused it, and a move replaced the record of that.
+        let may_go_by_moves =
+            purpose == Purpose::Statement || self.last_import.is_none_or(|it| it < revision);
         self.home() == Some(address)
-            || self.is_unbroken() && self.moved_from.contains(&address)
+            || may_go_by_moves && self.is_unbroken() && self.moved_from.contains(&address)
             || self.home().is_some_and(came_by_one_import)
     }
 }
@@ -85,6 +97,7 @@ impl Register {
         revision: u64,
         person: &Person,
         own: Option<Seat>,
+        purpose: Purpose,
     ) -> Option<Seat> {
         if own.as_ref().is_some_and(|(address, _)| person.address == Some(*address)) {
             return own;
@@ -101,7 +114,7 @@ impl Register {
             return own;
         }
         let is_theirs = |past: Option<&Past>, &(address, _): &Seat| {
-            past.is_some_and(|past| past.reaches(address, kept, revision))
+            past.is_some_and(|past| past.reaches(address, kept, revision, purpose))
                 || self
                     .departure(&address)
                     .is_some_and(|last| last.number() == person.number && last.time_ms().is_some())

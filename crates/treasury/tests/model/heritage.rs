@@ -31,6 +31,9 @@ struct Story {
     seats: BTreeSet<(Person, String, Address)>,
     /// Each id that the first release moved, and from where.
     moves: BTreeSet<(String, Address)>,
+    /// How many rolls were kept before the last import that an earlier release began.
+    rolls_before_an_import: usize,
+    is_upgraded: bool,
     log: Vec<String>,
 }
 
@@ -41,8 +44,19 @@ impl Story {
         register.is_first_release = true;
         register.import(&sheet);
         let (chain, rng) = (released(&sheet), ChaCha8Rng::seed_from_u64(0));
-        let (rolls, seats, moves, log) = Default::default();
-        let mut story = Self { chain, register, rng, keys: 3, rolls, seats, moves, log };
+        let (rolls, seats, moves, rolls_before_an_import, is_upgraded, log) = Default::default();
+        let mut story = Self {
+            chain,
+            register,
+            rng,
+            keys: 3,
+            rolls,
+            seats,
+            moves,
+            rolls_before_an_import,
+            is_upgraded,
+            log,
+        };
         story.keep_a_roll();
         story.note_seats();
         story
@@ -112,7 +126,14 @@ impl Story {
         let id = self.register.members.values().choose(&mut self.rng).unwrap().id.clone();
         self.log.push(format!("half an import takes out {id}"));
         self.register.pass_through(&id);
-        half_load(&mut self.chain, [vec![Change::Remove { id }], Vec::new()]);
+        self.half_load([vec![Change::Remove { id }], Vec::new()]);
+    }
+
+    fn half_load(&mut self, halves: [Vec<Change>; 2]) -> Call {
+        if !self.is_upgraded {
+            self.rolls_before_an_import = self.rolls.len();
+        }
+        half_load(&mut self.chain, halves)
     }
 
     fn undo_an_abandoned_import(&mut self) {
@@ -133,7 +154,7 @@ impl Story {
             Change::Leave { id } if is_first => Change::Remove { id },
             change => change,
         });
-        let rest = half_load(&mut self.chain, [Vec::new(), changes.collect()]);
+        let rest = self.half_load([Vec::new(), changes.collect()]);
         self.chain.run::<()>(ANN, Call { max_units: Units(2_000), ..rest });
         let rows = sheet.iter().map(|row| format!("{}@{}", row.id, row.address.0[0]));
         self.log.push(format!("import {}", Vec::from_iter(rows).join(" ")));
@@ -144,43 +165,54 @@ impl Story {
         self.log.push(format!("{rules:?}"));
         self.chain.sandbox.go_on_under(rules);
         self.chain.sandbox.block();
-        self.register.is_first_release = false;
+        (self.register.is_first_release, self.is_upgraded) = (false, rules == Rules::CURRENT);
     }
 
-    /// The row of `who` in each roll, on which the fund and the ballots must agree.
-    fn rows(&self, who: &Who) -> Vec<Option<Member>> {
+    /// The row of `who` in each roll, and whether it gives them a vote. They may lack that only if the
+    /// first release moved its id from there, and an import has followed the roll.
+    fn rows(&self, who: &Who) -> Vec<(Option<Member>, bool)> {
         let Chain { treasury, .. } = self.chain;
         let lines: Vec<StatementLine> = self.chain.view(treasury.fund, "statement", (who, 0u32));
-        let row = |line: StatementLine| {
+        let row = |(number, line): (usize, StatementLine)| {
             let standing: Option<Standing> =
                 self.chain.view(treasury.ballots, "standing", (&line.dividend.order.id, who));
-            let row = line.row.map(|it| it.member);
-            assert_eq!(standing.map(|it| it.member), row, "{:#?}", self.log);
-            row
+            let (row, seat) = (line.row.map(|it| it.member), standing.map(|it| it.member));
+            let is_doubted = number < self.rolls_before_an_import
+                && row.as_ref().is_some_and(|it| self.moves.contains(&(it.id.clone(), it.address)));
+            assert!(seat == row || seat.is_none() && is_doubted, "{seat:?}: {:#?}", self.log);
+            (row, seat.is_some())
         };
-        lines.into_iter().map(row).collect()
+        lines.into_iter().enumerate().map(row).collect()
     }
 
-    /// Whether `person` was given a key of the member whose row this is in `roll`, or their id after
-    /// the first release had moved it from the row. It kept no record of whoever came between.
-    fn is_recorded_as_theirs(&self, person: Person, row: &Member, roll: usize) -> bool {
+    /// Whether `person` was given a key of the member whose row this is in `roll`, or, unless it
+    /// `votes`, their id after the first release had moved it from the row. That kept no record of
+    /// whoever came between.
+    fn is_recorded_as_theirs(
+        &self,
+        person: Person,
+        row: &Member,
+        roll: usize,
+        votes: bool,
+    ) -> bool {
         let (owner, _) = self.rolls[roll].iter().find(|(_, it)| *it == row).unwrap();
         let seats_of = |person| self.seats.iter().filter(move |seat| seat.0 == person);
         let was_moved = self.moves.contains(&(row.id.clone(), row.address));
         seats_of(person).any(|(_, id, key)| {
-            seats_of(*owner).any(|seat| seat.2 == *key) || (*id == row.id && was_moved)
+            seats_of(*owner).any(|seat| seat.2 == *key) || (*id == row.id && was_moved && !votes)
         })
     }
 
     fn check(&mut self) -> Result<(), String> {
         self.undo_an_abandoned_import();
         for (person, Member { id, .. }) in &self.register.members {
-            for (number, found) in self.rows(&Who::Id(id.clone())).into_iter().enumerate() {
+            for (number, (found, votes)) in self.rows(&Who::Id(id.clone())).into_iter().enumerate()
+            {
                 let right = self.rolls[number].get(person);
                 let is_excused = self.register.doubted.contains(person)
                     && found
                         .as_ref()
-                        .is_none_or(|row| self.is_recorded_as_theirs(*person, row, number));
+                        .is_none_or(|row| self.is_recorded_as_theirs(*person, row, number, votes));
                 if found.as_ref() != right && !is_excused {
                     let row = |it: &Member| format!("{}@{}", it.id, it.address.0[0]);
                     let (found, right) = (found.as_ref().map(row), right.map(row));

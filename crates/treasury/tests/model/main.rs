@@ -114,7 +114,8 @@ fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
     let world = World::new(Contracts::ToUpgrade);
     // Those past 80 once went wrong.
     let seeds = seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_113, 1_144]));
-    tell_all(seeds, |seed| upgraded(&world, seed));
+    let reached = tell_all(seeds, |seed| upgraded(&world, seed));
+    assert!(reached.contains(&(Rule::MayBeRevoked, false)), "no approval came with no basis");
 }
 
 #[test]

@@ -45,6 +45,9 @@ pub(crate) struct Ballot {
     closes_ms: Option<u64>,
     is_closed: bool,
     is_tallied: bool,
+    /// How many imports had begun when it opened, and how many moves were made.
+    imports: usize,
+    moves: usize,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -67,9 +70,17 @@ pub(crate) struct Model {
     pub(crate) is_half_loaded: bool,
     term: u64,
     revision: u64,
+    imports: usize,
+    /// Who was moved, in order.
+    moved: Vec<Person>,
+    /// For each ballot, those whom the first release moved after it opened, if it also began an import.
+    /// They may lack their vote.
+    pub(crate) doubted_voters: BTreeMap<String, BTreeSet<Person>>,
     /// The time of the first release's last block.
     upgraded_ms: u64,
     upgraded_term: u64,
+    /// Whether it may have had a board, and was followed directly by the present release.
+    pub(crate) may_hide_revocations: bool,
     /// The time of the second release's last block.
     second_until_ms: u64,
     /// The keys that it had retired, at times that it did not record.
@@ -103,8 +114,12 @@ impl Model {
             is_half_loaded: false,
             term: 0,
             revision: 0,
+            imports: 0,
+            moved: Vec::new(),
+            doubted_voters: BTreeMap::new(),
             upgraded_ms: 0,
             upgraded_term: 0,
+            may_hide_revocations: false,
             second_until_ms: u64::MAX,
             undated: BTreeSet::new(),
             approvals: Approvals::default(),
@@ -116,7 +131,7 @@ impl Model {
     pub(crate) fn seen(&mut self, part: Part) -> Seen {
         let (term, revision, approvals) = (self.term, self.revision, self.approvals(part));
         let (cancels, revocations) = (approvals.cancels, approvals.revoked.len());
-        Seen { term, revision, cancels, revocations, is_of_second_release: false }
+        Seen { term, revision, cancels, revocations, is_of_second_release: false, is_bare: false }
     }
 
     /// What the call comes to, by which rule, and the model after it.
@@ -143,6 +158,11 @@ impl Model {
     /// Lapses what the first release may have cancelled or overtaken, and forgets what it did not record.
     pub(crate) fn upgrade(&mut self, last_ms: u64) {
         (self.upgraded_ms, self.upgraded_term) = (last_ms, self.term);
+        self.may_hide_revocations = self.term > 0 || self.officers.threshold > 1;
+        for (id, ballot) in self.ballots.opened.iter().filter(|(_, it)| it.imports < self.imports) {
+            self.doubted_voters
+                .insert(id.clone(), self.moved[ballot.moves..].iter().copied().collect());
+        }
         self.register.is_first_release = false;
         self.undated = self.register.retired.keys().copied().collect();
         self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
@@ -201,6 +221,7 @@ impl Model {
             }
             Request::RevokeAll(act, seen) => {
                 is_officer?;
+                let is_outdated = !Self::is_one_proposal(act, *seen, self.seen(act.part()));
                 let (term, Approvals { all, revoked, .. }) =
                     (self.term, self.approvals(act.part()));
                 revoked.push((act.clone(), *seen, at.sender));
@@ -208,6 +229,7 @@ impl Model {
                     known == act && then.term == term && Self::is_one_proposal(act, *then, *seen)
                 });
                 Ok(match records.any(|(.., approvers)| approvers.remove(&at.sender)) {
+                    found if is_outdated => (Verdict::Revoked(found), Rule::OldApprovalsLapsed),
                     true => (Verdict::Revoked(true), Rule::NeedsProposal),
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
                 })
@@ -267,7 +289,8 @@ impl Model {
         Self::still_holds(act, seen, self.seen(act.part()))?;
         let threshold = usize::from(self.officers.threshold);
         self.is_beyond_doubt(act, at)?;
-        let is_late = seen.is_of_second_release && at.held_ms > self.second_until_ms;
+        let is_late = seen.is_of_second_release && at.held_ms > self.second_until_ms
+            || seen.is_bare && self.may_hide_revocations && at.held_ms > self.upgraded_ms;
         require(!is_late || threshold == 1, Rule::MayBeRevoked)?;
         let is_this = |(known, then, officer): &(Act, Seen, Address)| {
             (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
@@ -353,6 +376,8 @@ impl Model {
                     closes_ms: *closes_ms,
                     is_closed: false,
                     is_tallied: false,
+                    imports: self.imports,
+                    moves: self.moved.len(),
                 };
                 self.ballots.opened.insert(id.clone(), ballot);
             }
@@ -366,9 +391,13 @@ impl Model {
                     Rule::LapsesWithRegister,
                 )?;
                 require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
+                self.moved.extend(self.register.with_id(id));
                 self.revision += 1;
             }
-            Act::Import { .. } => (self.is_half_loaded, self.revision) = (true, self.revision + 1),
+            Act::Import { .. } => {
+                (self.is_half_loaded, self.revision) = (true, self.revision + 1);
+                self.imports += 1;
+            }
             Act::SetOfficers(officers) => {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
             }

@@ -47,8 +47,16 @@ impl Register {
 
     /// Whether someone in doubt has this key, or was the last to give it up.
     pub(crate) fn is_doubted(&self, key: Address) -> bool {
-        let people = self.holders.get(&key).into_iter().chain(self.givers.get(&key));
-        people.into_iter().any(|person| self.doubted.contains(person))
+        self.is_of_any(key, &self.doubted)
+    }
+
+    /// Whether one of `people` has this key, or was the last to give it up.
+    pub(crate) fn is_of_any(&self, key: Address, people: &BTreeSet<Person>) -> bool {
+        self.holders
+            .get(&key)
+            .into_iter()
+            .chain(self.givers.get(&key))
+            .any(|it| people.contains(it))
     }
 
     /// Doubts each of `rows` whose member gave up its address, and another then did so too.

@@ -133,11 +133,13 @@ impl Story {
         let proposal = self.world.proposal_of(act).filter(|_| self.chance(0.5));
         let call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
         let seen = self.world.model.seen(part);
-        let is_bound = self.is_current() && self.chance(0.7);
+        // A story cannot go on until an abandoned import is replaced.
+        let needs_basis = self.world.model.is_half_loaded && self.world.model.may_hide_revocations;
+        let is_bound = self.is_current() && (self.chance(0.7) || needs_basis);
         let (call, seen) = if is_bound {
             self.world.bound(call, part)
         } else {
-            (call, Seen { revocations: 0, ..seen })
+            (call, Seen { revocations: 0, is_bare: true, ..seen })
         };
         let request = Request::Approve { act: act.clone(), seen, joins: proposal.is_some() };
         if is_bound && proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.3)

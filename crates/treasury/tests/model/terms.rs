@@ -56,6 +56,8 @@ pub(crate) struct Seen {
     pub(crate) revocations: usize,
     /// Whether the approval names a basis that the second release gave.
     pub(crate) is_of_second_release: bool,
+    /// Whether it names none.
+    pub(crate) is_bare: bool,
 }
 
 #[derive(Debug, Clone)]

@@ -248,6 +248,12 @@ impl World {
         let found = self.verdict(&open.request, receipt);
         let why = receipt.failure().map(ToString::to_string).unwrap_or_default();
         self.log.push(format!("{now_ms}:   the call of {} gives {found:?} {why}", open.at.held_ms));
+        if let (Request::Vote { ballot, .. }, Verdict::Nothing) = (&open.request, &found)
+            && let Some(doubted) = self.model.doubted_voters.get(ballot)
+            && self.model.register.is_of_any(open.at.sender, doubted)
+        {
+            return Ok(());
+        }
         let is_vote = matches!(open.request, Request::Vote { .. });
         if is_vote && (open.may_be_refused || self.model.register.is_doubted(open.at.sender)) {
             if found == Verdict::Nothing {
@@ -257,6 +263,10 @@ impl World {
             self.expect(rule, self.contracts == Contracts::ToUpgrade, false)?;
         }
         self.model.land(part, next);
+        // The docs leave open for how long a proposal stays recorded once it has lapsed.
+        if matches!(found, Verdict::Revoked(_)) && rule == Rule::OldApprovalsLapsed {
+            return Ok(());
+        }
         self.expect(rule, found, right)
     }
 
@@ -364,6 +374,14 @@ impl World {
                 let standing: Option<Standing> =
                     self.chain.view(treasury.ballots, "standing", (id, &who));
                 if is_doubted && standing.as_ref().is_none_or(|it| is_as_now(&it.member)) {
+                    continue;
+                }
+                let may_lack_it =
+                    self.model.doubted_voters.get(id).is_some_and(|doubted| match who {
+                        Who::Id(_) => doubted.contains(&person),
+                        Who::Address(key) => register.is_of_any(key, doubted),
+                    });
+                if standing.is_none() && may_lack_it {
                     continue;
                 }
                 let found = standing.map(|it| (it.member.shares, it.choice));

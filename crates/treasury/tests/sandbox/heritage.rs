@@ -270,6 +270,35 @@ fn the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_re
     let mut chain = Chain::with(&[member("7", OLD, 1), member("bob", BOB, 10)]);
     import(&mut chain, &[]);
     import(&mut chain, &[member("7", NEW, 1)]);
+    half_load(&mut chain, [Vec::new(), Vec::new()]);
     let former: Vec<Former> = chain.pages(chain.treasury.register, "former", ());
     assert_eq!(former, [Former { address: OLD, id: "7".into(), cause: Cause::Replaced }]);
+}
+
+#[test]
+fn the_first_releases_commands_can_plan_no_new_import() {
+    let chain = Chain::with(&[member("bob", BOB, 10)]);
+    let refusal = chain.sandbox.view(chain.treasury.register, "former", &[0, 0]).unwrap_err();
+    assert!(refusal.to_string().contains("use the present ones"), "{refusal}");
+}
+
+#[test]
+fn a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it() {
+    let then_import = |changes: &[Change], last| {
+        let mut chain = after(changes);
+        let rest = half_load(&mut chain, [Vec::new(), vec![Change::Add(last)]]);
+        chain.run::<()>(ANN, rest);
+        upgraded(&chain)
+    };
+    let [_, moved_and_corrected] = moved_twice_and_corrected();
+    for mut chain in then_import(&moved_and_corrected, member("007", CAT, 1)) {
+        chain.refuses(CAT, chain.treasury.vote("b", 1), "nobody who was a member");
+    }
+    for mut chain in then_import(&[moving("007", NEW)], member("dan", STRANGER, 1)) {
+        chain.refuses(NEW, chain.treasury.vote("b", 1), "nobody who was a member");
+        for (from, address) in [(NEW, OLD), (OLD, NEW)] {
+            chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
+        }
+        assert_is_007(&mut chain, NEW);
+    }
 }

@@ -130,6 +130,7 @@ fn a_removal_and_an_addition_at_one_address_correct_an_id_unless_the_old_one_is_
 fn the_released_view_of_former_addresses_has_only_the_released_causes() {
     let mut chain = paid_and_asked();
     import(&mut chain, &[]);
+    half_load(&mut chain, [Vec::new(), Vec::new()]);
     let cause = |view| chain.pages::<Former>(chain.treasury.register, view, ())[0].cause;
     assert_eq!(["former", "departures"].map(cause), [Cause::Removed, Cause::Left]);
 }

@@ -123,7 +123,7 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
     stopped.refuses(CAT, treasury.approve(Part::Fund, pending, 0), "lapsed");
     assert_eq!(stopped.sandbox.balance(treasury.fund), WEALTH);
 
-    let mut changed = chain.clone();
+    let (mut changed, moving) = (chain.clone(), chain.bound(moving));
     changed.send(ANN, moving.clone());
     changed.done::<Summary>(CAT, moving);
     waiting.into_iter().for_each(|id| _ = changed.fails(id, "the register has changed"));
@@ -221,6 +221,7 @@ fn an_old_approval_does_not_open_a_ballot_on_a_register_that_has_changed() {
     chain.run_all([BOB, CAT].map(|officer| (officer, whale.clone())));
     chain.sandbox.upgrade();
     chain.refuses(BOB, treasury.approve(Part::Ballots, proposal, 0), "lapsed");
+    let opening = chain.bound(opening);
     first_approval::<Ballot>(&mut chain, BOB, opening);
 }
 
@@ -264,6 +265,45 @@ fn a_copy_of_an_approval_that_the_second_release_revoked_does_not_count_after_th
 }
 
 #[test]
+fn an_approval_that_the_second_releases_last_block_held_is_not_taken_for_a_late_one() {
+    let mut chain = released(&members(10_000, 8)).with_officers(2);
+    chain.sandbox.go_on_under(Rules::SECOND);
+    chain.sandbox.block();
+    let calls = ["d", "e"]
+        .map(|id| chain.bound_of_old(chain.treasury.dividend(id, Amount(1 << 80), 10_000)));
+    let [_, waiting] =
+        calls.map(|call| [ANN, BOB].map(|officer| chain.send(officer, call.clone())));
+    chain.sandbox.block();
+    chain.sandbox.upgrade();
+    assert_eq!(waiting.map(|id| chain.sandbox.wait(id).failure().cloned()), [None, None]);
+}
+
+#[test]
+fn a_copy_of_an_approval_that_the_first_release_revoked_does_not_count() {
+    let mut chain = paid_and_voted().with_officers(2);
+    let (treasury, copy) = (chain.treasury, chain.treasury.withdraw("w", NEW, Amount(5)));
+    let proposal = first_approval::<()>(&mut chain, ANN, copy.clone());
+    chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
+    chain.sandbox.upgrade();
+    chain.refuses(ANN, copy.clone(), "may have taken its revocation");
+    let renewed = chain.bound(copy);
+    first_approval::<()>(&mut chain, ANN, renewed);
+}
+
+#[test]
+fn an_approval_needs_no_basis_where_the_second_release_ran_or_there_was_no_board() {
+    let (mut second, mut alone) = (paid_and_voted().with_officers(2), paid_and_voted());
+    second.sandbox.go_on_under(Rules::SECOND);
+    second.sandbox.block();
+    second.sandbox.upgrade();
+    alone.sandbox.upgrade();
+    for mut chain in [second, alone.with_officers(2)] {
+        let call = chain.treasury.withdraw("w", NEW, Amount(5));
+        first_approval::<()>(&mut chain, ANN, call);
+    }
+}
+
+#[test]
 fn the_first_releases_approvals_stand_where_nothing_can_have_overtaken_them() {
     let mut chain = paid_and_voted().with_officers(2);
     let treasury = chain.treasury;
@@ -276,8 +316,10 @@ fn the_first_releases_approvals_stand_where_nothing_can_have_overtaken_them() {
     chain.sandbox.upgrade();
     chain.done::<Payment>(BOB, chain.bound(treasury.approve(Part::Fund, payment, 0)));
     assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
-    assert!(chain.done::<Ballot>(BOB, treasury.approve(Part::Ballots, closing, 0)).closed);
-    chain.done::<Summary>(BOB, treasury.approve(Part::Register, officers, 0));
+    assert!(
+        chain.done::<Ballot>(BOB, chain.bound(treasury.approve(Part::Ballots, closing, 0))).closed
+    );
+    chain.done::<Summary>(BOB, chain.bound(treasury.approve(Part::Register, officers, 0)));
     assert_eq!(chain.view::<Officers>(treasury.register, "officers", ()), Officers::sole(CAT));
 }
 
@@ -395,6 +437,7 @@ fn the_approvals_of_whatever_the_first_release_may_have_cancelled_lapse() {
         }
         let dividends = ["cancelled", "by hand", "half by hand", "pending"].map(dividend);
         for call in dividends.into_iter().chain([withdrawal.clone()]) {
+            let call = chain.bound(call);
             first_approval::<Payment>(&mut chain, CAT, call);
         }
     }
