@@ -93,15 +93,17 @@ impl Session<'_> {
     ) -> anyhow::Result<(TransactionInfo, bool)> {
         let (own_key, key) = (likeness(name), folded(name));
         let mark = derive(&key, 0).1;
+        let amount =
+            if let Action::Transfer { amount, .. } = action { amount } else { Amount::ZERO };
         let mut attempt = self.attempt(name, &own_key).await?;
         if attempt.user.is_none() {
             attempt = self.spelt_otherwise(name, &key, &own_key).await?.unwrap_or(attempt);
         }
         if attempt.user.is_none() && key.contains(' ') {
-            self.bar_other_spacing(name, &key.replace(' ', ""), mark).await?;
+            self.bar_other_spacing(name, &key.replace(' ', ""), mark, amount).await?;
         }
         if attempt.user.is_none() && key != own_key {
-            attempt = self.share(name, &key, &own_key).await?;
+            attempt = self.share(name, &key, &own_key, amount).await?;
         }
         let payment = self.signer.sign_with(attempt.nonce, action)?;
         let Some(user) = attempt.user else {
@@ -175,12 +177,13 @@ impl Session<'_> {
         name: &str,
         key: &str,
         mark: Timestamp,
+        amount: Amount,
     ) -> anyhow::Result<()> {
         loop {
             let Attempt { nonce, user, is_borrowed } = self.attempt(name, key).await?;
             let stub = self.stub(nonce, mark)?;
             match user {
-                None if !is_borrowed => self.settle(stub.id(), Some(&stub)).await?,
+                None if !is_borrowed => self.reserve(&stub, amount).await?,
                 Some(user) if user.id == stub.id() => return Ok(()),
                 _ => bail!(spaced_otherwise(name)),
             }
@@ -188,7 +191,13 @@ impl Session<'_> {
     }
 
     /// The attempt that all spellings with this `key` share. If there is none yet, that of `own_key` becomes it.
-    async fn share(&self, name: &str, key: &str, own_key: &str) -> anyhow::Result<Attempt> {
+    async fn share(
+        &self,
+        name: &str,
+        key: &str,
+        own_key: &str,
+        amount: Amount,
+    ) -> anyhow::Result<Attempt> {
         loop {
             let attempt = self.attempt(name, key).await?;
             if attempt.is_borrowed || attempt.user.is_some() {
@@ -196,7 +205,7 @@ impl Session<'_> {
             }
             let own = self.attempt(name, own_key).await?.nonce;
             let stub = self.stub(attempt.nonce, Timestamp(own.0))?;
-            self.settle(stub.id(), Some(&stub)).await?;
+            self.reserve(&stub, amount).await?;
         }
     }
 
@@ -233,6 +242,20 @@ impl Session<'_> {
         let sent = signed.ok_or_else(|| forgotten(name))?.transaction;
         let is_stub = sent.action == JsonAction::Transfer { to: sent.sender, amount: Amount::ZERO };
         Ok(sent.expires.filter(|_| is_stub))
+    }
+
+    /// Sends a stub that a payment of `amount` needs first. It binds the name for good, so it is not
+    /// sent for a payment that would be refused.
+    async fn reserve(&self, stub: &Transaction, amount: Amount) -> anyhow::Result<()> {
+        let (address, fee) =
+            (self.signer.address(), self.params.unit_price.checked_times(stub.size_units()));
+        let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
+        ensure!(
+            fee.and_then(|fee| fee.checked_add(amount)).is_some_and(|needed| needed < balance),
+            "nothing was sent: {address} has too few coins ({}) to pay for this",
+            balance.to_coins(self.params.decimals)
+        );
+        self.settle(stub.id(), Some(stub)).await
     }
 
     /// Waits until a stub has won or lost its nonce for good.

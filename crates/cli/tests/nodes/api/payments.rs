@@ -260,6 +260,20 @@ fn a_name_that_an_earlier_release_paid_is_found_in_its_usual_spellings() {
 }
 
 #[test]
+fn a_payment_that_is_refused_for_want_of_money_leaves_its_name_free() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let payer = net.json("key new payer.json")["address"].take();
+    net.json(&format!("transfer {} 5", payer.as_str().unwrap()));
+    let pay = |coins, name| {
+        Ran::of(
+            net.command(&format!("transfer {shop} {coins} --key payer.json --json --id")).arg(name),
+        )
+    };
+    pay(10, "rent May").assert_error("too few coins");
+    assert_eq!(pay(1, "rentMay").json()["sent_before"], false);
+}
+
+#[test]
 fn a_transfer_that_was_not_waited_for_is_not_made_again_until_it_has_ended() {
     let (net, shop) = (cut_off_follower(), user(1).address());
     let pay = format!("transfer {shop} 10 --wait none");
