@@ -15,7 +15,8 @@ use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Ballot, BallotAction, Basis, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, Proposal, ProposalId, Question, Standing, Tally, Who, check_text, skeleton,
+    MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Standing, Tally, Who,
+    check_text, skeleton,
 };
 use treasury_core::approvals::{Approvals, require_no_cancel_meanwhile};
 use treasury_core::labels;
@@ -162,8 +163,7 @@ mod methods {
     fn recover() -> Amount {
         require_no_cancel_meanwhile();
         let unpaid = RECOVERY.at(REGISTER.0).get().filter(|it| RECOVERED.get() != Some(it.1));
-        let (recovery, number) =
-            unpaid.or_fail("the officers have approved no recovery that is unpaid");
+        let (recovery, number) = unpaid.or_fail(NO_UNPAID_RECOVERY);
         RECOVERED.set(&number);
         transfer(&recovery.to, recovery.from_ballots);
         recovery.from_ballots

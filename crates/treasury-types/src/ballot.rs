@@ -10,6 +10,8 @@ pub const MAX_QUESTION_BYTES: usize = 1024;
 pub const MAX_CHOICES: usize = 16;
 /// The longest choice.
 pub const MAX_CHOICE_BYTES: usize = 128;
+/// What the ballots' `recover` fails with once it has paid.
+pub const NO_UNPAID_RECOVERY: &str = "the officers have approved no recovery that is unpaid";
 
 /// What the members are asked.
 #[data]

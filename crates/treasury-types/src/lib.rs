@@ -19,8 +19,8 @@ pub use approval::{
     ProposalId, proposal_id,
 };
 pub use ballot::{
-    Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, Question, Standing,
-    Tally,
+    Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY,
+    Question, Standing, Tally,
 };
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,

@@ -35,10 +35,10 @@ pub use import::{
 };
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
-    FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member, NOBODY,
-    Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId, Question, Recovery,
-    RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who, check_label, check_name,
-    likeness, share_of, spaced_skeleton,
+    FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member,
+    NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
+    Question, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who,
+    check_label, check_name, likeness, share_of, spaced_skeleton,
 };
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};

@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "534e6605b6b611ccb33616a5a92e02737c68e5f44c560a169e46f2f3b5d816b4",
+            "e73a81e6550c8ffab067a0ddfe1d73a1270d3097f4e6048f89814434cb26f122",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

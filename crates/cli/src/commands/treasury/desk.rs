@@ -77,11 +77,15 @@ impl Desk<'_> {
         call: Call,
         describe: impl FnOnce(T, &mut Notes),
     ) -> anyhow::Result<()> {
-        let info = match self.books.running_as(&call, self.session.signer.address()).await? {
-            Some(id) => self.session.join(under_way(id)).await?,
-            None => self.start(call).await?,
-        };
-        self.report(&info, describe)
+        self.report(&self.run(call).await?, describe)
+    }
+
+    /// The same without printing.
+    pub(super) async fn run(&self, call: Call) -> anyhow::Result<TransactionInfo> {
+        match self.books.running_as(&call, self.session.signer.address()).await? {
+            Some(id) => self.session.join(under_way(id)).await,
+            None => self.start(call).await,
+        }
     }
 
     /// Sends a short call that another depends on, and waits until it has ended in a confirmed block.

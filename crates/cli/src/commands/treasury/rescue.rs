@@ -1,7 +1,7 @@
 //! `stop` and `recover`: what the officers do together when something has gone wrong.
 
 use anyhow::{Context, ensure};
-use marrowgate_treasury::{Recovery, Summary};
+use marrowgate_treasury::{Decision, NO_UNPAID_RECOVERY, Recovery, Summary};
 use marrowgate_types::{Address, Amount, Call, TxId};
 
 use super::books::Books;
@@ -82,9 +82,15 @@ pub(super) async fn approve_recovery(
 
 /// Has the ballots pay their part of a recovery that the register has made.
 pub(super) async fn finish_recovery(desk: &Desk<'_>, recovery: Recovery) -> anyhow::Result<()> {
-    let recovered = |_: Amount, notes: &mut Notes| {
-        notes.add("decision", "done");
-        notes.add_money("recovered", total(recovery), desk.books.params.decimals);
+    let describe = |amount, notes: &mut Notes| {
+        notes.add_money("recovered", amount, desk.books.params.decimals);
     };
-    desk.send(desk.treasury.recover_from_ballots(), recovered).await
+    let paying = desk.run(desk.treasury.recover_from_ballots()).await?;
+    // A like call was ahead of this one, as that of a command which timed out may be.
+    if paying.failure.as_ref().is_some_and(|it| it.message.contains(NO_UNPAID_RECOVERY)) {
+        return desk.report_earlier(None, describe, total(recovery)).await;
+    }
+    desk.report(&paying, |_: Amount, notes| {
+        desk.if_taken(describe)(Decision::Done(total(recovery)), notes);
+    })
 }

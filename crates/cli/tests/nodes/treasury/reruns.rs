@@ -335,3 +335,21 @@ fn an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it() {
     let member = block_on(reader.unwrap().member(&Who::Id("m00000".into()))).unwrap();
     assert_eq!(member.unwrap().address, right);
 }
+
+#[test]
+fn the_rerun_of_a_recovery_that_waits_behind_a_tally_says_that_it_is_done() {
+    let (office, treasury) = slow_office(1);
+    let client = office.network.client(0);
+    let ballots = block_on(Reader::open(&client, treasury)).unwrap().treasury().ballots;
+    let mistake = office.network.sign(Action::Transfer { to: ballots, amount: Amount(70) });
+    block_on(client.send(&mistake, Wait::FINAL, |_| {})).unwrap();
+    let ballot = |verb| format!("treasury ballot {verb} {treasury} --id agm");
+    office.run("ann", &format!("{} Merge?", ballot("open")));
+    office.run("ann", &ballot("close"));
+    pair(&office, treasury);
+    let approve = approval_of(&office, treasury, &format!("treasury recover {treasury}"));
+    office.until(office.start("ann", &ballot("tally")), "running");
+    office.until(office.start("bob", &approve), "waiting");
+    let again = office.run("bob", &approve);
+    assert_eq!((&again["decision"], &again["recovered"]), (&json!("already_done"), &json!("70")));
+}
