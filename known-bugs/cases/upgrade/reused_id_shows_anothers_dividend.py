@@ -1,7 +1,7 @@
 """After the upgrade from 0.1.0, a newcomer's statement has a dividend of the member whose id they got.
 
-Under 0.1.0 Ann, id 7, has 900 shares when a dividend is paid. She is moved, her id is corrected to 70, and she is
-moved again. Carol then joins as 7, with 1 share. The records are those of a 7 who was only moved.
+Under 0.1.0 Ann, id 7, has 900 shares when a dividend is paid. She is moved, her id is corrected to 70,
+and she is moved again. Carol then joins as 7, with 1 share. The records are those of a 7 who was only moved.
 
 --control leaves out Ann's second move, which replaces the record of the correction.
 """
