@@ -32,5 +32,17 @@ with no retries. One at a time was paused for 1.5 to 6 s, every 2 s. One run eac
 and the old bench struck it off its book, though the first still held it. The bench has since sent again whatever a node that it left may hold, and 1eb81e7 closed the last gap in that, where a client
 leaves a node and comes back. F69 needs a list in which some transaction is refused for good, or 128 MiB of unread replies, and the bench reads every reply.
 
-**What is left.** The first runs' records are gone, so this shows a cause that gives the same signs, and not that it was theirs. The third run, in [hardening.md](hardening.md), was put down to a race in the
-bench's closing check, and has not been reproduced. A wrong balance now prints both heights, which would tell.
+**The third run**, in [hardening.md](hardening.md), was put down to a race in the bench's closing check, which 2d5780c closed: a block was in the book before its height was published.
+That order was put back in a patched bench, with and without a pause of 300 ms between the two steps. Four producers and eight followers took 8,000 transfers a second for 4 s, on a machine with twice as much load as cores:
+
+| The bench | Runs | With wrong balances |
+| --- | ---: | ---: |
+| old order | 16 | 0 |
+| old order, with the pause | 16 | **1**, with 1,551 |
+| present order, with the pause | 16 | 0 |
+
+In that run the check took the book to be at height 7, and senders held more at that height than the book said, as they would if the book were a block further. So the race can give these signs.
+It printed 7 for both heights, since the book's is the very number that is late: equal heights do not rule the race out. A lone producer with a follower 150 or 450 ms behind it gave no wrong balance in 21 runs with the pause,
+and why not was not found.
+
+**What is left.** The first runs' records are gone, so this shows causes that give the same signs, and not that they were theirs. The race was seen once, and only when widened.
