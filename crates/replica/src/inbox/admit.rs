@@ -9,7 +9,7 @@ use marrowgate_types::{
 
 use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
-use super::{BULKY_BYTES, Class, Inbox, Pending, Report};
+use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{HOLD_BLOCKS, MAX_RIVALS, pool_weight, urgent_pool_weight};
 use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
@@ -182,16 +182,16 @@ impl Inbox {
             _ => {}
         }
         if before.standing == Standing::Standby {
-            // A cancel that is handed over cannot stand by, since its target may be in a batch.
+            let stands_by = may_stand_by(transaction);
             match source {
                 // A repeat can only bring the time forward, and only once, or repeats would fill the list.
                 Source::Keep { blocks, .. }
-                    if !is_cancel && (known.is_none() || blocks == 0 && !before.hurried) =>
+                    if stands_by && (known.is_none() || blocks == 0 && !before.hurried) =>
                 {
                     after.hurried = blocks == 0;
                     self.stand_by(id, height, blocks.min(MAX_ASKED_BLOCKS).into());
                 }
-                Source::Keep { .. } if !is_cancel => {}
+                Source::Keep { .. } if stands_by => {}
                 // It is safe here either way, and goes out when it is overdue.
                 _ if known.is_some()
                     && self.is_full(&before, before.class.kind(), sitting.room) => {}

@@ -23,7 +23,9 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
-use marrowgate_types::{Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units};
+use marrowgate_types::{
+    Action, Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units,
+};
 
 pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
 pub use self::journal::has_unreadable_inbox;
@@ -73,6 +75,11 @@ pub(crate) struct Inbox {
 
 fn is_nonce_used(price: &Result<Amount, Refusal>) -> bool {
     matches!(price, Err(Refusal::Ledger(ledger::Refusal::NonceUsed { .. })))
+}
+
+/// A cancel may not, since its target may be in a batch.
+fn may_stand_by(transaction: &Transaction) -> bool {
+    !matches!(transaction.body().action, Action::Cancel { .. })
 }
 
 impl Inbox {
@@ -270,8 +277,8 @@ impl Inbox {
             pending.acknowledged |= held == Held::Acknowledged;
         });
         match held {
-            Held::Acknowledged => self.activate(id, state.height(), report),
-            Held::Kept => self.stand_by(id, state.height(), self.turn),
+            Held::Kept if may_stand_by(transaction) => self.stand_by(id, state.height(), self.turn),
+            Held::Kept | Held::Acknowledged => self.activate(id, state.height(), report),
         }
         // A state sync has probably passed over its block. Nothing shows that, so it goes into
         // another, but only as fast as the unpaid share allows. Clients must not wait for that.

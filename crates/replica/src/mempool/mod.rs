@@ -130,10 +130,10 @@ impl Around<'_> {
 
 impl Mempool {
     pub(crate) fn new(inbox: Inbox, entropy: [u8; 32]) -> Self {
-        let (outbox, relay, receipts, withheld, upstream, stopping) = Default::default();
+        let (relay, receipts, withheld, upstream, stopping) = Default::default();
         Self {
+            outbox: Outbox::new(inbox.pool()),
             intake: Intake::new(inbox),
-            outbox,
             relay,
             custody: Custody::new(entropy),
             receipts,
@@ -164,7 +164,7 @@ impl Mempool {
                 |mempool, around, mut pending| {
                     let unsent = mempool.custody.unsent();
                     pending.retain(|it| !unsent.contains(&it.transaction.id()));
-                    mempool.outbox = Outbox::default();
+                    mempool.outbox = Outbox::new(mempool.pool());
                     mempool.outbox.extend(pending, around.io.uptime_ms);
                 },
             );

@@ -20,7 +20,7 @@ use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in, fill};
 use crate::pace::forwarded_bytes_per_s;
-use crate::{Allowance, HeldBatch, LoggedBlock, Message, WaitStage};
+use crate::{Allowance, HeldBatch, LoggedBlock, Message, Pool, WaitStage};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.
 const LEAD_MS: u64 = 70;
@@ -51,6 +51,7 @@ const FORWARD_GAP_MS: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Outbox {
+    pool: Pool,
     /// By class.
     queues: [Queue; Class::ALL.len()],
     pub(super) window: Window,
@@ -85,6 +86,10 @@ fn has_room(window: &Window, class: Class) -> bool {
 }
 
 impl Outbox {
+    pub(super) fn new(pool: Pool) -> Self {
+        Self { pool, ..Self::default() }
+    }
+
     pub(super) fn extend(&mut self, transactions: Vec<Pending>, uptime_ms: u64) {
         for pending in transactions {
             self.queues[pending.class as usize].push(pending, uptime_ms);
@@ -192,7 +197,7 @@ impl Outbox {
     pub(super) fn seal(&mut self, around: &mut Around<'_>, all: bool) {
         let Some(author) = around.io.me.producer() else { return };
         let (limit, now_ms) = (batch_weight(around.io.params), around.io.uptime_ms);
-        let Self { queues, window, spreader, admitted, .. } = self;
+        let Self { pool, queues, window, spreader, admitted, .. } = self;
         spreader.look(around);
         let landed = window.update(now_ms, spreader.enough());
         around.timed.extend(landed.into_iter().map(|ms| (WaitStage::Spreading, ms)));
@@ -213,7 +218,12 @@ impl Outbox {
                     most_bytes = most_bytes.min(waiting_batch_bytes(around.io.params) as usize);
                 }
                 let first_came = Timestamp(around.io.now.0.saturating_sub(queue.waited_ms(now_ms)));
-                let transactions = queue.take(limit, most_bytes);
+                // A call may have waited for many blocks, and one of them may have had it from another node.
+                let wanted = |it: &Transaction| class != Class::Waiting || pool.contains(it.id());
+                let transactions = queue.take(limit, most_bytes, wanted);
+                if transactions.is_empty() {
+                    continue;
+                }
                 let batch = HeldBatch::new(Batch::new(author, class.kind(), transactions));
                 admitted.insert(batch.hash(), first_came);
                 spreader.launch(around, window, batch, class.in_background());
@@ -260,7 +270,7 @@ impl Outbox {
             {
                 let before = queue.bytes;
                 let most_bytes = self.window.flight_bytes(class.in_background()).min(FORWARD_BYTES);
-                let transactions = queue.take(batch_weight(params), most_bytes);
+                let transactions = queue.take(batch_weight(params), most_bytes, |_| true);
                 let bytes = before - queue.bytes;
                 self.forwarded.spend(now_ms, bytes as u64, forwarded_bytes_per_s(params));
                 self.window.send(transactions[0].id().0, bytes, class.in_background(), now_ms);

@@ -92,17 +92,26 @@ impl Queue {
         Some(pending)
     }
 
-    /// The next transactions that fit the limits, and at least one.
-    pub(super) fn take(&mut self, most_weight: Units, most_bytes: usize) -> Vec<Transaction> {
+    /// The next transactions that fit the limits. Those that are not `wanted` are dropped on the way, and
+    /// it gives at least one unless none is left.
+    pub(super) fn take(
+        &mut self,
+        most_weight: Units,
+        most_bytes: usize,
+        wanted: impl Fn(&Transaction) -> bool,
+    ) -> Vec<Transaction> {
         let (mut taken, mut weight, mut bytes) = (Vec::new(), Units::ZERO, 0);
         while let Some(next) = self.pop_if(|next| {
             let fits = bytes + next.transaction.size_bytes() <= most_bytes;
             taken.is_empty() || fits && weight + next.weight <= most_weight
         }) {
-            (weight, bytes) = (weight + next.weight, bytes + next.transaction.size_bytes());
-            taken.push(Transaction::clone(&next.transaction));
+            let size_bytes = next.transaction.size_bytes();
+            (self.weight, self.bytes) = (self.weight - next.weight, self.bytes - size_bytes);
+            if wanted(&next.transaction) {
+                (weight, bytes) = (weight + next.weight, bytes + size_bytes);
+                taken.push(Transaction::clone(&next.transaction));
+            }
         }
-        (self.weight, self.bytes) = (self.weight - weight, self.bytes - bytes);
         taken
     }
 

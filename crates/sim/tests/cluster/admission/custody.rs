@@ -15,8 +15,10 @@ const CROWD: usize = 1_500;
 
 /// A network with small blocks and a locked contract, and a crowd of calls to it.
 fn locked(producers: usize, followers: usize) -> (Net, Vec<Transaction>) {
-    let mut net =
-        Net::with(producers, followers, |params, _| params.ordinary_units = Units(70_000));
+    lock(Net::with(producers, followers, |params, _| params.ordinary_units = Units(70_000)))
+}
+
+fn lock(mut net: Net) -> (Net, Vec<Transaction>) {
     let call = net.deploy_loop(Units(10_000_000));
     let first = net.sign(call.clone());
     assert_eq!(net.submit(0, vec![first]), [Ok(())]);
@@ -346,4 +348,51 @@ fn a_keepers_answer_from_before_a_restart_acknowledges_nothing() {
         .for_each(|from| net.deliver(from, 3, Message::Mempool(Exchange::Kept { id, all: true })));
     net.until("it is answered", 5_000, |net| net.answer(ticket).is_some());
     assert!(matches!(net.answer(ticket), Some([Err(Refusal::Unshared { .. })])));
+}
+
+/// Hands the node's pool over and stops it, as a signal does.
+fn stop(net: &mut Net, at: usize) {
+    let ticket = net.hand_over(at);
+    net.until("it has handed over", 6_000, |net| net.answer(ticket).is_some());
+    net.kill(at);
+}
+
+#[test]
+fn a_cancel_that_was_handed_over_does_not_stand_by_once_its_keeper_has_restarted() {
+    let mut net = Net::new(4, 0);
+    (2..4).for_each(|producer| net.kill(producer));
+    net.run_slots(4);
+    let target = net.transfers(ALICE, 1);
+    let cancel = net.sign(Action::Cancel { nonce: target[0].body().nonce });
+    let ids = [target[0].id(), cancel.id()];
+    assert_eq!([net.submit(0, target), net.submit(1, vec![cancel])], [[Ok(())], [Ok(())]]);
+    stop(&mut net, 1);
+    net.kill(0);
+    [0, 2, 3].into_iter().for_each(|producer| net.start(producer));
+    net.until("both are final", 30_000, |net| ids.iter().all(|&id| net.audit.is_final(id)));
+    net.until_paid(ALICE, 0);
+}
+
+#[test]
+fn a_rolling_restart_does_not_leave_a_crowd_of_calls_behind_its_own_copies() {
+    let (mut net, mut calls) = lock(Net::with(4, 0, |params, _| {
+        (params.ordinary_units, params.block_time_ms) = (Units(200_000), 2_000);
+    }));
+    let call = calls[0].body().action.clone();
+    calls.extend((0..4 * CROWD).map(|_| net.sign(call.clone())));
+    // As with many senders, a hand-over then has another order than their arrival.
+    calls.sort_by_key(Transaction::id);
+    let taken = net.submit(0, calls).iter().filter(|it| it.is_ok()).count() as u64;
+    let sent = net.now();
+    for at in 0..4 {
+        stop(&mut net, at);
+        net.start(at);
+        net.until("it is back", 10_000, |net| net.view(at).ready);
+    }
+    let parked =
+        |net: &Net| net.view(0).finalized.state.lines(None, 1).unwrap().pop().map(|it| it.length);
+    net.until("all are parked", 200_000, |net| parked(net) == Some(taken));
+    let waited_ms = net.now().ms_since(sent);
+    // It is 28 s with no restart. Each one sends two blocks' worth again, which takes 4 s.
+    assert!(waited_ms <= 44_000, "{waited_ms} ms, {} repeats", repeats(&net));
 }
