@@ -97,13 +97,22 @@ impl Client {
         node: usize,
         request: reqwest::RequestBuilder,
     ) -> Result<Response> {
+        self.success(node, self.exchange(node, request).await?).await
+    }
+
+    /// Sends a request to `node`, and gives whatever a node of this chain replies.
+    async fn exchange(&self, node: usize, request: reqwest::RequestBuilder) -> Result<Response> {
         let response = request.send().await.map_err(|error| self.unreachable(node, error))?;
         self.nodes.seen.has_timed_out.store(false, Relaxed);
-        let (status, headers) = (response.status(), response.headers());
-        if !self.nodes.seen.is_our_chain(headers) {
+        if !self.nodes.seen.is_our_chain(response.headers()) {
             return Err(Error::OtherChain { url: self.shown(node) });
         }
-        self.nodes.seen.note_heights(headers);
+        self.nodes.seen.note_heights(response.headers());
+        Ok(response)
+    }
+
+    async fn success(&self, node: usize, response: Response) -> Result<Response> {
+        let (status, headers) = (response.status(), response.headers());
         if status.is_success() {
             return Ok(response);
         }
@@ -144,17 +153,21 @@ impl Client {
             None => http.get(url),
         };
         let timeout = run_time.unwrap_or_else(|| self.reply_time());
-        let response = self.open(node, sent.header(ACCEPT, media_type).timeout(timeout)).await;
+        let response =
+            self.exchange(node, sent.header(ACCEPT, media_type).timeout(timeout)).await?;
+        // A denial may be as old as an answer.
+        let is_dated = !ALWAYS_SERVED.contains(&route);
+        if self.requires_mark && is_dated && is_unmarked_but_older(response.headers(), lived) {
+            drop((place, response));
+            let strict = Self { allow_stale: false, requires_mark: false, ..self.clone() };
+            return Box::pin(strict.fetch_from(node, request)).await;
+        }
+        let response = self.success(node, response).await;
         if let (Err(Error::Refused(problem)), SUBMIT) = (&response, route) {
             self.nodes.note_refusal(node, problem);
         }
         let response = response?;
-        if !ALWAYS_SERVED.contains(&route) {
-            if self.requires_mark && is_unmarked_but_older(response.headers(), lived) {
-                drop((place, response));
-                let strict = Self { allow_stale: false, requires_mark: false, ..self.clone() };
-                return Box::pin(strict.fetch_from(node, request)).await;
-            }
+        if is_dated {
             self.nodes.seen.note_staleness(response.headers());
         }
         let fitness = Fitness::of(response.headers());

@@ -47,3 +47,21 @@ async fn a_node_that_is_a_little_behind_and_marks_nothing_is_asked_again_with_an
         assert_eq!(client.balances(&[Address([1; 32])]).await.unwrap().height, Height(height));
     }
 }
+
+#[tokio::test]
+async fn so_is_one_that_denies_something() {
+    let answer = async |uri: axum::http::Uri| {
+        let age = |age_ms| [(marrowgate_client::api::header::AGE_MS, age_ms)];
+        if uri.query().is_some_and(|it| it.contains("max_age_ms")) {
+            return (StatusCode::OK, age("0"), encode(&b"block".to_vec()));
+        }
+        let denial = serde_json::to_vec(&Problem::new(ErrorCode::NotFound, "no")).unwrap();
+        (StatusCode::NOT_FOUND, age("600000"), denial)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let denied = client.allow_stale().packed_block(Height(1)).await.unwrap_err();
+    assert_eq!(denied.code(), Some(ErrorCode::NotFound));
+    assert_eq!(client.allow_marked_stale().packed_block(Height(1)).await.unwrap(), b"block");
+}
