@@ -133,6 +133,12 @@ mod methods {
         PAYMENTS.get(&PAID_PROPOSALS.get(&proposal)?)
     }
 
+    /// What a recorded proposal of that term would pay. A payout runs on when its proposal lapses.
+    #[view]
+    fn order_of(term: u32, proposal: ProposalId) -> Option<Order> {
+        APPROVALS.recorded_action(term, proposal).map(|action| action.order)
+    }
+
     /// A page of the dividends, oldest first. An empty page is the end.
     #[view]
     fn dividends(skip: u32) -> Vec<Payment> {

@@ -278,6 +278,11 @@ impl<A: Action> Approvals<A> {
         present.lapse_of_recorded(&action, basis).map_or(action, |lapse| lapse.fail())
     }
 
+    /// The action of a proposal of any term that is still recorded, though it may have lapsed.
+    pub fn recorded_action(&self, term: u32, id: ProposalId) -> Option<A> {
+        self.proposals.get(&(term, id)).map(|(proposal, _)| proposal.action)
+    }
+
     /// As [`Self::revoke_all`], but fails unless an approval is recorded.
     pub fn revoke(&self, id: ProposalId) {
         self.recorded(&(self.register.term().number, id));

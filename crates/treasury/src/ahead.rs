@@ -63,6 +63,9 @@ impl Ahead {
             threshold: officers.threshold.into(),
             members: reader.summary().await?.members,
         };
+        if let Some(running) = line.iter().find(|it| it.is_running) {
+            ahead.recall(&reader, &running.call).await?;
+        }
         // Asked after the balance was read, so that a payment which lands now counts only once.
         let orders = line.iter().filter_map(|it| ahead.order_of(&without_basis(it.call.clone()).0));
         let ids = BTreeSet::from_iter(orders.map(|order| order.id));
@@ -72,6 +75,17 @@ impl Ahead {
             ahead.pass(client, next, &paid).await?;
         }
         Ok(ahead)
+    }
+
+    /// Finds what a `running` approval pays. Its proposal is not listed if it has lapsed since.
+    async fn recall(&mut self, reader: &Reader, running: &Call) -> Result<(), Error> {
+        let (call, given) = without_basis(running.clone());
+        if let ("approve", Ok(proposal)) = (&*call.method, call.input[..].try_into())
+            && let Some(order) = reader.order_of(given.unwrap_or(self.basis).term, proposal).await?
+        {
+            self.proposals.entry(proposal).or_insert((order, BTreeSet::new()));
+        }
+        Ok(())
     }
 
     /// Takes the next call into account.

@@ -8,7 +8,7 @@ use marrowgate_types::{Address, Amount, encode};
 
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
-    LoadedChunk, Member, Officers, Page, Payment, PaymentKind, Proposal, ProposalId,
+    LoadedChunk, Member, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
     RegisterAction, Row, Standing, StatementLine, Summary, Treasury, Who,
 };
 
@@ -151,6 +151,11 @@ impl Reader {
     /// What `proposal` paid, unless it did so under an earlier release.
     pub async fn payment_of(&self, proposal: ProposalId) -> Result<Option<Payment>> {
         view(&self.client, self.treasury.fund, "payment_of", &proposal).await
+    }
+
+    /// What a proposal of that term of the officers would pay, even if it has lapsed.
+    pub async fn order_of(&self, term: u32, proposal: ProposalId) -> Result<Option<Order>> {
+        view(&self.client, self.treasury.fund, "order_of", &(term, proposal)).await
     }
 
     /// Every row of a past dividend, checked against the fund's record of it.

@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "e73a81e6550c8ffab067a0ddfe1d73a1270d3097f4e6048f89814434cb26f122",
+            "d4b30ebb24797d5dc7a5e15dcb3ed350b12f6cd3663251115992f95d3ba6079f",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

@@ -353,3 +353,17 @@ fn the_rerun_of_a_recovery_that_waits_behind_a_tally_says_that_it_is_done() {
     let again = office.run("bob", &approve);
     assert_eq!((&again["decision"], &again["recovered"]), (&json!("already_done"), &json!("70")));
 }
+
+#[test]
+fn a_payout_is_still_counted_and_followed_when_a_move_has_lapsed_its_proposal() {
+    let (office, treasury) = slow_office(1);
+    pair(&office, treasury);
+    let dividend = format!("treasury dividend {treasury} 900 --id q1");
+    let payout = office.start("bob", &approval_of(&office, treasury, &dividend));
+    office.until(payout, "running");
+    for key in ["ann", "bob"] {
+        office.run(key, &format!("treasury move {treasury} m00000 {}", office.address("member")));
+    }
+    office.refuses("ann", &format!("treasury grant {treasury} 0.01 --id g --dry-run"), "short");
+    assert_eq!(office.start("ann", &dividend), payout);
+}
