@@ -395,11 +395,11 @@ fn a_cancel_wins_though_top_ups_fill_the_mesh() {
 
 #[test]
 fn a_cancel_wins_after_a_halt_that_has_left_thousands_of_tiny_batches() {
-    let mut net = Net::with(8, 0, |params, _| params.ordinary_units = Units(5_000_000));
+    let mut net = Net::with(14, 0, |params, _| params.ordinary_units = Units(2_000_000));
     fund(&mut net, other(), 1 << 20);
-    (4..8).for_each(|producer| net.kill(producer));
-    for _ in 0..3_200 {
-        for at in 0..4 {
+    (7..14).for_each(|producer| net.kill(producer));
+    for _ in 0..1_800 {
+        for at in 0..7 {
             let one = spare_cancels(&mut net, 1);
             assert_eq!(net.submit(at, one), [Ok(())]);
         }
@@ -407,7 +407,8 @@ fn a_cancel_wins_after_a_halt_that_has_left_thousands_of_tiny_batches() {
     }
     pay_and_cancel(&mut net, 0, 0);
     net.run_slots(2);
-    (4..8).for_each(|producer| net.start(producer));
+    assert_eq!(net.view(0).counters.outbox_bytes, 0, "the next leader may lack the cancel");
+    (7..14).for_each(|producer| net.start(producer));
     assert_cancel_wins(&mut net);
 }
 
