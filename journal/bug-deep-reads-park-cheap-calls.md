@@ -12,3 +12,6 @@ Sixteen times, as for the estimate, was tried first, and parked the cheap calls 
 **Test.** `calls_that_are_dear_by_their_depth_park_no_cheap_call` in `crates/ledger/tests/ledger/depth.rs`, and `known-bugs/run F315`.
 
 **Cost.** In such a block, honest calls that prepay many units are parked a little sooner.
+
+**What is open.** Another independent test parked the cheap calls with 400 calls of 6 units, each of which walks 512 branches to learn that it cannot pay for them.
+They look cheaper than the honest ones, so no judgement by units can keep them out. There was no time for another design. `engine/unpaid_reads_park_cheap_calls` shows it.

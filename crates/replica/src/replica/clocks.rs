@@ -60,7 +60,7 @@ pub(super) struct Clocks {
     correction_ms: i64,
     /// How far the time that is kept stays behind that clock, if the clock is in doubt.
     held_back_ms: u64,
-    /// The time that was kept when a clock that no majority bears out was first followed.
+    /// While a clock that no majority bears out is followed: the time that has been furthest behind the steady clock.
     followed_alone: Option<Sighting>,
     /// This node's clocks when they were last read.
     read_at: Option<Now>,
@@ -186,6 +186,10 @@ impl Clocks {
             let passed_ms = uptime_ms - first.seen_ms;
             let latest = first.time.after_ms(passed_ms + passed_ms / DRIFT);
             self.held_back_ms = held.max(slots(followed.ms_since(latest))) * slot_ms;
+            // One who has just started begins from the chain's time, so the others must too.
+            if slots(latest.ms_since(time)) > 0 {
+                self.followed_alone = Some(Sighting { time, seen_ms: uptime_ms });
+            }
         } else if !self.is_behind {
             self.followed_alone = None;
         }
@@ -352,6 +356,21 @@ mod tests {
                 (4_000..=8_000).contains(&ahead_ms),
                 "{ahead_ms} from {start_ms} at {percent}%"
             );
+        }
+    }
+
+    #[test]
+    fn whoever_has_kept_an_earlier_time_with_the_chain_stays_with_it() {
+        // The slow producer restarts and takes the chain back 36 s, and its clock then falls further.
+        let mut clocks = Clocks::among(3, 2, ProducerId(0));
+        for (ms, block_ms, slow_ms, early_ms) in
+            [(0, 0, 90_000, 0), (36_000, 2_000, 90_000, 34_000), (38_000, 4_000, 200_000, 34_000)]
+        {
+            let now = Now { wall: TRUE.after_ms(ms), steady: Moment(ms as i64) };
+            clocks.see_block(TRUE.after_ms(block_ms), ms);
+            clocks.measure(ProducerId(1), (Timestamp(now.wall.0 - slow_ms), 0), now.wall, ms);
+            clocks.agree(now.wall, 2_000, ms);
+            assert_eq!(now.wall.ms_since(clocks.time(now, ms)), early_ms, "at {ms}");
         }
     }
 
