@@ -7,8 +7,8 @@ It was shown on the clocks' code alone, and not on a network.
 
 **Cause.** The fix of F150 takes its pace from a clock that is in doubt. A clock that stayed near the chain could do the same since the fix of F60.
 
-**Fix.** While a producer follows a clock that no majority bears out, its time runs no faster than its own steady clock, in whole slots.
+**An attempt that was undone.** While a producer followed a clock that no majority bears out, its time ran no faster than its own steady clock. But each began that bound
+at another moment, so one slow clock could halve the rate ([F341](bug-slow-clock-splits-the-time.md)) or stop blocks ([F342](bug-slow-clock-catches-up-and-stalls.md)). Those need one wrong clock, and this bug
+needs a majority to have been wrong first, so it is the lesser. A producer cannot tell a slow clock of its own from a chain that is ahead, and any bound that is its own splits the time.
 
-**Test.** `a_lone_clock_that_gains_takes_the_chain_no_further_ahead` in `crates/replica/src/replica/clocks.rs`.
-
-**Cost.** If the slow clock of a bare majority loses more time, on its steady clock too, blocks are dated early by that loss, or come at half their rate.
+**Test.** `a_lone_clock_that_gains_takes_the_chain_no_further_ahead` in `crates/replica/src/replica/clocks.rs` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [F311](bug-lone-clock-takes-the-chain-ahead.md) has each producer bound its time from when it began to follow a lone clock. The one that restarted began from the chain's time, 36 s earlier, and could not follow when the others went back to theirs.
 
-**Fix.** The bound follows the kept time whenever that falls, so all have the same.
+**Fix.** Letting the bound follow the kept time down cleared this script. Then [F342](bug-slow-clock-catches-up-and-stalls.md) was found, and F311's fix was undone.
 
-**Test.** `whoever_has_kept_an_earlier_time_with_the_chain_stays_with_it` in `crates/replica/src/replica/clocks.rs`, and `known-bugs/run F341`.
+**Test.** `known-bugs/run F341`.
 
-**Cost.** None beyond F150's: blocks stay dated early until the clock is mended or one more producer is back.
+**Cost.** F311 is open.
