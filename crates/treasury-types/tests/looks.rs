@@ -4,6 +4,7 @@
 //! Once a release has had that file, stored keys and nonces depend on it, so it must not change.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use caseless::Caseless;
@@ -42,7 +43,7 @@ fn latin_letters(case: GeneralCategory) -> BTreeMap<String, char> {
 
 /// The Latin letter that a small letter looks like, or that its capital does. Only letters of one
 /// case are compared, so `l` is neither `I` nor `1`.
-fn latin_twin(c: char) -> Option<char> {
+fn latin_likeness(c: char) -> Option<char> {
     use GeneralCategory::{LowercaseLetter, UppercaseLetter};
     type Letters = LazyLock<BTreeMap<String, char>>;
     static CAPITALS: Letters =
@@ -61,6 +62,23 @@ fn latin_twin(c: char) -> Option<char> {
     let is_plainer =
         |twin: &char| script(c) != Script::Latin || folded(*twin).chars().all(|it| it < c);
     by_capital.into_iter().chain(LATIN_SMALL.get(&prototype(c))).copied().find(is_plainer)
+}
+
+/// The same, unless a basic letter of its own script has that likeness. An alphabet that adds a
+/// letter keeps those, so it has both `ү` and `у`, or `ɣ` and `y`.
+fn latin_twin(c: char) -> Option<char> {
+    let twin = latin_likeness(c)?;
+    let is_taken_by = |basics: RangeInclusive<char>| {
+        let mut likenesses = basics.clone().filter_map(latin_likeness);
+        !basics.contains(&c) && likenesses.any(|it| folded(it) == folded(twin))
+    };
+    let is_taken = match script(c) {
+        Script::Cyrillic => is_taken_by('а'..='я'),
+        Script::Greek => is_taken_by('α'..='ω'),
+        // One with no capital of its own is a variant or a phonetic sign.
+        _ => twin.is_ascii() && c.to_uppercase().any(|capital| capital != c && !capital.is_ascii()),
+    };
+    (!is_taken).then_some(twin)
 }
 
 /// What a mark of punctuation or a sign looks like, if that is a plain one.
@@ -193,6 +211,8 @@ fn the_letters_of_an_alphabet_stay_apart() {
         "abcdefghijklmnopqrstuvwxyz0123456789áàâäãåąæçćčďéèêëęěğíîïłñńňóôöõøőœřśšşťúùûüůűýźżžþð",
         "αβγδεζηθικλμνξοπρστυφχψω",
         "абвгґдђеёєжзиіїйјклљмнњопрстћуўфхцчџшщъыьэюяѓќѕ",
+        "абвгдеёжзийклмнопрстуфхцчшщъыьэюяәғқңөұүһіҗҙҡҫӑӗӳ",
+        "abdefghiklmnoprstuvwxyzɖɛƒɣŋɔʋɓɗƙƴəɩʊ",
         "աբգդեզէըթժիլխծկհձղճմյնշոչպջռսվտրցւփքօֆ",
         "אבגדהוזחטיכךלמםנןסעפףצץקרשת",
         "ابتثجحخدذرزسشصضطظعغفقكلمنهوي",

@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "d4b30ebb24797d5dc7a5e15dcb3ed350b12f6cd3663251115992f95d3ba6079f",
+            "75eb4bdc4c84c826b96f46d02da455f9b08de977261f3b388c22a846baa65205",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );
