@@ -7,7 +7,7 @@
 **Cause.** The fix of F99 counts a file's modules from the parsed source, which does not hold those.
 
 **Fix.** What cannot be counted is refused. If a project hides an inclusion, and names any file by its path, its collections belong in `src/lib.rs`.
-Having the compiler count was weighed: it merges equal diagnostics, and only an unstable option stops that.
+A later test passed the `path` to a macro as an argument, so it now counts anywhere among a macro's tokens. Having the compiler count was weighed: it merges equal diagnostics, and only an unstable option stops that.
 
 **Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `known-bugs/run F310`.
 

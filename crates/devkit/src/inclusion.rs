@@ -76,16 +76,22 @@ impl Search<'_> {
     }
 
     /// Notes any inclusion among tokens that are not parsed.
-    fn scan(&mut self, tokens: TokenStream, is_attribute: bool) {
+    fn scan(&mut self, tokens: TokenStream) {
         let tokens = Vec::from_iter(tokens);
         for (at, token) in tokens.iter().enumerate() {
             let has = |index: usize, mark: char| matches!(tokens.get(index), Some(TokenTree::Punct(it)) if it.as_char() == mark);
+            let names_a_file = |index: usize| match tokens.get(index) {
+                Some(TokenTree::Literal(it)) => it.to_string().contains('"'),
+                _ => has(index, '$'),
+            };
             let gives_path = match token {
                 TokenTree::Group(group) => {
-                    self.scan(group.stream(), is_attribute || has(at.wrapping_sub(1), '#'));
+                    self.scan(group.stream());
                     continue;
                 }
-                TokenTree::Ident(word) if word == "path" && is_attribute && has(at + 1, '=') => {
+                TokenTree::Ident(word)
+                    if word == "path" && has(at + 1, '=') && names_a_file(at + 2) =>
+                {
                     true
                 }
                 TokenTree::Ident(word) if word == "include" && has(at + 1, '!') => true,
@@ -104,7 +110,7 @@ impl Visit<'_> for Search<'_> {
             return;
         }
         for list in item.attrs.iter().filter_map(|it| it.meta.require_list().ok()) {
-            self.scan(list.tokens.clone(), true);
+            self.scan(list.tokens.clone());
         }
         let path = item.attrs.iter().find_map(|attribute| {
             let pair = attribute.meta.require_name_value().ok()?;
@@ -126,7 +132,7 @@ impl Visit<'_> for Search<'_> {
 
     fn visit_macro(&mut self, call: &Macro) {
         if call.path.segments.last().is_none_or(|last| last.ident != "include") {
-            return self.scan(call.tokens.clone(), false);
+            return self.scan(call.tokens.clone());
         }
         self.all.has_path = true;
         match call.parse_body::<LitStr>() {

@@ -99,6 +99,7 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
     for hidden in [
         "macro_rules! m { ($n:ident) => { #[path = \"book.rs\"] mod $n; } } m!(a); m!(b);",
         "macro_rules! m { ($n:ident) => { mod $n; } } m!(book); use book as a; #[path = \"book.rs\"] mod b;",
+        "macro_rules! m { ($at:meta, $n:ident) => { #[$at] mod $n; } } m!(path = \"book.rs\", a); m!(path = \"book.rs\", b);",
         "mod book; use book as a; #[cfg_attr(all(), path = \"book.rs\")] mod b;",
         "mod book; use book as a; mod b { include!(concat!(\"book\", \".rs\")); }",
     ] {
