@@ -251,7 +251,7 @@ impl Rows {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use marrowgate_state::{Store, Value};
     use marrowgate_types::encode;
@@ -272,10 +272,17 @@ mod tests {
         fn any_use_gives_the_rows_of_plain_writes(moves: Vec<(u8, u16, u16)>, aside_at in 0..150usize) {
             let store = Store::in_memory();
             let (mut rows, mut model) = (Rows::new(store.tree(), None), BTreeMap::<_, u128>::new());
-            let mut earlier = 0;
+            // Those of the first tree: all from before, and each free name's lowest at a commit.
+            let mut firsts = BTreeSet::<Address>::new();
+            let mut settle = |model: &BTreeMap<Address, u128>, is_aside: bool| {
+                let mut names = BTreeSet::from_iter(firsts.iter().map(|it| it.0[..6].to_vec()));
+                firsts.extend(model.keys().filter(|it| !is_aside || names.insert(it.0[..6].to_vec())));
+                firsts.clone()
+            };
             for (number, (kind, first, count)) in moves.into_iter().enumerate() {
                 if number == aside_at {
-                    earlier = rows.commit()?.len()?;
+                    rows.commit()?;
+                    settle(&model, false);
                     rows.set_namesakes_aside();
                 }
                 let named = (0..count % 2_500).map(|step| address(first.wrapping_add(step)));
@@ -292,13 +299,17 @@ mod tests {
                         prop_assert_eq!(rows.get(one)?.base.0, model.get(&one).copied().unwrap_or(0));
                     },
                     3 => rows.prefetch(named.clone().chain(named))?,
-                    _ => _ = rows.commit()?,
+                    _ => {
+                        rows.commit()?;
+                        settle(&model, rows.namesakes.is_some());
+                    }
                 }
             }
             let row = |base| Value::new(encode(&AccountRow::default().credited(Amount(base))));
             let (mut plain, mut aside, first) = (store.tree(), store.tree(), rows.commit()?.clone());
+            let firsts = settle(&model, rows.namesakes.is_some());
             for (address, base) in model {
-                if rows.namesakes.is_none() || first.get(&address.0)?.is_some() {
+                if firsts.contains(&address) {
                     plain.update([(address.0, Some(row(base)))])?;
                 } else {
                     aside.update([(namesakes::key(address), Some(row(base)))])?;
@@ -307,7 +318,6 @@ mod tests {
             prop_assert_eq!(first.root(), plain.root());
             if let Some(tree) = rows.namesakes {
                 prop_assert_eq!(tree.root(), aside.root());
-                prop_assert!(first.len()? <= earlier + 7);
             }
         }
     }

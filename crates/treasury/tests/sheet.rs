@@ -215,7 +215,11 @@ fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
         let [a, b, c] = cells;
         let text = format!("member|address|shares\na|@1|\"{a}\"\nb|@2|\"{b}\"\nc|@3|\"{c}\"\n");
         let usual = if a.contains(',') { "," } else { ";" };
-        assert_eq!(shares_of(&text.replace('|', usual)), expected, "{cells:?}");
+        for delimiter in [",", ";", "\t"] {
+            let is_unsettled = delimiter != usual && cells == ["1,200", "35", "2,534"];
+            let expected = if is_unsettled { Err(vec![2, 4]) } else { expected.clone() };
+            assert_eq!(shares_of(&text.replace('|', delimiter)), expected, "{cells:?} {delimiter}");
+        }
     }
 }
 

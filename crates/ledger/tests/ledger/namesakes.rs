@@ -48,7 +48,7 @@ fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answ
         pay_each(&mut chain, alice(), &dust);
         let depth = chunks_to(&chain, early, funds);
         assert_eq!(depth > 60, rules < Rules::CURRENT);
-        // A proof of absence also looks among the namesakes.
+        // Every proof now looks among the namesakes first.
         let most = if rules < Rules::CURRENT { depth + 2 } else { MOST_CHUNKS };
 
         chain.upgrade();
@@ -56,6 +56,11 @@ fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answ
         assert!(chunks_to(&chain, late, Amount::ZERO) <= most);
         chain.fund(late, funds);
         assert!(chunks_to(&chain, late, funds) <= MOST_CHUNKS);
+        let fresh = Sandbox::user(72);
+        pay_each(&mut chain, alice(), &comb(fresh));
+        chain.fund(fresh, funds);
+        assert!(comb(fresh).iter().all(|&it| chunks_to(&chain, it, Amount(1)) <= MOST_CHUNKS));
+        assert!(chunks_to(&chain, fresh, funds) <= MOST_CHUNKS);
         for account in [early, late] {
             assert!(chunks_to(&chain, account, funds) <= most);
             pay_each(&mut chain, account, &dust);
