@@ -6,7 +6,7 @@ An independent, model-run test of the operators' tools found it.
 
 **Cause.** The producers wait for two of a follower's turns, but it dialled one seed in each, which could be down.
 
-**Fix.** A follower that has failed eight times, and has no way to a producer, dials all its seeds in each turn and waits for none.
+**Fix.** A follower that has failed eight times, and has no upstream, dials all its seeds in each turn and waits for none.
 
 **Cost.** In a long halt such a follower makes as many dials as it has seeds, every 4 to 8 heartbeats. One of its seeds must still be a restored producer.
 

@@ -17,6 +17,7 @@ takes two thirds or more of the time that it counts as. So a producer that gets 
 No profile was taken of these runs.
 
 **Why it is open.** No fix was built. A floor that leaders could lower would let one leader hold waiting calls back, and the bound on a short call's wait rests on that floor. A lower floor for all
-would move the same loss to slower machines, and slow every line. The chain goes on meanwhile, and loses nothing but time.
+would move the same loss to slower machines, and slow every line. Running ahead already stops by the clock, so what is left is in the rules: at 200 ms the first helping and the new transactions may count as 180 ms.
+The chain goes on meanwhile, and loses nothing but time.
 
 **Test.** `known-bugs/run F26`.

@@ -12,6 +12,8 @@ A grant shows that the link moves, so nothing behind it is copied to a spare or 
 
 Transfers choked it too: the least window took longer than the 3 s after which a flight counts as lost, so more was sent than the link carried. A follower's window now halves, down to 16 KiB, with each flight that takes 2 s.
 
+Large calls still choke a link that is [thin both ways](bug-thin-both-ways.md).
+
 **Tests.** `a_crowd_of_transfers_gets_through_half_a_megabit`, `a_crowd_that_keeps_asking_gets_through_half_a_megabit` and `a_crowd_gets_through_a_link_on_which_every_answer_is_late`, at 0.2 Mbit/s, in `crates/sim/tests/cluster/admission/custody.rs`, and `known-bugs/run F25`.
 
 **Cost.** A follower's requests are half as large. If one is lost on a link that stays up, its senders are answered `in_doubt` for 10 s before it is made again.

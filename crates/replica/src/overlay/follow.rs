@@ -5,12 +5,14 @@
 //! nobody takes an upstream whose path runs through itself.
 //!
 //! It makes one attempt at a time: it rests, dials a lead, asks it for a place, and rests again. Only
-//! when it has long had no way to any producer does it dial all its seeds in each turn. With
+//! when it has long had no upstream does it dial all its seeds in each turn. With
 //! no upstream, a spare that can feed it is asked at once, whatever else is under way. With
 //! one, it may move to a better spare, and leaves the old upstream only when the new one has agreed.
 //!
 //! Its transactions do not wait for an upstream. In a halt it stays a spare of a node that is linked to
 //! a producer, and where every node is full it *visits* one, to have them kept.
+
+use std::collections::BTreeSet;
 
 use marrowgate_types::{Block, BlockRef, Round};
 use rand::RngExt;
@@ -49,6 +51,8 @@ pub(crate) struct Follower {
     move_ms: Option<u64>,
     backoff: Backoff,
     leads: Leads,
+    /// The seeds that it reached while it was asking another, and has yet to ask.
+    unasked: BTreeSet<Peer>,
     watch: Watch,
     /// What it lacked, and how many spares it had, at the last look.
     need: Need,
@@ -141,10 +145,12 @@ impl Follower {
         if self.state != State::Resting {
             return;
         }
-        if let Some(spare) = rescue.or_else(|| self.move_due(around)) {
+        if let Some(spare) =
+            rescue.or_else(|| self.move_due(around)).or_else(|| self.next_unasked(around))
+        {
             self.ask(around, feed, spare, Place::Fed);
         } else if self.need != Need::Nothing && around.io.reached(self.until_ms) {
-            if self.backoff.suspects_halt() && around.position().way_up().is_none() {
+            if self.backoff.suspects_halt() && self.need == Need::Upstream {
                 self.leads.sweep(around).into_iter().for_each(|it| around.io.act(Action::Dial(it)));
                 return self.fail(around);
             }
@@ -181,6 +187,17 @@ impl Follower {
             let rest_ms = around.random.random_range(calm_ms..=2 * calm_ms);
             self.enter(around, State::Resting, rest_ms);
         }
+    }
+
+    /// A seed with blocks that was not the first to answer. A nearer one without must not take every turn.
+    fn next_unasked(&mut self, around: &Around<'_>) -> Option<Peer> {
+        let links = &around.peers.links;
+        self.unasked.retain(|peer| {
+            let unused = links.get(peer).is_some_and(|link| link.gets == Place::None);
+            self.need == Need::Upstream && unused && !around.peers.shunned.contains_key(peer)
+        });
+        let peer = *self.unasked.iter().find(|peer| around.position().can_feed(&links[peer]))?;
+        self.unasked.take(&peer)
     }
 
     fn move_due(&mut self, around: &mut Around<'_>) -> Option<Peer> {
@@ -253,6 +270,9 @@ impl Follower {
     ) {
         let awaited = matches!(&self.state, State::Dialling(dialled) if dialled == endpoint);
         let wanted = !matches!(self.state, State::Asking(..)) && self.need != Need::Nothing;
+        if !wanted && self.need == Need::Upstream && self.backoff.suspects_halt() {
+            self.unasked.extend(peer.filter(|&peer| !self.is_asking(peer)));
+        }
         let usable = |peer: &Peer| {
             let unused = around.peers.links.get(peer).is_some_and(|it| it.gets == Place::None);
             wanted && unused && !around.peers.shunned.contains_key(peer)
