@@ -121,7 +121,9 @@ impl Ahead {
                 return Ok(());
             }
         }
-        if let Some(left) = self.balance.checked_sub(self.cost(&order)) {
+        // A grant that runs was affordable for the members that it pays, though there may be more now.
+        let left = self.balance.checked_sub(self.cost(&order));
+        if let Some(left) = left.or(is_paying.then_some(Amount::ZERO)) {
             self.balance = left;
             self.taken.insert(skeleton(&order.id), self.payments.len());
             self.payments.push((order, id));
@@ -150,6 +152,11 @@ impl Ahead {
     /// The call in line that would void `officer`'s approval of `order`.
     pub fn revocation(&self, order: &Order, officer: Address) -> Option<TxId> {
         self.revocations.get(&(self.proposal_of(order), officer)).copied()
+    }
+
+    /// Whether `approval` names a proposal that will be gone when its turn comes.
+    pub fn misses_its_proposal(&self, approval: &Call) -> bool {
+        self.order_of(&without_basis(approval.clone()).0).is_none()
     }
 
     fn proposal_of(&self, order: &Order) -> ProposalId {

@@ -156,8 +156,7 @@ impl Session<'_> {
         key: &str,
         own_key: &str,
     ) -> anyhow::Result<Option<Attempt>> {
-        let bare = BTreeSet::from([key, own_key].map(|it| it.replace(' ', "")));
-        let others = BTreeSet::from_iter(bare.iter().flat_map(|it| spellings(it)));
+        let others = BTreeSet::from_iter([key, own_key].into_iter().flat_map(spellings));
         let attempts = stream::iter(&others).map(|other| self.attempt(name, other));
         let attempts: Vec<_> = attempts.buffered(READS_AT_ONCE).try_collect().await?;
         for (other, attempt) in others.iter().zip(attempts) {

@@ -14,32 +14,37 @@ struct Variant {
     oddness: u8,
 }
 
-/// `bare`, which has no spaces, with spaces and with `ß` or a final sigma. The more usual come first.
-pub(super) fn spellings(bare: &str) -> Vec<String> {
+/// `name` with `ß` or a final sigma: as it is spaced, and in other spacings.
+pub(super) fn spellings(name: &str) -> Vec<String> {
+    [likeliest(name, false), likeliest(&name.replace(' ', ""), true)].concat()
+}
+
+/// The spellings of `text`, of which the more usual come first.
+fn likeliest(text: &str, adds_spaces: bool) -> Vec<String> {
     let mut all = Vec::new();
     for oddness in 0..=8 {
-        spell("", bare, oddness, &mut all);
+        spell("", text, oddness, adds_spaces, &mut all);
     }
     all
 }
 
 /// Adds `done` with each spelling of `rest` that has exactly this `oddness`.
-fn spell(done: &str, rest: &str, oddness: u8, all: &mut Vec<String>) {
+fn spell(done: &str, rest: &str, oddness: u8, adds_spaces: bool, all: &mut Vec<String>) {
     if oddness == 0 {
         return all.extend((all.len() < MOST).then(|| format!("{done}{rest}")));
     }
     for (at, _) in rest.char_indices() {
         let (before, after) = (format!("{done}{}", &rest[..at]), &rest[at..]);
-        for it in variants(before.chars().next_back(), after) {
+        for it in variants(before.chars().next_back().filter(|_| adds_spaces), after) {
             if it.oddness <= oddness && all.len() < MOST {
                 let done = format!("{before}{}", it.text);
-                spell(&done, &after[it.replaced_bytes..], oddness - it.oddness, all);
+                spell(&done, &after[it.replaced_bytes..], oddness - it.oddness, adds_spaces, all);
             }
         }
     }
 }
 
-/// The variants of the start of `rest`, which follows `last`.
+/// The variants of the start of `rest`, with a space only if it follows a `last`.
 fn variants(last: Option<char>, rest: &str) -> impl Iterator<Item = Variant> {
     let kind = |c: char| (c.is_alphabetic(), c.is_numeric());
     let gap =
@@ -71,7 +76,7 @@ mod tests {
         ] {
             assert!(spellings(bare).contains(&written.into()), "{written}");
         }
-        assert_eq!(spellings("ab"), ["ab", "a b"]);
-        assert_eq!(spellings(&"a1".repeat(32)).len(), MOST);
+        assert_eq!(likeliest("ab", true), ["ab", "a b"]);
+        assert_eq!(likeliest(&"a1".repeat(32), true).len(), MOST);
     }
 }

@@ -144,6 +144,13 @@ impl Desk<'_> {
             (Attempt::Follow(id), _) | (_, Some(id)) => self.follow_payment(under_way(id)).await,
             (Attempt::Send(nonce), None) => {
                 self.check(&ahead, order)?;
+                if ahead.misses_its_proposal(&call) {
+                    bail!(
+                        "nothing was sent: this proposal is being revoked, or has just lapsed. To \
+                         propose it again, run the payment's own command with --id {:?}",
+                        order.id
+                    );
+                }
                 self.report_payment(&self.attempt(nonce, call).await?)
             }
         }

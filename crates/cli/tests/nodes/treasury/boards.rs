@@ -170,3 +170,29 @@ fn relay(client: &TcpStream, mut node: &TcpStream, keep: &Sender<Vec<u8>>) -> io
         }
     }
 }
+
+#[test]
+fn a_running_grant_is_still_counted_when_the_fund_could_not_pay_it_to_the_present_members() {
+    let (office, treasury) = slow_office(1);
+    let grant = office.start("ann", &format!("treasury grant {treasury} 0.05 --id all"));
+    office.until(grant, "running");
+    office.write_sheet(&members(20_001));
+    office.run("ann", &format!("treasury import {treasury} sheet.csv --yes"));
+    office.refuses("ann", &format!("treasury dividend {treasury} 600 --id q1 --dry-run"), "short");
+    office.until(grant, "running");
+}
+
+#[test]
+fn an_approval_is_not_sent_behind_the_revocation_that_removes_its_proposal() {
+    let (office, treasury) = slow_office(1);
+    let [ann, bob, shop] = ["ann", "bob", "member"].map(|key| office.address(key));
+    office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 2"));
+    let proposed = office.run("ann", &format!("treasury withdraw {treasury} {shop} 7 --id rent"));
+    let on_it = |verb| format!("treasury {verb} {treasury} {}", proposed["proposal"].as_str().unwrap());
+    let dividend = format!("treasury dividend {treasury} 10 --id q1");
+    office.run("ann", &dividend);
+    office.until(office.start("bob", &dividend), "running");
+    office.until(office.start("ann", &on_it("revoke")), "waiting");
+    office.refuses("bob", &format!("{} --wait none", on_it("approve")), "is being revoked");
+    assert_eq!(block_on(office.network.client(0).open_calls(bob)).unwrap().calls.len(), 1);
+}
