@@ -43,7 +43,7 @@ pub(super) struct Desk<'a> {
     pub(super) books: Books,
     pub(super) treasury: Treasury,
     args: &'a CallArgs,
-    global: &'a Global,
+    pub(super) global: &'a Global,
     until: Until,
 }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
 use marrowgate_treasury::{
     Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
-    ProposalId, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
+    ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
     deciding_call, proposed_import, strands,
 };
 use marrowgate_types::{Address, Hash, encode};
@@ -137,7 +137,7 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
     let Some(Pending { part, id, action, subject, .. }) =
         all.into_iter().find(|pending| pending.id == which.proposal.0)
     else {
-        return report_done(&desk, which.proposal.0, &unlisted).await;
+        return report_done(&desk, which.proposal.0, &unlisted, consent.dry_run).await;
     };
     let mut notes = Notes::default();
     notes.add("action", &*action);
@@ -171,7 +171,12 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
 }
 
 /// Gives the result of a proposal that is not pending, if its action is known to have been taken.
-async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::Result<()> {
+async fn report_done(
+    desk: &Desk<'_>,
+    id: ProposalId,
+    unlisted: &[Part],
+    is_dry: bool,
+) -> anyhow::Result<()> {
     let (reader, officer) = (&desk.books.reader, desk.session.signer.address());
     if let Some(payment) = reader.payment_of(id).await? {
         return desk.report_paid(payment).await;
@@ -181,6 +186,12 @@ async fn report_done(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyh
         if let Some(recovery) = reader.recovery_of(id).await?
             && desk.refusal_of(desk.treasury.recover_from_ballots()).await?.is_none()
         {
+            if is_dry {
+                let mut notes = Notes::default();
+                notes
+                    .add("action", format!("finish: {}", rescue::summarise(&desk.books, recovery)));
+                return notes.print(desk.global);
+            }
             return rescue::finish_recovery(desk, recovery).await;
         }
         let summary = reader.summary().await?;
@@ -241,7 +252,7 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
         Ok(present == officers)
     };
     if stays(&desk, is_so).await? {
-        return report_unchanged(&desk).await;
+        return report_unchanged(&desk, |it| matches!(it, RegisterAction::SetOfficers(_))).await;
     }
     desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
 }
@@ -259,8 +270,32 @@ async fn stays(
 }
 
 /// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
-async fn report_unchanged(desk: &Desk<'_>) -> anyhow::Result<()> {
+async fn report_unchanged(
+    desk: &Desk<'_>,
+    undoes: impl Fn(&RegisterAction) -> bool,
+) -> anyhow::Result<()> {
+    check_own_approvals(&desk.books.reader, desk.session.signer.address(), undoes).await?;
     desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
+}
+
+/// Stops if `officer` still approves a change that `undoes` what they now ask for.
+pub(super) async fn check_own_approvals(
+    reader: &Reader,
+    officer: Address,
+    undoes: impl Fn(&RegisterAction) -> bool,
+) -> anyhow::Result<()> {
+    let treasury = reader.treasury();
+    let remedies: Vec<_> = (reader.proposals_of(treasury.register).await?.into_iter())
+        .filter(|it| it.approvers.contains(&officer) && undoes(&it.action))
+        .map(|it| format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(it.id)))
+        .collect();
+    ensure!(
+        remedies.is_empty(),
+        "nothing was sent: the register is as you ask, but your approval of changing that is still \
+         pending, and other officers can complete it. Take it back with {}",
+        remedies.join(" and ")
+    );
+    Ok(())
 }
 
 pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
@@ -273,7 +308,13 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
     let who = Who::Id(id.clone());
     let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
     if stays(&desk, is_so).await? {
-        return report_unchanged(&desk).await;
+        let moves_away = |change: &Change| {
+            matches!(change, Change::Move { id: whom, address: to }
+                | Change::MoveBack { id: whom, address: to, .. } if *whom == id && *to != address)
+        };
+        let undoes =
+            |it: &_| matches!(it, RegisterAction::Amend(all) if all.iter().any(moves_away));
+        return report_unchanged(&desk, undoes).await;
     }
     let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
     let change = match reader.member(&who).await? {

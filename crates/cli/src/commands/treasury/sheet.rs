@@ -8,11 +8,12 @@ use marrowgate_treasury::sheet::Layout;
 use marrowgate_treasury::{
     self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
 };
-use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
+use marrowgate_treasury::{Reader, RegisterAction, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
 use super::desk::{Desk, await_own_calls, await_what_was_read};
+use super::govern::check_own_approvals;
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
@@ -98,6 +99,10 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
         let session = Session::open(global, &args.wait).await?;
         await_own_calls(&session, reader.treasury().register).await?;
         plan = planning().await;
+        if matches!(plan, Ok(None)) {
+            let undoes = |it: &_| matches!(it, RegisterAction::Import { .. });
+            check_own_approvals(&reader, session.signer.address(), undoes).await?;
+        }
     }
     if let Err(treasury::Error::BadMembers(BadMembers::Retired(retired))) = &plan {
         // Only the sheet knows the lines.

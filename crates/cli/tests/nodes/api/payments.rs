@@ -262,10 +262,15 @@ fn a_name_that_an_earlier_release_paid_is_found_in_its_usual_spellings() {
 #[test]
 fn a_long_name_that_an_earlier_release_paid_is_found_in_capitals() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
-    for name in ["Zuschuss Fußball 2027", "μισθος μαιος 2027", "Maß für die große Straße im Mai"] {
+    for name in ["Zuschuss Fußball 2027", "μισθος μαιος 2027", "Maß für die große Straße im Mai"]
+    {
         block_on(net.client.send(&as_released(&net, name, shop), FINAL, |_| {})).unwrap();
         let mut pay = net.command(&format!("transfer {shop} 10 --json --id"));
-        assert_eq!(Ran::success(pay.arg(name.to_uppercase())).json()["sent_before"], true, "{name}");
+        assert_eq!(
+            Ran::success(pay.arg(name.to_uppercase())).json()["sent_before"],
+            true,
+            "{name}"
+        );
     }
     assert_eq!(net.coins(shop), 30);
 }

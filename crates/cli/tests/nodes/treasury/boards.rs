@@ -188,11 +188,57 @@ fn an_approval_is_not_sent_behind_the_revocation_that_removes_its_proposal() {
     let [ann, bob, shop] = ["ann", "bob", "member"].map(|key| office.address(key));
     office.run("ann", &format!("treasury officers {treasury} {ann} {bob} --threshold 2"));
     let proposed = office.run("ann", &format!("treasury withdraw {treasury} {shop} 7 --id rent"));
-    let on_it = |verb| format!("treasury {verb} {treasury} {}", proposed["proposal"].as_str().unwrap());
+    let on_it =
+        |verb| format!("treasury {verb} {treasury} {}", proposed["proposal"].as_str().unwrap());
     let dividend = format!("treasury dividend {treasury} 10 --id q1");
     office.run("ann", &dividend);
     office.until(office.start("bob", &dividend), "running");
     office.until(office.start("ann", &on_it("revoke")), "waiting");
     office.refuses("bob", &format!("{} --wait none", on_it("approve")), "is being revoked");
     assert_eq!(block_on(office.network.client(0).open_calls(bob)).unwrap().calls.len(), 1);
+}
+
+#[test]
+fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
+    let (office, members) = (Office::open(), members(2));
+    let treasury = board(&office, &members).treasury().fund;
+    let [ann, bob, cat] = ["ann", "bob", "member"].map(|key| office.address(key));
+    let officers = |whom: String| format!("treasury officers {treasury} {whom} --threshold 2");
+    let move_to = |address| format!("treasury move {treasury} m00000 {address}");
+    let import = format!("treasury import {treasury} sheet.csv --yes");
+    for (mistake, undo) in [
+        (officers(format!("{bob} {cat}")), officers(format!("{ann} {bob} {cat}"))),
+        (move_to(bob), move_to(members[0].address)),
+        (import.clone(), import),
+    ] {
+        office.write_sheet(&members[..1]);
+        let proposed = office.run("ann", &mistake);
+        let revoke =
+            format!("treasury revoke {treasury} {}", proposed["proposal"].as_str().unwrap());
+        office.write_sheet(&members);
+        office.refuses("ann", &undo, &revoke);
+        assert_eq!(office.run("bob", &undo)["decision"], "already_done");
+        office.run("ann", &revoke);
+        assert_eq!(office.run("ann", &undo)["decision"], "already_done");
+    }
+}
+
+#[test]
+fn a_dry_run_does_not_finish_a_recovery() {
+    let office = Office::open();
+    let treasury = board(&office, &members(1)).treasury();
+    let (fund, client) = (treasury.fund, office.network.client(0));
+    let stray = office.network.sign(Action::Transfer { to: treasury.ballots, amount: Amount(70) });
+    block_on(client.send(&stray, Wait::FINAL, |_| {})).unwrap();
+    let proposed = office.run("ann", &format!("treasury recover {fund}"));
+    let proposal: Hash = serde_json::from_value(proposed["proposal"].clone()).unwrap();
+    // The last approval, without the call to the ballots that the command adds.
+    let bob = marrowgate_keyfile::read(&office.dir().join("bob")).unwrap();
+    let approval = treasury.approve(marrowgate_treasury::Part::Register, proposal.0, 0);
+    let approval = block_on(client.signer(bob)).unwrap().sign(Action::Call(approval)).unwrap();
+    block_on(client.send(&approval, Wait::FINAL, |_| {})).unwrap();
+    let approve = format!("treasury approve {fund} {proposal}");
+    office.run("ann", &format!("{approve} --dry-run"));
+    assert_eq!(office.balance(treasury.ballots), Amount(70));
+    assert_eq!(office.run("ann", &approve)["recovered"], "70");
 }
