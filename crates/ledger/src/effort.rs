@@ -18,7 +18,7 @@ use crate::footprint::Footprint;
 use crate::lookups::{Lookups, Mark};
 
 /// A call that pays for all its depth uses more fuel than this for each far chunk.
-const FUEL_PER_FAR_LOAD: u64 = 40;
+pub(crate) const FUEL_PER_FAR_LOAD: u64 = 40;
 
 /// The nanoseconds that each kind of work counts as. They are part of the rules: changing one
 /// changes the block in which a call runs.

@@ -68,6 +68,6 @@ pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use progress::{Computation, Line, OpenCall};
 pub use proof::{BadProof, BalanceProof};
 pub use receipt::{CallReceipt, Entry, Event, Kind, Outcome, Receipt, Repeat, Status, Wait};
-pub use simulation::Simulation;
+pub use simulation::{Burden, Simulation};
 pub use state::{Account, Contract, State};
 pub use terms::Board;

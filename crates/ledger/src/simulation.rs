@@ -1,13 +1,15 @@
 //! Views and simulations: calls that run on a state and change nothing.
 //!
 //! They read what has landed, so a lock does not hold them up. Whoever serves them must cap their
-//! units, and their memory: what they write is never saved, so all of it is held until they end.
-//! The `_within` forms tell `hold` those bytes after each least step, and end with its error.
+//! units, and the [`Burden`] that units do not measure. The `_within` forms tell `hold` that after
+//! each least step, and end with its error.
 
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, Nonce, Params, Signature, Timestamp, Transaction, Units,
+    Action, Address, Amount, Body, Call, Fuel, Nonce, Params, Signature, Timestamp, Transaction,
+    Units,
 };
 
+use crate::effort::FUEL_PER_FAR_LOAD;
 use crate::execution::{Ending, Execution};
 use crate::forecast::Forecast;
 use crate::host::Effects;
@@ -38,6 +40,15 @@ pub struct Simulation {
     pub paid: Amount,
 }
 
+/// What a run has so far asked of its node, beside its units.
+#[derive(Debug, Clone, Copy)]
+pub struct Burden {
+    /// The memory for its writes. They are never saved, so all are held until it ends.
+    pub bytes: u64,
+    /// What its far chunks are worth. Only a run that pays for too little depth has used fewer units.
+    pub depth: Units,
+}
+
 struct DryRun {
     ending: Ending,
     effects: Effects,
@@ -45,10 +56,10 @@ struct DryRun {
     blocks: u64,
 }
 
-/// Its error is a fault, or the refusal of memory.
+/// Its error is a fault, or the refusal of a burden.
 type Outer<T, E> = std::result::Result<T, E>;
 
-fn unbounded(_: u64) -> Result<()> {
+fn unbounded(_: Burden) -> Result<()> {
     Ok(())
 }
 
@@ -65,7 +76,7 @@ impl State {
         self.view_within(caller, contract, method, input, max_units, unbounded)
     }
 
-    /// [`Self::view`], for as long as `hold` grants the memory.
+    /// [`Self::view`], for as long as `hold` bears it.
     pub fn view_within<E: From<Fault>>(
         &self,
         caller: Address,
@@ -73,7 +84,7 @@ impl State {
         method: &str,
         input: &[u8],
         max_units: Units,
-        hold: impl FnMut(u64) -> Outer<(), E>,
+        hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<std::result::Result<Vec<u8>, Failure>, E> {
         // No block holds a view. By that a contract can refuse to run a long one as a call.
         let request =
@@ -88,12 +99,12 @@ impl State {
         self.simulate_within(sender, call, unbounded)
     }
 
-    /// [`Self::simulate`], for as long as `hold` grants the memory.
+    /// [`Self::simulate`], for as long as `hold` bears it.
     pub fn simulate_within<E: From<Fault>>(
         &self,
         sender: Address,
         call: &Call,
-        hold: impl FnMut(u64) -> Outer<(), E>,
+        hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
         self.simulate_on(self.current_world()?, sender, Nonce::ZERO, call, hold)
     }
@@ -107,7 +118,7 @@ impl State {
         call: &Call,
         most_bytes: u64,
     ) -> Result<Option<Simulation>> {
-        let hold = |bytes| if bytes > most_bytes { Err(None) } else { Ok(()) };
+        let hold = |Burden { bytes, .. }| if bytes > most_bytes { Err(None) } else { Ok(()) };
         match self.simulate_on::<Option<Fault>>(self.world(), sender, nonce, call, hold) {
             Ok(simulation) => Ok(Some(simulation)),
             Err(fault) => fault.map_or(Ok(None), Err),
@@ -141,7 +152,7 @@ impl State {
         sender: Address,
         nonce: Nonce,
         call: &Call,
-        hold: impl FnMut(u64) -> Outer<(), E>,
+        hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<Simulation, E> {
         let &Call { contract, ref method, ref input, value, max_units, tip } = call;
         let request = Request { nonce, value, ..self.request(sender, contract, method, input) };
@@ -176,7 +187,7 @@ impl State {
         request: &Request<'_>,
         (max_units, tip): (Units, Amount),
         is_view: bool,
-        mut hold: impl FnMut(u64) -> Outer<(), E>,
+        mut hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<DryRun, E> {
         let mut least_units = Units::ZERO;
         let started = Execution::start(&mut world, request, |code| {
@@ -203,7 +214,9 @@ impl State {
             // Nothing needs these, and millions of them would fill the memory.
             execution.host.effects.credits = Default::default();
             execution.host.lookups.marks.clear();
-            hold(execution.host.stores.held_bytes()?)?;
+            let stores = &mut execution.host.stores;
+            let depth = Fuel(stores.far_loads.saturating_mul(FUEL_PER_FAR_LOAD)).to_units();
+            hold(Burden { bytes: stores.held_bytes()?, depth })?;
             let used = execution.fuel_used() - before;
             if left <= slice {
                 (left, blocks) = (params.block_units.to_fuel(), blocks + 1);

@@ -1,14 +1,15 @@
 //! Views and simulations: contract code that anyone can make the node run for free.
 //!
-//! It runs at the lowest priority, on a few threads, for bounded units and memory. Every run
+//! It runs at the lowest priority, on a few threads, for bounded units, depth and memory. Every run
 //! starts in the short lane and starts again in the long one if it needs more, so that a payout's
 //! simulation or an endless loop keeps no ordinary view waiting.
 
 use std::sync::Arc;
 
+use axum::response::Response;
 use marrowgate_abi::{BadValue, Interface};
 use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
-use marrowgate_ledger::{Cause, Failure, State};
+use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
 use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_METHOD_BYTES, Units};
 
 use super::describe::Values;
@@ -35,8 +36,27 @@ struct Run {
     workspace: Workspace,
 }
 
-/// Runs a call with this many units. It gives `None` if they run out and the call has more.
-type Attempt = fn(&Run, Units) -> Reply<Option<axum::response::Response>>;
+/// Runs a call in a lane that grants this many units, and far chunks that are worth as many.
+type Attempt = fn(&Run, Units) -> Result<Response, Stop>;
+
+/// Why an attempt gave no reply.
+enum Stop {
+    /// It needs more than its lane grants.
+    Outgrown,
+    Refused(Refused),
+}
+
+impl From<Refused> for Stop {
+    fn from(refused: Refused) -> Self {
+        Self::Refused(refused)
+    }
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self::Refused(fault.into())
+    }
+}
 
 /// Runs a method with no fee and no effect, also while its contract is locked.
 #[utoipa::path(post, path = "/v1/contracts/{address}/view",
@@ -49,17 +69,18 @@ pub(super) async fn view(
     payload: Payload,
 ) -> Reply {
     let limit = api.settings.max_view_units;
-    run(&api, contract, at, payload, limit, |run, units| {
-        let Call { contract, ref method, ref input, .. } = run.call;
+    run(&api, contract, at, payload, limit, |run, granted| {
+        let Call { contract, ref method, ref input, max_units, .. } = run.call;
+        let units = max_units.min(granted);
         let viewed =
-            run.state.view_within(run.caller, contract, method, input, units, run.hold())?;
+            run.state.view_within(run.caller, contract, method, input, units, run.hold(granted))?;
         match viewed {
-            Err(failure) if run.needs_more(&failure, units)? => Ok(None),
-            Err(failure) => Err(Refused::new(ErrorCode::CallFailed, failure)),
+            Err(failure) if run.needs_more(&failure, units)? => Err(Stop::Outgrown),
+            Err(failure) => Err(Refused::new(ErrorCode::CallFailed, failure).into()),
             Ok(output) => {
                 let mut values = Values::of_large(run.interface.as_ref(), run.workspace.share());
                 let (height, result) = (run.state.height(), run.result(&mut values, &output)?);
-                Ok(Some(json(&View { height, result, output: Bytes(output) })))
+                Ok(json(&View { height, result, output: Bytes(output) }))
             }
         }
     })
@@ -78,20 +99,21 @@ pub(super) async fn simulate(
 ) -> Reply {
     api.standing().require_current()?;
     let limit = api.settings.max_simulation_units;
-    run(&api, contract, at, payload, limit, |run, max_units| {
+    run(&api, contract, at, payload, limit, |run, granted| {
+        let max_units = run.call.max_units.min(granted);
         let simulated = run.state.simulate_within(
             run.caller,
             &Call { max_units, ..run.call.clone() },
-            run.hold(),
+            run.hold(granted),
         )?;
         let step = Some(simulated.blocks.saturating_sub(1));
         let (output, failure) = match simulated.result {
-            Err(failure) if run.needs_more(&failure, max_units)? => return Ok(None),
+            Err(failure) if run.needs_more(&failure, max_units)? => return Err(Stop::Outgrown),
             Err(failure) => (None, Some(describe::failure(&failure, step))),
             Ok(output) => (Some(output), None),
         };
         let mut values = Values::of_receipt(run.interface.as_ref(), run.workspace.share());
-        Ok(Some(json(&Simulation {
+        Ok(json(&Simulation {
             height: run.state.height(),
             result: output.as_deref().map_or(Ok(None), |it| run.result(&mut values, it))?,
             output: Bytes(output.unwrap_or_default()),
@@ -103,7 +125,7 @@ pub(super) async fn simulate(
             blocks_now: simulated.blocks_now,
             credits: simulated.credits,
             paid: simulated.paid,
-        })))
+        }))
     })
     .await
 }
@@ -121,15 +143,26 @@ async fn run(
     let workspace = api.lanes.run_memory.clone();
     let short = api.lanes.short_runs.run(move || {
         let run = Arc::new(Run::prepare(state, contract, &payload, limit, workspace)?);
-        Ok((attempt(&run, run.call.max_units.min(SHORT_UNITS))?, run))
+        Ok((attempt(&run, limit.min(SHORT_UNITS)), run))
     });
-    match short.await? {
-        (Some(reply), _) => Ok(reply),
-        (None, run) => {
-            let reply = api.lanes.long_runs.run(move || attempt(&run, run.call.max_units)).await?;
-            Ok(reply.expect("a call that has had all its units needs no more"))
+    let ended = match short.await? {
+        (Err(Stop::Outgrown), run) => {
+            api.lanes.long_runs.run(move || Ok(attempt(&run, limit))).await?
         }
-    }
+        (ended, _) => ended,
+    };
+    ended.map_err(|stop| match stop {
+        Stop::Refused(refused) => refused,
+        // It had all its units there.
+        Stop::Outgrown => Refused::new(
+            ErrorCode::TooLarge,
+            format!(
+                "the call looks up keys that lie so deep that they are more work than the {limit} \
+                 units that this node runs for free: send it with a maximum of your own, or raise \
+                 the limit in the node's settings"
+            ),
+        ),
+    })
 }
 
 fn bad_args(bad: BadValue) -> Refused {
@@ -194,10 +227,13 @@ impl Run {
         Ok(ran_out && units < self.call.max_units)
     }
 
-    /// Grants one attempt the memory for what it writes.
-    fn hold(&self) -> impl FnMut(u64) -> Reply<()> {
+    /// Grants one attempt the memory for what it writes, and depth that is worth `granted`.
+    fn hold(&self, granted: Units) -> impl FnMut(Burden) -> Result<(), Stop> {
         let mut memory = self.workspace.share();
-        move |bytes| memory.hold(bytes as usize)
+        move |Burden { bytes, depth }| {
+            memory.hold(bytes as usize)?;
+            if depth > granted { Err(Stop::Outgrown) } else { Ok(()) }
+        }
     }
 
     fn result(&self, values: &mut Values<'_>, output: &[u8]) -> Reply<Option<serde_json::Value>> {

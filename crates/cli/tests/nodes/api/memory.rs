@@ -12,6 +12,7 @@ async fn deploy(net: &Network, fields: &str, interface: Value) -> Address {
         r#"(module
         (import "marrowgate" "storage_set" (func $set (param i32 i32 i32 i32)))
         (import "marrowgate" "snapshot_keep" (func $keep (param i32 i32 i32)))
+        (import "marrowgate" "storage_get" (func $get (param i32 i32 i32 i32 i32) (result i32)))
         (import "marrowgate" "event" (func $event (param i32 i32 i32 i32)))
         (memory (export "memory") 1) {fields} (@custom "marrowgate.interface" {:?}))"#,
         interface.to_string()
@@ -65,6 +66,34 @@ async fn a_run_is_refused_by_the_memory_that_it_holds_and_not_by_what_it_has_wri
         assert!(status == 200 && reply["failure"].is_null(), "{reply}");
     }
     assert!(peak_mebibytes(&net) < 700, "{} MiB", peak_mebibytes(&net));
+}
+
+#[tokio::test]
+async fn a_run_is_refused_once_the_depth_that_it_has_made_is_more_work_than_its_nodes_limit() {
+    let net = Network::start(&plan(1, 0));
+    // Two keys that lie 256 deep are read in turn, so that no lookup can use the path of the last.
+    let reads = |name: &str, times: u32| {
+        format!(
+            r#"(func (export "{name}") (local $i i32)
+            (loop $keys
+              (call $set (i32.const 0) (local.get $i) (i32.const 0) (i32.const 4096))
+              (call $set (i32.const 512) (local.get $i) (i32.const 0) (i32.const 4096))
+              (br_if $keys (i32.le_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 256))))
+            (loop $again
+              (drop (call $get (i32.const 0) (i32.const 0) (i32.const 256) (i32.const 0) (i32.const 0)))
+              (drop (call $get (i32.const 0) (i32.const 512) (i32.const 256) (i32.const 0) (i32.const 0)))
+              (br_if $again (i32.le_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {times})))))"#
+        )
+    };
+    let fields = [r#"(data (i32.const 512) "z")"#, &reads("few", 10_000), &reads("many", 150_000)];
+    let contract = deploy(&net, &fields.concat(), Value::Null).await;
+    // These are too many for the short lane, though their units are not.
+    for route in ["view", "simulate"] {
+        let (status, reply) = ask(&net, contract, route, json!({ "method": "few" })).await;
+        assert!(status == 200 && reply["failure"].is_null(), "{reply}");
+    }
+    let (status, reply) = ask(&net, contract, "view", json!({ "method": "many" })).await;
+    assert!(status == 413 && reply["message"].to_string().contains("so deep"), "{reply}");
 }
 
 #[tokio::test]
