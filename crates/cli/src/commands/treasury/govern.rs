@@ -24,6 +24,8 @@ const NOT_PENDING: &str = "no such proposal is pending: it may be done or revoke
     lists those that are";
 const NOT_APPROVED: &str = "you have not approved this proposal, or had revoked it already, or it was \
     done first. Any approval of yours that is still on its way will not count";
+const NOT_PAID: &str = "no such proposal is pending, and no payment of it is on record: it was revoked \
+    already, or has lapsed. Only a ballot's, or one from before 0.3.0, may have been carried out";
 const MAY_BE_PAID: &str = "If it was for a payment, run that command with the same --id, which \
     gives its result and never pays twice";
 
@@ -232,8 +234,20 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
             return Ok(part);
         }
     }
+    // A payout runs on though its proposal has lapsed. Read first, so that its end is not missed.
+    let is_paying =
+        desk.books.all_running().await?.iter().any(|it| it.contract == desk.treasury.fund);
+    if let Some(paid) = desk.books.reader.payment_of(id).await? {
+        let order = pay::summarise(&paid.order, desk.books.params.decimals);
+        bail!("nothing was sent: it is too late, because the {order} has been paid");
+    }
+    ensure!(
+        !desk.books.reader.was_taken(id).await?,
+        "nothing was sent: it is too late, because this change has been made"
+    );
+    let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };
     bail!(
-        "nothing was sent: {NOT_PENDING}. To take back a first approval that is still on its way, `cancel` it"
+        "nothing was sent: {why}. To take back a first approval that is still on its way, `cancel` it"
     )
 }
 

@@ -234,6 +234,23 @@ fn nor_is_one_that_was_revoked_or_that_a_change_of_officers_ended() {
 }
 
 #[test]
+fn a_revocation_that_finds_no_proposal_says_whether_that_was_paid() {
+    let office = Office::open();
+    let (treasury, shop) = (office.create(&members(2)), office.address("member"));
+    pair(&office, treasury);
+    let withdraw = format!("treasury withdraw {treasury} {shop} 1 --id rent");
+    let revoke = approval_of(&office, treasury, &withdraw).replace("approve", "revoke");
+    office.run("ann", &revoke);
+    office.refuses("ann", &revoke, "no payment of it is on record");
+    office.run("bob", &approval_of(&office, treasury, &withdraw));
+    office.refuses("ann", &revoke, "too late, because the withdrawal \"rent\"");
+    let approve =
+        approval_of(&office, treasury, &format!("treasury move {treasury} m00001 {shop}"));
+    office.run("bob", &approve);
+    office.refuses("ann", &approve.replace("approve", "revoke"), "too late");
+}
+
+#[test]
 fn an_approval_that_was_not_the_last_says_when_run_again_that_another_has_finished() {
     let office = Office::open();
     let treasury = office.create(&members(2));
