@@ -164,7 +164,10 @@ async fn latest(
         match client.nonce_use(officer, nonce).await? {
             NonceUse::Unused => return Ok(Latest::Unused(nonce)),
             NonceUse::By(call) if !call.status.has_ended() => return Ok(Latest::Live(call)),
-            // Until its end is final, a change of fork could revive it.
+            // Nobody has stopped this one, so a fork that runs it again does what its officer wants.
+            NonceUse::By(call)
+                if call.failure.is_none() && call.contract == Some(treasury.fund) => {}
+            // Until its failure or its cancel is final, a change of fork could revive it.
             NonceUse::By(call) if !call.outcome().has_ended_at(Level::Final) => {
                 client.wait(call.id, Wait::FINAL, |_| {}).await?;
             }
