@@ -63,11 +63,11 @@ export class Client {
 
   /** The time in the latest confirmed block of a node that is current. */
   async time(): Promise<number> {
-    const { stale, confirmed } = await this.status();
-    if (confirmed && !stale) return confirmed.time;
-    // Any node serves its status, but only a current one serves these.
+    // Any node serves its status, however far behind, but only a current one serves these.
     const current = new Client(this, { level: "confirmed", allowStale: false });
-    return (await current.block((await current.activity()).height)).time;
+    const { height, blocks } = await current.activity();
+    const last = blocks.at(-1);
+    return (last?.height === height ? last : await current.block(height)).time;
   }
 
   /** The genesis as a node tells it. */

@@ -96,14 +96,15 @@ test("a sender who cannot pay is refused before anything is sent, and never afte
   await assert.rejects(client.send(payment().transfer), mg.OutcomeUnknown);
 });
 
-test("the chain's time comes from a current node, whatever a stale status says", async (t) => {
+test("the chain's time comes from a current node, whatever a status says", async (t) => {
+  let stale = true;
   const url = await gateway(t, async ({ url }, forward) =>
     url?.startsWith("/v1/status")
-      ? Response.json({ stale: true, confirmed: { time: 1 } })
+      ? Response.json({ stale, confirmed: { time: 1 } })
       : forward(net.api),
   );
   const before = await net.client.time();
-  assert.ok((await new mg.Client(url, PATIENT).time()) >= before);
+  for (stale of [true, false]) assert.ok((await new mg.Client(url, PATIENT).time()) >= before);
 });
 
 test("behind a round-robin balancer each payment lands once, and the next read sees it", async (t) => {

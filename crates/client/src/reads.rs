@@ -68,11 +68,11 @@ impl Client {
 
     /// The time in the latest confirmed block of a node that is current.
     pub async fn time(&self) -> Result<Timestamp> {
-        let status = self.status().await?;
-        match status.confirmed.filter(|_| !status.stale) {
+        // Any node serves its status, however far behind, but only a current one serves these.
+        let Activity { height, blocks } = self.activity().await?;
+        match blocks.last().filter(|block| block.height == height) {
             Some(block) => Ok(block.time),
-            // Any node serves its status, but only a current one serves these.
-            None => Ok(self.at(Level::Confirmed).block(self.activity().await?.height).await?.time),
+            None => Ok(self.at(Level::Confirmed).block(height).await?.time),
         }
     }
 

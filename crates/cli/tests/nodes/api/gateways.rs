@@ -9,7 +9,7 @@ use marrowgate_testkit::devnet::Plan;
 use marrowgate_types::{Address, Amount, Hash, Height, encode};
 
 use super::harness::{FINAL, pay, plan, user};
-use crate::support::{Network, Running, client, until};
+use crate::support::{Network, Running, block_on, client, until};
 
 /// nginx in front of a network. It is stopped when this is dropped.
 struct Nginx {
@@ -163,4 +163,42 @@ async fn a_gateways_error_after_the_node_took_the_payment_is_never_a_refusal() {
     assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
     net.client.wait(sent.id(), FINAL, |_| {}).await.unwrap();
     assert_eq!(net.client.account(to).await.unwrap().balance, Amount(5));
+}
+
+#[test]
+#[ignore = "needs nginx and openssl"]
+fn a_transfer_that_one_node_took_and_another_found_too_dear_is_not_made_again() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let server = r#"location / { proxy_pass NODE; }
+        location = /copy { proxy_pass NODE/v1/transactions; }
+        location = /v1/transactions {
+          mirror /copy; proxy_pass http://unix:absent.sock; error_page 502 = @second;
+        }
+        location @second { return 422 '{"code": "cannot_pay", "message": "a second node says"}'; }"#;
+    let nginx = Nginx::start(&net, "", server);
+    let pay = format!("transfer {shop} 10 --api {}", nginx.url());
+    let first = net.run(&pay);
+    first.assert_error("is unknown");
+    first.assert_error("a second node says");
+    let id = first.err.lines().find_map(|it| it.strip_prefix("sending transaction ")).unwrap();
+    block_on(net.client(0).wait(id.parse().unwrap(), FINAL, |_| {})).unwrap();
+    let again = net.json(&pay);
+    assert!(again["id"] == id && again["sent_before"] == true, "{again}");
+    assert_eq!(net.json(&format!("balance {shop}"))["balance"], "10000000");
+}
+
+#[tokio::test]
+#[ignore = "needs nginx and openssl"]
+async fn the_chains_time_is_not_taken_from_a_status_that_lags() {
+    let net = Network::start(&plan(1, 0));
+    net.send(pay(user(1).address(), 1)).await;
+    let lagging = net.http("/v1/status", None).await.1;
+    assert!(lagging["stale"] != true && lagging["confirmed"].is_object(), "{lagging}");
+    let server = format!(
+        "location = /v1/status {{ return 200 '{lagging}'; }} location / {{ proxy_pass NODE; }}"
+    );
+    let nginx = Nginx::start(&net, "", &server);
+    let later = net.send(pay(user(1).address(), 1)).await.height;
+    let later = net.client.block(later).await.unwrap().time;
+    assert!(client(&nginx.url()).time().await.unwrap() >= later);
 }
