@@ -4,14 +4,18 @@
 //! repeats. One with no code is a proxy's. The TypeScript client is held to the same file.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::Router;
 use axum::http::StatusCode;
-use axum::routing::post;
-use marrowgate_client::api::{ErrorCode, Problem, Verdict};
-use marrowgate_client::{Client, Error, Signer};
-use marrowgate_types::{Action, Amount, ChainId, SecretKey, Transaction, encode};
+use axum::routing::{get, post};
+use marrowgate_client::api::{Account, ErrorCode, GenesisInfo, Problem, Verdict};
+use marrowgate_client::{Client, Error, Signer, Wait};
+use marrowgate_types::{
+    Action, Address, Amount, BlockHash, ChainId, Genesis, Height, Params, SecretKey, Timestamp,
+    Transaction, encode,
+};
 use serde::Deserialize;
 
 #[derive(Debug, Clone, Deserialize)]
@@ -28,6 +32,11 @@ struct Answer {
 
 /// A client of a server that answers submissions with `replies` in turn, and then with the last.
 async fn client_of(replies: Vec<(u16, Vec<u8>)>, patience: Duration) -> Client {
+    client_with(Router::new(), replies, patience).await
+}
+
+/// The same, of a server that has these `reads` too.
+async fn client_with(reads: Router, replies: Vec<(u16, Vec<u8>)>, patience: Duration) -> Client {
     let tries = Arc::new(AtomicUsize::new(0));
     let answer = move || {
         let (status, body) = &replies[tries.fetch_add(1, Ordering::Relaxed).min(replies.len() - 1)];
@@ -36,13 +45,17 @@ async fn client_of(replies: Vec<(u16, Vec<u8>)>, patience: Duration) -> Client {
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let routes = axum::Router::new().route("/v1/transactions", post(answer));
+    let routes = reads.route("/v1/transactions", post(answer));
     tokio::spawn(axum::serve(listener, routes).into_future());
     Client::new(&url).unwrap().with_patience(patience)
 }
 
 fn transfers(count: usize) -> Vec<Transaction> {
-    let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([1; 32]));
+    transfers_on(ChainId::ZERO, count)
+}
+
+fn transfers_on(chain: ChainId, count: usize) -> Vec<Transaction> {
+    let signer = Signer::new(chain, SecretKey::from_seed([1; 32]));
     let action = Action::Transfer { to: signer.address(), amount: Amount(1) };
     (0..count).map(|_| signer.sign(action.clone()).unwrap()).collect()
 }
@@ -106,11 +119,51 @@ async fn a_client_remembers_what_it_may_have_left_at_a_node() {
     }
 }
 
+/// The reads of a node that knows no transaction, and whose every account is rich until `is_spent`.
+fn ledger(is_spent: Arc<AtomicBool>) -> (ChainId, Router) {
+    let (height, address) = (Height::ZERO, Address([1; 32]));
+    let genesis = Genesis {
+        name: "mock".into(),
+        time: Timestamp::ZERO,
+        params: Params::default(),
+        fee_account: address,
+        producers: Vec::new(),
+        allocations: Vec::new(),
+    };
+    let chain = genesis.chain();
+    let info = GenesisInfo { height, hash: BlockHash::ZERO, chain, genesis };
+    let account = async move || {
+        let balance = Amount(if is_spent.load(Ordering::Relaxed) { 0 } else { 1 << 60 });
+        let account = Account { height, address, balance, locked: false, computation: None };
+        serde_json::to_vec(&account).unwrap()
+    };
+    let unknown = serde_json::to_vec(&Problem::new(ErrorCode::NotFound, "no")).unwrap();
+    let reads = Router::new()
+        .route("/v1/genesis", get(serde_json::to_vec(&info).unwrap()))
+        .route("/v1/accounts/{address}", get(account))
+        .fallback((StatusCode::NOT_FOUND, unknown));
+    (chain, reads)
+}
+
+#[tokio::test]
+async fn want_of_money_refuses_only_what_was_never_sent() {
+    let is_spent = Arc::new(AtomicBool::new(false));
+    let (chain, reads) = ledger(is_spent.clone());
+    let replies = vec![(502, Vec::new()), verdicts(&[refused(ErrorCode::CannotPay)])];
+    let client = client_with(reads, replies, Duration::ZERO).await;
+    let both = transfers_on(chain, 2);
+    let (sent, unsent) = both.split_at(1);
+    assert_eq!(outcome(&client.submit(sent).await), "perhaps taken");
+    is_spent.store(true, Ordering::Relaxed);
+    assert_eq!(outcome(&client.submit(sent).await), "perhaps taken");
+    assert_eq!(client.submit(unsent).await.unwrap_err().code(), Some(ErrorCode::CannotPay));
+}
+
 #[tokio::test]
 async fn a_list_that_is_sent_again_to_a_node_that_fails_is_not_called_refused() {
     let client = client_of(vec![(502, Vec::new())], Duration::ZERO).await;
     let list = transfers(2);
     assert_eq!(outcome(&client.submit(&list).await), "perhaps taken");
-    let again = client.send_all(&list, marrowgate_client::Wait::FINAL, drop).await;
+    let again = client.send_all(&list, Wait::FINAL, drop).await;
     assert_eq!(outcome(&again.map(drop)), "perhaps taken");
 }

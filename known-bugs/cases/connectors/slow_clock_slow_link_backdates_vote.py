@@ -4,6 +4,7 @@ A clock that is behind is corrected only if the command's reads take under 2 s. 
 prompt, so it gets the chain's time, and is held by a follower that is cut off. Their later `no` goes to
 the producer over a link of 600 ms, keeps the clock's date, which is a minute behind, and is reported
 final. The follower's link returns, and `yes` replaces it. With --control the second link is fast.
+A member who is told that the node was slow votes again over a fast link, and that vote must stand.
 """
 
 import subprocess
@@ -33,8 +34,9 @@ def vote(api: str, *more: str) -> subprocess.CompletedProcess[str]:
 assert "is unknown" in vote(link.api_that_cuts(), "yes", "--timeout", "3s").stderr
 far = Relay(lambda: net.port, 0 if CONTROL else 0.6)
 second = vote(f"http://127.0.0.1:{far.port}", "no")
-if "nothing was sent" in second.stderr and not CONTROL:
-    verdict(False, "the member was told to set the clock, and that nothing was sent")
+if "nothing was sent: the node was slow" in second.stderr and not CONTROL:
+    assert second.returncode == 1
+    second = vote(net.api(0), "no")
 assert second.returncode == 0
 link.cut = False
 assert net.ready(1) == "ready"
@@ -42,6 +44,7 @@ time.sleep(8)
 net.json(*ballot(treasury, "close", "agm"))
 tally = {it["choice"]: it["shares"] for it in net.json(*ballot(treasury, "tally", "agm"))["tally"]}
 say("the tally is", tally)
+assert int(tally["yes"]) + int(tally["no"]) == 1
 verdict(
     tally["yes"] == "1", "the earlier vote replaced the latest, which was final", "the latest vote stands"
 )
