@@ -215,6 +215,13 @@ impl Archive {
         let hash = trace.hashes[draft.as_ref().map_or(0, Draft::blocks)];
         let work = move || {
             let shelf = &store.shelf;
+            if !store.has_room_to_salvage() {
+                tracing::warn!(
+                    "the disk has too little room for old blocks that only one peer has: make room, \
+                     and keep that peer's disk until then"
+                );
+                return Ok((None, draft, false));
+            }
             let Some(given) =
                 unpack(shelf.chain, &bytes).ok().filter(|it| it.reference.hash == hash)
             else {

@@ -270,6 +270,11 @@ impl BlockStore {
         self.is_tight() && self.shelf.unshared().iter().any(waits)
     }
 
+    /// Old blocks are salvaged only with room that the chain itself does not need.
+    pub(super) fn has_room_to_salvage(&self) -> bool {
+        self.shelf.disk.free_bytes().is_none_or(|free| free >= 2 * TIGHT_BYTES)
+    }
+
     pub(super) fn is_tight(&self) -> bool {
         self.shelf.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
     }

@@ -1,0 +1,34 @@
+"""Damage in one segment of a follower's backup keeps every sound segment before it from the producers.
+
+docs/history.md: a producer salvages a segment from any directly linked follower "that has all 64 blocks",
+which "needs every earlier block". But headers are traced downward, so it needs every later one too. Here 64
+bytes of the last segment file are lost. The follower serves block 1, and no producer ever gets it.
+
+With --control nothing is damaged.
+"""
+
+import shutil
+
+from harness.case import CONTROL, say, until, verdict
+from harness.operators import Operators
+
+net = Operators(4, 1, "50ms", settings=["chain.keep_blocks=16"])
+assert net.reach(400, 4)
+net.json("backup", "--home", net.home(4), net.dir / "backup")
+net.stop()
+for i in range(5):
+    shutil.rmtree(net.home(i) / "data")
+shutil.copytree(net.dir / "backup", net.home(4) / "data")
+file = net.files(4, "whole-*")[-1]
+content = bytearray(file.read_bytes())
+content[len(content) // 2 : len(content) // 2 + 64] = bytes(64)
+if not CONTROL:
+    file.write_bytes(content)
+    say("damaged", file.name)
+net.start(4)
+for i in range(4):
+    net.start(i, trust_disk=True)
+assert net.reach(450)
+is_given = until(lambda: net.block(1)[0] == 200, 75)
+say("block 1:", [net.block(1, i)[0] for i in (0, 4)], "lacking:", net.metrics().get("lacking_segments"))
+verdict(not is_given, "no producer gives block 1, though its segment is sound", "block 1 is restored")
