@@ -5,6 +5,7 @@
 **How it shows.** A stranger fills so many followers of one producer with cancels that it holds 4 blocks of them. A follower then accepts one more, the producer drops it, and its target is paid.
 
 **Cause.** Each follower takes a quarter of a block of cancels on its own word, and there may be thousands of followers. No producer can hold all that.
+An independent test found that in a halt a follower takes 2 blocks of cancels whose targets it holds, so one busy follower and no stranger will do.
 
 **What was tried.** Holding the cancel back, where it is now dropped, loses in the same way. A sure share for each link fails against a stranger who uses the same follower or its subtree.
 The follower could answer only once a producer has taken the cancel. That needs an answer across every hop, and would refuse cancels while a follower is cut off, which now win if its link returns in time. It was not built.

@@ -6,7 +6,7 @@
 
 **Cause.** Three places bounded cancels, each by another count: admission, sealing and the leaders' store. The last two counted top-ups as well. So admission could accept what the others then held back or dropped.
 
-**Fix.** Only admission bounds them. Cancels are a kind of batch of their own, which is always sealed and sent. A leader drops one only if its author alone has 6 blocks of them, which admission never allows.
+**Fix.** Only admission bounds them. Cancels are a kind of batch of their own, which is always sealed and sent. A leader drops one only if its author alone has 6 blocks of them, which admission allows only [after a restart](bug-restart-doubles-cancels.md).
 A batch of that kind which holds anything else is not kept, so its weight bounds its size.
 
 **Tests.** `a_cancel_wins_though_top_ups_fill_the_mesh` in `crates/sim/tests/cluster/admission/floods.rs`, `only_an_author_who_sends_more_cancels_than_it_may_take_loses_any` in `crates/replica/src/batches/tests.rs`, and `known-bugs/run F301`.

@@ -29,6 +29,7 @@ assert net.reach(450) and net.ready(1, 120) == "ready"
 is_given = until(lambda: net.block(1, 1)[0] == 200, 30)
 if "--restart" not in sys.argv:
     verdict(not is_given, "no producer gives block 1, which the backup holds", "the history is restored")
+assert CONTROL or not is_given, "the restore left no gap"
 net.stop(1)
 net.start(1)
 began = time.time()
