@@ -6,9 +6,8 @@
 
 **Cause.** The fix of F206 distrusted only cells that end in `000`.
 
-**Fix.** One rule for all cells: a bare row shows that a mark groups thousands only if the delimiter is that of the locales which group by that mark.
+**Fix.** A bare row shows that a point groups thousands only between semicolons. The like rule for commas was built first, and refused an ordinary English sheet that was saved with tabs or semicolons.
 
 **Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F269`.
-Another test there read `1,200` between semicolons as 1200, which is this bug in a German sheet. It now has each mark's own delimiter.
 
-**Cost.** `1,200` beside `35` is refused as ambiguous between tabs or semicolons, or as text in a workbook, unless another cell settles it.
+**Cost, and what is left.** `1.200` beside `35` is refused between tabs, or as text in a workbook. A German `12,500` beside a typed `10` still loads as thousands, since those are the bytes of that English sheet.

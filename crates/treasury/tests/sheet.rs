@@ -214,10 +214,7 @@ fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
     ] {
         let [a, b, c] = cells;
         let text = format!("member|address|shares\na|@1|\"{a}\"\nb|@2|\"{b}\"\nc|@3|\"{c}\"\n");
-        let usual = if a.contains(',') { "," } else { ";" };
         for delimiter in [",", ";", "\t"] {
-            let is_unsettled = delimiter != usual && cells == ["1,200", "35", "2,534"];
-            let expected = if is_unsettled { Err(vec![2, 4]) } else { expected.clone() };
             assert_eq!(shares_of(&text.replace('|', delimiter)), expected, "{cells:?} {delimiter}");
         }
     }
@@ -233,8 +230,7 @@ fn three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row() {
     {
         assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
     }
-    for (delimiter, cell) in [(",", "12.500"), (";", "12,500"), ("\t", "12.500"), ("\t", "12,500")]
-    {
+    for (delimiter, cell) in [(",", "12.500"), ("\t", "12.500")] {
         assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
     }
     for (delimiter, cell) in [(",", "12,000"), (";", "12.000")] {

@@ -49,6 +49,8 @@ struct Uses {
     as_point: bool,
     /// In a doubtful cell that ends in 0. A fraction does so only in a column of fixed places.
     before_last_zero: bool,
+    /// In one that ends in 000, as every cell does where whole numbers are shown to three places.
+    before_three_zeros: bool,
 }
 
 impl Marks {
@@ -65,6 +67,9 @@ impl Marks {
         for (mark, uses) in DECIMAL_MARKS.into_iter().zip(&mut self.uses) {
             match cell.contains(mark) {
                 false => {}
+                true if reading.is_doubtful && cell.ends_with("000") => {
+                    uses.before_three_zeros = true
+                }
                 true if reading.is_doubtful => uses.before_last_zero |= cell.ends_with('0'),
                 true if read_with(cell, mark).is_some() => uses.as_point = true,
                 true => uses.as_group = true,
@@ -74,15 +79,18 @@ impl Marks {
 
     /// Whether the column shows that the mark in this doubtful cell groups thousands.
     /// A bare cell below three places may have been typed later, so zeros alone show it only if the
-    /// file's delimiter is that of the locales which group by this mark.
+    /// file's delimiter is that of the locales which group by this mark. For a point that holds of
+    /// any last zero, since fractions of shares are written as `12.500`.
     pub(super) fn group_thousands_in(&self, cell: &str) -> bool {
         let own = usize::from(cell.contains(DECIMAL_MARKS[1]));
         let is_usual = self.delimiter == Some([';', ','][own]);
         let groups = |uses: &Uses, trusts_zeros: bool| {
-            uses.as_group || (uses.before_last_zero && trusts_zeros && self.has_bare)
+            let is_shown = uses.before_last_zero || (uses.before_three_zeros && trusts_zeros);
+            uses.as_group || (is_shown && self.has_bare)
         };
         let (own, other) = (&self.uses[own], &self.uses[1 - own]);
-        groups(own, is_usual) && !(own.as_point || groups(other, true) || self.has_ungrouped)
+        let is_shown = own.as_group || (is_usual || cell.contains(',')) && groups(own, is_usual);
+        is_shown && !(own.as_point || groups(other, true) || self.has_ungrouped)
     }
 }
 
