@@ -6,4 +6,4 @@
 
 **Cause.** A producer gives returning peers only its own batches (`replica/flush.rs`, `mempool/spreader.rs`).
 
-**Open.** There was no time. It should also pass on the cancels that it holds of its own transactions. `known-bugs/run F346` shows it.
+**Open.** There was no time. It should also pass on the cancels that it holds of its own transactions. `known-bugs/run F346` showed it in 4 runs of 5.

@@ -6,4 +6,4 @@
 
 **Cause.** A segment counts as lacking only until the first try fails, the next try is up to 10 minutes away, and a new link does not bring it forward.
 
-**Open.** There was no time. `forgone_segments` was above 0, and so was the follower's own `lacking_segments`. `known-bugs/run F348` shows it.
+**Open.** There was no time. `forgone_segments` was above 0, and so was the follower's own `lacking_segments`. `known-bugs/run F348` showed it in 3 runs of 4. In the other a try came in time.
