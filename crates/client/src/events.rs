@@ -15,6 +15,7 @@ use marrowgate_types::{Address, Height};
 use reqwest::Response;
 use tokio::time::{sleep, timeout};
 
+use crate::client::Backoff;
 use crate::nodes::{Fitness, Vigil};
 use crate::{Client, Error, Result};
 
@@ -52,7 +53,8 @@ impl Client {
 
     fn follow(&self, after: Height, filter: String) -> Events {
         let (client, held, due) = (self.clone(), Vec::new(), VecDeque::new());
-        let follower = Follower { client, filter, after, connection: None, held, due };
+        let backoff = self.backoff();
+        let follower = Follower { client, filter, after, connection: None, held, due, backoff };
         let events = stream::unfold(follower, |mut follower| async move {
             Some((follower.next().await, follower))
         });
@@ -69,12 +71,14 @@ struct Follower {
     /// Outcomes whose block's final event has not come yet.
     held: Vec<Event>,
     due: VecDeque<Event>,
+    /// It outlasts an event, since a cut-off node repeats its last confirmed block on each connection.
+    backoff: Backoff,
 }
 
 struct Connection {
     node: usize,
-    /// Whether its last beat said that the node is not current. Such a node soon ends its stream.
-    is_stale: bool,
+    /// Whether its last beat, if any, said that the node is not current. Such a node soon ends its stream.
+    is_stale: Option<bool>,
     /// The text of each event.
     messages: BoxStream<'static, String>,
     _vigil: Vigil,
@@ -82,21 +86,23 @@ struct Connection {
 
 impl Follower {
     async fn next(&mut self) -> Result<Event> {
-        let mut backoff = self.client.backoff();
         loop {
             if let Some(event) = self.due.pop_front() {
                 return Ok(event);
             }
             match self.receive().await {
-                Ok(()) if self.is_stale() && !self.client.allow_stale => {}
-                Ok(()) => backoff = self.client.backoff(),
-                Err(error) => sleep(backoff.after(error)?).await,
+                Ok(()) if self.may_be_stale() && !self.client.allow_stale => {}
+                Ok(()) => self.backoff = self.client.backoff(),
+                Err(error) => {
+                    let pause = self.backoff.after(error);
+                    sleep(pause.inspect_err(|_| self.backoff = self.client.backoff())?).await;
+                }
             }
         }
     }
 
-    fn is_stale(&self) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.is_stale)
+    fn may_be_stale(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_stale != Some(false))
     }
 
     async fn connect(&mut self) -> Result<Connection> {
@@ -108,7 +114,7 @@ impl Follower {
             let response = response.map_err(|_| stalled(client, node))??;
             let fitness = Fitness::of(response.headers());
             let (messages, _vigil) = (messages(response), client.nodes.vigil());
-            Ok((Connection { node, is_stale: false, messages, _vigil }, fitness))
+            Ok((Connection { node, is_stale: None, messages, _vigil }, fitness))
         };
         client.at_fit_node(open).await.result
     }
@@ -127,9 +133,10 @@ impl Follower {
             () = self.client.nodes.left(connection.node) => return Ok(()),
         };
         let Some(text) = text else {
-            if connection.is_stale && self.client.allow_stale {
+            let is_stale = connection.is_stale == Some(true);
+            if is_stale && self.client.allow_stale {
                 return Ok(());
-            } else if connection.is_stale {
+            } else if is_stale {
                 let cause = "the chain has stopped, or the node is cut off from it and behind";
                 return Err(Problem::new(ErrorCode::NotReady, cause).into());
             }
@@ -138,7 +145,7 @@ impl Follower {
         };
         if text.starts_with(r#"{"type":"beat""#) {
             let Beat::Beat(health) = self.client.decode_json(text.as_bytes())?;
-            self.connection = Some(Connection { is_stale: health.stale, ..connection });
+            self.connection = Some(Connection { is_stale: Some(health.stale), ..connection });
             return Ok(());
         }
         match self.client.decode_json(text.as_bytes())? {
@@ -149,7 +156,7 @@ impl Follower {
             }
             event @ Event::Final(block) => {
                 self.client.nodes.seen.note_block(Level::Final, block.height);
-                self.after = block.height;
+                (self.after, self.backoff) = (block.height, self.client.backoff());
                 self.due.extend(self.held.drain(..).chain([event]));
             }
         }

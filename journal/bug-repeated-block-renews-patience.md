@@ -1,0 +1,13 @@
+# F364: a stream from a cut-off node never fails
+
+**Found by** `a_stream_ends_once_its_node_is_cut_off_and_the_client_says_so`, which hung in about one run of 16 on a busy machine.
+
+**Cause.** If the cut comes between a block's confirmation and its finality, the node repeats that block on every connection. The Rust client began its patience anew with each event, so it never said that the node is cut off.
+
+**Wrong guess.** That a connection slipped through the test's partition.
+
+**Fix.** The patience outlasts events. Only a beat from a current node, or a final block, renews it.
+
+**Test.** `crates/client/tests/streams.rs`.
+
+**Cost.** None. The TypeScript client was not checked for the same.
