@@ -1,6 +1,6 @@
 # F364: a stream from a cut-off node never fails
 
-**Found by** `a_stream_ends_once_its_node_is_cut_off_and_the_client_says_so`, which hung in about one run of 16 on a busy machine.
+**Found by** `a_stream_ends_once_its_node_is_cut_off_and_the_client_says_so`, which hung in 3 runs of 144 on a busy machine, and in none of 120 with the fix.
 
 **Cause.** If the cut comes between a block's confirmation and its finality, the node repeats that block on every connection. The Rust client began its patience anew with each event, so it never said that the node is cut off.
 
