@@ -206,9 +206,7 @@ impl Archive {
             self.upkeep.scrub(io, &self.store);
         }
         if caught_up && self.judge.is_some() {
-            let gives =
-                || peers.matching(|it, link| it.producer().is_some() || link.gives != Place::None);
-            self.salvage(io, gives);
+            self.salvage(io, peers);
         }
         self.upkeep.rebuild.save(io, &self.store);
         if let Some(judge) = &self.judge {

@@ -19,7 +19,8 @@ use super::talk::Supply;
 use super::{Archive, run};
 use crate::io::Io;
 use crate::log::packing::{packed_len, unpack};
-use crate::{JobKind, Peer};
+use crate::peers::{Link, Peers};
+use crate::{JobKind, Peer, Place, Status};
 
 /// The wait after a failure doubles from the first to the longest.
 const RETRY_MS: u64 = 2_000;
@@ -58,6 +59,8 @@ pub(super) struct Salvage {
     draft: Option<Draft>,
     /// Peers that have lied or stopped giving, and are not asked until all others have been.
     let_down: BTreeSet<Peer>,
+    /// The peers that say that their disks have the oldest segment.
+    holders: BTreeSet<Peer>,
     failures: u32,
     due_ms: u64,
 }
@@ -65,8 +68,8 @@ pub(super) struct Salvage {
 impl Salvage {
     pub(super) fn new() -> Self {
         let runner = Runner::new("salvage-", |archive| &mut archive.salvage.runner);
-        let (below, ends, step, draft, let_down, failures, due_ms) = Default::default();
-        Self { below, ends, step, runner, draft, let_down, failures, due_ms }
+        let (below, ends, step, draft, let_down, holders, failures, due_ms) = Default::default();
+        Self { below, ends, step, runner, draft, let_down, holders, failures, due_ms }
     }
 
     /// Takes on the segments below `below`.
@@ -76,9 +79,10 @@ impl Salvage {
         }
     }
 
-    /// Whether it is at work, and has not failed since it last got a segment.
+    /// Whether a peer has what it seeks, or it is at work and has not failed since it last got a segment.
+    /// A failure does not outweigh a peer's word: that disk may have the last copy.
     pub(super) fn is_hopeful(&self) -> bool {
-        self.failures == 0 && !matches!(self.step, Step::Idle)
+        !self.holders.is_empty() || self.failures == 0 && !matches!(self.step, Step::Idle)
     }
 
     pub(super) fn take(&mut self, from: Peer, item: Item, supply: &Supply) {
@@ -96,13 +100,14 @@ impl Salvage {
 
 impl Archive {
     /// Does what is due, and asks `peers` for what it needs.
-    pub(super) fn salvage(&mut self, io: &mut Io<'_>, peers: impl Fn() -> Vec<Peer>) {
+    pub(super) fn salvage(&mut self, io: &mut Io<'_>, peers: &Peers) {
         self.salvage.extend(self.upkeep.forgone.below());
+        self.note_holders(io, peers);
         loop {
             let step = std::mem::take(&mut self.salvage.step);
             let was = std::mem::discriminant(&step);
             self.salvage.step = match step {
-                Step::Idle => self.choose(io, &peers),
+                Step::Idle => self.choose(io, peers),
                 Step::Busy => Step::Busy,
                 Step::Tracing(segment, download) => self.trace(io, segment, download),
                 Step::Traced(trace) => self.ask_for_block(io, trace),
@@ -115,6 +120,21 @@ impl Archive {
         }
     }
 
+    /// A new holder ends a long wait.
+    fn note_holders(&mut self, io: &Io<'_>, peers: &Peers) {
+        let holders = self.oldest_to_salvage().map(|oldest| {
+            let (first, last) = self.store.shelf.heights_of(oldest).into_inner();
+            let holds = |it: &Status| it.first_held.0 <= first && last <= it.confirmed.0;
+            peers.matching(|peer, link| may_give(peer, link) && holds(&link.status))
+        });
+        let (holders, salvage) =
+            (BTreeSet::from_iter(holders.unwrap_or_default()), &mut self.salvage);
+        if !holders.is_subset(&salvage.holders) {
+            (salvage.failures, salvage.due_ms) = (0, salvage.due_ms.min(io.uptime_ms + RETRY_MS));
+        }
+        salvage.holders = holders;
+    }
+
     fn lacks_table(&self, segment: u64) -> bool {
         self.upkeep.is_unfilled(segment) && self.store.shelf.stage(segment).is_none()
     }
@@ -125,7 +145,7 @@ impl Archive {
     }
 
     /// Begins to trace the oldest segment, or the next on the way down to it.
-    fn choose(&mut self, io: &mut Io<'_>, peers: impl Fn() -> Vec<Peer>) -> Step {
+    fn choose(&mut self, io: &mut Io<'_>, peers: &Peers) -> Step {
         if !io.reached(self.salvage.due_ms) {
             return Step::Idle;
         }
@@ -138,7 +158,7 @@ impl Archive {
             |it: &u64| self.salvage.ends.contains_key(it) || !self.lacks_table(it + 1);
         let segment = (oldest..).find(is_within_reach).expect("only final segments are unfilled");
         if self.salvage.ends.contains_key(&segment) {
-            let mut peers = peers();
+            let mut peers = peers.matching(may_give);
             peers.retain(|peer| !self.salvage.let_down.contains(peer));
             let is_whole = |bytes: &[u8]| borsh::from_slice::<Vec<Block>>(bytes).is_ok();
             let item = Item::headers(&self.store.shelf, segment);
@@ -261,7 +281,10 @@ impl Archive {
 
     /// Gives the segment back to the other ways, and waits before it tries again.
     fn rest(&mut self, io: &mut Io<'_>) -> Step {
-        let Salvage { draft, let_down, failures, due_ms, .. } = &mut self.salvage;
+        let Salvage { draft, let_down, holders, failures, due_ms, .. } = &mut self.salvage;
+        if let Some(peer) = holders.first() {
+            tracing::warn!(%peer, "a peer has old blocks that could not be salvaged yet: keep its disk");
+        }
         *due_ms = io.uptime_ms + (RETRY_MS << (*failures).min(16)).min(LONGEST_RETRY_MS);
         *failures += 1;
         let_down.clear();
@@ -272,6 +295,10 @@ impl Archive {
         }
         Step::Idle
     }
+}
+
+fn may_give(peer: Peer, link: &Link) -> bool {
+    peer.producer().is_some() || link.gives != Place::None
 }
 
 /// The parent and the hashes of the headers in `bytes`, if they are the `count` that end in `end`.

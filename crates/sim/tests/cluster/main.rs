@@ -18,6 +18,7 @@ mod rebuilding;
 mod restored_archives;
 mod restored_followers;
 mod restores;
+mod salvage;
 mod unreadable;
 
 use marrowgate_types::Address;

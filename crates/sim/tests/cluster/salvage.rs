@@ -1,0 +1,77 @@
+//! Old blocks that the producers call forgone, though a follower has kept them.
+
+use marrowgate_disk::Disk;
+use marrowgate_replica::{Message, Status};
+
+use crate::ALICE;
+use crate::archive::recall_all;
+use crate::net::Net;
+
+const FOLLOWER: usize = 4;
+const SEGMENT_BLOCKS: u64 = 4;
+const FORGONE: u64 = 3;
+
+fn lacks_none(net: &Net) -> bool {
+    (0..FOLLOWER).all(|at| net.view(at).counters.lacking_segments == 0)
+}
+
+/// The producers have deleted the first segments, and have long sought them while the follower is down.
+fn forgone_while_the_follower_is_down() -> Net {
+    let mut net = Net::set_up(FOLLOWER, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (SEGMENT_BLOCKS, 2);
+        setup.settings.keep_blocks = Some(1);
+    });
+    net.kill(FOLLOWER);
+    net.nodes[FOLLOWER].config.settings.keep_blocks = Some(u64::MAX);
+    net.start(FOLLOWER);
+    net.pay(0, ALICE, 50);
+    net.run_slots(30);
+    (0..=FOLLOWER).for_each(|at| net.kill(at));
+    for (at, segment) in (0..FOLLOWER).flat_map(|at| (0..FORGONE).map(move |it| (at, it))) {
+        let files = ["piece", "whole", "seal", "shared"]
+            .map(|it| net.files(at, &format!("{it}-{segment:09}")));
+        files.concat().iter().for_each(|it| net.nodes[at].disk.remove(it).unwrap());
+    }
+    // Only blocks of the first rules are found to be forgone, so each is told so by the others.
+    net.tamper = Some(Box::new(|_, _, message| match message {
+        Message::Status(it) => Some(Message::Status(Status { forgone_below: FORGONE, ..it })),
+        other => Some(other),
+    }));
+    (0..FOLLOWER).for_each(|at| net.start(at));
+    net.run_ms(80_000);
+    assert!(lacks_none(&net) && net.views().all(|it| it.counters.forgone_segments == FORGONE));
+    net
+}
+
+fn bring_the_follower_back(net: &mut Net) {
+    net.start(FOLLOWER);
+    net.until("it is ready", 30_000, |net| net.view(FOLLOWER).ready);
+}
+
+fn assert_it_is_spare_once_none_lacks_any(net: &mut Net, limit_ms: u64) {
+    net.until("no producer lacks any", limit_ms, lacks_none);
+    net.kill(FOLLOWER);
+    net.kill(0);
+    recall_all(net, 1, FORGONE * SEGMENT_BLOCKS);
+}
+
+#[test]
+fn producers_lack_the_blocks_of_a_late_follower_until_they_have_salvaged_them_which_is_soon() {
+    let mut net = forgone_while_the_follower_is_down();
+    bring_the_follower_back(&mut net);
+    assert_it_is_spare_once_none_lacks_any(&mut net, 30_000);
+}
+
+#[test]
+fn producers_with_little_room_salvage_nothing_and_lack_the_blocks_until_room_is_made() {
+    let mut net = forgone_while_the_follower_is_down();
+    (0..FOLLOWER).for_each(|at| net.nodes[at].disk.set_capacity(Some(400 << 20)));
+    bring_the_follower_back(&mut net);
+    for _ in 0..100 {
+        assert!(!lacks_none(&net));
+        net.run_slots(1);
+    }
+    assert!((0..FOLLOWER).all(|at| net.files(at, "whole-000000000").is_empty()));
+    (0..FOLLOWER).for_each(|at| net.nodes[at].disk.set_capacity(None));
+    assert_it_is_spare_once_none_lacks_any(&mut net, 120_000);
+}
