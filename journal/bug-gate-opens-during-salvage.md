@@ -4,6 +4,13 @@
 
 **How it showed.** Only a follower had kept the old blocks, and it was upgraded 50 s after the producers. Those were ready and lacked nothing, so its disk was replaced, and the blocks were gone.
 
-**Cause.** A segment counts as lacking only until the first try fails, the next try is up to 10 minutes away, and a new link does not bring it forward.
+**Cause.** A segment counted as lacking only until the first try had failed. The next try was up to 10 minutes away, and a new link did not bring it forward.
 
-**Open.** There was no time. `forgone_segments` was above 0, and so was the follower's own `lacking_segments`. `known-bugs/run F348` showed it in 3 runs of 4. In the other a try came in time.
+**Fix.** It also counts for as long as a linked peer says that its disk has the oldest segment that is sought, whatever has failed. So a producer with too little room keeps the gate shut too. A new such peer is asked within 2 s.
+Bringing the try forward alone would have left the gate open after each failure.
+
+**Cost.** That word is unproven, so a lying follower can keep `lacking_segments` at 1 on a chain with forgone segments. The log names it.
+
+**Left.** Producers know nothing of a follower that is down, or linked only to another follower.
+
+**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F348`.
