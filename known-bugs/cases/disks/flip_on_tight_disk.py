@@ -3,6 +3,7 @@
 The block is held back until the chain has been run again. With over 32 MiB of state that run refuses to go
 on, and begins anew every minute for ever. The node neither proves the block nor serves its correction.
 
+With --gone only a 410 counts, which says that the node does not keep the block.
 With --roomy the disk has room. With --control no bit flips.
 """
 
@@ -59,4 +60,6 @@ while status != 200 and time.time() < deadline:
 log = net.whole_log(0).splitlines()
 say(len(log), "lines of log", *(f"\n{it[28:200]}" for it in log if "running the old chain" in it))
 net.run("transfer", someone("payee"), 6)
+if "--gone" in sys.argv:
+    verdict(status == 410, "a block that can be mended is called gone", "it is not called gone")
 verdict(status != 200, "one flipped bit makes a final block unreadable", "it is served")

@@ -1,9 +1,12 @@
 //! Damage to receipts of disk format 1, which only a CRC covers.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use marrowgate_types::{Amount, TxId};
+use marrowgate_client::api::ErrorCode;
+use marrowgate_types::{Amount, Height, TxId};
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::old_data::{read_json, start_changed_copy};
@@ -13,27 +16,47 @@ const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-f
 /// CRC-32's polynomial without its last bit, so the check blames that one bit for all of these.
 const LIKE_ONE_BIT: u128 = 0xdb71_0641;
 
+/// The folder's first transaction, as its maker was told of it.
+#[derive(Deserialize)]
+struct Paid {
+    id: TxId,
+    fee: Amount,
+    ended_height: Height,
+}
+
+impl Paid {
+    fn first() -> Self {
+        let statuses: Vec<Value> = read_json(&Path::new(FOLDER).join("statuses.json"));
+        Self::deserialize(&statuses[0]).unwrap()
+    }
+
+    /// Flips these `bits` of its fee in a node's folder `chain`.
+    fn damage(&self, chain: &Path, bits: u128) {
+        let file = chain.join("blocks-000000000000");
+        let mut log = fs::read(&file).unwrap();
+        let find = |from: usize, wanted: &[u8]| {
+            from + log[from..].windows(wanted.len()).position(|it| it == wanted).unwrap()
+        };
+        let at = find(find(0, &self.id.0), &self.fee.0.to_le_bytes());
+        log[at..at + 16].copy_from_slice(&(self.fee.0 ^ bits).to_le_bytes());
+        fs::write(file, log).unwrap();
+    }
+}
+
+fn chain_of(devnet: &Path, node: usize) -> PathBuf {
+    devnet.join(format!("node{node}/data/chain"))
+}
+
 /// Flips these `bits` of a fee on the `damaged` nodes, and demands that node 0 serves no other fee
 /// than the right one.
 fn assert_fee_outlasts(bits: u128, damaged: &[usize]) {
-    let statuses: Vec<Value> = read_json(&Path::new(FOLDER).join("statuses.json"));
-    let field = |name: &str| statuses[0][name].as_str().unwrap();
-    let (id, fee): (TxId, u128) = (field("id").parse().unwrap(), field("fee").parse().unwrap());
+    let paid = Paid::first();
     let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
-        for node in damaged {
-            let file = dir.join(format!("node{node}/data/chain/blocks-000000000000"));
-            let mut log = fs::read(&file).unwrap();
-            let find = |from: usize, wanted: &[u8]| {
-                from + log[from..].windows(wanted.len()).position(|it| it == wanted).unwrap()
-            };
-            let at = find(find(0, &id.0), &fee.to_le_bytes());
-            log[at..at + 16].copy_from_slice(&(fee ^ bits).to_le_bytes());
-            fs::write(file, log).unwrap();
-        }
+        damaged.iter().for_each(|&node| paid.damage(&chain_of(dir, node), bits));
     });
     let client = client(devnet.node(0).api());
-    let served = until("the receipt", || block_on(client.transaction(id)).ok()?);
-    assert_eq!(served.fee, Amount(fee));
+    let served = until("the receipt", || block_on(client.transaction(paid.id)).ok()?);
+    assert_eq!(served.fee, paid.fee);
     assert!(devnet.node(0).log().contains("corrected a flipped bit"));
 }
 
@@ -50,4 +73,23 @@ fn a_flipped_bit_is_corrected_where_no_peer_has_a_better_copy() {
 #[test]
 fn wide_damage_that_passes_for_one_bit_is_mended_by_a_rerun_where_no_peer_has_a_better_copy() {
     assert_fee_outlasts(LIKE_ONE_BIT, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn a_block_whose_correction_cannot_be_proved_yet_is_not_called_gone() {
+    let paid = Paid::first();
+    let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
+        for chain in (0..4).map(|node| chain_of(dir, node)) {
+            paid.damage(&chain, 1);
+            // No second state can be made, as on a tight disk.
+            fs::create_dir(chain.join("doubts-state-manifest.partial")).unwrap();
+        }
+    });
+    let client = client(devnet.node(0).api()).with_patience(Duration::ZERO);
+    until("the rerun to fail", || {
+        devnet.node(0).log().contains("running the old chain again has failed").then_some(())
+    });
+    let refusal = block_on(client.block(paid.ended_height)).unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::NotReady), "{refusal}");
+    assert!(refusal.to_string().contains("proved a correction"), "{refusal}");
 }

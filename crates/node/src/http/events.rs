@@ -161,7 +161,7 @@ impl Position {
                     _ = looks.tick() => self.api.standing().require_current()?,
                 },
                 Err(Refused::Fetching(height)) => {
-                    patience.get_or_insert_with(Patience::begin).pause(height).await?;
+                    patience.get_or_insert_with(Patience::begin).pause(&self.api, height).await?;
                 }
                 Err(refused) => return Err(refused),
             }

@@ -244,7 +244,7 @@ fn router(api: &Arc<Api>) -> Router {
         .merge(console::routes())
         .fallback(no_route)
         .method_not_allowed_fallback(no_route)
-        .layer(middleware::from_fn(patience::hold))
+        .layer(middleware::from_fn_with_state(api.clone(), patience::hold))
         .layer(middleware::from_fn_with_state(api.clone(), reply::finish))
         .with_state(api.clone());
     cors::layer(&api.settings.allow_origins).into_iter().fold(router, Router::layer)

@@ -12,6 +12,7 @@ use marrowgate_types::Height;
 use tokio::time::{Instant, sleep};
 
 use super::reply::Refused;
+use super::{Api, App, freshness};
 
 /// How long a request is held, and the pause between attempts, which grows from the first.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -31,21 +32,32 @@ impl Patience {
     }
 
     /// Waits for the next attempt at the block at `height`, unless it is time to give up.
-    pub(super) async fn pause(&self, height: Height) -> Result<(), Refused> {
+    pub(super) async fn pause(&self, api: &Api, height: Height) -> Result<(), Refused> {
         if self.0.elapsed() >= PATIENCE {
-            let message = format!(
-                "this node does not keep block {height}, and too few producers have sent their \
-                 pieces of it: ask an archive node, or try again later"
-            );
-            return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
+            return Err(give_up(api, height));
         }
         sleep((self.0.elapsed() / 8).clamp(FIRST_PAUSE, LONGEST_PAUSE)).await;
         Ok(())
     }
 }
 
+fn give_up(api: &Api, height: Height) -> Refused {
+    if api.node.blocks().store.is_held_back(height) {
+        let cause = format!(
+            "the node holds block {height} back until it has proved a correction to it, which needs \
+             a peer's copy or room on its disk to run the chain again"
+        );
+        return freshness::not_ready(&cause).into();
+    }
+    let message = format!(
+        "this node does not keep block {height}, and too few producers have sent their pieces of \
+         it: ask an archive node, or try again later"
+    );
+    Refused::new(ErrorCode::HistoryUnavailable, message)
+}
+
 /// Wraps every route. Only a request without a body can be made again.
-pub(super) async fn hold(request: Request, next: Next) -> Response {
+pub(super) async fn hold(api: App, request: Request, next: Next) -> Response {
     if request.method() != Method::GET {
         return next.run(request).await;
     }
@@ -53,7 +65,7 @@ pub(super) async fn hold(request: Request, next: Next) -> Response {
     loop {
         let response = next.clone().run(Request::from_parts(parts.clone(), Body::empty())).await;
         let Some(&Fetching(height)) = response.extensions().get() else { return response };
-        if let Err(refused) = patience.pause(height).await {
+        if let Err(refused) = patience.pause(&api, height).await {
             return refused.into_response();
         }
     }

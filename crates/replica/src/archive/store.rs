@@ -141,6 +141,11 @@ impl BlockStore {
                 && (!self.shelf.is_wanted(segment, Part::Whole) || self.shelf.has_conceded(segment))
     }
 
+    /// Whether the block at `height` is here, but its segment waits for a correction to be proved.
+    pub fn is_held_back(&self, height: Height) -> bool {
+        self.log.holds(height) && self.shelf.doubted().contains(&self.shelf.segment_of(height))
+    }
+
     /// The confirmed block at `height`. One that has left the log has no certificate.
     pub fn block(&self, height: Height) -> Result<Lookup<LoggedBlock>, LogError> {
         self.find(height, self.log.block(height), |block| block)
