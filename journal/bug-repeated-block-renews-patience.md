@@ -10,4 +10,7 @@
 
 **Test.** `crates/client/tests/streams.rs`.
 
-**Cost.** None. The TypeScript client was not checked for the same.
+**Cost.** None.
+
+**Elsewhere.** The TypeScript client has no stream. Its waits ask again and again, and only a current node may answer, so a cut-off one ends them.
+The last test of `web/test/finality.test.ts` holds that, and passed without any change.

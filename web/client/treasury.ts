@@ -2,7 +2,7 @@
 //
 // Integers of 64 bits or more are decimal strings, as in every contract's JSON.
 
-import type { Address, Amount } from "./api.ts";
+import type { Address, Amount, Level } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
 import { castMs } from "./dating.ts";
@@ -152,8 +152,8 @@ export class Treasury {
     return all(this.fund, "statement", { who });
   }
 
-  ballot(id: string): Promise<Ballot | null> {
-    return this.ballotBox.view("ballot", { id });
+  ballot(id: string, level?: Level): Promise<Ballot | null> {
+    return this.ballotBox.view("ballot", { id }, level);
   }
 
   /** Every ballot, oldest first. */
@@ -162,13 +162,13 @@ export class Treasury {
   }
 
   /** A member's weight and vote, or null if they may not vote. */
-  standing(ballot: string, who: Who): Promise<Standing | null> {
-    return this.ballotBox.view("standing", { ballot, who });
+  standing(ballot: string, who: Who, level?: Level): Promise<Standing | null> {
+    return this.ballotBox.view("standing", { ballot, who }, level);
   }
 
   /** When the ballot closes: its `closes_ms`, moved by the length of each halt that it fell in. */
-  deadline(ballot: string): Promise<string | null> {
-    return this.ballotBox.view("deadline", { id: ballot });
+  deadline(ballot: string, level?: Level): Promise<string | null> {
+    return this.ballotBox.view("deadline", { id: ballot }, level);
   }
 
   /**

@@ -116,10 +116,11 @@ export function useAttempts(subject: string): Attempt[] {
     open,
     ({ size }) => (size ? LIVE() : null),
   );
+  const hasEnded = (id: Hex) => ["succeeded", "failed"].includes(infos?.get(id)?.status ?? "");
   return own.map((note) => ({
     ...note,
     info: note.ended ?? infos?.get(note.id),
-    sending: open.includes(note.id) && busy.includes(note.id),
+    sending: open.includes(note.id) && busy.includes(note.id) && !hasEnded(note.id),
     unheard: open.includes(note.id) && error !== undefined && !infos?.get(note.id),
   }));
 }

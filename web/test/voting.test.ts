@@ -210,6 +210,22 @@ test("a press in a tab whose status is old from being hidden replaces an earlier
   await laptop.see("You voted yes");
 });
 
+test("a press in a hidden tab is not replaced by an earlier vote that arrives after it", async (t) => {
+  await ballot("open", "behind", "Sure?");
+  const [phone, laptop] = [await asAnn(t, "behind"), await asAnn(t, "behind")];
+  await phone.see("You have not voted");
+  await phone.page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+  await setTimeout(5_000);
+  const { held } = await laptop.holdSending();
+  await vote(laptop, "no");
+  const release = await held;
+  await vote(phone, "yes");
+  await laptop.see("You voted yes");
+  release();
+  await laptop.see(/Your vote for no (does not count|is final)/);
+  assert.equal(await counted("behind"), 0);
+});
+
 test("nothing is signed once the member has left the ballot's page", async (t) => {
   await ballot("open", "left", "Sure?");
   const tab = await asAnn(t, "left");

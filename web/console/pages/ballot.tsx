@@ -96,9 +96,17 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
   );
 }
 
+/** Votes are taken from the confirmed opening on, and the deadline does not wait for finality. */
+async function find(treasury: Treasury, id: string) {
+  const final = await treasury.ballot(id);
+  if (final) return { ...final, isFinal: true };
+  const early = await treasury.ballot(id, "confirmed");
+  return early && { ...early, tally: null, isFinal: false };
+}
+
 export function BallotPage({ treasury, id }: { treasury: Treasury; id: string }) {
   const ballot = useLoad(
-    () => treasury.ballot(id),
+    () => find(treasury, id),
     [id],
     (found) => (found?.tally ? null : SLOW()),
   );
@@ -115,6 +123,9 @@ export function BallotPage({ treasury, id }: { treasury: Treasury; id: string })
       >
         {ballot.value && <Stage treasury={treasury} ballot={ballot.value} />}
       </Heading>
+      {ballot.value?.isFinal === false && (
+        <Notice tone="warn">The opening of this ballot is not final yet.</Notice>
+      )}
       <Loaded from={ballot}>
         {(found) => (found ? <Opened treasury={treasury} ballot={found} /> : none)}
       </Loaded>

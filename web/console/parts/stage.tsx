@@ -10,18 +10,22 @@ export interface Timing {
   deadline: string | null;
 }
 
+const NO_DEADLINE = { deadline: null, leftMs: Number.POSITIVE_INFINITY, isSettled: true };
+
 /** Undefined until it is known. */
 export function useTiming(treasury: Treasury, ballot: Ballot): Timing | undefined {
   const { id, closed, question } = ballot;
   const load = async () => {
-    if (question.closes_ms === null) return { deadline: null, leftMs: Number.POSITIVE_INFINITY };
+    if (question.closes_ms === null) return NO_DEADLINE;
     // The time comes first. The block that ends a halt moves both, and may arrive between the two.
-    const now = (await node.status()).final?.time ?? 0;
-    const deadline = await treasury.deadline(id);
-    return { deadline, leftMs: Number(deadline) - now };
+    const { confirmed, final } = await node.status();
+    // Votes run on the confirmed state, but a fork can move its deadline.
+    const deadline = await treasury.deadline(id, "confirmed");
+    const leftMs = Number(deadline) - (confirmed?.time ?? 0);
+    return { deadline, leftMs, isSettled: (final?.time ?? 0) > Number(deadline) };
   };
-  const { value } = useLoad(load, [id], ({ deadline, leftMs }) => {
-    if (deadline === null || leftMs < 0) return null;
+  const { value } = useLoad(load, [id], ({ leftMs, isSettled }) => {
+    if (isSettled) return null;
     return leftMs < 2 * SLOW() ? LIVE() : SLOW();
   });
   return value && { open: !closed && value.leftMs >= 0, deadline: value.deadline };

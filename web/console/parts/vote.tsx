@@ -227,17 +227,22 @@ export function Vote(props: Props) {
   const load = async () => {
     // The line comes first, so that a vote which leaves it meanwhile is seen in one of the two.
     const waiting = (await node.contract(treasury.ballotBox.info.address))?.info.waiting ?? 0;
-    return { ended, waiting, standing: await treasury.standing(ballot.id, { Address: voter }) };
+    const who = { Address: voter };
+    const final = (await treasury.ballot(ballot.id)) && (await treasury.standing(ballot.id, who));
+    // Read last, so that it is no older than the final one.
+    const standing = await treasury.standing(ballot.id, who, "confirmed");
+    return { ended, waiting, final, standing };
   };
   const { reload, ...loaded } = useLoad(load, [voter], SLOW);
   useEffect(reload, [ended]);
-  const counted = loaded.value?.standing?.choice ?? null;
+  const counted = loaded.value?.final?.choice ?? null;
+  const latest = loaded.value?.standing?.choice ?? null;
   const last = attempts.at(-1);
   // Neither is it news that a vote was replaced from elsewhere, nor that one failed whose choice stands.
   const isNews = (it: Attempt) => (failure(it) === undefined) === (it.choice === counted);
   const shown = attempts.filter((it) => !isOver(it) || (it === last && isNews(it)));
   const settled = attempts.every(isOver) && loaded.value?.ended === ended;
-  const cast = attempts.findLast((it) => !isOver(it))?.choice ?? counted;
+  const cast = attempts.findLast((it) => !isOver(it))?.choice ?? latest;
   const member = ({ member }: Standing) => (
     <>
       <p>
@@ -248,7 +253,14 @@ export function Vote(props: Props) {
             {settled && !ballot.tally && !!loaded.value?.waiting && CHANGE_MAY_BE_WAITING}
           </>
         ) : (
-          settled && (loaded.value?.waiting ? MAY_BE_WAITING : "You have not voted.")
+          settled &&
+          latest === null &&
+          (loaded.value?.waiting ? MAY_BE_WAITING : "You have not voted.")
+        )}{" "}
+        {settled && latest !== null && latest !== counted && (
+          <>
+            Your vote for <Choice ballot={ballot} index={latest} /> is not final yet.
+          </>
         )}
       </p>
       {open && (
