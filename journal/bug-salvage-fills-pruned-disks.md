@@ -8,6 +8,6 @@
 
 **Fix.** It stops while under 512 MiB are free, says so, and tries again later.
 
-**Test.** `known-bugs/run F347`.
+**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F347`.
 
-**Cost.** On such disks the old blocks stay with the one node that has them, and only the log and `forgone_segments` say so, as in [F348](bug-gate-opens-during-salvage.md).
+**Cost.** On such disks the old blocks stay with the one node that has them, and `lacking_segments` [stays above 0](bug-gate-opens-during-salvage.md).

@@ -358,6 +358,18 @@ impl Shelf {
         others.try_for_each(|part| self.remove(segment, part))
     }
 
+    /// Makes every seal count as a mere table, until it has been fetched again. The signatures stay.
+    pub(super) fn unseal(&self) -> Result<(), LogError> {
+        let is_seal = |part| matches!(part, Part::Seal(stage) if stage.is_sealed());
+        let sealed: Vec<_> =
+            self.catalog.lock().files.iter().filter(|it| is_seal(it.1)).map(|it| it.0).collect();
+        for (seal, _) in sealed.into_iter().filter_map(|segment| self.own_seal(segment)) {
+            self.save_seal(&seal, Stage::Tabled)?;
+        }
+        self.catalog.lock().first_sealed = None;
+        Ok(())
+    }
+
     /// What was read of a file, if it could be. Any trouble with a file spoils it.
     fn checked<T>(&self, segment: u64, part: Part, read: Read<T>) -> Option<T> {
         if !matches!(read, Ok((_, false))) {

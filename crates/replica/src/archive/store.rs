@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use marrowgate_disk::Disk;
+use marrowgate_disk::{COPY_MARK, Disk};
 use marrowgate_types::{Block, BlockHash, Genesis, Hash, Height, encode};
 use parking_lot::Mutex;
 
@@ -280,6 +280,15 @@ impl BlockStore {
         self.shelf.disk.free_bytes().is_none_or(|free| free >= 2 * TIGHT_BYTES)
     }
 
+    /// On a tight disk a node fetches only what mends its files, or lets it delete some of its log.
+    pub(super) fn has_room_to_fetch(&self, segment: u64) -> bool {
+        let shelf = &self.shelf;
+        let is_logged = |height| self.log.holds(Height(height));
+        !self.is_tight()
+            || !shelf.parts(segment).is_empty()
+            || shelf.heights_of(segment).any(is_logged)
+    }
+
     pub(super) fn is_tight(&self) -> bool {
         self.shelf.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
     }
@@ -291,13 +300,20 @@ impl BlockStore {
 
     /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
     /// The blocks after a `leased` state stay for a while longer, if there is room. It writes nothing,
-    /// so it works on a full disk.
+    /// so it works on a full disk, unless that is a backup.
     pub(crate) fn make_room(
         &self,
         manifest: &Manifest,
         leased: Option<Height>,
     ) -> Result<(), LogError> {
         let shelf = &self.shelf;
+        // The producers' disks may be lost, seals or not. Their status will say what it must keep.
+        if self.is_follower_on_backup()? {
+            shelf.unseal()?;
+            if !self.is_tight() {
+                return Ok(());
+            }
+        }
         let leased = leased.filter(|_| !self.is_tight());
         *self.base.lock() = manifest.finals.first().map(|oldest| Base {
             height: oldest.block.height,
@@ -308,6 +324,12 @@ impl BlockStore {
         shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
         let wholes = if shelf.keeps_wholes() { Vec::new() } else { shelf.wholes() };
         wholes.into_iter().try_for_each(|segment| self.release(segment))
+    }
+
+    /// Whether this node keeps no share of history, and has not caught up since it was restored.
+    fn is_follower_on_backup(&self) -> Result<bool, LogError> {
+        let mark = || self.shelf.disk.find(COPY_MARK).map_err(LogError::io(COPY_MARK));
+        Ok(self.shelf.share().next().is_none() && mark()?.is_some())
     }
 
     /// Deletes what the log need not keep. Doing so after each seal keeps a long log of disk format 1

@@ -79,6 +79,8 @@ struct Filling {
     /// Absent while a job has it.
     waiting: Option<(Way, Vec<Need>)>,
     progress_ms: u64,
+    /// Without room it asks for no stripe, and so fails in time.
+    has_room: bool,
 }
 
 impl Filling {
@@ -287,7 +289,8 @@ impl Upkeep {
             let due = due.and_then(|it| Some((it, self.unfilled.get_mut(&it)?)));
             self.filling = due.map(|(segment, retry)| {
                 let way = retry.patch.take().map_or(Way::Fill(Fill::new(segment)), Way::Patch);
-                Filling { segment, waiting: Some((way, Vec::new())), progress_ms: now_ms }
+                let waiting = Some((way, Vec::new()));
+                Filling { segment, waiting, progress_ms: now_ms, has_room: true }
             });
             if self.filling.is_none() {
                 let dues = self.unfilled.values().map(|retry| retry.due_ms);
@@ -295,7 +298,9 @@ impl Upkeep {
                 io.reached(self.idle_until_ms);
             }
         }
-        let Some(Filling { segment, waiting, progress_ms }) = &mut self.filling else { return };
+        let Some(Filling { segment, waiting, progress_ms, has_room }) = &mut self.filling else {
+            return;
+        };
         let Some((way, needs)) = waiting.take() else { return };
         let (segment, shelf, store) = (*segment, store.shelf.clone(), store.clone());
         let Some(next) = needs.first().filter(|next| !shelf.cache.has(next.item)) else {
@@ -303,14 +308,20 @@ impl Upkeep {
             return run(
                 io,
                 JobKind::Archive,
-                move || Ok(way.step(&store)?),
-                move |archive, it| {
+                move || Ok((way.step(&store)?, store.has_room_to_fetch(segment))),
+                move |archive, (it, has_room)| {
+                    archive.upkeep.filling.iter_mut().for_each(|it| it.has_room = has_room);
                     archive.stepped(segment, it);
                 },
             );
         };
         let patience_ms = next.stripe.map_or(SEAL_PATIENCE_MS, |_| STRIPE_PATIENCE_MS);
+        let lacks_room = !*has_room && next.stripe.is_some();
         if !io.reached(*progress_ms + patience_ms) {
+            if lacks_room {
+                *waiting = Some((way, needs));
+                return;
+            }
             let absent = needs.iter().filter(|need| !shelf.cache.has(need.item));
             absent.for_each(|&need| gatherer.want(need, false, now_ms));
             // The next segment's seal and first stripes come meanwhile, so that the link never idles.
@@ -328,6 +339,13 @@ impl Upkeep {
             }
             *waiting = Some((way, needs));
             return;
+        }
+        if lacks_room {
+            tracing::warn!(
+                segment,
+                "the disk has too little room for this node's share of old blocks: make room, and \
+                 replace no other disk until then"
+            );
         }
         self.rebuild.failed(segment, patience_ms);
         let retry = self.unfilled.entry(segment).or_default();

@@ -1,10 +1,11 @@
-//! Old blocks that the producers call forgone, though a follower has kept them.
+//! Old blocks that only a follower has: the producers have deleted them, or have lost their disks.
 
-use marrowgate_disk::Disk;
+use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
 use marrowgate_replica::{Message, Status};
+use marrowgate_types::Height;
 
 use crate::ALICE;
-use crate::archive::recall_all;
+use crate::archive::{recall_all, until_settled};
 use crate::net::Net;
 
 const FOLLOWER: usize = 4;
@@ -74,4 +75,61 @@ fn producers_with_little_room_salvage_nothing_and_lack_the_blocks_until_room_is_
     assert!((0..FOLLOWER).all(|at| net.files(at, "whole-000000000").is_empty()));
     (0..FOLLOWER).for_each(|at| net.nodes[at].disk.set_capacity(None));
     assert_it_is_spare_once_none_lacks_any(&mut net, 120_000);
+}
+
+#[test]
+fn a_producer_on_a_tight_disk_fetches_no_share_of_what_the_others_have_salvaged_until_room_is_made()
+{
+    let mut net = forgone_while_the_follower_is_down();
+    net.nodes[3].disk.set_capacity(Some(160 << 20));
+    bring_the_follower_back(&mut net);
+    net.until("the others have theirs", 60_000, |net| {
+        (0..3).all(|at| net.view(at).counters.lacking_segments == 0)
+    });
+    net.run_ms(70_000);
+    assert!((0..FORGONE).all(|it| net.files(3, &format!("piece-{it:09}")).is_empty()));
+    assert!(net.view(3).voting && net.view(3).counters.lacking_segments >= FORGONE);
+    net.nodes[3].disk.set_capacity(None);
+    assert_it_is_spare_once_none_lacks_any(&mut net, 120_000);
+}
+
+/// A follower that keeps little starts on the backup of a producer, and every other disk is lost.
+fn restore_producers_backup_at_a_follower(is_archive: bool) {
+    let mut net = Net::set_up(FOLLOWER, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 8);
+        (setup.settings.keep_blocks, setup.settings.archive) =
+            (is_archive.then_some(4), Some(is_archive));
+    });
+    net.pay(0, ALICE, 50);
+    net.run_slots(60);
+    net.mid_slot();
+    let (last, backup) = (net.final_height(0), net.nodes[0].disk.copy());
+    backup.replace(COPY_MARK, &[]).unwrap();
+    for at in 0..FOLLOWER {
+        net.replace_disk(at, MemDisk::new());
+        net.nodes[at].config.trust_disk = true;
+    }
+    net.replace_disk(FOLLOWER, backup);
+    let settings = &mut net.nodes[FOLLOWER].config.settings;
+    (settings.keep_blocks, settings.archive) = (Some(4), Some(false));
+    (0..=FOLLOWER).rev().for_each(|at| net.start(at));
+    net.until_paid(ALICE, 50);
+    net.run_slots(16);
+    (0..FOLLOWER).for_each(|at| until_settled(&mut net, at));
+    net.until("the follower has let them go", 120_000, |net| {
+        net.files(FOLLOWER, "whole-000000000").is_empty()
+            && !net.replica(FOLLOWER).block_log().holds(Height(1))
+    });
+    net.kill(FOLLOWER);
+    recall_all(&mut net, 0, last);
+}
+
+#[test]
+fn a_follower_keeps_the_sealed_segments_of_a_backup_until_the_producers_have_them() {
+    restore_producers_backup_at_a_follower(true);
+}
+
+#[test]
+fn a_follower_keeps_a_backups_log_beyond_its_window_until_the_producers_have_it() {
+    restore_producers_backup_at_a_follower(false);
 }
