@@ -302,7 +302,14 @@ impl Follower {
             return;
         }
         let (has_blocks, dependent) = (position.can_feed(link), position.shares_fate(link));
-        let is_first_outlet = position.is_outlet(link) && position.way_up().is_none();
+        // In a halt, the outlet that it has may have missed the last blocks.
+        let has_more = |(&other, held): (&Peer, &Link)| {
+            other == peer
+                || held.gets == Place::None
+                || held.status.confirmed < link.status.confirmed
+        };
+        let is_best_outlet = position.is_outlet(link)
+            && (position.way_up().is_none() || around.peers.links.iter().all(has_more));
         let was_refused_feed = self.awaits_feed_from(peer) && place == Place::None;
         if granted && place == Place::Visit {
             around.peers.links.entry(peer).and_modify(|link| link.gets = place);
@@ -347,7 +354,7 @@ impl Follower {
         {
             return self.ask(around, feed, peer, Place::Visit);
         }
-        if place == Place::Spare && is_first_outlet {
+        if place == Place::Spare && is_best_outlet {
             around.peers.links.entry(peer).and_modify(|link| link.gets = place);
         } else {
             self.leave(around, peer);

@@ -44,7 +44,7 @@ pub struct Node {
     pub(crate) identity: usize,
     /// Its side of the partition, and whether nothing that it sends reaches the other.
     pub(crate) side: bool,
-    pub(crate) cut_off: bool,
+    pub cut_off: bool,
     /// Its side of the last split among twins, and whether it is one of those, who talk to no other.
     pub(crate) camp: bool,
     pub(crate) has_twin: bool,

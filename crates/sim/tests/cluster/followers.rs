@@ -426,3 +426,22 @@ fn four_producers_feed_twelve_followers_that_cannot_be_dialled_and_the_next_know
     assert_eq!(unfed.len(), 1);
     assert!((4..17).all(|node| net.view(node).lacks_place == (node == unfed[0])));
 }
+
+#[test]
+fn in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind() {
+    let mut net = Net::set_up(4, 1, |setup| setup.seeds = 4);
+    net.run_slots(10);
+    net.mid_slot();
+    [0, 4].into_iter().for_each(|at| net.kill(at));
+    net.run_slots(5);
+    let reached = net.final_height(1);
+    (1..4).for_each(|at| net.kill(at));
+    // Producer 0 hears only the follower.
+    net.partition([1, 4]);
+    [0, 4].into_iter().for_each(|at| net.nodes[at].cut_off = false);
+    [0, 4].into_iter().for_each(|at| net.start(at));
+    net.run_ms(3_000);
+    assert!(net.final_height(4) < reached);
+    net.start(1);
+    net.until("it has caught up", 30_000, |net| net.final_height(4) >= reached);
+}
