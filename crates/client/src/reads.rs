@@ -69,7 +69,7 @@ impl Client {
     /// The time in the latest confirmed block of a node that is current.
     pub async fn time(&self) -> Result<Timestamp> {
         // Any node serves its status, however far behind, but only a current one serves these.
-        let Activity { height, blocks } = self.activity().await?;
+        let Activity { height, blocks } = self.get("/v1/activity?limit=1").await?;
         match blocks.last().filter(|block| block.height == height) {
             Some(block) => Ok(block.time),
             None => Ok(self.at(Level::Confirmed).block(height).await?.time),

@@ -10,21 +10,34 @@ use marrowgate_api::limits::ACTIVITY_BLOCKS;
 use marrowgate_api::{Activity, BlockActivity, Level};
 use marrowgate_types::{BlockHash, Height, Timestamp};
 use parking_lot::Mutex;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::reply::{Reply, json};
+use super::request::Query;
 use super::{Api, App, blocks};
 use crate::history::Snapshot;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Latest {
+    /// At most so many blocks, and the latest.
+    limit: Option<usize>,
+}
+
 /// The size of each of the latest confirmed blocks, and how long it took to become final.
-#[utoipa::path(get, path = "/v1/activity", responses((status = OK, body = Activity)))]
-pub(super) async fn activity(api: App) -> Reply {
+#[utoipa::path(get, path = "/v1/activity", params(Latest),
+    responses((status = OK, body = Activity)))]
+pub(super) async fn activity(api: App, Query(Latest { limit }): Query<Latest>) -> Reply {
     let snapshot = api.snapshot()?;
     let height = snapshot.height(Level::Confirmed);
     // The record follows a fork switch a moment after the snapshot does.
     let stands = |(hash, block): &&(BlockHash, BlockActivity)| {
         block.height <= height && snapshot.recent(block.height).is_none_or(|it| it.hash == *hash)
     };
-    let blocks = api.activity.0.lock().iter().take_while(stands).map(|&(_, it)| it).collect();
+    let mut blocks: Vec<_> =
+        api.activity.0.lock().iter().take_while(stands).map(|&(_, it)| it).collect();
+    blocks.drain(..blocks.len().saturating_sub(limit.unwrap_or(ACTIVITY_BLOCKS)));
     Ok(json(&Activity { height, blocks }))
 }
 

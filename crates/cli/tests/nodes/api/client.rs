@@ -240,3 +240,14 @@ async fn a_senders_open_calls_are_listed_in_pages() {
     assert!(calls.iter().map(|it| (it.id, it.status)).eq(expected));
     assert_eq!(net.client.open_calls(contract).await.unwrap().calls, []);
 }
+
+#[tokio::test]
+async fn the_activity_can_be_limited_to_the_latest_block() {
+    let net = Network::start(&plan(1, 0));
+    let all = async || Some(net.client.activity().await.unwrap().blocks).filter(|it| it.len() > 2);
+    let last = until(all).await.pop().unwrap();
+    let blocks = net.http("/v1/activity?limit=1", None).await.1["blocks"].take();
+    assert_eq!(blocks.as_array().unwrap().len(), 1);
+    assert!(blocks[0]["height"].as_u64().unwrap() >= last.height.0);
+    assert!(net.client.time().await.unwrap() >= last.time);
+}
