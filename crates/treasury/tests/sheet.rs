@@ -114,6 +114,15 @@ fn a_number_with_a_doubtful_meaning_is_never_guessed() {
 }
 
 #[test]
+fn a_comma_does_not_group_in_a_column_that_groups_by_spaces_or_apostrophes() {
+    for grouped in ["1 200", "1\u{a0}200", "1\u{202f}200", "1'200", "1\u{2019}200"] {
+        let text = sheet(&format!("member;address;shares\na;@1;{grouped}\nb;@2;35\nc;@3;12,500\n"));
+        let ambiguous = Mistake::Shares("12,500".into(), BadShares::Ambiguous);
+        assert_eq!(mistakes(text.as_bytes()), [(4, ambiguous)], "{grouped}");
+    }
+}
+
+#[test]
 fn an_open_quote_cannot_hide_members() {
     let text = sheet("member,address,shares,name\na,@1,1,\"Al\nb,@2,2,Bo\n");
     assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::OpenQuote)]);

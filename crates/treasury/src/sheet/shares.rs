@@ -38,7 +38,7 @@ pub(super) struct Marks {
     delimiter: Option<char>,
     /// Some cell has no mark, so the column is not shown to three decimal places.
     has_bare: bool,
-    /// Some cell of a thousand or more has no mark, so the column does not group thousands.
+    /// Some cell of a thousand or more is not grouped by a mark, so in this column no mark groups.
     has_ungrouped: bool,
     uses: [Uses; 2],
 }
@@ -64,6 +64,7 @@ impl Marks {
             self.has_ungrouped |= reading.shares >= 1_000;
             return;
         }
+        self.has_ungrouped |= cell.contains(is_plain_separator);
         for (mark, uses) in DECIMAL_MARKS.into_iter().zip(&mut self.uses) {
             match cell.contains(mark) {
                 false => {}
@@ -153,13 +154,18 @@ fn ungrouped(whole: &str) -> Option<String> {
     let groups: Vec<&str> = whole.split(separator).collect();
     let [first, middle @ .., last] = &groups[..] else { return None };
     let all_of = |length| middle.iter().all(|group| group.len() == length);
-    let grouped = (separator.is_whitespace() || ".,'\u{2019}".contains(separator))
+    let grouped = (is_plain_separator(separator) || DECIMAL_MARKS.contains(&separator))
         && groups.iter().all(|group| is_digits(group))
         && first.len() <= 3
         && !first.starts_with('0')
         && (all_of(3) || all_of(2))
         && last.len() == 3;
     grouped.then(|| groups.concat())
+}
+
+/// Whether it can group thousands, and is a decimal mark nowhere.
+fn is_plain_separator(c: char) -> bool {
+    c.is_whitespace() || "'\u{2019}".contains(c)
 }
 
 pub(super) fn is_digits(text: &str) -> bool {
