@@ -98,8 +98,9 @@ impl ImportPlan {
         replaced: Replaced,
     ) -> Result<Self, BadMembers> {
         check(sheet)?;
-        let Retirements { retired, restored } = Retirements::of(register, sheet, replaced)?;
-        let review = Review::of(register, sheet, &restored);
+        let Retirements { retired, restored, brought_back } =
+            Retirements::of(register, sheet, replaced)?;
+        let review = Review::of(register, sheet, &brought_back);
         let mut difference = Difference::default();
         let (mut leaving, mut coming) = (Vec::new(), Vec::new());
         for row in &review.rows {
@@ -130,7 +131,8 @@ impl ImportPlan {
             Member { id, shares, .. } if stays => Change::SetShares { id, shares },
             new => Change::Add(new),
         });
-        (difference.retired, difference.restored) = (retired.len() as u64, restored.len() as u64);
+        (difference.retired, difference.restored) =
+            (retired.len() as u64, brought_back.len() as u64);
         removals.extend(restored.into_iter().map(|address| Change::Restore { address }));
         let retirements = retired.into_iter().map(|address| Change::Retire { address });
         let uncut = Self {

@@ -22,10 +22,12 @@ pub enum Replaced {
     Restore,
 }
 
-/// Both lists are in the order of the addresses.
+/// Each list is in the order of the addresses.
 pub(crate) struct Retirements {
     pub(crate) retired: Vec<Address>,
     pub(crate) restored: Vec<Address>,
+    /// Those, and the leavers' that go to their ids again, which the register never held as retired.
+    pub(crate) brought_back: Vec<Address>,
 }
 
 impl Retirements {
@@ -40,16 +42,18 @@ impl Retirements {
         let (present, taken): (HashSet<_>, HashSet<_>) =
             register.members.iter().map(|member| (&member.id, member.address)).unzip();
         let (mut refused, mut restored, mut unlisted) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut regained = Vec::new();
         for former in &register.former {
             let Former { address, id, cause } = former;
             let moves_back = || present.contains(id) && !taken.contains(address);
             match (cause, listed.get(address)) {
                 (Cause::Removed, None) => _ = unlisted.insert(*address, id),
-                (Cause::Left, Some(&to))
-                    if to == id && replaced == Replaced::Refuse && moves_back() =>
-                {
-                    refused.push(Former { cause: Cause::Replaced, ..former.clone() });
-                }
+                (Cause::Left, Some(&to)) if to == id && moves_back() => match replaced {
+                    Replaced::Refuse => {
+                        refused.push(Former { cause: Cause::Replaced, ..former.clone() });
+                    }
+                    Replaced::Restore => regained.push(*address),
+                },
                 (Cause::Removed | Cause::Left, _) | (_, None) => {}
                 (Cause::Replaced, _) if replaced == Replaced::Restore => restored.push(*address),
                 (Cause::Replaced | Cause::Moved, _) => refused.push(former.clone()),
@@ -59,11 +63,13 @@ impl Retirements {
             return Err(BadMembers::Retired(refused));
         }
         restored.sort_unstable();
+        let mut brought_back = [&restored[..], &regained].concat();
+        brought_back.sort_unstable();
         // A present holder's record will replace an earlier one's, and a resumed plan must agree.
         let held = register.members.iter().filter(|member| !listed.contains_key(&member.address));
         unlisted.extend(held.map(|member| (member.address, &member.id)));
         let ids: HashSet<_> = sheet.iter().map(|member| &member.id).collect();
         unlisted.retain(|_, id| ids.contains(id));
-        Ok(Self { retired: unlisted.into_keys().collect(), restored })
+        Ok(Self { retired: unlisted.into_keys().collect(), restored, brought_back })
     }
 }

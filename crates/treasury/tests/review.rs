@@ -1,6 +1,8 @@
 //! An import shows each row that it changes, and a large one says why it is.
 
-use marrowgate_treasury::{ImportPlan, Large, Member, Register, Replaced, Review};
+use marrowgate_treasury::{
+    Cause, Change, Former, ImportPlan, Large, Member, Register, Replaced, Review,
+};
 use marrowgate_types::{Address, Hash};
 
 fn member(id: &str, key: &str, shares: u64) -> Member {
@@ -75,4 +77,16 @@ fn renumbered_members_are_known_by_their_addresses_and_a_doubtful_renumbering_is
     assert_eq!(pairs, [(&old[0], &new[0]), (&old[1], &new[1])]);
     let passed = Large::PassedAddress { from: "2".into(), to: "1".into() };
     assert_eq!(review(&old, &[member("1", "b", 90)]).large(), Some(passed));
+}
+
+#[test]
+fn a_leavers_key_that_goes_to_their_id_again_is_shown_as_brought_back() {
+    let sheet = [member("7", "lost", 10)];
+    let left = Former { address: sheet[0].address, id: "7".into(), cause: Cause::Left };
+    let register =
+        Register { revision: 3, members: vec![member("7", "new", 10)], former: vec![left] };
+    let plan = ImportPlan::between(&register, &sheet, Replaced::Restore).unwrap();
+    assert_eq!((&plan.review().restored, plan.difference().restored), (&register.former, 1));
+    let mut changes = plan.removals().flat_map(|chunk| chunk.changes);
+    assert!(!changes.any(|change| matches!(change, Change::Restore { .. })));
 }
