@@ -11,7 +11,7 @@ use marrowgate_types::{Address, Hash, encode};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
-use super::desk::{Desk, SendArgs, await_own_calls, under_way};
+use super::desk::{Desk, SendArgs, await_own_calls, await_what_was_read, under_way};
 use super::notes::Notes;
 use super::review::{self, Consent, ROWS_SHOWN};
 use super::{ballot, pay, rescue, sheet};
@@ -238,13 +238,14 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
     let is_paying =
         desk.books.all_running().await?.iter().any(|it| it.contract == desk.treasury.fund);
     if let Some(paid) = desk.books.reader.payment_of(id).await? {
+        await_what_was_read(&desk.session, desk.books.client.height()).await?;
         let order = pay::summarise(&paid.order, desk.books.params.decimals);
         bail!("nothing was sent: it is too late, because the {order} has been paid");
     }
-    ensure!(
-        !desk.books.reader.was_taken(id).await?,
-        "nothing was sent: it is too late, because this change has been made"
-    );
+    if desk.books.reader.was_taken(id).await? {
+        await_what_was_read(&desk.session, desk.books.client.height()).await?;
+        bail!("nothing was sent: it is too late, because this change has been made");
+    }
     let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };
     bail!(
         "nothing was sent: {why}. To take back a first approval that is still on its way, `cancel` it"
@@ -266,7 +267,7 @@ pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::
         Ok(present == officers)
     };
     if stays(&desk, is_so).await? {
-        return report_unchanged(&desk, |it| matches!(it, RegisterAction::SetOfficers(_))).await;
+        return report_unchanged(&desk, Wish::Officers).await;
     }
     desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
 }
@@ -283,30 +284,64 @@ async fn stays(
     is_so().await
 }
 
+/// What a command asks of the register.
+#[derive(Clone, Copy)]
+pub(super) enum Wish<'a> {
+    /// The present officers.
+    Officers,
+    /// The present members, as a sheet lists them all.
+    Members,
+    /// The member with this id at their present address.
+    AddressOf(&'a str),
+}
+
+impl Wish<'_> {
+    /// Whether `action` can undo it, whichever command has proposed that.
+    async fn is_undone_by(self, action: &RegisterAction, reader: &Reader) -> anyhow::Result<bool> {
+        use RegisterAction::{Amend, Import, SetOfficers};
+        Ok(match (self, action) {
+            (Self::Officers, SetOfficers(_)) | (Self::Members, Import { .. } | Amend(_)) => true,
+            (Self::AddressOf(whom), Amend(changes)) => changes.iter().any(|change| {
+                use Change::{Leave, Move, MoveBack, Remove};
+                matches!(change,
+                    Move { id, .. } | MoveBack { id, .. } | Remove { id } | Leave { id } if id == whom)
+            }),
+            (Self::AddressOf(whom), Import { .. }) => {
+                let unseats = |row: &RowChange| {
+                    let old = row.before().filter(|old| old.id == whom);
+                    old.is_some_and(|old| row.after().is_none_or(|new| new.address != old.address))
+                };
+                // An import whose rows cannot be seen may do anything.
+                let plan = proposed_import(reader, action).await?;
+                plan.is_none_or(|plan| plan.review().rows.iter().any(unseats))
+            }
+            _ => false,
+        })
+    }
+}
+
 /// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
-async fn report_unchanged(
-    desk: &Desk<'_>,
-    undoes: impl Fn(&RegisterAction) -> bool,
-) -> anyhow::Result<()> {
-    check_own_approvals(&desk.books.reader, desk.session.signer.address(), undoes).await?;
+async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
+    check_own_approvals(&desk.books.reader, desk.session.signer.address(), wish).await?;
     desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
 }
 
-/// Stops if `officer` still approves a change that `undoes` what they now ask for.
+/// Stops if `officer` still approves a change that can undo what they now `wish`.
 pub(super) async fn check_own_approvals(
     reader: &Reader,
     officer: Address,
-    undoes: impl Fn(&RegisterAction) -> bool,
+    wish: Wish<'_>,
 ) -> anyhow::Result<()> {
-    let treasury = reader.treasury();
-    let remedies: Vec<_> = (reader.proposals_of(treasury.register).await?.into_iter())
-        .filter(|it| it.approvers.contains(&officer) && undoes(&it.action))
-        .map(|it| format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(it.id)))
-        .collect();
+    let (treasury, mut remedies) = (reader.treasury(), Vec::new());
+    for Proposal { id, action, approvers } in reader.proposals_of(treasury.register).await? {
+        if approvers.contains(&officer) && wish.is_undone_by(&action, reader).await? {
+            remedies.push(format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(id)));
+        }
+    }
     ensure!(
         remedies.is_empty(),
-        "nothing was sent: the register is as you ask, but your approval of changing that is still \
-         pending, and other officers can complete it. Take it back with {}",
+        "nothing was sent: the register is as you ask, but your approval of what can change that is \
+         still pending, and other officers can complete it. Take it back with {}",
         remedies.join(" and ")
     );
     Ok(())
@@ -322,13 +357,7 @@ pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<(
     let who = Who::Id(id.clone());
     let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
     if stays(&desk, is_so).await? {
-        let moves_away = |change: &Change| {
-            matches!(change, Change::Move { id: whom, address: to }
-                | Change::MoveBack { id: whom, address: to, .. } if *whom == id && *to != address)
-        };
-        let undoes =
-            |it: &_| matches!(it, RegisterAction::Amend(all) if all.iter().any(moves_away));
-        return report_unchanged(&desk, undoes).await;
+        return report_unchanged(&desk, Wish::AddressOf(&id)).await;
     }
     let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
     let change = match reader.member(&who).await? {

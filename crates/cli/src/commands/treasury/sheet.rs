@@ -8,12 +8,12 @@ use marrowgate_treasury::sheet::Layout;
 use marrowgate_treasury::{
     self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
 };
-use marrowgate_treasury::{Reader, RegisterAction, Replaced, Review, Sender, Summary, Treasury};
+use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
 use super::desk::{Desk, await_own_calls, await_what_was_read};
-use super::govern::check_own_approvals;
+use super::govern::{Wish, check_own_approvals};
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
@@ -100,8 +100,7 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
         await_own_calls(&session, reader.treasury().register).await?;
         plan = planning().await;
         if matches!(plan, Ok(None)) {
-            let undoes = |it: &_| matches!(it, RegisterAction::Import { .. });
-            check_own_approvals(&reader, session.signer.address(), undoes).await?;
+            check_own_approvals(&reader, session.signer.address(), Wish::Members).await?;
         }
     }
     if let Err(treasury::Error::BadMembers(BadMembers::Retired(retired))) = &plan {
@@ -163,7 +162,22 @@ fn sender<'a>(session: &'a Session) -> Sender<'a> {
 }
 
 fn remedy(treasury: Treasury, sheet: &Sheet) -> String {
-    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.path.display())
+    let mut words = vec![quoted(&sheet.path.to_string_lossy())];
+    for (option, value) in [
+        ("member-column", &sheet.member_column),
+        ("address-column", &sheet.address_column),
+        ("shares-column", &sheet.shares_column),
+        ("worksheet", &sheet.worksheet),
+    ] {
+        words.extend(value.as_deref().map(|value| format!("--{option}={}", quoted(value))));
+    }
+    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, words.join(" "))
+}
+
+/// `word` as a shell takes it whole.
+fn quoted(word: &str) -> String {
+    let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./".contains(c));
+    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
 }
 
 fn stopped(treasury: Treasury, sheet: &Sheet) -> String {
@@ -215,5 +229,25 @@ pub(super) fn describe(summary: Summary, notes: &mut Notes) {
         let (loaded, chunks) = (import.loaded, import.chunks);
         let remedy = "an officer must run `marrowgate treasury import` with the sheet";
         notes.text.add("half loaded", format_args!("{loaded} of {chunks} chunks: {remedy}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_command_that_resumes_an_import_reads_the_sheet_as_the_first_did() {
+        let sheet = Sheet {
+            path: "Ann's list.xlsx".into(),
+            member_column: Some("No.".into()),
+            address_column: Some("Wallet".into()),
+            shares_column: Some("Shares 2027".into()),
+            worksheet: Some("B".into()),
+        };
+        let fund = Address([1; 32]);
+        let remedy = remedy(Treasury { fund, register: fund, ballots: fund }, &sheet);
+        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B`";
+        assert!(remedy.ends_with(words), "{remedy}");
     }
 }

@@ -209,15 +209,19 @@ fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
     for (mistake, undo) in [
         (officers(format!("{bob} {cat}")), officers(format!("{ann} {bob} {cat}"))),
         (move_to(bob), move_to(members[0].address)),
+        (move_to(bob), import.clone()),
+        (import.clone(), move_to(members[0].address)),
         (import.clone(), import),
     ] {
-        office.write_sheet(&members[..1]);
+        office.write_sheet(&[Member { address: bob, ..members[0].clone() }, members[1].clone()]);
         let proposed = office.run("ann", &mistake);
         let revoke =
             format!("treasury revoke {treasury} {}", proposed["proposal"].as_str().unwrap());
         office.write_sheet(&members);
         office.refuses("ann", &undo, &revoke);
         assert_eq!(office.run("bob", &undo)["decision"], "already_done");
+        let of_another = format!("treasury move {treasury} m00001 {}", members[1].address);
+        assert_eq!(office.run("ann", &of_another)["decision"], "already_done");
         office.run("ann", &revoke);
         assert_eq!(office.run("ann", &undo)["decision"], "already_done");
     }
