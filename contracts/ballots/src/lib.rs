@@ -199,7 +199,7 @@ mod methods {
         BALLOTS.iter_from(&skip).take(BALLOTS_PER_PAGE).map(|(_, ballot)| ballot).collect()
     }
 
-    /// A member's weight and vote, if they may vote.
+    /// A member's weight and vote, if they are on the roll.
     #[view]
     fn standing(ballot: String, who: Who) -> Option<Standing> {
         let roll = Poll::of(&ballot).roll(&ballot);

@@ -39,8 +39,10 @@ impl Roll {
         let context = context();
         let held_ms = Some(context.held_ms).filter(|&held_ms| held_ms < context.time_ms);
         let (key, key_start) = (context.caller, context.caller.0.as_chunks().0[0]);
-        let voter = self.voter_with(key, held_ms).or_else(|| self.retired_voter(key, key_start));
-        let Some(voter) = voter else { refuse(&key) };
+        let voter = self.voter_with(key, held_ms, Purpose::Vote);
+        let Some(voter) = voter.or_else(|| self.retired_voter(key, key_start)) else {
+            self.refuse(key, held_ms)
+        };
         let last = self.vote_of(&voter).and_then(|vote| Some((vote.choice, vote.cast.0?)));
         let last = last.filter(|(_, cast)| cast.key_start == key_start);
         let last_ms = last.map_or(0, |(_, cast)| cast.time_ms);
@@ -60,16 +62,17 @@ impl Roll {
         VOTES.get(&(self.ballot, *address))
     }
 
-    /// The row of the member who has this id, or for whom this key votes.
+    /// The row to show for the member who has this id, or for whom this key votes. One that is in
+    /// doubt takes no more votes, but the one that it has is counted.
     pub(crate) fn voter(&self, who: &Who) -> Option<Seat> {
-        match who {
-            Who::Address(key) => self.voter_with(*key, None),
-            Who::Id(_) => self.row_of(REGISTER.person(who)?),
-        }
+        [Purpose::Vote, Purpose::Statement].into_iter().find_map(|purpose| match who {
+            Who::Address(key) => self.voter_with(*key, None, purpose),
+            Who::Id(_) => self.row_of(&REGISTER.person(who)?, purpose),
+        })
     }
 
     /// The row of the member for whom `key` votes, in a call that has waited since `held_ms`.
-    fn voter_with(&self, key: Address, held_ms: Option<u64>) -> Option<Seat> {
+    fn voter_with(&self, key: Address, held_ms: Option<u64>, purpose: Purpose) -> Option<Seat> {
         // Whoever came to the key while the call waited has no part in it.
         let handover = held_ms.and_then(|held_ms| REGISTER.handover(key, held_ms));
         let holder = handover.is_none().then(|| REGISTER.holding(&Who::Address(key))).flatten();
@@ -81,7 +84,7 @@ impl Roll {
             return Some(then);
         }
         let last = handover.or_else(|| REGISTER.departure(&key));
-        let leavers_row = || self.row_of(Person::departed(key, last.as_ref()?));
+        let leavers_row = || self.row_of(&Person::departed(key, last.as_ref()?), purpose);
         let left_ms = last.as_ref().and_then(Departure::time_ms);
         if let Some(held_ms) = held_ms.filter(|&held_ms| Some(held_ms) <= left_ms)
             && let Some(seat) = leavers_row()
@@ -97,8 +100,8 @@ impl Roll {
             Cause::Replaced | Cause::Moved => false,
         };
         let holder = holder.map(Person::seated);
-        let holders_row = |purpose| REGISTER.row_in(self.register, holder.as_ref()?, purpose);
-        holders_row(Purpose::Vote).or_else(|| {
+        let holders_row = |purpose| self.row_of(holder.as_ref()?, purpose);
+        holders_row(purpose).or_else(|| {
             let seat = last.as_ref().is_some_and(has_no_other_key).then(leavers_row)??;
             // A holder whose own row is in doubt does not get another's in its place.
             holders_row(Purpose::Statement).is_none().then_some(seat)
@@ -111,13 +114,28 @@ impl Roll {
         let last =
             REGISTER.has_waited_since_first_release().then(|| REGISTER.departure(&key))??;
         let is_undated = last.cause.retires() && last.time_ms().is_none();
-        let seat = is_undated.then(|| self.row_of(Person::departed(key, &last)))??;
+        let seat =
+            is_undated.then(|| self.row_of(&Person::departed(key, &last), Purpose::Vote))??;
         let is_its_like = |vote: Vote| vote.cast.0.is_some_and(|cast| cast.key_start == key_start);
         self.vote_of(&seat).is_none_or(is_its_like).then_some(seat)
     }
 
-    fn row_of(&self, person: Person) -> Option<Seat> {
-        REGISTER.row_in(self.register, &person, Purpose::Vote)
+    fn row_of(&self, person: &Person, purpose: Purpose) -> Option<Seat> {
+        REGISTER.row_in(self.register, person, purpose)
+    }
+
+    fn refuse(&self, key: Address, held_ms: Option<u64>) -> ! {
+        require!(
+            self.voter_with(key, held_ms, Purpose::Statement).is_none(),
+            "0.1.0 moved a member after the ballot opened, and kept no proof that this key is theirs. \
+             If it is, the officers can move them to the old address and back"
+        );
+        match REGISTER.departure(&key).filter(|last| last.cause.retires()) {
+            Some(Departure { id, .. }) => fail!(
+                "this key was retired, and belongs to nobody now: member {id} votes with their new one"
+            ),
+            None => fail!("this key belongs to nobody who was a member when the ballot was opened"),
+        }
     }
 
     /// This loop may span hundreds of blocks.
@@ -131,16 +149,5 @@ impl Roll {
             }
         }
         tally
-    }
-}
-
-fn refuse(key: &Address) -> ! {
-    match REGISTER.departure(key).filter(|last| last.cause.retires()) {
-        Some(Departure { id, .. }) => {
-            fail!(
-                "this key was retired, and belongs to nobody now: member {id} votes with their new one"
-            )
-        }
-        None => fail!("this key belongs to nobody who was a member when the ballot was opened"),
     }
 }

@@ -14,8 +14,8 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE, Proposal,
-    ProposalId, RegisterAction, proposal_id,
+    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE, MAY_BE_REVOKED,
+    Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
 use crate::layout::{MAY_HIDE_REVOCATIONS, Register, TAKEN_OVER_MS, Term, waited_since_ms};
@@ -103,10 +103,7 @@ impl Lapse {
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
-            Self::MaybeRevoked => fail!(
-                "the approval has lapsed, because an earlier release may have taken its revocation: \
-                 send it with the present basis, as the present `treasury` commands do"
-            ),
+            Self::MaybeRevoked => fail!("{MAY_BE_REVOKED}"),
             Self::Revoked => fail!("{IS_REVOKED}"),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")

@@ -241,6 +241,9 @@ pub struct Waiting {
     /// The computation that locks the contract, if one does.
     #[schema(value_type = Option<schema::Hex>)]
     pub behind: Option<TxId>,
+    /// The block that holds it. Nodes before 0.3.0 do not say.
+    #[schema(value_type = Option<u64>)]
+    pub held_height: Option<Height>,
     /// Its place in the line. The next call to run has place 1.
     pub place: u64,
     /// The units that it has prepaid, top-ups included.

@@ -12,6 +12,10 @@ pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 pub const IS_REVOKED: &str = "you have revoked this approval: to give it again, send it with the \
     present basis, as the `treasury` commands do";
 
+/// Why an approval fails that an earlier release's command has signed, if it arrives after the upgrade.
+pub const MAY_BE_REVOKED: &str = "the approval has lapsed, because an earlier release may have taken \
+    its revocation: send it with the present basis, as the present `treasury` commands do";
+
 /// The hash of an action, of the contract that would take it, and of the officers' term.
 pub type ProposalId = [u8; 32];
 

@@ -15,8 +15,8 @@ mod register;
 mod skeleton;
 
 pub use approval::{
-    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, Officers, Proposal,
-    ProposalId, proposal_id,
+    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, MAY_BE_REVOKED, Officers,
+    Proposal, ProposalId, proposal_id,
 };
 pub use ballot::{
     Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY,

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
-use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
-use marrowgate_types::{Action, Address, Amount, Body, Call, TxId};
+use marrowgate_treasury_types::{IS_REVOKED, MAY_BE_REVOKED, proposal_id, skeleton};
+use marrowgate_types::{Action, Address, Amount, Body, Call, Rules, TxId};
 
 use crate::{
     Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, Who,
@@ -111,7 +111,7 @@ impl Ahead {
             let then = given.unwrap_or(self.basis);
             if !stands(&order, then, self.basis)
                 || self.revocation(&order, sender).is_some()
-                || is_revoked(client, sender, &next.call, self.basis).await?
+                || is_revoked(client, (id, sender), &next.call, self.basis).await?
             {
                 return Ok(());
             }
@@ -194,18 +194,28 @@ pub(crate) fn stands(order: &Order, then: Basis, now: Basis) -> bool {
     now == Basis { revision, revocations: now.revocations, ..then }
 }
 
-/// Whether a revocation that has run voids `officer`'s `approval`.
+/// Whether `officer`'s `approval`, the call `id`, is void by a revocation that has run, or that an
+/// earlier release may have taken.
 pub(crate) async fn is_revoked(
     client: &Client,
-    officer: Address,
+    (id, officer): (TxId, Address),
     approval: &Call,
     now: Basis,
 ) -> Result<bool, Error> {
-    // The count begins at 1.
-    let seen = without_basis(approval.clone()).1.map_or(0, |then| then.revocations).max(1);
-    Ok(seen < now.revocations
-        && (trial(client, officer, approval).await?.failure)
-            .is_some_and(|failure| failure.message.contains(IS_REVOKED)))
+    // The count begins at 1, and earlier releases named none.
+    let seen = without_basis(approval.clone()).1.map_or(0, |then| then.revocations);
+    if seen >= now.revocations {
+        return Ok(false);
+    }
+    let Some(failure) = trial(client, officer, approval).await?.failure else { return Ok(false) };
+    if !failure.message.contains(MAY_BE_REVOKED) {
+        return Ok(failure.message.contains(IS_REVOKED));
+    }
+    // A trial is held now, but a call that an earlier release held still counts.
+    let Some(held) = client.transaction(id).await?.and_then(|it| it.waiting?.held_height) else {
+        return Ok(false);
+    };
+    Ok(client.raw_block(held).await?.block.rules > Rules::SECOND)
 }
 
 /// Whether the running call `id` only records an approval, and leaves its action to a later one.

@@ -59,7 +59,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "75eb4bdc4c84c826b96f46d02da455f9b08de977261f3b388c22a846baa65205",
+            "074bc361260af4b9f0b0cdc5a49f8f529e073157ed1795b85b8147d8c8fb56f6",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

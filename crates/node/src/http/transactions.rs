@@ -195,6 +195,7 @@ fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionI
         info.waiting = Some(Waiting {
             contract: call.contract,
             behind: describe::behind(wait),
+            held_height: Some(call.held),
             place: ahead.unwrap_or(0) + 1,
             max_units,
             tip,

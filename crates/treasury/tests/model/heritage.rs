@@ -168,10 +168,11 @@ impl Story {
         (self.register.is_first_release, self.is_upgraded) = (false, rules == Rules::CURRENT);
     }
 
-    /// The row of `who` in each roll, and whether it gives them a vote. They may lack that only if the
-    /// first release moved its id from there, and an import has followed the roll.
-    fn rows(&self, who: &Who) -> Vec<(Option<Member>, bool)> {
-        let Chain { treasury, .. } = self.chain;
+    /// The row of `member` in each roll, which the ballot must show as the dividend does, and whether
+    /// they can vote. Only one whose id the first release moved from that row, with an import after the
+    /// roll, may be refused.
+    fn rows(&self, member: &Member) -> Vec<(Option<Member>, bool)> {
+        let (Chain { treasury, sandbox }, who) = (&self.chain, &Who::Id(member.id.clone()));
         let lines: Vec<StatementLine> = self.chain.view(treasury.fund, "statement", (who, 0u32));
         let row = |(number, line): (usize, StatementLine)| {
             let standing: Option<Standing> =
@@ -179,8 +180,12 @@ impl Story {
             let (row, seat) = (line.row.map(|it| it.member), standing.map(|it| it.member));
             let is_doubted = number < self.rolls_before_an_import
                 && row.as_ref().is_some_and(|it| self.moves.contains(&(it.id.clone(), it.address)));
-            assert!(seat == row || seat.is_none() && is_doubted, "{seat:?}: {:#?}", self.log);
-            (row, seat.is_some())
+            assert_eq!(seat, row, "{:#?}", self.log);
+            let vote = treasury.vote(&line.dividend.order.id, 0);
+            let votes = row.is_some()
+                && sandbox.state().simulate(member.address, &vote).unwrap().result.is_ok();
+            assert!(votes || row.is_none() || is_doubted, "{row:?}: {:#?}", self.log);
+            (row, votes)
         };
         lines.into_iter().enumerate().map(row).collect()
     }
@@ -205,9 +210,8 @@ impl Story {
 
     fn check(&mut self) -> Result<(), String> {
         self.undo_an_abandoned_import();
-        for (person, Member { id, .. }) in &self.register.members {
-            for (number, (found, votes)) in self.rows(&Who::Id(id.clone())).into_iter().enumerate()
-            {
+        for (person, member @ Member { id, .. }) in &self.register.members {
+            for (number, (found, votes)) in self.rows(member).into_iter().enumerate() {
                 let right = self.rolls[number].get(person);
                 let is_excused = self.register.doubted.contains(person)
                     && found

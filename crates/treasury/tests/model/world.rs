@@ -376,14 +376,6 @@ impl World {
                 if is_doubted && standing.as_ref().is_none_or(|it| is_as_now(&it.member)) {
                     continue;
                 }
-                let may_lack_it =
-                    self.model.doubted_voters.get(id).is_some_and(|doubted| match who {
-                        Who::Id(_) => doubted.contains(&person),
-                        Who::Address(key) => register.is_of_any(key, doubted),
-                    });
-                if standing.is_none() && may_lack_it {
-                    continue;
-                }
                 let found = standing.map(|it| (it.member.shares, it.choice));
                 let voters: Vec<_> = match who {
                     Who::Id(_) => vec![person],

@@ -1,6 +1,6 @@
 //! Whose the rows of the first release's dividends and ballots are, whichever rules came between.
 
-use marrowgate_treasury::{Ballot, Cause, Change, Former, Member, Payment, Who};
+use marrowgate_treasury::{Ballot, Cause, Change, Former, Member, Payment, Standing, Who};
 use marrowgate_types::{Address, Amount, Call, Rules, Units};
 
 use crate::chain::*;
@@ -292,10 +292,16 @@ fn a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_i
     };
     let [_, moved_and_corrected] = moved_twice_and_corrected();
     for mut chain in then_import(&moved_and_corrected, member("007", CAT, 1)) {
-        chain.refuses(CAT, chain.treasury.vote("b", 1), "nobody who was a member");
+        chain.refuses(CAT, chain.treasury.vote("b", 1), "kept no proof");
     }
     for mut chain in then_import(&[moving("007", NEW)], member("dan", STRANGER, 1)) {
-        chain.refuses(NEW, chain.treasury.vote("b", 1), "nobody who was a member");
+        chain.refuses(NEW, chain.treasury.vote("b", 1), "to the old address and back");
+        chain.refuses(STRANGER, chain.treasury.vote("b", 1), "nobody who was a member");
+        for who in [Who::Id("007".into()), Who::Address(NEW)] {
+            let counted = Standing { member: member("007", OLD, 90), choice: Some(0) };
+            let shown: Option<_> = chain.view(chain.treasury.ballots, "standing", ("b", who));
+            assert_eq!(shown, Some(counted));
+        }
         for (from, address) in [(NEW, OLD), (OLD, NEW)] {
             chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
         }
