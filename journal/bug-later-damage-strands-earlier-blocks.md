@@ -6,4 +6,6 @@
 
 **Cause.** Salvage follows headers down from a known block, so it needs every later segment that has no seal.
 
-**Open.** There was no time. `known-bugs/run F360` shows it.
+**Open.** No fix fits the present format. A header names only its parent, and a block that has left the log has no certificate. With one header gone and no seal,
+nothing signed leads to the blocks before it. Running them from the genesis shows only that they are some valid chain, so a lone peer could put its own in the place of the real one.
+A fix needs a backup that keeps a final certificate with each segment, and a request for it. `known-bugs/run F360` shows it.

@@ -6,5 +6,10 @@
 
 **Cause.** The fix of F200 refuses a vote whose owner the records leave in doubt, and `standing` asks the same question. The model test excuses both for such members.
 
-**Open.** There was no time. The refusal is meant, but its message is untrue, and a vote that counts should be shown. Undoing F200's fix would again let a newcomer cast another's vote, which is worse.
-`move` there and back mends it. `known-bugs/run F344` shows it.
+**Fix.** `standing` shows the row that the dividends of a statement show, with its vote. A refusal for this doubt says so, and names the two moves that end it.
+
+**Test.** `a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it`, and `known-bugs/run F344`. The model tests excuse a missing standing
+no longer, and two of them fail without the fix. The stories of the register now try the vote, where they took the standing for it.
+
+**What is left.** Her waiting vote is still refused, since to take it would let a newcomer cast another's: see [F200](bug-reused-id-after-a-move.md). The script shows that with `--lost`.
+A newcomer with a reused id sees the older ballots' rows again, as they do the dividends'.

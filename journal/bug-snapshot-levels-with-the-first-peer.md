@@ -6,4 +6,8 @@
 
 **Cause.** The fix of F15 stops doubting the disk at the first producer, and the follower keeps only that one.
 
-**Open.** There was no time. `known-bugs/run F345` shows it.
+**Fix.** A follower that gets no blocks also stays the spare of a node that has more than any that it holds a place with, and so fetches the rest.
+
+**Test.** `in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind` in `crates/sim/tests/cluster/followers.rs`, and `known-bugs/run F345`.
+
+**What is left.** Until it reaches that node it serves what the first had, marked as stale. That is the limit of [F15](bug-follower-snapshot-goes-back.md).

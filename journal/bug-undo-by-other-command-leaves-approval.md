@@ -6,4 +6,9 @@
 
 **Cause.** The fix of F352 has `import` look only for a contrary import, and `move` only for a contrary amendment.
 
-**Open.** There was no time. Each should look for both. `known-bugs/run F362` shows it.
+**Fix.** One place says which proposals can undo what a command asks for. `import` stops at its officer's approval of any import or amendment. `move` stops at one that
+moves or removes that member, and at an import whose rows cannot be seen.
+
+**Test.** `an_undo_is_not_called_done_while_its_officer_approves_the_mistake` in `crates/cli/tests/nodes/treasury/boards.rs`, and `known-bugs/run F362`.
+
+**Cost.** A `move` that has nothing to do reads the whole register if its officer approves a pending import.

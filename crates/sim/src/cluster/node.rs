@@ -42,8 +42,9 @@ pub struct Node {
     pub sent_bytes: u64,
     /// The index of the first node with its key.
     pub(crate) identity: usize,
-    /// Its side of the partition, and whether nothing that it sends reaches the other.
+    /// Its side of the partition.
     pub(crate) side: bool,
+    /// Whether nothing that it sends reaches the other side.
     pub cut_off: bool,
     /// Its side of the last split among twins, and whether it is one of those, who talk to no other.
     pub(crate) camp: bool,

@@ -294,9 +294,9 @@ fn a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_i
     for mut chain in then_import(&moved_and_corrected, member("007", CAT, 1)) {
         chain.refuses(CAT, chain.treasury.vote("b", 1), "kept no proof");
     }
-    for mut chain in then_import(&[moving("007", NEW)], member("dan", STRANGER, 1)) {
+    for mut chain in then_import(&[moving("007", NEW)], member("dan", CAT, 1)) {
         chain.refuses(NEW, chain.treasury.vote("b", 1), "to the old address and back");
-        chain.refuses(STRANGER, chain.treasury.vote("b", 1), "nobody who was a member");
+        chain.refuses(CAT, chain.treasury.vote("b", 1), "nobody who was a member");
         for who in [Who::Id("007".into()), Who::Address(NEW)] {
             let counted = Standing { member: member("007", OLD, 90), choice: Some(0) };
             let shown: Option<_> = chain.view(chain.treasury.ballots, "standing", ("b", who));

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
+use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{
     Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
     ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
@@ -221,7 +222,15 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
         Some(Pending { part, action, .. }) => (part, action),
         None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string()),
     };
-    let sent = desk.send_anew(desk.treasury.revoke_all(part, id)).await?;
+    let call = desk.treasury.revoke_all(part, id);
+    let request = CallRequest::new(&call.method, call.input.clone());
+    let failure = desk.books.client.simulate(call.contract, &request).await?.failure;
+    if failure.is_some_and(|it| it.code == "no_such_method") {
+        eprintln!("the chain runs an earlier release, which revokes only what has arrived");
+        let sent = desk.send_anew(desk.treasury.revoke(part, id)).await?;
+        return desk.report(&sent, |(), notes| _ = notes.add("revoked", action));
+    }
+    let sent = desk.send_anew(call).await?;
     let found_none = sent.output.as_deref() == Some(&encode(&false));
     ensure!(!found_none, NOT_APPROVED);
     desk.report(&sent, |_: bool, notes| _ = notes.add("revoked", action))
@@ -237,13 +246,17 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
     // A payout runs on though its proposal has lapsed. Read first, so that its end is not missed.
     let is_paying =
         desk.books.all_running().await?.iter().any(|it| it.contract == desk.treasury.fund);
+    let await_finality = async || {
+        let waited = await_what_was_read(&desk.session, desk.books.client.height()).await;
+        waited.context("nothing was sent: a confirmed block has done this, but it is not final yet")
+    };
     if let Some(paid) = desk.books.reader.payment_of(id).await? {
-        await_what_was_read(&desk.session, desk.books.client.height()).await?;
+        await_finality().await?;
         let order = pay::summarise(&paid.order, desk.books.params.decimals);
         bail!("nothing was sent: it is too late, because the {order} has been paid");
     }
     if desk.books.reader.was_taken(id).await? {
-        await_what_was_read(&desk.session, desk.books.client.height()).await?;
+        await_finality().await?;
         bail!("nothing was sent: it is too late, because this change has been made");
     }
     let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };

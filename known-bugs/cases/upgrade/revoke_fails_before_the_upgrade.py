@@ -1,0 +1,19 @@
+"""The present `revoke` fails on a chain that still runs 0.2.0, though the present `approve` works there.
+
+It calls a method that those contracts lack. With --control the chain is upgraded first.
+"""
+
+from harness.addresses import crowd, sheet, someone
+from harness.case import BINARY, CONTROL, second_release, verdict
+from harness.net import Net
+
+net = Net(binary=second_release())
+treasury = net.treasury(sheet(crowd(2)))["treasury"]
+(ann, _), _ = net.board(treasury, 2, 2)
+proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
+if CONTROL:
+    net.upgrade()
+net.binary = BINARY
+has_failed = net.run("treasury", "revoke", treasury, proposal, key=ann).returncode != 0
+stands = net.json("treasury", "proposals", treasury)["proposals"]
+verdict(has_failed or stands, "the approval cannot be revoked", "it is revoked")
