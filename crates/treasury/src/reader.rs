@@ -133,13 +133,14 @@ impl Reader {
         self.list(self.treasury.fund, "dividends", &()).await
     }
 
-    /// The latest recovery, if it is the one of `proposal` and its officers still serve.
+    /// The latest recovery, if it is the one of `proposal`, whichever officers approved that.
     pub async fn recovery_of(&self, proposal: ProposalId) -> Result<Option<Recovery>> {
         let register = self.treasury.register;
         let latest: Option<Recovery> = view(&self.client, register, "recovery", &()).await?;
         let term = self.basis(register).await?.term;
-        Ok(latest
-            .filter(|&it| proposal_id(register, term, &RegisterAction::Recover(it)) == proposal))
+        let id_in =
+            |term, recovery| proposal_id(register, term, &RegisterAction::Recover(recovery));
+        Ok(latest.filter(|&it| (0..=term).any(|term| id_in(term, it) == proposal)))
     }
 
     /// Whether the register took the action of `proposal` when that was last proposed, unless it did

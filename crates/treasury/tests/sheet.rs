@@ -296,6 +296,14 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
 }
 
 #[test]
+fn a_member_with_an_id_and_no_address_is_not_taken_for_a_total_by_her_name() {
+    let with =
+        |name| shares_of(&format!("name,member,address,shares\nAl,1,@1,10\n{name},1b,,10\n"));
+    assert_eq!(with("Suma Rao"), Err(vec![3]));
+    assert_eq!([with("Summe"), with("Grand total")], [Ok(vec![10]), Ok(vec![10])]);
+}
+
+#[test]
 fn a_total_is_checked_wherever_its_row_states_it() {
     let with = |total: &str| {
         shares_of(&format!(

@@ -131,8 +131,14 @@ impl<'a> Members<'a> {
     fn is_labelled_total(&self, row: &Row) -> bool {
         let others = (0..row.cells.len()).filter(|&at| at != self.header.positions[2]);
         let label = others.map(|at| row.value(at)).find(|cell| !cell.is_empty());
+        let id = row.value(self.header.positions[0]);
         let has_total = |cell: &str| {
-            cell.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|it| TOTALS.contains(&it))
+            let lower = cell.to_lowercase();
+            let words = lower.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty());
+            let words: Vec<_> = words.collect();
+            // Beside an id, several words may be a member's name, such as Suma Rao.
+            let may_be_name = !id.is_empty() && cell != id && words.len() > 1;
+            words.iter().any(|it| if may_be_name { *it == "total" } else { TOTALS.contains(it) })
         };
         label.into_iter().chain(row.filled().next()).any(has_total)
     }
