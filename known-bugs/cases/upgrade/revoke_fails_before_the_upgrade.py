@@ -9,7 +9,7 @@ from harness.net import Net
 
 net = Net(binary=second_release())
 treasury = net.treasury(sheet(crowd(2)))["treasury"]
-(ann, _), _ = net.board(treasury, 2, 2)
+ann, _ = net.board(treasury, 2, 2)[0]
 proposal = net.json("treasury", "withdraw", treasury, someone("shop"), 7, "--id", "w", key=ann)["proposal"]
 if CONTROL:
     net.upgrade()
