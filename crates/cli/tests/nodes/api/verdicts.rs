@@ -1,7 +1,7 @@
 //! A verdict is true: what is called refused was not stored, and what is called pending is in no block.
 
 use marrowgate_client::api::{ErrorCode, JsonTransaction, TxStatus, Verdict};
-use marrowgate_types::{Action, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Body, ChainId, Nonce, Transaction, Units};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -110,4 +110,17 @@ async fn what_became_final_in_blocks_that_a_state_sync_skipped_is_not_called_pen
     assert!(outcomes.iter().flatten().all(|it| it.status != TxStatus::Pending));
     let verdicts = net.client(1).try_submit(&sent).await.unwrap();
     assert!(verdicts.iter().all(|it| matches!(it, Verdict::Known | Verdict::Unknown(_))));
+}
+
+#[tokio::test]
+async fn another_chains_transaction_is_refused_as_that_though_its_nonce_is_used_here() {
+    let net = Network::start(&plan(1, 0));
+    let ours = transfers(&net, 1);
+    net.client.send_all(&ours, FINAL, |_| {}).await.unwrap();
+    let foreign = Body { chain: ChainId::ZERO, ..ours[0].body().clone() };
+    let verdicts = net.client.try_submit(&[foreign.sign(net.devnet.key()).unwrap()]).await.unwrap();
+    assert!(
+        matches!(&verdicts[..], [Verdict::Refused(it)] if it.code == ErrorCode::WrongChain),
+        "{verdicts:?}"
+    );
 }

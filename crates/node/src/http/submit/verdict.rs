@@ -81,6 +81,8 @@ impl Stub {
     fn needs_review(self, verdict: &Verdict) -> bool {
         match verdict {
             Verdict::Accepted => self.was_held,
+            // This chain's history says nothing of it, and it may have taken effect on its own.
+            Verdict::Refused(Problem { code: ErrorCode::WrongChain, .. }) => false,
             Verdict::Refused(problem) => !problem.code.is_temporary(),
             Verdict::Known | Verdict::Unknown(_) => false,
         }
