@@ -93,6 +93,11 @@ impl Links {
                 vouching.take((author, now()), &batches.clone(), claims, || deliver(message));
                 return Ok(());
             }
+            // It says that the batches before it have come, and they may still be being checked.
+            (Message::Flushed(_), Some((vouching, sender))) => {
+                vouching.take((sender, now()), &[], claims, || deliver(message));
+                return Ok(());
+            }
             _ if claims.is_empty() => true,
             _ if paced => self.follower_checker.all_hold(claims).await,
             (Message::Batches(_), _) => self.batch_checker.all_hold(claims).await,

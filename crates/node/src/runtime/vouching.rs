@@ -152,6 +152,8 @@ impl Vouching {
 
 #[cfg(test)]
 mod tests {
+    use marrowgate_disk::MemDisk;
+    use marrowgate_replica::{Config, Message, Replica};
     use marrowgate_types::{
         Action, Address, Amount, Batch, BatchKind, Body, ChainId, Committee, Genesis, Nonce,
         Params, Producer, SecretKey, Signature, Transaction,
@@ -160,7 +162,9 @@ mod tests {
 
     use super::*;
     use crate::checker::Gather;
-    use crate::process::Priority;
+    use crate::process::{Priority, clocks};
+    use crate::runtime::driver::Links;
+    use crate::transport::{Owner, Room};
 
     const AUTHOR: ProducerId = ProducerId(0);
     const MID_SLOT: Timestamp = Timestamp(1_000);
@@ -172,6 +176,7 @@ mod tests {
     }
 
     struct Bench {
+        genesis: Arc<Genesis>,
         vouching: Arc<Vouching>,
         tell: UnboundedSender<Seen>,
         seen: UnboundedReceiver<Seen>,
@@ -188,14 +193,15 @@ mod tests {
             let (producers, allocations) = ((0..60).map(producer).collect(), Vec::new());
             let genesis =
                 Genesis { name: "test".into(), time, params, fee_account, producers, allocations };
-            let vouchers = Vouchers::new(&Committee::new(&genesis), genesis.params, ProducerId(59));
+            let (committee, params) = (Committee::new(&genesis), genesis.params.clone());
+            let vouchers = Vouchers::new(&committee, params, ProducerId(59));
             let checker = Checker::start("test", 1, Priority::Chain, Gather::Never).unwrap();
             let (tell, seen) = unbounded_channel();
             let told = tell.clone();
             let vouch = move |all| told.send(Seen::Vouched(all)).unwrap();
             let vouching = Vouching::new(vouchers.unwrap(), checker, vouch);
             (0..59).for_each(|id| vouching.link(ProducerId(id), true));
-            Self { vouching, tell, seen }
+            Self { genesis: Arc::new(genesis), vouching, tell, seen }
         }
 
         /// Receives a batch of so many transfers, for which this producer does not go first.
@@ -242,6 +248,31 @@ mod tests {
         assert_eq!(bench.seen.recv().await, Some(Seen::Delivered(large)));
         assert_eq!(bench.seen.recv().await, Some(Seen::Delivered(small)));
         assert_eq!(bench.vouching.spared.get(), 200);
+    }
+
+    #[tokio::test]
+    async fn a_flush_does_not_overtake_a_batch_that_awaits_word() {
+        let mut bench = Bench::new();
+        let config = Config::new(bench.genesis.clone(), SecretKey::from_seed([59; 32]), [0; 32]);
+        let replica = Replica::open(config, Arc::new(MemDisk::default()), clocks()).unwrap();
+        let ((inputs, delivered), checker) = (std::sync::mpsc::channel(), &bench.vouching.checker);
+        let links = Links {
+            committee: Committee::new(&bench.genesis),
+            verifier: replica.verifier(),
+            batch_checker: checker.clone(),
+            follower_checker: checker.clone(),
+            vouching: Some(bench.vouching.clone()),
+            inputs,
+        };
+        let (batch, flushed) = (bench.receive(200, false), Message::Flushed(0).packet());
+        let author = links.committee.key(AUTHOR).unwrap();
+        links.received(author, &flushed.bytes, Room::in_no_lane()).await.unwrap();
+        assert!(delivered.try_recv().is_err());
+        (1..22).for_each(|id| bench.vouching.hear(ProducerId(id), &[batch]));
+        assert_eq!(bench.seen.recv().await, Some(Seen::Delivered(batch)));
+        let flushed =
+            tokio::task::spawn_blocking(move || delivered.recv_timeout(Duration::from_secs(60)));
+        assert!(flushed.await.unwrap().is_ok());
     }
 
     #[tokio::test]

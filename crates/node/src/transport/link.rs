@@ -68,6 +68,13 @@ pub(crate) struct Room {
     pub(crate) paced: bool,
 }
 
+#[cfg(test)]
+impl Room {
+    pub(crate) fn in_no_lane() -> Self {
+        Self { _in_lane: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(), paced: false }
+    }
+}
+
 /// What a frame holds. Its value is what it adds to the length.
 #[derive(Debug, Clone, Copy)]
 #[repr(u32)]
