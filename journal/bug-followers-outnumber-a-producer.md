@@ -10,6 +10,9 @@ An independent test found that in a halt a follower takes 2 blocks of cancels wh
 **What was tried.** Holding the cancel back, where it is now dropped, loses in the same way. A sure share for each link fails against a stranger who uses the same follower or its subtree.
 The follower could answer only once a producer has taken the cancel. That needs an answer across every hop, and would refuse cancels while a follower is cut off, which now win if its link returns in time. It was not built.
 
+Two small changes were weighed, and not made. A full producer could still take a cancel whose target it holds. That would clear the script, which has one producer, but not the bug: the target may be at another, or come later,
+and the producer would pass the 6 blocks that leaders keep of it. Or a follower could take fewer, but any amount is too much for enough followers, and a mass cancel through one would be refused where it now wins.
+
 The sender is not misled: `cancel` says that it has succeeded only once a block shows that.
 
 **Test.** `known-bugs/run F306`.
