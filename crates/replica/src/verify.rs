@@ -10,7 +10,7 @@ use std::sync::Arc;
 use marrowgate_ledger::check_chain;
 use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Seats, Transaction};
 
-use crate::batches::Checked;
+use crate::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
     MAX_REFERRALS, MAX_VOUCHED, batch_weight,
@@ -80,8 +80,14 @@ impl Verifier {
                 short(&status.endpoint)?;
             }
             Message::Batches(batches) => {
-                let own = batches.iter().all(|batch| from == Peer::Producer(batch.author()));
-                require(own || !self.is_producer, "producers take batches only from the author")?;
+                let allowed = |batch: &HeldBatch| {
+                    let may_pass_on = CANCEL_KINDS.contains(&batch.kind());
+                    from.producer().is_some_and(|sender| sender == batch.author() || may_pass_on)
+                };
+                require(
+                    !self.is_producer || batches.iter().all(allowed),
+                    "producers take batches only from the author, but for cancels",
+                )?;
                 return self.batches(batches, self.is_producer);
             }
             Message::Transactions(transactions)

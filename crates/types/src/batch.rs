@@ -37,7 +37,7 @@ impl BatchKind {
 }
 
 /// Transactions that one producer gathered. It needs no signature, because a block names it by
-/// hash and producers otherwise take it only from its author.
+/// hash. Producers otherwise take it only from its author, but for a bounded amount of cancels.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
     author: ProducerId,

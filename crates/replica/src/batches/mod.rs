@@ -27,6 +27,11 @@ const REMEMBERED_BLOCKS: usize = 8;
 /// A block has room for at least this many batches of calls to locked contracts.
 const WAITING_BATCHES: u64 = 8;
 
+/// A batch that is passed on is taken only within this many blocks' worth of its kind.
+const PASSED_ON_BLOCKS: u64 = 2;
+/// The kinds of batch that a cancel may be in.
+pub(crate) const CANCEL_KINDS: [BatchKind; 2] = [BatchKind::Reserved, BatchKind::Cancels];
+
 /// The largest batch of more than one call to a locked contract.
 pub(crate) fn waiting_batch_bytes(params: &Params) -> u64 {
     params.ordinary_units.0 / WAITING_SHARE * BYTES_PER_UNIT as u64 / WAITING_BATCHES
@@ -45,6 +50,8 @@ struct Entry {
     /// How much it takes of what blocks hold of its kind.
     bulk: Units,
     arrival: u64,
+    /// The arrival of its latest copy.
+    latest: u64,
     /// The confirmed height when it arrived, or when its author last sent it.
     since: Height,
 }
@@ -54,6 +61,8 @@ struct Entry {
 struct Backlog {
     /// By arrival.
     hashes: BTreeMap<u64, BatchHash>,
+    /// By the arrival of their latest copies.
+    latest: BTreeMap<u64, BatchHash>,
     bulk: Units,
 }
 
@@ -186,6 +195,25 @@ impl Batches {
             || self.total_fill(kind) < limit
     }
 
+    /// The other authors' batches that hold a cancel, each author's oldest first.
+    pub(crate) fn others_cancels(&self) -> impl Iterator<Item = &HeldBatch> {
+        let backlogs = CANCEL_KINDS.into_iter().flat_map(|kind| self.backlogs_of(kind));
+        let others = backlogs.filter(|&(author, _)| Some(author) != self.me);
+        let batches =
+            others.flat_map(|(_, it)| it.hashes.values()).map(|it| &self.entries[it].batch);
+        batches.filter(|batch| batch.transactions().iter().any(|it| named(it).is_some()))
+    }
+
+    /// Whether there is room for a batch that does not come from its author. Nothing proves whose it
+    /// is, so there is none where it could displace what an author sends.
+    pub(crate) fn has_room_for_passed_on(&self, batch: &HeldBatch) -> bool {
+        let others = self.backlogs_of(batch.kind()).filter(|&(author, _)| Some(author) != self.me);
+        let held: u64 = others.map(|(_, backlog)| self.fill(backlog)).sum();
+        Some(batch.author()) != self.me
+            && held + batch.weight(&self.params).0
+                <= PASSED_ON_BLOCKS * self.params.ordinary_units.0
+    }
+
     /// Adds a batch, and says whether it is new. This node's own batches are never dropped.
     pub(crate) fn insert(&mut self, batch: HeldBatch) -> bool {
         let (hash, kind, author) = (batch.hash(), batch.kind(), batch.author());
@@ -193,7 +221,14 @@ impl Batches {
         let is_false = kind == BatchKind::Cancels
             && (batch.transactions().is_empty()
                 || batch.transactions().iter().any(|it| named(it).is_none()));
-        if late || is_false || self.entries.contains_key(&hash) {
+        if late || is_false {
+            return false;
+        }
+        self.arrivals += 1;
+        let (arrival, backlog) = (self.arrivals, self.backlogs.entry((kind, author)).or_default());
+        backlog.latest.insert(arrival, hash);
+        if let Some(entry) = self.entries.get_mut(&hash) {
+            backlog.latest.remove(&std::mem::replace(&mut entry.latest, arrival));
             return false;
         }
         let weight = batch.weight(&self.params);
@@ -205,17 +240,13 @@ impl Batches {
             _ => weight,
         };
         self.checked.add(&[hash]);
-        self.arrivals += 1;
         self.bytes += batch.size_bytes() as u64;
-        let backlog = self.backlogs.entry((kind, author)).or_default();
-        backlog.hashes.insert(self.arrivals, hash);
+        backlog.hashes.insert(arrival, hash);
         backlog.bulk += bulk;
-        self.entries.insert(
-            hash,
-            Entry { batch, weight, bulk, arrival: self.arrivals, since: self.height },
-        );
-        while let Some(newest) = self.surplus(kind, author) {
-            self.remove(newest);
+        let entry = Entry { batch, weight, bulk, arrival, latest: arrival, since: self.height };
+        self.entries.insert(hash, entry);
+        while let Some(surplus) = self.surplus(kind, author) {
+            self.remove(surplus);
         }
         self.entries.contains_key(&hash)
     }
@@ -224,21 +255,30 @@ impl Batches {
     fn surplus(&self, kind: BatchKind, author: ProducerId) -> Option<BatchHash> {
         let most = HOLD_BLOCKS * self.params.ordinary_units.0;
         let mut others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
-        let (_, fullest) = match kind {
+        match kind {
+            // An honest author has fewer than that. The rest are from before a restart, after which
+            // it has sent all that it has again, perhaps in other batches.
             BatchKind::Cancels => {
-                others.find(|&(it, backlog)| it == author && backlog.bulk.0 > most)
+                let (_, over) =
+                    others.find(|&(it, backlog)| it == author && backlog.bulk.0 > most)?;
+                over.latest.values().next()
             }
-            _ if self.total_fill(kind) > most => others.max_by_key(|(_, it)| self.fill(it)),
+            _ if self.total_fill(kind) > most => {
+                others.max_by_key(|(_, it)| self.fill(it))?.1.hashes.values().next_back()
+            }
             _ => None,
-        }?;
-        fullest.hashes.values().next_back().copied()
+        }
+        .copied()
     }
 
     fn remove(&mut self, hash: BatchHash) {
-        let Some(Entry { batch, bulk, arrival, .. }) = self.entries.remove(&hash) else { return };
+        let Some(Entry { batch, bulk, arrival, latest, .. }) = self.entries.remove(&hash) else {
+            return;
+        };
         self.bytes -= batch.size_bytes() as u64;
         let backlog = self.backlogs.entry((batch.kind(), batch.author())).or_default();
         backlog.hashes.remove(&arrival);
+        backlog.latest.remove(&latest);
         backlog.bulk -= bulk;
     }
 

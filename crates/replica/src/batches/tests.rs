@@ -302,3 +302,20 @@ proptest! {
         prop_assert!(left.is_empty());
     }
 }
+
+#[test]
+fn an_author_that_seals_its_cancels_again_after_each_restart_loses_none() {
+    let mut leader = Leader::new();
+    let targets = leader.payments(4 * BLOCK.0 as usize / 233);
+    let cancels: Vec<_> = targets.iter().map(|it| leader.cancel(it)).collect();
+    let (unchanged, rest) = cancels.split_at(40);
+    let (changed, later) = rest.split_at(rest.len() - 200);
+    for (size, more) in [(40, &[][..]), (39, &[]), (38, later)] {
+        for some in [unchanged].into_iter().chain(changed.chunks(size)).chain(more.chunks(size)) {
+            leader.hold(1, BatchKind::Cancels, some);
+        }
+    }
+    let held: Vec<_> = leader.batches.entries.values().map(|it| it.batch.clone()).collect();
+    assert_eq!(cancels.iter().filter(|it| count(&held, it) == 0).count(), 0);
+    assert!(weight(&held, by(1)) <= HOLD_BLOCKS * BLOCK.0);
+}

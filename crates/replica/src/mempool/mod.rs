@@ -198,19 +198,17 @@ impl Mempool {
         }
     }
 
-    /// Takes batches from their author, or from a follower's upstream.
-    pub(crate) fn take_batches(
+    /// Takes a batch that has come whole.
+    pub(crate) fn take_sent_batch(
         &mut self,
         around: &mut Around<'_>,
         from: Peer,
-        batches: Vec<HeldBatch>,
+        batch: HeldBatch,
     ) {
-        for batch in batches {
-            if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
-                self.receipts.owe(&around.io, from, batch.hash().0);
-            }
-            self.take_batch(around, batch);
+        if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
+            self.receipts.owe(&around.io, from, batch.hash().0);
         }
+        self.take_batch(around, batch);
     }
 
     fn take_batch(&mut self, around: &mut Around<'_>, batch: HeldBatch) {

@@ -3,18 +3,23 @@
 //! Nothing is sent to a producer that is quiet, and after a gap the lane of votes may recover long before
 //! that of batches. So after each gap on a link a producer asks the other to *flush*: to send its urgent
 //! batches, and behind them an answer. Until enough have, its blocks name no batch.
+//!
+//! A cancel's author may have died, or be the last to link again. So a flush also *passes on* the other
+//! authors' cancels, which are taken until their author has flushed.
 
-use marrowgate_types::Timestamp;
+use marrowgate_types::{ProducerId, Timestamp};
 
 use super::Replica;
-use crate::limits::heartbeat_ms;
+use crate::limits::{fill, heartbeat_ms};
 use crate::peers::Link;
-use crate::{Message, Peer};
+use crate::{HeldBatch, Message, Peer};
 
 /// A flush is awaited for no longer than this. A lane that is silent ends its link sooner.
 const PATIENCE_MS: u64 = 10_000;
 /// A chain whose last block is more slots old than this has been in a halt.
 const HALT_SLOTS: u64 = 2;
+/// All who are asked pass on the same cancels, so each sends no more than an equal share of this.
+const PASSED_ON_BYTES: usize = 32 << 20;
 
 /// One link's flushes. Times are uptimes.
 #[derive(Debug, Default)]
@@ -65,8 +70,36 @@ impl Replica {
         // A cancel may still wait in the outbox.
         self.seal_for_block();
         let urgent: Vec<_> = self.batches.own(0).filter(|it| it.kind().is_pressing()).collect();
-        urgent.into_iter().for_each(|batch| self.send(vec![to], &Message::Batches(vec![batch])));
+        for batch in urgent.into_iter().chain(self.cancels_to_pass_on(to)) {
+            self.send(vec![to], &Message::Batches(vec![batch]));
+        }
         self.send(vec![to], &Message::Flushed(asked_ms));
+    }
+
+    fn cancels_to_pass_on(&self, to: Peer) -> Vec<HeldBatch> {
+        let batches = self.batches.others_cancels().filter(|it| to != Peer::Producer(it.author()));
+        let most_bytes = PASSED_ON_BYTES / self.verifier.committee.size();
+        fill(most_bytes, batches.cloned(), |batch| batch.size_bytes())
+    }
+
+    /// Takes a batch from its author, from a follower's upstream, or from a producer that passes it on.
+    pub(super) fn take_batch(&mut self, from: Peer, batch: HeldBatch) {
+        let is_passed_on = self.role.is_producer() && from != Peer::Producer(batch.author());
+        if !is_passed_on
+            || !self.has_flushed(batch.author()) && self.batches.has_room_for_passed_on(&batch)
+        {
+            self.with_mempool(|mempool, around| mempool.take_sent_batch(around, from, batch));
+        }
+    }
+
+    fn is_heard(&self, link: &Link) -> bool {
+        link.has_spoken && !self.is_quiet(link)
+    }
+
+    /// Whether the producer is heard, and no flush of it is awaited.
+    fn has_flushed(&self, producer: ProducerId) -> bool {
+        let link = self.peers.links.get(&Peer::Producer(producer));
+        link.is_some_and(|link| self.is_heard(link) && !link.flushes.is_awaited(self.uptime_ms))
     }
 
     pub(super) fn flushed(&mut self, from: Peer, asked_ms: u64) {
@@ -78,13 +111,13 @@ impl Replica {
     /// Whether a block of this `time` may name batches. A majority must have flushed, and after a halt
     /// all who are heard. So a producer that never does can empty no block of a chain that moves.
     pub(super) fn has_heard_of_cancels(&self, time: Timestamp) -> bool {
-        let heard = self.peers.matching(|peer, link| {
-            peer.producer().is_some() && link.has_spoken && !self.is_quiet(link)
-        });
-        let is_awaited = |peer: &&Peer| self.peers.links[peer].flushes.is_awaited(self.uptime_ms);
-        let awaited = heard.iter().filter(is_awaited).count();
+        let heard =
+            self.peers.matching(|peer, link| peer.producer().is_some() && self.is_heard(link));
+        let flushed =
+            heard.iter().filter_map(|it| it.producer()).filter(|&it| self.has_flushed(it));
+        let flushed = flushed.count();
         let still_ms = time.ms_since(self.chain.confirmed().state.time());
-        heard.len() - awaited + 1 >= self.verifier.committee.majority()
-            && (awaited == 0 || still_ms <= HALT_SLOTS * self.params.block_time_ms)
+        flushed + 1 >= self.verifier.committee.majority()
+            && (flushed == heard.len() || still_ms <= HALT_SLOTS * self.params.block_time_ms)
     }
 }

@@ -338,7 +338,7 @@ impl Replica {
                 }
             }
             Message::Batches(batches) if from_upstream || self.role.is_producer() => {
-                self.with_mempool(|mempool, around| mempool.take_batches(around, from, batches));
+                batches.into_iter().for_each(|batch| self.take_batch(from, batch));
             }
             // A former upstream's last batches are still on their way.
             Message::Batches(_) => {}

@@ -1,7 +1,7 @@
 //! What still gets through while a node gets no blocks, or just after.
 
-use marrowgate_replica::{Lane, Relation, Settings};
-use marrowgate_types::{Action, Nonce, Units};
+use marrowgate_replica::{HeldBatch, Lane, Message, Relation, Settings};
+use marrowgate_types::{Action, Batch, BatchKind, Nonce, ProducerId, Units};
 
 use crate::ALICE;
 use crate::archive::{frugal, recall_all};
@@ -183,4 +183,51 @@ fn a_follower_that_starts_alone_shows_its_disk_on_its_operators_word() {
     net.nodes[4].config.trust_disk = true;
     net.start(4);
     net.until("it is readable", 10_000, |net| net.view(4).is_readable());
+}
+
+#[test]
+fn a_cancel_that_one_other_producer_holds_wins_though_its_own_is_dead_or_out_of_reach() {
+    let mut lost = Vec::new();
+    for (slots, dies) in (0..4).flat_map(|slots| [(slots, true), (slots, false)]) {
+        let mut net = Net::new(4, 1);
+        net.run_slots(4 + slots);
+        net.mid_slot();
+        (2..4).for_each(|at| net.kill(at));
+        net.run_slots(10);
+        let payment = net.transfers(ALICE, 1).remove(0);
+        let (cancel, id) = (net.sign(Action::Cancel { nonce: payment.body().nonce }), payment.id());
+        assert_eq!(net.submit(if dies { 1 } else { 4 }, vec![payment]), [Ok(())]);
+        assert_eq!(net.submit(0, vec![cancel]), [Ok(())]);
+        net.run_slots(4);
+        if dies {
+            net.kill(0);
+        } else {
+            let is_cut = |a, b| a == 0 && (2..4).contains(&b);
+            net.tamper = Some(Box::new(move |from, to, it| {
+                (!is_cut(from, to) && !is_cut(to, from)).then_some(it)
+            }));
+        }
+        (2..4).for_each(|at| net.start(at));
+        net.until("the payment has ended", 30_000, |net| net.audit.is_final(id));
+        net.run_slots(2);
+        let paid = net.view(1).finalized.state.balance(ALICE).unwrap();
+        lost.extend((paid.0 > 0).then_some((slots, dies)));
+    }
+    assert_eq!(lost, []);
+}
+
+#[test]
+fn cancels_in_anothers_name_are_taken_only_while_it_is_not_heard_and_only_two_blocks_of_them() {
+    let mut net = Net::with(4, 0, |params, _| params.ordinary_units = Units(100_000));
+    net.kill(3);
+    net.run_slots(4);
+    let mut is_taken = |author| {
+        let cancels = (0..50).map(|_| net.sign(Action::Cancel { nonce: Nonce(1 << 40) })).collect();
+        let batch = HeldBatch::new(Batch::new(ProducerId(author), BatchKind::Cancels, cancels));
+        let before = net.view(0).counters.held_batch_bytes;
+        net.deliver(1, 0, Message::Batches(vec![batch]));
+        net.view(0).counters.held_batch_bytes > before
+    };
+    assert_eq!([0, 2].map(&mut is_taken), [false, false]);
+    assert_eq!((0..30).filter(|_| is_taken(3)).count(), 2 * 100_000 / (50 * 233));
 }
