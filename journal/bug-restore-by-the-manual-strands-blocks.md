@@ -10,4 +10,4 @@ An independent, model-run test of the operators' tools found it.
 
 **Cost.** One empty file.
 
-**Test.** `known-bugs/run F291`. With `--pruned` nothing can be salvaged.
+**Tests.** `crates/cli/tests/nodes/old_blocks.rs`, and `known-bugs/run F291`. With `--pruned` nothing can be salvaged.

@@ -12,7 +12,8 @@ use serde_json::Value;
 use crate::old_data::{read_json, start_changed_copy};
 use crate::support::{block_on, client, until};
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-four-producers");
+pub(crate) const FOLDER: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-four-producers");
 /// CRC-32's polynomial without its last bit, so the check blames that one bit for all of these.
 const LIKE_ONE_BIT: u128 = 0xdb71_0641;
 
@@ -73,6 +74,15 @@ fn a_flipped_bit_is_corrected_where_no_peer_has_a_better_copy() {
 #[test]
 fn wide_damage_that_passes_for_one_bit_is_mended_by_a_rerun_where_no_peer_has_a_better_copy() {
     assert_fee_outlasts(LIKE_ONE_BIT, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn a_segment_is_shared_out_though_every_copy_has_a_flipped_bit() {
+    let (scratch, _devnet) = start_changed_copy(FOLDER, |dir| {
+        (0..4).for_each(|node| Paid::first().damage(&chain_of(dir, node), 1));
+    });
+    let seal = chain_of(scratch.path(), 0).join("shared-000000000");
+    until("its seal", || seal.try_exists().unwrap().then_some(()));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod faults;
 mod key;
 mod lenient;
 mod liars;
+mod old_blocks;
 mod old_data;
 mod opening;
 mod operators;

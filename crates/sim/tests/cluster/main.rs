@@ -19,6 +19,7 @@ mod restored_archives;
 mod restored_followers;
 mod restores;
 mod salvage;
+mod seeds;
 mod unreadable;
 
 use marrowgate_types::Address;
