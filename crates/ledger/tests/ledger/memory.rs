@@ -1,7 +1,7 @@
 //! A block makes a bounded number of bytes, and that bound changes no call's result or fee.
 
 use marrowgate_ledger::sandbox::Sandbox;
-use marrowgate_ledger::{Receipt, Status};
+use marrowgate_ledger::{Burden, Fault, Receipt, Status};
 use marrowgate_types::{Address, Call, MAX_EXTENSIONS, Params, Rules, TxId, Units};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -159,6 +159,35 @@ proptest! {
         prop_assert!(made < MOST_BYTES, "{made}");
         prop_assert!(calls.iter().all(|&id| chain.wait(id).status == Status::Succeeded));
     }
+
+    #[test]
+    fn no_such_mix_takes_a_dry_run_past_its_budget(
+        orders in vec((2..30u8, any::<u16>()), 70..90),
+        budget in 500_000..4_000_000u64,
+    ) {
+        let (chain, contract) = chain_under(Rules::CURRENT, true);
+        let call = capped(generated(contract, 0, &orders), 1_000_000);
+        let (made, ended) = dry_run(&chain, &call, budget);
+        prop_assert!(!ended && made < budget + BYTES_BETWEEN_CHECKS, "{made} of {budget}");
+        let (made, ended) = dry_run(&chain, &call, u64::MAX);
+        prop_assert!(ended && made > budget + BYTES_BETWEEN_CHECKS, "{made} of {budget}");
+    }
+}
+
+/// What a dry run can make in the 250 units that it runs between two checks of its budget.
+const BYTES_BETWEEN_CHECKS: u64 = 1_000_000;
+
+/// The most that a dry run had allocated at once, and whether its budget let it end.
+fn dry_run(chain: &Sandbox, call: &Call, budget: u64) -> (u64, bool) {
+    let hold = |Burden { bytes, .. }| if bytes > budget { Err(None) } else { Ok(()) };
+    let mut ended = false;
+    let allocated = allocation_counter::measure(|| {
+        match chain.state().simulate_within::<Option<Fault>>(bob(), call, hold) {
+            Ok(simulation) => ended = simulation.result.map(|_| true).unwrap(),
+            Err(fault) => assert!(fault.is_none(), "{fault:?}"),
+        }
+    });
+    (allocated.bytes_max, ended)
 }
 
 #[test]

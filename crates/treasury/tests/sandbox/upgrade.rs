@@ -120,7 +120,8 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
         stopped.sandbox.send(officer, Action::Stop { contract: treasury.fund, computation });
     }
     waiting.into_iter().for_each(|id| _ = stopped.fails(id, "lapsed"));
-    stopped.refuses(CAT, treasury.approve(Part::Fund, pending, 0), "lapsed");
+    let approval = stopped.bound(treasury.approve(Part::Fund, pending, 0));
+    stopped.refuses(CAT, approval, "cancelled or stopped");
     assert_eq!(stopped.sandbox.balance(treasury.fund), WEALTH);
 
     let (mut changed, moving) = (chain.clone(), chain.bound(moving));
@@ -192,8 +193,10 @@ fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_lapses_to
     chain.done::<Summary>(BOB, moving("007", NEW));
     let pending = first_approval::<Summary>(&mut chain, ANN, moving("bob", CAT));
     chain.sandbox.upgrade();
-    chain.refuses(CAT, treasury.approve(Part::Register, abandoned, 0), "lapsed");
-    chain.refuses(CAT, treasury.approve(Part::Register, pending, 0), "lapsed");
+    for proposal in [abandoned, pending] {
+        let approval = chain.bound(treasury.approve(Part::Register, proposal, 0));
+        chain.refuses(CAT, approval, "may have changed the register");
+    }
 }
 
 #[test]
@@ -220,7 +223,8 @@ fn an_old_approval_does_not_open_a_ballot_on_a_register_that_has_changed() {
     let whale = treasury.amend(&[Change::Add(member("whale", NEW, 900))]);
     chain.run_all([BOB, CAT].map(|officer| (officer, whale.clone())));
     chain.sandbox.upgrade();
-    chain.refuses(BOB, treasury.approve(Part::Ballots, proposal, 0), "lapsed");
+    let approval = chain.bound(treasury.approve(Part::Ballots, proposal, 0));
+    chain.refuses(BOB, approval, "may have changed the register");
     let opening = chain.bound(opening);
     first_approval::<Ballot>(&mut chain, BOB, opening);
 }

@@ -74,7 +74,7 @@ fn a_damaged_frozen_state_is_refused_or_is_canonical_and_runs() {
             thawed += 1;
             assert_eq!(machine.freeze(), bytes);
             let outcome = machine.run(&mut Recorder::default(), &NoPages, Fuel(3000)).unwrap();
-            assert!(machine.backtrace().next().is_some());
+            assert!(machine.backtrace().count() > 0);
             if outcome == Outcome::OutOfFuel {
                 Machine::thaw(&module, &machine.freeze()).unwrap();
             }
