@@ -85,9 +85,10 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |source| BackupError::Io { path: path.into(), source }
 }
 
-/// Makes `folder` a copy of the home's `data`, which a node will know for a copy. Without `fetch`
-/// it is partial: it has only the blocks and pieces that the home has.
-pub fn backup(home: &Home, folder: &Path, fetch: Option<Fetch<'_>>) -> Result<Backup> {
+/// Makes `folder` a copy of the home's `data`, which a node will know for a copy. A full one is given
+/// the final block that it must reach, and a way to fetch older ones. Otherwise it is partial: it has
+/// only the blocks and pieces that the home has.
+pub fn backup(home: &Home, folder: &Path, full: Option<(Height, Fetch<'_>)>) -> Result<Backup> {
     raise_open_file_limit();
     let data = home.data();
     if !is_folder(&data.join("chain")).map_err(at(&data))?
@@ -105,8 +106,8 @@ pub fn backup(home: &Home, folder: &Path, fetch: Option<Fetch<'_>>) -> Result<Ba
         return Err(BackupError::Inside(folder.into()));
     }
     let unfinished = folder.join(UNFINISHED_MARK);
-    let copy = match fetch {
-        Some(fetch) => copy_in_full(home, folder, fetch)?,
+    let copy = match full {
+        Some((due, fetch)) => copy_in_full(home, folder, due, fetch)?,
         None => copy_files(&data, folder)?,
     };
     fs::remove_file(&unfinished).and_then(|()| sync_name(&unfinished)).map_err(at(&unfinished))?;
@@ -124,13 +125,13 @@ fn copy_files(data: &Path, folder: &Path) -> Result<Backup> {
     Ok(copy)
 }
 
-fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> {
+fn copy_in_full(home: &Home, folder: &Path, due: Height, fetch: Fetch<'_>) -> Result<Backup> {
     let (mut copy, chain) = (copy_files(&home.data(), folder)?, folder.join("chain"));
     // The copy is read as by a follower, so whoever makes it needs no access to the key.
     let config = Config::new(Arc::new(home.genesis()?), marrowgate_keyfile::generate(), [0; 32]);
     let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
     let is_upgraded = home.is_marked_upgraded()?;
-    let mut held = complete_copy(&disk, &config, is_upgraded, fetch);
+    let mut held = complete_copy(&disk, &config, is_upgraded, due, fetch);
     if let Err(Incomplete::TooEarly { height, ends }) = held {
         tracing::info!(
             "block {height} is skipped or damaged, so the backup waits for block {ends}"
@@ -141,7 +142,7 @@ fn copy_in_full(home: &Home, folder: &Path, fetch: Fetch<'_>) -> Result<Backup> 
             if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
         }
         copy = copy_files(&home.data(), folder)?;
-        held = complete_copy(&disk, &config, is_upgraded, fetch);
+        held = complete_copy(&disk, &config, is_upgraded, due, fetch);
     }
     let (first, last) = held.map_err(BackupError::Incomplete)?.into_inner();
     Ok(Backup { first_height: Some(first), final_height: Some(last), ..copy })

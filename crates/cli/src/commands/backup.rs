@@ -36,7 +36,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyhow::Result<()> {
     let (home, runtime) = (Home::new(home), tokio::runtime::Runtime::new()?);
-    let is_current = !partial && runtime.block_on(is_current(&home, global))?;
+    let (due, is_current) =
+        if partial { Default::default() } else { runtime.block_on(standing(&home, global))? };
     let (mut source, mut fetched) = (None, 0_u64);
     let mut fetch = |height| {
         let block = runtime.block_on(async {
@@ -49,8 +50,11 @@ pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyh
         fetched += u64::from(matches!(block, Ok(Some(_))));
         block.map_err(|error| format!("{error:#}"))
     };
-    let Backup { files, bytes, first_height, final_height } =
-        marrowgate_node::backup(&home, &folder, if partial { None } else { Some(&mut fetch) })?;
+    let Backup { files, bytes, first_height, final_height } = marrowgate_node::backup(
+        &home,
+        &folder,
+        if partial { None } else { Some((due, &mut fetch)) },
+    )?;
     let holds = match first_height.zip(final_height) {
         Some((Height(1), last)) => {
             format!("It holds every block up to {last}, of which {fetched} were fetched")
@@ -98,11 +102,11 @@ async fn status_at(url: &str, home: &Home, global: &Global) -> anyhow::Result<St
     Ok(status)
 }
 
-/// Whether the home's node is running and current. One that runs must hold what is final now, by its
-/// own word or by that of the node that the command line names.
-async fn is_current(home: &Home, global: &Global) -> anyhow::Result<bool> {
+/// The final height of the home's node, if it runs, and whether it is current. One that runs must hold
+/// what is final now, by its own word or by that of the node that the command line names.
+async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Height, bool)> {
     let own = || async { status_at(&own_url(home)?, home, global).await };
-    let Ok(mut status) = own().await else { return Ok(false) };
+    let Ok(mut status) = own().await else { return Ok((Height::ZERO, false)) };
     let named = match global.api_is_typed {
         true => Some(status_at(global.url(), home, global).await?),
         false => None,
@@ -121,7 +125,7 @@ async fn is_current(home: &Home, global: &Global) -> anyhow::Result<bool> {
         tokio::time::sleep(POLL).await;
         status = own().await?;
     }
-    Ok(!status.stale)
+    Ok((status.final_height, !status.stale))
 }
 
 /// The node that the command line names, or else the home's own.

@@ -167,6 +167,17 @@ fn a_backup_does_not_claim_a_damaged_block_or_state() {
 }
 
 #[test]
+fn a_backup_does_not_end_at_damage_while_its_node_has_later_final_blocks() {
+    let mut network = Network::launch(1, 0, |plan| plan.params.block_time_ms = 500);
+    network.pay_through(0, Wait::FINAL);
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    zero(&node.home().join("data/chain/blocks-000000000000"), 0..512);
+    let said = refusal(dir, "backup --home node0 copy");
+    assert!(said.contains("final block") && said.contains("incomplete"), "{said}");
+    assert!(has(&dir.join("copy"), "BACKUP-UNFINISHED"));
+}
+
+#[test]
 fn a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so() {
     let network = Network::launch(1, 0, |plan| {
         plan.params.block_time_ms = 100;

@@ -37,6 +37,8 @@ pub enum Incomplete {
     State(#[source] Option<StateError>),
     #[error("final block {0} is damaged, and the node needs it until it next saves its state")]
     Unreplayable(Height),
+    #[error("the node's log is damaged after block {last}, and it has told of final block {due}")]
+    Short { last: Height, due: Height },
 }
 
 /// Gives a block as it is [packed](BlockStore::pack), or `None` if it is known that no producer has
@@ -44,12 +46,13 @@ pub enum Incomplete {
 pub type Fetch<'a> = &'a mut dyn FnMut(Height) -> Result<Option<Vec<u8>>, String>;
 
 /// Adds to the copy on `disk` the segments that it lacks or has damaged. Returns the final blocks of
-/// which it now has all. Only disk format 1 deleted blocks for good, so one that is gone is an error
-/// unless the home `is_upgraded` from that, or a later block was made under it.
+/// which it now has all, up to `due` at least. Only disk format 1 deleted blocks for good, so one that
+/// is gone is an error unless the home `is_upgraded` from that, or a later block was made under it.
 pub fn complete_copy(
     disk: &Arc<dyn Disk>,
     config: &Config,
     is_upgraded: bool,
+    due: Height,
     fetch: Fetch<'_>,
 ) -> Result<RangeInclusive<Height>, Incomplete> {
     let manifest = Manifest::load(&**disk, &config.genesis);
@@ -60,6 +63,9 @@ pub fn complete_copy(
     saved.iter().try_for_each(|it| check_state(&unchanged, config, it.state_root))?;
     let saved = saved.map_or(Height::ZERO, |it| it.height);
     let (mut first, last) = (Height(1), log.finalized().max(saved));
+    if last < due {
+        return Err(Incomplete::Short { last, due });
+    }
     let store = BlockStore::open(disk, log, config)?;
     let shelf = &store.shelf;
     // The newest first, so that each segment's last hash is known from the next.
