@@ -95,8 +95,10 @@ impl Record {
     /// This breaks promises, so it is only for a disk that the operator vouches for.
     #[must_use]
     pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool) -> Self {
-        self.soft_lock.take_if(|lock| lost(&lock.block));
-        self.hard_lock.take_if(|lock| lost(&lock.block));
+        for lock in [&mut self.soft_lock, &mut self.hard_lock] {
+            // Another node may have that block, so the disk counts as an old one.
+            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some();
+        }
         if let Some(vote) = self.last_vote.take_if(|vote| lost(&vote.block)) {
             self.floor = self.floor.max(vote.block.round);
         }

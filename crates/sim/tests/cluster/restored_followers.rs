@@ -63,6 +63,27 @@ fn producers_take_the_state_and_the_segments_of_a_follower_whose_log_begins_late
 }
 
 #[test]
+fn a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers() {
+    let mut net = Net::set_up(1, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (64, 64);
+    });
+    net.run_slots(80);
+    net.mid_slot();
+    let last = Height(net.final_height(1));
+    let hash = |net: &Net, at: usize| {
+        net.replica(at).block_log().reference(last).unwrap().map(|(block, _)| block.hash)
+    };
+    let was = hash(&net, 1).unwrap();
+    net.kill(0);
+    let file = net.files(0, "blocks-").pop().unwrap();
+    (0..512).for_each(|offset| net.nodes[0].disk.spoil(&file, offset));
+    net.nodes[0].config.trust_disk = true;
+    net.start(0);
+    net.until("it has gone on", 60_000, |net| net.final_height(0) > last.0);
+    assert_eq!(hash(&net, 0), Some(was));
+}
+
+#[test]
 fn a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone() {
     let mut net = Net::new(4, 1);
     net.pay(0, ALICE, 50);
