@@ -35,9 +35,9 @@ impl Inclusions {
         all
     }
 
-    /// Whether more modules may be made of `file` than [`Self::copies`] says.
-    pub(crate) fn may_miss_copies(&self, file: &Path) -> bool {
-        let is_root = file.ends_with("src/lib.rs");
+    /// Whether more modules of the project in `dir` may be made of `file` than [`Self::copies`] says.
+    pub(crate) fn may_miss_copies(&self, file: &Path, dir: &Path) -> bool {
+        let is_root = dir.join("src/lib.rs").canonicalize().is_ok_and(|root| root == file);
         self.has_hidden && self.has_path && !is_root
     }
 
@@ -123,6 +123,8 @@ impl Visit<'_> for Search<'_> {
             self.inline.push(path.unwrap_or(name));
             visit::visit_item_mod(self, item);
             self.inline = inline;
+        } else if let Some(path) = path.as_ref().filter(|_| inline.as_os_str().is_empty()) {
+            self.add(self.file.with_file_name("").join(path).canonicalize().ok());
         } else if let Some(path) = path {
             self.find(&[path], &inline);
         } else {

@@ -85,7 +85,13 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
     fs::write(source.join("book.rs"), rows).unwrap();
     fs::write(source.join("bank.rs"), "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;")
         .unwrap();
+    let named = "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;";
+    for (file, text) in [("debts.rs", named), ("debts/book.rs", ""), ("other/src/lib.rs", rows)] {
+        fs::create_dir_all(source.join(file).parent().unwrap()).unwrap();
+        fs::write(source.join(file), text).unwrap();
+    }
     for twice in [
+        "mod book; use book as a; mod debts; use debts as b;",
         "mod book; use book as a; #[path = \"book.rs\"] mod b;",
         "mod r#book; use book as a; #[path = \"book.rs\"] mod b;",
         "mod a { include!(\"book.rs\"); } mod b { include!(\"../src/book.rs\"); }",
@@ -97,6 +103,7 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
         assert!(refusal.contains("would overwrite each other"), "{refusal}");
     }
     for hidden in [
+        "macro_rules! m { ($n:ident) => { #[path = \"other/src/lib.rs\"] mod $n; } } m!(a); m!(b);",
         "macro_rules! m { ($n:ident) => { #[path = \"book.rs\"] mod $n; } } m!(a); m!(b);",
         "macro_rules! m { ($n:ident) => { mod $n; } } m!(book); use book as a; #[path = \"book.rs\"] mod b;",
         "macro_rules! m { ($at:meta, $n:ident) => { #[$at] mod $n; } } m!(path = \"book.rs\", a); m!(path = \"book.rs\", b);",
