@@ -44,6 +44,9 @@ pub(crate) struct Rulebook {
     pub(crate) prices_scanned_depth: bool,
     /// Whether [`crate::namesakes`] lie in a tree of their own.
     pub(crate) sets_namesakes_aside: bool,
+    /// Whether a board's calls wait for those that rules 1 parked. Those had one lane, so the
+    /// board's own earlier calls are among them.
+    pub(crate) keeps_first_order: bool,
     /// The most that a block folds, beside what the last one staged.
     pub(crate) most_folded: fn(&Params) -> u64,
     /// What a call's first run is offered.

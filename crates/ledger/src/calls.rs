@@ -84,7 +84,7 @@ impl Block {
         let (call, progress, layer) = match self.world.open_calls.get(key)?.copied() {
             None => return Ok(None),
             Some(Location::Waiting { contract, ticket }) => {
-                let parked = self.world.lines.line(contract)?.get(ticket)?;
+                let call = self.world.lines.line(contract)?.get(ticket)?;
                 // A stranger's cancels must not be able to void what a board has approved.
                 if self.world.board(contract)?.is_some_and(|board| board.members.contains(&sender))
                 {
@@ -96,8 +96,8 @@ impl Block {
                 // It has had a run that found no place, and will never pay for the one that counts.
                 let tried =
                     if Lane::of(ticket) == Lane::Long { self.first_step } else { Fuel::ZERO };
-                let fuel = tried.min(parked.call.max_units.to_fuel());
-                (parked.call, Progress { fuel, ..Progress::default() }, None)
+                let fuel = tried.min(call.max_units.to_fuel());
+                (call, Progress { fuel, ..Progress::default() }, None)
             }
             Some(Location::Running { contract }) => {
                 let live = self.world.schedule.live(contract)?.clone();

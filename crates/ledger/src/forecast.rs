@@ -4,6 +4,7 @@
 
 use marrowgate_types::{Address, Amount, Params, Units};
 
+use crate::apply::rulebook;
 use crate::block::OWED_RELEASES;
 use crate::lines::Lane;
 use crate::prepaid::Prepaid;
@@ -97,13 +98,13 @@ impl Forecast {
     ) -> Result<(u64, u64)> {
         let locked = self.until_unlocked(contract);
         let (mut ahead, mut blocks) = (0, locked.unwrap_or(0));
-        let Some(line) = self.world.lines.rows.get(contract.0)?.cloned() else {
+        let Some(mut line) = self.world.lines.rows.get(contract.0)?.cloned() else {
             return Ok((0, blocks));
         };
         let board = self.world.board(contract)?;
         let goes_first = board.is_some_and(|it| it.goes_first && it.members.contains(&sender));
         let own = ticket.map_or(if goes_first { Lane::Board } else { Lane::Plain }, Lane::of);
-        for lane in [Lane::Board, Lane::Long, Lane::Plain] {
+        for lane in line.order(rulebook(self.world.charter.rules)?)? {
             let calls = line.lane(lane);
             let count = match ticket {
                 Some(ticket) if lane == own => calls.tree().rank(&ticket.to_be_bytes())?,

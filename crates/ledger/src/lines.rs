@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Amount, TxId, encode};
 
+use crate::block::Rulebook;
 use crate::parked::{Calls, Parked};
-use crate::prepaid::Arrival;
+use crate::prepaid::{Arrival, Prepaid};
 use crate::table::{Row, Table, decode};
 use crate::{Fault, Result, Wait};
 
@@ -162,12 +163,21 @@ impl LineRow {
     }
 
     /// A call that is known to be there.
-    pub(crate) fn get(&self, ticket: u64) -> Result<Parked> {
+    pub(crate) fn get(&self, ticket: u64) -> Result<Prepaid> {
         self.lane(Lane::of(ticket)).get(ticket)
     }
 
     pub(crate) fn len(&self) -> Result<u64> {
         self.lanes.iter().map(Calls::len).sum()
+    }
+
+    fn is_empty(&mut self) -> Result<bool> {
+        for lane in &mut self.lanes {
+            if lane.head()?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The committed calls with their tickets, in the order in which they run if places are free.
@@ -178,10 +188,19 @@ impl LineRow {
             .flatten()
     }
 
+    /// The lanes, in the order in which their next calls run if places are free.
+    pub(crate) fn order(&mut self, rulebook: &Rulebook) -> Result<[Lane; 3]> {
+        let is_old = |(_, it): &(u64, Parked)| it.call.pins.is_none();
+        if rulebook.keeps_first_order && self.lane_mut(Lane::Plain).head()?.is_some_and(is_old) {
+            return Ok([Lane::Plain, Lane::Board, Lane::Long]);
+        }
+        Ok([Lane::Board, Lane::Long, Lane::Plain])
+    }
+
     /// The lane whose first call runs next without a place, if any.
-    pub(crate) fn ready_lane(&mut self) -> Result<Option<Lane>> {
-        for lane in [Lane::Board, Lane::Plain] {
-            if self.lane_mut(lane).head()?.is_some() {
+    pub(crate) fn ready_lane(&mut self, rulebook: &Rulebook) -> Result<Option<Lane>> {
+        for lane in self.order(rulebook)? {
+            if lane != Lane::Long && self.lane_mut(lane).head()?.is_some() {
                 return Ok(Some(lane));
             }
         }
@@ -297,7 +316,7 @@ impl Lines {
         let slot = self.rows.slot(contract.0)?;
         let line = slot.as_mut().ok_or(NO_LINE)?;
         let (turn, was_first) = (line.turn, line.lane_mut(Lane::of(ticket)).remove(ticket)?);
-        if line.ready_lane()?.is_none() && line.lane_mut(Lane::Long).head()?.is_none() {
+        if line.is_empty()? {
             *slot = None;
             self.requeue(contract, Some(turn), None);
         }

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_state::{Tree, Value};
+use marrowgate_state::{Store, Tree, Value};
+use marrowgate_types::Rules;
 
 use crate::prepaid::Prepaid;
 use crate::table::{decode, decode_grown, encode_grown};
@@ -14,6 +15,8 @@ use crate::{Fault, Result};
 /// The most calls that are read before their turn. Never more are than have been taken already,
 /// so a block that visits many lines reads no more than twice what it runs.
 const READ_AHEAD: usize = 2048;
+/// From rules 3 on, a longer input lies behind a link, so that a top-up neither reads nor writes it.
+const MOST_INLINE_BYTES: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct Parked {
@@ -22,16 +25,34 @@ pub(crate) struct Parked {
 }
 
 impl Parked {
-    fn to_value(&self) -> Value {
-        Value::new(encode_grown(&(&self.call, &self.input), self.call.pins))
+    fn to_value(&self, store: &Store) -> Result<Value> {
+        if self.call.prices() <= Rules::SECOND || self.input.len() <= MOST_INLINE_BYTES {
+            return Ok(row(&self.call, &self.input));
+        }
+        let mut apart = store.tree();
+        apart.insert(&[], Value::new(self.input.clone()))?;
+        Ok(row(&self.call, &[]).with_tree(&apart))
     }
 
-    fn from_value(value: &Value) -> Result<Self> {
+    /// Its input is empty if that lies apart.
+    fn from_row(value: &Value) -> Result<Self> {
         let ((call, input), pins) = decode_grown::<(Prepaid, _), _>(&value.bytes)?;
         let mut parked = Self { call, input };
         parked.call.pins = pins;
         Ok(parked)
     }
+
+    fn from_value(value: &Value) -> Result<Self> {
+        let mut parked = Self::from_row(value)?;
+        if value.link_count() > 0 {
+            parked.input = value.tree(0)?.get(&[])?.ok_or(Fault::Corrupt("input"))?.bytes.to_vec();
+        }
+        Ok(parked)
+    }
+}
+
+fn row(call: &Prepaid, input: &[u8]) -> Value {
+    Value::new(encode_grown(&(call, input), call.pins))
 }
 
 /// The calls are those of `tree` that are not `taken`, and then those of `back`.
@@ -74,19 +95,27 @@ impl Calls {
     }
 
     /// A call that is known to be there.
-    pub(crate) fn get(&self, ticket: u64) -> Result<Parked> {
+    pub(crate) fn get(&self, ticket: u64) -> Result<Prepaid> {
         if let Ok(at) = self.back.binary_search_by_key(&ticket, |(ticket, _)| *ticket) {
-            return Ok(self.back[at].1.clone());
+            return Ok(self.back[at].1.call.clone());
         }
-        Parked::from_value(&self.tree.get(&ticket.to_be_bytes())?.ok_or(Fault::Corrupt("ticket"))?)
+        Ok(Parked::from_row(&self.committed(ticket)?)?.call)
+    }
+
+    fn committed(&self, ticket: u64) -> Result<Value> {
+        self.tree.get(&ticket.to_be_bytes())?.ok_or(Fault::Corrupt("ticket"))
     }
 
     /// Changes a call that is known to be there, and leaves it in its place.
-    pub(crate) fn replace(&mut self, ticket: u64, call: Prepaid) -> Result<()> {
-        let parked = Parked { call, ..self.get(ticket)? };
+    pub(crate) fn replace(&mut self, ticket: u64, call: &Prepaid) -> Result<()> {
         self.commit()?;
         self.front.clear();
-        self.tree.insert(&ticket.to_be_bytes(), parked.to_value())?;
+        let old = self.committed(ticket)?;
+        let mut new = row(call, &Parked::from_row(&old)?.input);
+        if old.link_count() > 0 {
+            new = new.with_tree(&old.tree(0)?);
+        }
+        self.tree.insert(&ticket.to_be_bytes(), new)?;
         Ok(())
     }
 
@@ -124,8 +153,10 @@ impl Calls {
             return Ok(());
         }
         let taken = self.taken.drain(..).map(|ticket| (ticket.to_be_bytes(), None));
-        let joined = self.back.drain(..);
-        let joined = joined.map(|(ticket, it)| (ticket.to_be_bytes(), Some(it.to_value())));
+        let (joined, store) = (self.back.drain(..), self.tree.store());
+        let joined =
+            joined.map(|(ticket, it)| Ok((ticket.to_be_bytes(), Some(it.to_value(store)?))));
+        let joined = joined.collect::<Result<Vec<_>>>()?;
         Ok(self.tree.update(taken.chain(joined))?)
     }
 }
@@ -133,14 +164,14 @@ impl Calls {
 #[cfg(test)]
 mod tests {
     use borsh::BorshDeserialize;
-    use marrowgate_state::Store;
-    use marrowgate_types::encode;
+    use marrowgate_types::{Nonce, encode};
     use proptest::prelude::*;
 
     use super::*;
 
     fn parked(ticket: u64) -> Parked {
-        Parked { input: encode(&ticket), call: Prepaid::deserialize(&mut &[0; 512][..]).unwrap() }
+        let call = Prepaid::deserialize(&mut &[0; 512][..]).unwrap();
+        Parked { input: encode(&ticket), call: Prepaid { nonce: Nonce(ticket), ..call } }
     }
 
     proptest! {
@@ -160,7 +191,7 @@ mod tests {
                         prop_assert!(calls.remove(ticket)?);
                     },
                     2 => if let Some(ticket) = model.remove(count / 4) {
-                        prop_assert_eq!(calls.get(ticket)?.input, encode(&ticket));
+                        prop_assert_eq!(calls.get(ticket)?.nonce, Nonce(ticket));
                         prop_assert_eq!(calls.remove(ticket)?, count / 4 == 0);
                     },
                     _ => calls.commit()?,

@@ -145,7 +145,7 @@ impl State {
                     if receipt.status == Status::Waiting(Wait::Place) {
                         blocks = blocks.saturating_add(forecast.until_place(contract, sender)?);
                     }
-                    let call = world.lines.line(contract)?.get(ticket)?.call;
+                    let call = world.lines.line(contract)?.get(ticket)?;
                     (Some(ahead), blocks.max(1), (call.max_units, call.tip))
                 }
             };
@@ -162,7 +162,7 @@ impl State {
             }
             Some(&Location::Waiting { contract, ticket }) => {
                 let line = world.lines.line(contract)?;
-                Some(self.waiting_receipt(&line.get(ticket)?.call, line.wait(ticket)))
+                Some(self.waiting_receipt(&line.get(ticket)?, line.wait(ticket)))
             }
         })
     }

@@ -254,7 +254,7 @@ impl Block {
         let (call, _) = call.raised(self.ledger.genesis(), units, tip).expect("it was billed");
         match self.world.open_calls.get(call.key())?.copied() {
             Some(Location::Waiting { contract, ticket }) => {
-                self.world.lines.calls(contract, Lane::of(ticket))?.replace(ticket, call)?;
+                self.world.lines.calls(contract, Lane::of(ticket))?.replace(ticket, &call)?;
                 (self.rulebook.refile)(&mut self.world, contract, false)?;
             }
             _ => {

@@ -233,7 +233,7 @@ impl World {
                 Some(self.schedule.live(contract)?.call.clone())
             }
             Some(Location::Waiting { contract, ticket }) => {
-                Some(self.lines.line(contract)?.get(ticket)?.call)
+                Some(self.lines.line(contract)?.get(ticket)?)
             }
         })
     }

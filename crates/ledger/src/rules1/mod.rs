@@ -48,6 +48,7 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rates: &RATES,
     prices_scanned_depth: false,
     sets_namesakes_aside: false,
+    keeps_first_order: false,
     most_folded: |_| u64::MAX,
     first_run: |params| params.step_units,
     queue,

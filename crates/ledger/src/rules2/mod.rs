@@ -32,6 +32,7 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rates: &rates::RATES,
     prices_scanned_depth: false,
     sets_namesakes_aside: false,
+    keeps_first_order: false,
     most_folded: shares::most_folded,
     first_run: Params::first_run_units,
     queue: places::queue,

@@ -133,7 +133,7 @@ fn take_turn(
     let (least_step, mut first) = (block.world.charter.params.step_units, None);
     while block.world.lock(contract)?.is_none()
         && let Some(line) = block.world.lines.line_mut(contract)?
-        && let Some(lane) = line.ready_lane()?
+        && let Some(lane) = line.ready_lane(block.rulebook)?
         && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
         && let next = (Terms { tip: call.tip, max_units: call.max_units })
         && shares_turn(order, *first.get_or_insert(next), next, least_step)

@@ -30,6 +30,7 @@ pub(crate) static RULEBOOK: Rulebook = Rulebook {
     rates: &RATES,
     prices_scanned_depth: true,
     sets_namesakes_aside: true,
+    keeps_first_order: true,
     finish: |block, transactions| rules2::finish(block, &cancels::first(transactions)),
     // Computations of reservations that have ended may hold any number of places beyond `max_live`.
     most_live: |_| u64::MAX,

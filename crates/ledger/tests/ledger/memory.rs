@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Burden, Fault, Receipt, Status};
-use marrowgate_types::{Address, Call, MAX_EXTENSIONS, Params, Rules, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Call, MAX_EXTENSIONS, Params, Rules, TxId, Units};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -203,6 +203,29 @@ fn receipts_count_too() {
         assert!(200 * events < MOST_BYTES, "{events}");
     }
     assert_eq!(chain.wait(last).call().unwrap().events.len(), 900);
+}
+
+#[test]
+fn a_top_up_does_not_write_a_waiting_calls_input_again() {
+    let (mut chain, contract) = chain_under(Rules::CURRENT, false);
+    send(&mut chain, alice(), script().idle(100_000).on(contract));
+    let waiting = Vec::from_iter((0..200u8).map(|mark| {
+        let mut padded = script();
+        padded.place(&[mark; 60_000]);
+        let call = capped(padded.hash(&[mark]).on(contract), 1_000);
+        let whole = chain.state().simulate(bob(), &call).unwrap();
+        let transaction = chain.transaction(bob(), Action::Call(call));
+        (transaction.body().nonce, chain.submit(transaction), whole.result.unwrap())
+    }));
+    chain.block();
+    let top_up = |nonce| Action::TopUp { nonce, max_units: Units(1_001), tip: Amount::ZERO };
+    let top_ups = Vec::from_iter(waiting.iter().map(|it| chain.send(bob(), top_up(it.0))));
+    let made = most_made(&mut chain, &top_ups);
+    assert!(made < 200 * 5_000, "{made}");
+    assert!(top_ups.iter().all(|&id| chain.wait(id).status == Status::Succeeded));
+    for (_, id, output) in waiting {
+        assert_eq!(chain.wait(id).call().unwrap().output, output);
+    }
 }
 
 #[test]

@@ -136,6 +136,31 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
 }
 
 #[test]
+fn an_approval_does_not_pass_a_revocation_that_has_waited_since_the_first_release() {
+    for passes_the_second in [false, true] {
+        let mut chain = released(&members(20_000, 8)).with_officers(2);
+        let treasury = chain.treasury;
+        let withdrawal = treasury.withdraw("w", NEW, Amount(5));
+        let proposal = first_approval::<Payment>(&mut chain, ANN, withdrawal.clone());
+        let grant = treasury.grant("g", Amount(1), 20_000);
+        first_approval::<Payment>(&mut chain, ANN, grant.clone());
+        chain.send(BOB, grant);
+        let revocation = chain.send(ANN, treasury.revoke(Part::Fund, proposal));
+        chain.sandbox.block();
+        if passes_the_second {
+            chain.sandbox.go_on_under(Rules::SECOND);
+            chain.sandbox.block();
+        }
+        chain.sandbox.upgrade();
+        let approval = chain.send(BOB, chain.bound(withdrawal));
+        chain.sandbox.block();
+        assert_eq!(chain.sandbox.wait(revocation).status, Status::Succeeded);
+        assert_eq!(chain.sandbox.wait(approval).status, Status::Succeeded);
+        assert_eq!(chain.sandbox.balance(NEW), WEALTH);
+    }
+}
+
+#[test]
 fn an_old_waiting_dividend_lapses_if_the_released_code_changed_the_register_meanwhile() {
     let all = members(20_000, 8);
     let before = released(&all);
