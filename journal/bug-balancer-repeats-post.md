@@ -18,3 +18,5 @@ turned away is never a refusal. After any doubt, `nonce_used` is one only when t
 --nonce` before it can be repeated. `cannot_pay` with no earlier doubt is still believed. It would be wrong if
 a proxy had stored a copy at one node and the sender's money had gone meanwhile or was promised at the next.
 Doubting it would make every transfer from an empty key an unknown outcome.
+
+**Since then.** The fix of F186 doubts `cannot_pay` too.

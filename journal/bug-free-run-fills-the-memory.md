@@ -26,3 +26,5 @@ A dry run of a dividend to 400,000 members raised the node's peak memory by 7 MB
 cannot be simulated, and needs `--max-units`.
 
 **Left.** A run can pass its grant by what 250 units make, about 11 MB by the prices. An audit's rerun of a call has no bound on memory.
+
+**Since then.** The fix of F171 bounds an audit's rerun. `no_such_mix_takes_a_dry_run_past_its_budget` in `crates/ledger/tests/ledger/memory.rs` counts what generated calls really allocate. It fails if a run reports half of that.

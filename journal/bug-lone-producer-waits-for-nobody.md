@@ -11,3 +11,5 @@
 **Cost.** A lone producer on a new disk may be ready for a moment before an archive links to it.
 
 **Left.** Producers among several that pruned under 0.1.0 still wait those 30 s at every start.
+
+**Since then.** The fix of F181 ends that wait.

@@ -9,5 +9,5 @@ An independent, model-run test of the clients found it.
 **Test.** `known-bugs/cases/connectors/old_treasurys_register_is_paid.py`, which `known-bugs/run F187` runs.
 
 **Why it stays open.** To a node that has missed the deployment, that address is exactly like a new key's: a valid point, with no row. So the command
-must pay both or neither, and paying a new key in a halt is promised. What is left is a rule by which a transfer to a register fails in its block. That
-was not tried. It puts a look-up of the recipient's module into every transfer.
+must pay both or neither, and paying a new key in a halt is promised. What is left is a rule by which a transfer to a register fails in its block. There
+was no time to try that. It puts a look-up of the recipient's module into every transfer.

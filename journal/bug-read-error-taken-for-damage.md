@@ -28,3 +28,5 @@ Holding the inbox's mark before the bad page keeps the file in place, but a last
 **Cost.** A lone producer with a bad sector in what a start reads stays down until the disk is mounted again or copied. It used to go on without those records. An unreadable header costs its whole file for that run.
 
 **Left.** The receipt index, the index by account, `checkpoints` and the proofs of double votes are still replaced when they cannot be read. All but the last are made again. The random simulator draws no read errors.
+
+**Since then.** The random simulator draws read errors from seed 1,000,000 on.

@@ -9,3 +9,5 @@
 **Test.** `a_bug_in_a_lane_fails_only_its_request`, with a planted panic, which failed without the fix. It does not cover the process's hook.
 
 **Left.** A panic in a handler outside the lanes still stops the node. Those tasks hold verdicts that others wait for.
+
+**Since then.** The fix of F178 covers those handlers.

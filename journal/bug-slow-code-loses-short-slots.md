@@ -16,7 +16,7 @@ Four producers with 200 ms blocks, on a machine of 32 cores with a load average 
 takes two thirds or more of the time that it counts as. So a producer that gets less than the processor which the count assumes needs more than a slot, and a short slot has few milliseconds to spare.
 No profile was taken of these runs.
 
-**Why it is open.** No fix was built. A floor that leaders could lower would let one leader hold waiting calls back, and the bound on a short call's wait rests on that floor. A lower floor for all
+**Why it is open.** There was no time to build and measure a fix, and those that were weighed have a price. A floor that leaders could lower would let one leader hold waiting calls back, and the bound on a short call's wait rests on that floor. A lower floor for all
 would move the same loss to slower machines, and slow every line. Running ahead already stops by the clock, so what is left is in the rules: at 200 ms the first helping and the new transactions may count as 180 ms.
 The chain goes on meanwhile, and loses nothing but time.
 

@@ -17,3 +17,5 @@ clock replacing one cast 2 s later.
 the old rule.
 
 **Cost, and what is left.** A clock that is behind is not raised when the node is slow.
+
+**Since then.** After the fixes of F182 and F183 nothing is signed in that case.

@@ -11,3 +11,5 @@
 **Test.** `crates/treasury/tests/vote_dates.json` holds both clients to the rule.
 
 **Cost, and what is left.** A wrong clock is then believed, as in release 0.2.0.
+
+**Since then.** The fix of F231 no longer believes that clock. After the fix of F15 the script's follower served nothing, so the script now starts it with `--trust-disk`.

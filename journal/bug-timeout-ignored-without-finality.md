@@ -11,3 +11,5 @@
 **Test.** `a_treasurys_command_keeps_its_time_out_while_an_earlier_call_is_not_final` in `crates/cli/tests/nodes/api/finality.rs`.
 
 **Cost, and what is left.** A payment whose earlier call is not final still cannot be approved until it is.
+
+**Since then.** The fix of F321 leaves that only after a failed or cancelled attempt.

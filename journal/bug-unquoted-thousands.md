@@ -16,3 +16,5 @@ refusal.
 
 **Cost, and what is left.** A file whose shares are all under 1,000 and are followed by a code of three digits
 must be saved with semicolons, with quotes or as a workbook.
+
+**Since then.** A row that also leaves out its last cell is still misread: see F166, and `known-bugs/run F13`.

@@ -50,8 +50,8 @@ class Case:
     by_hand: str = ""
 
     def __post_init__(self) -> None:
-        if self.state not in ("open", "fixed"):
-            raise ValueError(f"{self.name}: the state must be open or fixed")
+        if self.state not in ("open", "fixed", "unshown"):
+            raise ValueError(f"{self.name}: the state must be open, fixed or unshown")
 
     @property
     def script(self) -> Path:
@@ -67,7 +67,7 @@ def judge(case: Case, status: int, output: str) -> End:
     last = "".join(output.splitlines()[-1:])
     if "Traceback (most recent" in output or (status, last.split(":")[0]) not in ((0, "OK"), (1, "BUG")):
         return End.BROKEN
-    if case.state == "fixed":
+    if case.state != "open":
         return End.FAILED if status else End.PASSED
     if not status:
         return End.UNEXPECTED_PASS

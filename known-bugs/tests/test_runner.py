@@ -19,6 +19,7 @@ from runner import HERE, RELEASES, Case, End, judge, table
         ("fixed", 0, "OK: paid once\n", End.PASSED),
         ("fixed", 1, "BUG: paid twice\n", End.FAILED),
         ("fixed", 0, "", End.BROKEN),
+        ("unshown", 1, "BUG: paid twice\n", End.FAILED),
     ],
 )
 def test_only_the_stated_end_is_good(state: str, status: int, output: str, end: End) -> None:
