@@ -170,8 +170,9 @@ mod tests {
     use super::*;
 
     fn parked(ticket: u64) -> Parked {
-        let call = Prepaid::deserialize(&mut &[0; 512][..]).unwrap();
-        Parked { input: encode(&ticket), call: Prepaid { nonce: Nonce(ticket), ..call } }
+        let mut call = Prepaid::deserialize(&mut &[0; 512][..]).unwrap();
+        call.nonce = Nonce(ticket);
+        Parked { input: encode(&ticket), call }
     }
 
     proptest! {
