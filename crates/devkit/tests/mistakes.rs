@@ -25,6 +25,23 @@ fn built(project: &str, items: &str, body: &str) -> Result<Built, BuildError> {
     build(&dir)
 }
 
+/// Adds files to the project `prefixes`, for its root to name.
+fn write_modules() {
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join("prefixes/src");
+    let rows = "pub const ROWS: marrowgate_sdk::prelude::Value<u8> = marrowgate_sdk::prelude::Value::new(super::P);";
+    let naming = "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;";
+    for (file, text) in [
+        ("book.rs", rows),
+        ("bank.rs", naming),
+        ("debts.rs", naming),
+        ("debts/book.rs", ""),
+        ("other/src/lib.rs", rows),
+    ] {
+        fs::create_dir_all(source.join(file).parent().unwrap()).unwrap();
+        fs::write(source.join(file), text).unwrap();
+    }
+}
+
 #[test]
 #[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
 fn compiled_collections_with_one_prefix_are_refused_and_named() {
@@ -80,16 +97,7 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
         let refusal = with(&format!("{pair} {halves}"), "A.set(&n); B.set(&n)").unwrap_err();
         assert!(refusal.to_string().contains("keeps only a part"), "{refusal}");
     }
-    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join("prefixes/src");
-    let rows = "pub const ROWS: marrowgate_sdk::prelude::Value<u8> = marrowgate_sdk::prelude::Value::new(super::P);";
-    fs::write(source.join("book.rs"), rows).unwrap();
-    fs::write(source.join("bank.rs"), "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;")
-        .unwrap();
-    let named = "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;";
-    for (file, text) in [("debts.rs", named), ("debts/book.rs", ""), ("other/src/lib.rs", rows)] {
-        fs::create_dir_all(source.join(file).parent().unwrap()).unwrap();
-        fs::write(source.join(file), text).unwrap();
-    }
+    write_modules();
     for twice in [
         "mod book; use book as a; mod debts; use debts as b;",
         "mod book; use book as a; #[path = \"book.rs\"] mod b;",
