@@ -1,13 +1,17 @@
-# F428: a member with no address is taken for a total
+# F428: a member with no address is dropped as a subtotal
 
-**Found by** an independent, model-run test of the treasury.
+**Found by** an independent, model-run test of the clients and connectors.
 
-**How it showed.** Suma Rao had an id, no address, and as many shares as the rows above her. Her row passed as a subtotal.
+**How it showed.** Suma Rao had an id, 10 shares and no address yet, below one member with 10 shares. The sheet loaded without her, and without a word.
 
-**Cause.** Any word for a total, in any language, made the first cell a label.
+**Cause.** Any word for "total" in the first filled cell made a row a total. Checking its sum was thought to be enough.
 
-**Fix.** Beside an id, a cell of several words is a label only by the word "total".
+**Fix.** A row with shares and an id is a member's, unless the id is the total's label or counts the members above. A label with Sum, Suma or Summa and two capitalised words is a name.
 
-**Test.** `a_member_with_an_id_and_no_address_is_not_taken_for_a_total_by_her_name` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F428`.
+**Tried first.** Distrusting only labels of several words. That still dropped Suma where first names have a column of their own, and Suma Rao where names are the ids.
 
-**What is left.** With the same coincidence of shares, a name that is such a word alone, or that is itself the id, still reads as a subtotal, which it equals cell for cell.
+**Test.** `a_member_with_no_address_is_not_taken_for_a_subtotal` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F428`.
+
+**Cost, and what is left.** A total with other text in the id's column, or labelled `SUM OF SHARES` there, is refused with its line. A member with no address whose id itself reads as a label,
+such as `Suma` or `Total Fitness`, and whose shares equal the sum above, is still dropped: those are the bytes of a sound subtotal
+(`known-bugs/cases/treasury/id_that_reads_as_a_total.py`).

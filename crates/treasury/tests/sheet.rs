@@ -296,11 +296,16 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
 }
 
 #[test]
-fn a_member_with_an_id_and_no_address_is_not_taken_for_a_total_by_her_name() {
-    let with =
-        |name| shares_of(&format!("name,member,address,shares\nAl,1,@1,10\n{name},1b,,10\n"));
-    assert_eq!(with("Suma Rao"), Err(vec![3]));
-    assert_eq!([with("Summe"), with("Grand total")], [Ok(vec![10]), Ok(vec![10])]);
+fn a_member_with_no_address_is_not_taken_for_a_subtotal() {
+    let with = |row: &str| {
+        sheet(&format!("name,member,address,shares\nAnn,1,@1,10\n{row},,10\nBob,3,@2,10\n"))
+    };
+    for member in ["Suma,2", "Suma Rao,2", "Total Fitness,m2", ",Suma Rao", ",Kim Sum"] {
+        assert_eq!(mistakes(with(member).as_bytes()), [(3, Mistake::NoAddress)], "{member}");
+    }
+    for total in ["Suma,", "Suma,1", "Grand total,-", ",Suma", ",Sum of shares", ",North Total"] {
+        assert_eq!(read(with(total).as_bytes()).map(|it| it.len()), Ok(2), "{total}");
+    }
 }
 
 #[test]

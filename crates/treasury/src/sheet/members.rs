@@ -13,11 +13,13 @@ use super::text::DELIMITERS;
 use super::{BadRow, Mistake, SheetErrors};
 use crate::{Former, Member, check_name};
 
-/// The words that mark a row of totals. Its sum is checked, so one that misleads loses nobody.
+/// The words that mark a row of totals.
 const TOTALS: [&str; 12] = [
     "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
     "summa", "somme",
 ];
+/// Those that are also people's names.
+const NAMES: [&str; 3] = ["sum", "suma", "summa"];
 
 pub(super) struct Members<'a> {
     header: Header,
@@ -131,16 +133,23 @@ impl<'a> Members<'a> {
     fn is_labelled_total(&self, row: &Row) -> bool {
         let others = (0..row.cells.len()).filter(|&at| at != self.header.positions[2]);
         let label = others.map(|at| row.value(at)).find(|cell| !cell.is_empty());
-        let id = row.value(self.header.positions[0]);
-        let has_total = |cell: &str| {
-            let lower = cell.to_lowercase();
-            let words = lower.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty());
-            let words: Vec<_> = words.collect();
-            // Beside an id, several words may be a member's name, such as Suma Rao.
-            let may_be_name = !id.is_empty() && cell != id && words.len() > 1;
-            words.iter().any(|it| if may_be_name { *it == "total" } else { TOTALS.contains(it) })
-        };
-        label.into_iter().chain(row.filled().next()).any(has_total)
+        label.into_iter().chain(row.filled().next()).any(|cell| has_word(cell, &TOTALS))
+            && !self.has_members_id(row)
+    }
+
+    /// Whether a row has shares, and an id that is neither a total's label nor its count of members.
+    /// Checking its sum would not do: a member's shares may equal those above.
+    fn has_members_id(&self, row: &Row) -> bool {
+        let [id, _, shares] = self.header.positions.map(|at| row.value(at));
+        if shares.is_empty() || !id.contains(char::is_alphanumeric) {
+            return false;
+        }
+        if has_word(id, &TOTALS) {
+            let capitalised = id.split_whitespace().filter(|it| it.starts_with(char::is_uppercase));
+            return has_word(id, &NAMES) && capitalised.count() > 1;
+        }
+        let since = self.totals.last().map_or(0, |it| it.members_above);
+        !id.parse().is_ok_and(|count| [self.good.len(), self.good.len() - since].contains(&count))
     }
 
     fn add_total(&mut self, row: &Row) {
@@ -266,6 +275,10 @@ fn resembles_member(row: &Row) -> bool {
     let parts = parts.flat_map(|line| line.split(DELIMITERS.map(char::from)));
     let parts: Vec<_> = parts.map(|part| part.trim_matches([' ', '"'])).collect();
     parts.len() >= COLUMNS.len() && parts.into_iter().any(resembles_address)
+}
+
+fn has_word(cell: &str, words: &[&str]) -> bool {
+    cell.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|it| words.contains(&it))
 }
 
 fn is_figure(cell: &str) -> bool {
