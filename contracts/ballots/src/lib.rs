@@ -207,11 +207,16 @@ mod methods {
         Some(Standing { choice: roll.vote_of(&seat).map(|vote| vote.choice), member: member(seat) })
     }
 
-    /// When the member's vote was cast. The next one's `cast_ms` should be later.
+    /// When the member's vote was cast, unless by a key other than the one that is named. The next
+    /// one's `cast_ms` should be later.
     #[view]
     fn last_cast_ms(ballot: String, who: Who) -> Option<u64> {
         let roll = Poll::of(&ballot).roll(&ballot);
-        Some(roll.vote_of(&roll.voter(&who)?)?.cast.0?.time_ms)
+        let cast = roll.vote_of(&roll.voter(&who)?)?.cast.0?;
+        match who {
+            Who::Address(key) if !cast.is_by(key) => None,
+            _ => Some(cast.time_ms),
+        }
     }
 
     #[view]

@@ -27,6 +27,13 @@ pub(crate) struct Cast {
     pub(crate) time_ms: u64,
 }
 
+impl Cast {
+    /// Only one key's dates are compared, so that a stolen key's cannot bind the next.
+    pub(crate) fn is_by(&self, key: Address) -> bool {
+        self.key_start == key.0.as_chunks().0[0]
+    }
+}
+
 /// The register as it was when a ballot was opened.
 pub(crate) struct Roll {
     pub(crate) ballot: u32,
@@ -44,7 +51,7 @@ impl Roll {
             self.refuse(key, held_ms)
         };
         let last = self.vote_of(&voter).and_then(|vote| Some((vote.choice, vote.cast.0?)));
-        let last = last.filter(|(_, cast)| cast.key_start == key_start);
+        let last = last.filter(|(_, cast)| cast.is_by(key));
         let last_ms = last.map_or(0, |(_, cast)| cast.time_ms);
         let time_ms = cast_ms.unwrap_or(context.held_ms.max(last_ms));
         // Of two votes with one time, nothing tells which was signed later. The second to arrive is

@@ -60,7 +60,7 @@ mod tests {
     fn the_modules_of_rules_3_are_the_pinned_ones() {
         assert_eq!(
             Hash::of(&MODULES.concat()).to_string(),
-            "074bc361260af4b9f0b0cdc5a49f8f529e073157ed1795b85b8147d8c8fb56f6",
+            "d750732214669da4e6c9b276e896cf5a124408ccca4273d74825d1654279f216",
             "These modules are part of rules 3. If a release has had those rules, put the old files \
              back, and bring in new ones with the move to a new version. Otherwise pin this hash."
         );

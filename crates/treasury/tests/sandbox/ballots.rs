@@ -146,7 +146,12 @@ fn a_stolen_key_cannot_cast_a_vote_that_the_new_key_cannot_replace() {
     let mut chain = open_ballot();
     chain.run::<()>(BOB, chain.treasury.cast("b", YES, u64::MAX));
     chain.amend(&[Change::Move { id: "bob".into(), address: CAT }]);
+    let date_to_pass = |chain: &Chain| -> Option<u64> {
+        chain.view(chain.treasury.ballots, "last_cast_ms", ("b", Who::Address(CAT)))
+    };
+    assert_eq!(date_to_pass(&chain), None);
     chain.run::<()>(CAT, chain.treasury.cast("b", NO, 1));
+    assert_eq!(date_to_pass(&chain), Some(1));
     assert_eq!(close_and_tally(&mut chain).shares, [0, 10]);
 }
 
