@@ -6,6 +6,6 @@
 
 **Cause.** The fix of F320 takes the chain's time from `/v1/activity`, whose 128 blocks must come within the 2 s that a vote's reads may take.
 
-**Fix.** `/v1/activity` takes a `limit`, and the Rust client asks for one block. The reply is dated as before. An earlier release's node ignores the limit.
+**Fix.** `/v1/activity` takes a `limit`, and both clients ask for one block. The reply is dated as before. An earlier release's node ignores the limit.
 
-**Test.** `the_activity_can_be_limited_to_the_latest_block` in `crates/cli/tests/nodes/api/client.rs`, and `known-bugs/run F363`.
+**Test.** `the_activity_can_be_limited_to_the_latest_block` in `crates/cli/tests/nodes/api/client.rs`, its like in `web/test/client.test.ts`, and `known-bugs/run F363`.

@@ -65,7 +65,7 @@ export class Client {
   async time(): Promise<number> {
     // Any node serves its status, however far behind, but only a current one serves these.
     const current = new Client(this, { level: "confirmed", allowStale: false });
-    const { height, blocks } = await current.activity();
+    const { height, blocks } = await current.activity(1);
     const last = blocks.at(-1);
     return (last?.height === height ? last : await current.block(height)).time;
   }
@@ -82,8 +82,8 @@ export class Client {
   }
 
   /** The size of each of the latest confirmed blocks, and how long it took to become final. */
-  activity(): Promise<api.Activity> {
-    return this.#http.request("/v1/activity");
+  activity(limit?: number): Promise<api.Activity> {
+    return this.#http.request("/v1/activity", { query: limit === undefined ? {} : { limit } });
   }
 
   /** Each producer's health as the node sees it, and how many more may fail. */

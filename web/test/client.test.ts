@@ -12,6 +12,19 @@ const { client, signer } = net;
 const genesis = await client.genesis();
 after(() => net.stop());
 
+test("the chain's time is read from one block, which a thin link soon delivers", async (t) => {
+  await until(async () => (await client.activity()).blocks.length > 1);
+  const [real, counts] = [fetch, [] as number[]];
+  t.mock.method(globalThis, "fetch", async (url: URL, request: RequestInit) => {
+    const reply = await real(url, request);
+    const { blocks } = await reply.clone().json();
+    if (blocks) counts.push(blocks.length);
+    return reply;
+  });
+  await client.time();
+  assert.deepEqual(counts, [1]);
+});
+
 test("a transfer becomes final once, however often it is sent, and its balance is proven", async () => {
   const to = mg.Key.generate().address;
   const transfer = signer.sign({ type: "transfer", to, amount: mg.parseCoins("12.50", 6) });
