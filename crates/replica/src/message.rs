@@ -1,11 +1,12 @@
 //! The wire protocol.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_types::{
-    BatchHash, Block, BlockHash, Certificate, Hash, Height, Transaction, encode,
+    BatchHash, Block, BlockHash, Certificate, Hash, Height, ProducerId, Transaction, encode,
 };
 
 use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
@@ -91,8 +92,13 @@ pub enum Message {
     Vouched(Vec<BatchHash>),
     /// Along a link of the follower tree.
     Tending(Tending),
-    /// Between producers, after a gap on their link: send your urgent batches, and then this stamp.
-    Flush(u64),
+    /// Between producers, after a gap on their link: send your urgent batches, and then the stamp.
+    Flush {
+        /// The asker's uptime, which the answer repeats.
+        asked_ms: u64,
+        /// The producers that the asker does not hear, whose cancels it wants too.
+        unheard: BTreeSet<ProducerId>,
+    },
     /// The answer, behind those batches.
     Flushed(u64),
 }
@@ -229,7 +235,7 @@ impl Message {
             | Self::Status(_)
             | Self::Pulse(_)
             | Self::Vouched(_)
-            | Self::Flush(_)
+            | Self::Flush { .. }
             | Self::Join(_)
             | Self::Tending(_)
             | Self::Placed { .. }
@@ -255,7 +261,7 @@ impl Message {
             Self::Transactions(_) => "transactions",
             Self::Certified { .. } => "certified",
             Self::UpToDate => "up_to_date",
-            Self::Flush(_) => "flush",
+            Self::Flush { .. } => "flush",
             Self::Flushed(_) => "flushed",
             Self::Join(_) => "join",
             Self::Tending(_) => "tending",

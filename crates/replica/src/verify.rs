@@ -106,7 +106,7 @@ impl Verifier {
                     "only producers vouch, for a few batches",
                 )?;
             }
-            Message::Flush(_) | Message::Flushed(_) => {
+            Message::Flush { .. } | Message::Flushed(_) => {
                 require(self.is_producer && from.producer().is_some(), "only producers flush")?;
             }
             Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),

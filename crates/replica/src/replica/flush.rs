@@ -4,8 +4,10 @@
 //! that of batches. So after each gap on a link a producer asks the other to *flush*: to send its urgent
 //! batches, and behind them an answer. Until enough have, its blocks name no batch.
 //!
-//! A cancel's author may have died, or be the last to link again. So a flush also *passes on* the other
-//! authors' cancels, which are taken until their author has flushed.
+//! A cancel's author may have died, or be the last to link again. So a flush also *passes on* the cancels
+//! of the authors that the asker does not hear. They are taken until their author has flushed.
+
+use std::collections::BTreeSet;
 
 use marrowgate_types::{ProducerId, Timestamp};
 
@@ -49,14 +51,20 @@ impl Replica {
                 && flushes.is_awaited(now_ms)
                 && flushes.ask_ms <= now_ms
         });
+        if due.is_empty() {
+            return;
+        }
         for &peer in &due {
             let again_ms = now_ms + heartbeat_ms(&self.params);
             self.peers.links.entry(peer).and_modify(|link| link.flushes.ask_ms = again_ms);
         }
-        self.send(due, &Message::Flush(now_ms));
+        let link = |id| self.peers.links.get(&Peer::Producer(id));
+        let all = self.verifier.committee.ids();
+        let unheard = all.filter(|&id| !link(id).is_some_and(|it| self.is_heard(it))).collect();
+        self.send(due, &Message::Flush { asked_ms: now_ms, unheard });
     }
 
-    pub(super) fn flush(&mut self, to: Peer, asked_ms: u64) {
+    pub(super) fn flush(&mut self, to: Peer, asked_ms: u64, unheard: &BTreeSet<ProducerId>) {
         // It is asked again, and may have cancels on its disk.
         if !self.mempool.knows_its_inbox() {
             return;
@@ -70,14 +78,15 @@ impl Replica {
         // A cancel may still wait in the outbox.
         self.seal_for_block();
         let urgent: Vec<_> = self.batches.own(0).filter(|it| it.kind().is_pressing()).collect();
-        for batch in urgent.into_iter().chain(self.cancels_to_pass_on(to)) {
+        for batch in urgent.into_iter().chain(self.cancels_to_pass_on(to, unheard)) {
             self.send(vec![to], &Message::Batches(vec![batch]));
         }
         self.send(vec![to], &Message::Flushed(asked_ms));
     }
 
-    fn cancels_to_pass_on(&self, to: Peer) -> Vec<HeldBatch> {
-        let batches = self.batches.others_cancels().filter(|it| to != Peer::Producer(it.author()));
+    fn cancels_to_pass_on(&self, to: Peer, unheard: &BTreeSet<ProducerId>) -> Vec<HeldBatch> {
+        let is_wanted = |author| to != Peer::Producer(author) && unheard.contains(&author);
+        let batches = self.batches.others_cancels().filter(|it| is_wanted(it.author()));
         let most_bytes = PASSED_ON_BYTES / self.verifier.committee.size();
         fill(most_bytes, batches.cloned(), |batch| batch.size_bytes())
     }

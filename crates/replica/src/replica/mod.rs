@@ -361,7 +361,7 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
             Message::Vouched(_) => {}
-            Message::Flush(asked_ms) => self.flush(from, asked_ms),
+            Message::Flush { asked_ms, unheard } => self.flush(from, asked_ms, &unheard),
             Message::Flushed(asked_ms) => self.flushed(from, asked_ms),
             Message::Archive(talk) => self.hear_of_archive(from, talk),
             Message::Join(place) => self.join(from, place, false),

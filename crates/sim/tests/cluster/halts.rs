@@ -1,5 +1,9 @@
 //! What still gets through while a node gets no blocks, or just after.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use marrowgate_replica::{HeldBatch, Lane, Message, Relation, Settings};
 use marrowgate_types::{Action, Batch, BatchKind, Nonce, ProducerId, Units};
 
@@ -230,4 +234,27 @@ fn cancels_in_anothers_name_are_taken_only_while_it_is_not_heard_and_only_two_bl
     };
     assert_eq!([0, 2].map(&mut is_taken), [false, false]);
     assert_eq!((0..30).filter(|_| is_taken(3)).count(), 2 * 100_000 / (50 * 233));
+}
+
+#[test]
+fn nobody_passes_on_the_cancels_of_an_author_that_the_asker_hears() {
+    let mut net = Net::new(7, 0);
+    net.run_slots(4);
+    (3..7).for_each(|at| net.kill(at));
+    net.run_slots(10);
+    let cancel = net.sign(Action::Cancel { nonce: Nonce(1 << 40) });
+    assert_eq!(net.submit(0, vec![cancel]), [Ok(())]);
+    net.run_slots(4);
+    let passed_on = Arc::new(AtomicUsize::new(0));
+    let count = passed_on.clone();
+    net.tamper = Some(Box::new(move |from, _, message| {
+        count.fetch_add(usize::from(from == 1 && matches!(message, Message::Batches(_))), Relaxed);
+        Some(message)
+    }));
+    for (unheard, expected) in [(3, 0), (0, 1)] {
+        let unheard = [ProducerId(unheard)].into();
+        net.deliver(2, 1, Message::Flush { asked_ms: 0, unheard });
+        net.run_slots(4);
+        assert_eq!(passed_on.load(Relaxed), expected);
+    }
 }
