@@ -6,6 +6,13 @@
 
 **Cause.** Salvage follows headers down from a known block, so it needs every later segment that has no seal.
 
-**Open.** No fix fits the present format. A header names only its parent, and a block that has left the log has no certificate. With one header gone and no seal,
-nothing signed leads to the blocks before it. Running them from the genesis shows only that they are some valid chain, so a lone peer could put its own in the place of the real one.
-A fix needs a backup that keeps a final certificate with each segment, and a request for it. `known-bugs/run F360` shows it.
+**Fix.** `backup` writes each segment's headers a second time, as `headers-S`, and a node gives those where it cannot read the blocks. They are checked by their hashes like any others.
+
+**Rejected.** Without those headers or a seal, nothing ties the earlier blocks to the chain: blocks carry no signature, so a stranger's made-up past would run as well as the true one.
+Seals in a follower's backup would need a new route, and a way for producers to fetch from a follower that is no archive.
+
+**Cost.** A backup reads each segment once more, and has one more small file for it, which an archive that is restored from it keeps.
+
+**Left.** Segments after the damage that no producer has still stay with the follower, since their receipts need every earlier block. The producers count them as lacking. A backup that an earlier release made has no second copy.
+
+**Tests.** `crates/sim/tests/cluster/salvage.rs`, and `known-bugs/run F360`.

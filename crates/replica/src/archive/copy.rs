@@ -98,6 +98,7 @@ pub fn complete_copy(
                 None => {}
             }
         }
+        super::headers::save(&store, segment)?;
         // Others may be restored from older copies, so the blocks stay until the pieces are counted anew.
         if let Some((seal, Stage::Shared)) = shelf.own_seal(segment) {
             shelf.save_seal(&seal, Stage::Sealed)?;

@@ -29,6 +29,7 @@ mod download;
 mod files;
 mod forgone;
 mod gather;
+mod headers;
 mod notes;
 mod rebuild;
 mod rerun;

@@ -372,6 +372,7 @@ impl BlockStore {
             && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
         let is_spare = shelf.parts(segment).contains(&Part::Whole) && !shelf.keeps_wholes();
         if done && is_spare && !shelf.is_wanted(segment, Part::Whole) {
+            super::headers::remove(shelf, segment)?;
             shelf.remove(segment, Part::Whole)?;
         }
         Ok(())

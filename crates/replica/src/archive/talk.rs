@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature, encode};
+use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature};
 
 use super::code::{self, Piece, STRIPE_BYTES, Seal, Stripe};
 use super::files::Stage;
@@ -107,7 +107,7 @@ pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, Log
     if let Some(index) = item.block.filter(|_| !shelf.cache.has(item)) {
         let packed = match shelf.heights_of(item.segment).nth(index as usize) {
             Some(height) => store.packed(Height(height))?,
-            None => store.headers(item.segment)?.map(|headers| encode(&headers)),
+            None => super::headers::read(store, item.segment)?,
         };
         let packed = packed.unwrap_or_default();
         shelf.cache.make_room_for_block(packed.len().div_ceil(STRIPE_BYTES));

@@ -1,7 +1,9 @@
 //! Old blocks that only a follower has: the producers have deleted them, or have lost their disks.
 
+use std::sync::Arc;
+
 use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
-use marrowgate_replica::{Message, Status};
+use marrowgate_replica::{Lookup, Message, Status, complete_copy};
 use marrowgate_types::Height;
 
 use crate::ALICE;
@@ -93,6 +95,16 @@ fn a_producer_on_a_tight_disk_fetches_no_share_of_what_the_others_have_salvaged_
     assert_it_is_spare_once_none_lacks_any(&mut net, 120_000);
 }
 
+/// Every producer loses its disk. No node is started.
+fn restore_at_the_follower(net: &mut Net, backup: MemDisk) {
+    for at in 0..FOLLOWER {
+        net.replace_disk(at, MemDisk::new());
+        net.nodes[at].config.trust_disk = true;
+    }
+    backup.replace(COPY_MARK, &[]).unwrap();
+    net.replace_disk(FOLLOWER, backup);
+}
+
 /// A follower that keeps little starts on the backup of a producer, and every other disk is lost.
 fn restore_producers_backup_at_a_follower(is_archive: bool) {
     let mut net = Net::set_up(FOLLOWER, 1, |setup| {
@@ -104,12 +116,7 @@ fn restore_producers_backup_at_a_follower(is_archive: bool) {
     net.run_slots(60);
     net.mid_slot();
     let (last, backup) = (net.final_height(0), net.nodes[0].disk.copy());
-    backup.replace(COPY_MARK, &[]).unwrap();
-    for at in 0..FOLLOWER {
-        net.replace_disk(at, MemDisk::new());
-        net.nodes[at].config.trust_disk = true;
-    }
-    net.replace_disk(FOLLOWER, backup);
+    restore_at_the_follower(&mut net, backup);
     let settings = &mut net.nodes[FOLLOWER].config.settings;
     (settings.keep_blocks, settings.archive) = (Some(4), Some(false));
     (0..=FOLLOWER).rev().for_each(|at| net.start(at));
@@ -132,4 +139,33 @@ fn a_follower_keeps_the_sealed_segments_of_a_backup_until_the_producers_have_the
 #[test]
 fn a_follower_keeps_a_backups_log_beyond_its_window_until_the_producers_have_it() {
     restore_producers_backup_at_a_follower(false);
+}
+
+#[test]
+fn a_damaged_segment_of_a_backup_keeps_no_earlier_one_from_the_producers() {
+    let mut net = Net::set_up(FOLLOWER, 1, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 8);
+    });
+    net.kill(FOLLOWER);
+    net.nodes[FOLLOWER].config.settings.keep_blocks = Some(4);
+    net.start(FOLLOWER);
+    net.pay(0, ALICE, 50);
+    net.run_slots(60);
+    net.mid_slot();
+    let (backup, store) = (net.nodes[FOLLOWER].disk.copy(), net.replica(0).block_store());
+    let mut fetch = |height| match store.block(height) {
+        Ok(Lookup::Found(block)) => Ok(Some(store.pack(&block))),
+        _ => Ok(None),
+    };
+    let disk: Arc<dyn Disk> = Arc::new(backup.clone());
+    complete_copy(&disk, &net.nodes[FOLLOWER].config, false, Height::ZERO, &mut fetch).unwrap();
+    backup.spoil("whole-000000003", 40);
+    restore_at_the_follower(&mut net, backup);
+    (0..=FOLLOWER).rev().for_each(|at| net.start(at));
+    net.until("the sound ones are shared", 240_000, |net| {
+        (0..FOLLOWER).all(|at| net.files(at, "shared-000000002").len() == 1)
+    });
+    assert!(net.files(0, "piece-000000003").is_empty() && !lacks_none(&net));
+    net.kill(FOLLOWER);
+    recall_all(&mut net, 0, 24);
 }
