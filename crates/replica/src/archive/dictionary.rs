@@ -44,6 +44,14 @@ fn names(dictionary: u64, first: usize) -> [String; 2] {
     ["", "-twin"].map(|twin| format!("{PREFIX}{dictionary:06}-{first}{twin}"))
 }
 
+/// Writes one of two twins again. The other still serves if that fails.
+fn mend(disk: &dyn Disk, name: &str, addresses: &[u8]) {
+    tracing::warn!(file = name, "making a damaged file again: check the disk's health");
+    if let Err(error) = save_record(disk, name, FORMAT, addresses) {
+        tracing::warn!(%error, "a file of addresses has only one sound copy");
+    }
+}
+
 /// The dictionaries that are in memory.
 #[derive(Debug)]
 pub(super) struct Dictionaries(Mutex<Open>);
@@ -106,15 +114,16 @@ impl Dictionaries {
         let addresses = loaded.addresses.get_mut();
         let mut is_settled = true;
         let mut load = |first| {
-            let mut may_pass = false;
-            let file = names(number, first).iter().find_map(|name| {
-                let loaded = load_record(disk, name, FORMAT);
-                may_pass |=
-                    matches!(loaded, Err(DiskError::Io { .. } | DiskError::Unreadable { .. }));
-                loaded.ok()?
-            });
-            is_settled = file.is_some() || !may_pass;
-            file
+            let copies = names(number, first).map(|name| (load_record(disk, &name, FORMAT), name));
+            let file = copies.iter().find_map(|(loaded, _)| loaded.as_ref().ok()?.clone());
+            let may_pass = |(loaded, _): &(Result<_, _>, _)| {
+                matches!(loaded, Err(DiskError::Io { .. } | DiskError::Unreadable { .. }))
+            };
+            is_settled = file.is_some() || !copies.iter().any(may_pass);
+            let file = file?;
+            let spoilt = copies.iter().filter(|(loaded, _)| !matches!(loaded, Ok(Some(_))));
+            spoilt.for_each(|(_, name)| mend(disk, name, &file));
+            Some(file)
         };
         // What follows a lost file is of no use, and the wholes that need it are made again.
         while let Some(file) = load(addresses.len()) {
@@ -184,6 +193,18 @@ mod tests {
     use super::*;
     use crate::log::packing::pack;
     use crate::log::packing::tests::{CHAIN, varied};
+
+    #[test]
+    fn either_twin_is_made_again_from_the_other_when_they_are_read() {
+        let (disk, whole) = (MemDisk::new(), pack(CHAIN, &varied(&[(0, 1, 2), (1, 2, 3)])));
+        let mut numbering = Dictionaries::after(&[]).numbering();
+        let (short, number) = (numbering.shorten(&whole), numbering.save(&disk).unwrap());
+        for name in names(number, 0).iter().cycle().take(3) {
+            disk.spoil(name, 30);
+            let restarted = Dictionaries::after(&disk.list().unwrap());
+            assert_eq!(restarted.expand(&disk, number, &short).as_ref(), Some(&whole));
+        }
+    }
 
     proptest! {
         #[test]

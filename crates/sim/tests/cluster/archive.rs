@@ -374,7 +374,7 @@ fn an_archive_that_loses_its_dictionary_makes_its_wholes_again() {
     assert!((1..=16).all(|it| net.recall(3, Height(it)).unwrap()), "one of the two is enough");
     net.kill(3);
     net.partition([]);
-    net.nodes[3].disk.spoil(&twins[1], 40);
+    twins.iter().for_each(|it| net.nodes[3].disk.spoil(it, 40));
     net.start(3);
     net.run_slots(100);
     assert!(net.files(3, "addresses-").iter().any(|it| it.starts_with("addresses-000001")));
