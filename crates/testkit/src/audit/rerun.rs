@@ -108,13 +108,14 @@ fn is_followed_by_a_cancel(id: TxId, contract: Address, receipts: &[Receipt]) ->
     })
 }
 
-/// The state after a block, less the contracts that its `later` receipts deployed.
+/// The state after a block, less the contracts that its `later` receipts deployed. It is made anew even
+/// if there are none, since a state of earlier rules that has been read holds all that their move writes.
 fn without_later(after: &State, later: &[Receipt]) -> Result<State> {
     let deployed = Vec::from_iter(later.iter().filter_map(|it| match (&it.kind, &it.status) {
         (Kind::Deploy { contract }, Status::Succeeded) => Some(*contract),
         _ => None,
     }));
-    if deployed.is_empty() { Ok(after.clone()) } else { after.without(&deployed) }
+    after.without(&deployed)
 }
 
 fn is_undisturbed(
