@@ -6,7 +6,7 @@
 
 **Cause.** The option drops a lock on a block that the disk lacks, but the disk still counted as current, so the producer did not wait for followers.
 
-**Fix.** A disk that has lost a locked block counts as an old one.
+**Fix.** A lone producer's disk that has lost a locked block counts as an old one. Doing so for any producer caused F377.
 
 **Test.** `a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `known-bugs/run F367`.
 Its first draft damaged one byte, which the log reads past, and so passed without the fix.

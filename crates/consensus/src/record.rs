@@ -93,11 +93,13 @@ impl Record {
     /// The same record without whatever names a block that the disk has `lost`. A copy that was
     /// taken file by file can be locked on a block that nobody holds, and would wait for ever.
     /// This breaks promises, so it is only for a disk that the operator vouches for.
+    ///
+    /// A producer that `is_alone` can get such a block only from a follower, so its disk then counts as
+    /// an old one. Among others that would cost a bare majority its vote.
     #[must_use]
-    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool) -> Self {
+    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool, is_alone: bool) -> Self {
         for lock in [&mut self.soft_lock, &mut self.hard_lock] {
-            // Another node may have that block, so the disk counts as an old one.
-            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some();
+            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some() && is_alone;
         }
         if let Some(vote) = self.last_vote.take_if(|vote| lost(&vote.block)) {
             self.floor = self.floor.max(vote.block.round);

@@ -346,8 +346,9 @@ impl Upkeep {
                 "the disk has too little room for this node's share of old blocks: make room, and \
                  replace no other disk until then"
             );
+        } else {
+            self.rebuild.failed(segment, patience_ms);
         }
-        self.rebuild.failed(segment, patience_ms);
         let retry = self.unfilled.entry(segment).or_default();
         retry.due_ms = now_ms + (RETRY_MS << retry.failures.min(16)).min(LONGEST_RETRY_MS);
         retry.failures += 1;

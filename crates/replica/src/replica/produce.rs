@@ -68,7 +68,7 @@ impl Producer {
         if config.trust_disk {
             let finalized = tree.trunk.finalized().block;
             let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
-            record = record.map(|record| record.without(lost));
+            record = record.map(|record| record.without(lost, committee.size() == 1));
         }
         let signer =
             if config.sign_votes { Signer::Key(config.key.clone()) } else { Signer::Blank };

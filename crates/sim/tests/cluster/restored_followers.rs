@@ -84,6 +84,24 @@ fn a_lone_producer_that_lost_its_last_blocks_to_damage_goes_on_from_a_followers(
 }
 
 #[test]
+fn three_of_four_go_on_though_one_lost_its_last_blocks_to_damage() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (64, 64);
+    });
+    net.run_slots(80);
+    net.mid_slot();
+    let last = net.final_height(1);
+    (0..4).for_each(|at| net.kill(at));
+    let file = net.files(0, "blocks-").pop().unwrap();
+    (0..512).for_each(|offset| net.nodes[0].disk.spoil(&file, offset));
+    for at in 0..3 {
+        net.nodes[at].config.trust_disk = true;
+        net.start(at);
+    }
+    net.until("they have gone on", 60_000, |net| net.final_height(1) > last + 2);
+}
+
+#[test]
 fn a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone() {
     let mut net = Net::new(4, 1);
     net.pay(0, ALICE, 50);

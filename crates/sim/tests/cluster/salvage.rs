@@ -95,6 +95,23 @@ fn a_producer_on_a_tight_disk_fetches_no_share_of_what_the_others_have_salvaged_
     assert_it_is_spare_once_none_lacks_any(&mut net, 120_000);
 }
 
+#[test]
+fn a_wiped_producer_with_no_room_for_its_share_is_rebuilding_until_room_is_made() {
+    let mut net = Net::set_up(4, 0, |setup| {
+        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 8);
+        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(4), 4);
+    });
+    net.run_slots(60);
+    net.replace_disk(3, MemDisk::new());
+    net.nodes[3].disk.set_capacity(Some(160 << 20));
+    net.start(3);
+    net.run_ms(150_000);
+    assert!(net.view(3).voting && net.view(3).is_rebuilding);
+    net.nodes[3].disk.set_capacity(None);
+    net.until("it has its share", 300_000, |net| !net.view(3).is_rebuilding);
+    assert!(!net.files(3, "piece-000000000").is_empty());
+}
+
 /// Every producer loses its disk. No node is started.
 fn restore_at_the_follower(net: &mut Net, backup: MemDisk) {
     for at in 0..FOLLOWER {

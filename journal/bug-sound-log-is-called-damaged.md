@@ -1,0 +1,7 @@
+# F382: a sound log file is called damaged
+
+**Found by** an independent, model-run test of the changes to history, and seen by two others.
+
+**How it shows.** A node with a short window sometimes logs that a `blocks-N` file is damaged at byte 0, after a state sync. Nothing is lost.
+
+**Cause.** Probably a read of a file that was just deleted from the window. There was no time to trace it, and it has no test.
