@@ -6,7 +6,7 @@
 
 **Cause.** The fix of F310 knew the root by the end of its path. And a `path` outside braces was looked for in that folder first, where the compiler looks only beside the file.
 
-**Fix.** The root is the project's own file, and such a `path` is looked for where the compiler looks.
+**Fix.** Such a `path` is looked for where the compiler looks. Counting only the project's own root caused F385, whose fix replaced that part.
 
 **Test.** Two rows of `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, of which the first was seen to fail, and `known-bugs/run F368`.
 

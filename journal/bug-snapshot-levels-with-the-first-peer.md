@@ -11,3 +11,5 @@
 **Test.** `in_a_halt_a_follower_catches_up_from_a_second_producer_if_its_first_is_behind` in `crates/sim/tests/cluster/followers.rs`, and `known-bugs/run F345`.
 
 **What is left.** Until it reaches that node it serves what the first had, marked as stale. That is the limit of [F15](bug-follower-snapshot-goes-back.md).
+
+**A doubt.** In one later run, with producers at three heights, a rolled-back follower stayed at the middle one for 45 s. That did not repeat.

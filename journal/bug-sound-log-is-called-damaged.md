@@ -1,6 +1,6 @@
 # F382: a sound log file is called damaged
 
-**Found by** an independent, model-run test of the changes to history, and seen by two others.
+**Found by** an independent, model-run test of the changes to history.
 
 **How it shows.** A node with a short window sometimes logs that a `blocks-N` file is damaged at byte 0, after a state sync. Nothing is lost.
 

@@ -18,6 +18,8 @@ pub(crate) struct Inclusions {
     has_hidden: bool,
     /// Some gives a path. Without one, no two lead to the same file.
     has_path: bool,
+    /// One that cannot be followed may lead to a `lib.rs`. Otherwise those are compiled once, as crates.
+    may_name_a_root: bool,
 }
 
 impl Inclusions {
@@ -35,9 +37,9 @@ impl Inclusions {
         all
     }
 
-    /// Whether more modules of the project in `dir` may be made of `file` than [`Self::copies`] says.
-    pub(crate) fn may_miss_copies(&self, file: &Path, dir: &Path) -> bool {
-        let is_root = dir.join("src/lib.rs").canonicalize().is_ok_and(|root| root == file);
+    /// Whether more modules may be made of `file` than [`Self::copies`] says.
+    pub(crate) fn may_miss_copies(&self, file: &Path) -> bool {
+        let is_root = file.ends_with("src/lib.rs") && !self.may_name_a_root;
         self.has_hidden && self.has_path && !is_root
     }
 
@@ -96,6 +98,10 @@ impl Search<'_> {
                 }
                 TokenTree::Ident(word) if word == "include" && has(at + 1, '!') => true,
                 TokenTree::Ident(word) if word == "mod" => false,
+                TokenTree::Literal(text) => {
+                    self.all.may_name_a_root |= text.to_string().contains("lib.rs");
+                    continue;
+                }
                 _ => continue,
             };
             self.all.has_hidden = true;
@@ -139,7 +145,10 @@ impl Visit<'_> for Search<'_> {
         self.all.has_path = true;
         match call.parse_body::<LitStr>() {
             Ok(path) => self.add(self.file.with_file_name(path.value()).canonicalize().ok()),
-            Err(_) => self.all.has_hidden = true,
+            Err(_) => {
+                self.all.has_hidden = true;
+                self.scan(call.tokens.clone());
+            }
         }
     }
 }

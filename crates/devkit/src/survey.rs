@@ -118,7 +118,7 @@ pub(crate) fn check(
         return Err(BadStorage::Repeated(site.to_string()));
     }
     let is_uncounted =
-        |it: &&Site<'_>| it.source(dir).is_some_and(|it| inclusions.may_miss_copies(&it, dir));
+        |it: &&Site<'_>| it.source(dir).is_some_and(|it| inclusions.may_miss_copies(&it));
     if let Some(site) = sites.iter().find(is_uncounted) {
         return Err(BadStorage::Uncounted(site.to_string()));
     }

@@ -126,6 +126,7 @@ fn compiled_collections_with_one_prefix_are_refused_and_named() {
     for once in [
         "mod book; #[cfg(test)] #[path = \"book.rs\"] mod again;",
         "macro_rules! m { ($n:ident) => { mod $n; } } m!(book);",
+        "#[path = \"other/src/lib.rs\"] mod book; include!(concat!(\"debts/\", \"book.rs\"));",
     ] {
         with(&format!("const P: u8 = 1; {once}"), "book::ROWS.set(&n)").unwrap();
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::CallRequest;
+use marrowgate_client::api::{CallRequest, Level};
 use marrowgate_treasury::{
     Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
     ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
@@ -250,13 +250,19 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
         let waited = await_what_was_read(&desk.session, desk.books.client.height()).await;
         waited.context("nothing was sent: a confirmed block has done this, but it is not final yet")
     };
+    // What an old final state has stays final.
+    let settled = Reader::new(&desk.books.client.at(Level::Final).allow_stale(), desk.treasury);
     if let Some(paid) = desk.books.reader.payment_of(id).await? {
-        await_finality().await?;
+        if !matches!(settled.payment_of(id).await, Ok(Some(_))) {
+            await_finality().await?;
+        }
         let order = pay::summarise(&paid.order, desk.books.params.decimals);
         bail!("nothing was sent: it is too late, because the {order} has been paid");
     }
     if desk.books.reader.was_taken(id).await? {
-        await_finality().await?;
+        if !matches!(settled.was_taken(id).await, Ok(true)) {
+            await_finality().await?;
+        }
         bail!("nothing was sent: it is too late, because this change has been made");
     }
     let why = if is_paying || !unlisted.is_empty() { NOT_PENDING } else { NOT_PAID };

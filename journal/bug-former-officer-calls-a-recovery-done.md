@@ -1,0 +1,11 @@
+# F387: a former officer's `approve` calls an unfinished recovery done
+
+**Found by** an independent, model-run test of the changes to the treasury and its commands.
+
+**How it shows.** It says "done before" and exits 0, while coins stay in the ballots. A present officer's `approve`, or `treasury recover`, gets them.
+
+**Cause.** `report_done` takes any refusal of the recovery's second call to mean that nothing is left, and one who has left the board is refused too.
+
+**Why it is open.** There was no time.
+
+**Test.** `known-bugs/run F387`.
