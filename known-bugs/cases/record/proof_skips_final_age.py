@@ -32,8 +32,9 @@ for delay in (0.75, 0.9, 0.6, 1.05, 0.45, 1.2, 0.75, 0.85, 0.65):
     time.sleep(2 - time.time() % 2 + delay)
     net.cut((0, i) for i in range(1, 5))
     time.sleep(10)
-    if net.get(f"/v1/transactions/{payment[0]}").get("final") and "may be final" in str(net.get(path, 1)):
-        say("the payment is final at producer 0, and producer 1 says", net.get(path, 1))
+    said = net.get(f"{path}?max_age_ms=0", 1)
+    if net.get(f"/v1/transactions/{payment[0]}").get("final") and "may be final" in str(said):
+        say("the payment is final at producer 0, and producer 1 says", said)
         query = "?max_age_ms=0" + "&at=confirmed" * (not CONTROL)
         proof, history = (http(f"{net.api(1)}{path}/{it}{query}")[1] for it in ("proof", "history"))
         say("its proof:", str(proof)[:150], "\n          its history:", history)
