@@ -19,7 +19,7 @@ from harness.signing import COIN, Account, call, top_up
 CALLS, BLOCKS, MOST_MB = 2400, 15, 120
 
 net = Net(block_time="2s")
-contract, _ = locked_contract(net)
+contract = locked_contract(net)[0]
 stranger = Account(net, 1000 * COIN)
 for _ in range(CALLS // 20):
     last = stranger.send(*(call(contract, "nop", os.urandom(0 if CONTROL else 65536), 10) for _ in range(20)))

@@ -11,7 +11,7 @@ from harness.net import Net
 
 net, shop = Net(block_time="500ms", binary=second_release() if CONTROL else first_release()), someone("shop")
 treasury = net.treasury(sheet(crowd(50_000)))["treasury"]
-(ann, _), (bob, _), _ = net.board(treasury, 3, 2)
+(ann, _), (bob, _) = net.board(treasury, 3, 2)[:2]
 withdraw = ("treasury", "withdraw", treasury, shop, 700, "--id", "w")
 proposal = net.json(*withdraw, key=ann)["proposal"]
 net.json("treasury", "dividend", treasury, 100, "--id", "d", key=ann)
