@@ -19,7 +19,7 @@ rehearsal.json("transfer", shop.address, 100)
 earlier = Account(rehearsal)
 earlier.key, earlier.address = shop.key, shop.address
 if not CONTROL:
-    assert earlier.do(transfer(someone("tester"), 1))["status"] == "succeeded"
+    assert earlier.do(transfer(someone("payee"), 1))["status"] == "succeeded"
 
 payment = shop.sign(transfer(payee, 5 * COIN))
 real.ended(shop.post([payment])[0])
