@@ -46,3 +46,5 @@ It printed 7 for both heights, since the book's is the very number that is late:
 and why not was not found.
 
 **What is left.** The first runs' records are gone, so this shows causes that give the same signs, and not that they were theirs. The race was seen once, and only when widened.
+
+**A second reading**, model-run and of the code alone, adds this. F69 was not the cause in these runs, but none of them tests the narrower gap on which the run among sixty is blamed. And the race gives equal heights only with a stall as long as the one that was added.

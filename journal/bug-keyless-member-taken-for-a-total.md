@@ -15,3 +15,5 @@
 **Cost, and what is left.** A total with other text in the id's column, or labelled `SUM OF SHARES` there, is refused with its line. A member with no address whose id itself reads as a label,
 such as `Suma` or `Total Fitness`, and whose shares equal the sum above, is still dropped: those are the bytes of a sound subtotal
 (`known-bugs/cases/treasury/id_that_reads_as_a_total.py`).
+
+**A second reading**, model-run and of the code alone, adds this. A member with such a word in their name also passes as a total if their id is the number of members above, as it is where ids count from 0.

@@ -12,3 +12,5 @@
 
 **Cost, and what is left.** Two bytes in each asking for each producer that is not heard. If the author of a mass cancel is dead, every peer still sends the same batches, which a thin link may not carry in time.
 An author that is heard, and dies before it has flushed, is not asked for again from those who have.
+
+**A second reading**, model-run and of the code alone, adds this. If an author is heard but its lane of batches lags, nobody passes its cancels on, which brings back part of F410. A live author that is the last to link can still have a thin link choked.

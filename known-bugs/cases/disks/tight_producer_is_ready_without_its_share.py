@@ -38,6 +38,7 @@ for i in (1, 2, 3):
     shutil.rmtree(net.home(i) / "data")
     net.start(i)
     if net.ready(i, 150) != "ready":
+        assert not CONTROL, "with room it must become ready"
         assert net.get("/v1/health", i)["message"].count("history"), net.get("/v1/health", i)
         verdict(False, "it is not ready without its share")
     assert until(lambda: net.attempt("producers").stdout.count("healthy") == 4, 150, 1)
