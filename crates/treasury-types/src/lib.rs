@@ -11,6 +11,7 @@ mod ballot;
 mod import;
 mod name;
 mod payment;
+mod payment_name;
 mod register;
 mod skeleton;
 
@@ -27,6 +28,7 @@ pub use import::{
 };
 pub use name::{BadName, check_label, check_name, check_text, likeness};
 pub use payment::{FundAction, Order, Payment, PaymentKind, Row, StatementLine, share_of};
+pub use payment_name::{BadNewName, MAX_TITLE_BYTES, check_new_name, check_title};
 pub use register::{
     Cause, Change, Former, Identity, MAX_AMENDMENTS, Member, Recovery, RegisterAction, Summary, Who,
 };

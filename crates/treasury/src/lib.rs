@@ -38,7 +38,7 @@ pub use marrowgate_treasury_types::{
     FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member,
     NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
     Question, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who,
-    check_label, check_name, likeness, share_of, spaced_skeleton,
+    check_label, check_name, check_new_name, check_title, likeness, share_of, spaced_skeleton,
 };
 pub use plan::{BadMembers, Difference, ImportPlan, Register};
 pub use reader::{Proposals, Reader};
