@@ -49,8 +49,8 @@ plant free-work P6OnePiece ledger/src/steps.rs \
     's/self.end(&live.call, Entry::Updated, progress,/self.end(\&live.call, Entry::Updated, Progress { fuel: live.progress.fuel, ..progress },/'
 plant reused-nonce P7Money ledger/src/transactions.rs '/accounts.use_nonce(sender, nonce)?;/d'
 plant unsynced-inbox Acknowledged replica/src/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
-plant unsynced-vote DoubleVote replica/src/votes.rs 's/Ok(writer.sync()?)/Ok(writer.flush()?)/'
-plant unsynced-final Served replica/src/log/write.rs 's/^        appender.sync()?;$/appender.flush()?;/'
+plant unsynced-vote DoubleVote store/src/votes.rs 's/Ok(writer.sync()?)/Ok(writer.flush()?)/'
+plant unsynced-final Served store/src/log/write.rs 's/^        appender.sync()?;$/appender.flush()?;/'
 plant unchecked-steps VotingRules replica/src/chain/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'

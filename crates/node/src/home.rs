@@ -16,7 +16,7 @@ use marrowgate_disk::{
     Disk, FsDisk, Identity, create_folder, if_found, replace_file, sync_name, sync_path, sync_tree,
 };
 use marrowgate_keyfile::KeyFileError;
-use marrowgate_replica::{Halt, create_producer, create_unproven_producer};
+use marrowgate_replica::{Halt, StoreError, create_producer, create_unproven_producer};
 use marrowgate_types::{Address, BadGenesis, Genesis, Seats, SecretKey};
 
 use crate::Settings;
@@ -213,8 +213,8 @@ impl Home {
             _ => Ok(()),
         };
         match created {
-            Err(Halt::AlreadyCreated) => Ok(()),
-            created => created.map_err(HomeError::Halt),
+            Err(StoreError::AlreadyCreated) => Ok(()),
+            created => created.map_err(|error| HomeError::Halt(error.into())),
         }
     }
 

@@ -6,7 +6,7 @@ use marrowgate_ledger::Fault;
 use marrowgate_state::StateError;
 use marrowgate_types::{BadCertificate, BlockHash, Hash, Height, Nonce};
 
-use crate::{LogError, MAX_MESSAGE_BYTES};
+use crate::{LogError, MAX_MESSAGE_BYTES, StoreError};
 
 /// Why a node cannot go on. Its disk is left fit for a restart.
 #[derive(Debug, thiserror::Error)]
@@ -15,16 +15,11 @@ pub enum Halt {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error(transparent)]
+    Store(StoreError),
+    #[error(transparent)]
     State(#[from] StateError),
     #[error(transparent)]
     Ledger(#[from] Fault),
-    #[error(
-        "the data folder belongs to the chain with genesis {found}, not {expected}: use that \
-         chain's genesis, or an empty folder"
-    )]
-    OtherChain { expected: BlockHash, found: BlockHash },
-    #[error("this producer already has a vote record, which must not be reset")]
-    AlreadyCreated,
     #[error(
         "this node computed state root {ours} for block {height}, but the producers certified \
          {theirs}: check its hardware and that it runs their version, then start it with an \
@@ -44,6 +39,15 @@ pub enum Halt {
     ConflictingFinal { height: Height, hash: BlockHash },
     #[error(transparent)]
     OwnKeyInUse(#[from] Box<OwnKeyInUse>),
+}
+
+impl From<StoreError> for Halt {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Log(error) => Self::Log(error),
+            other => Self::Store(other),
+        }
+    }
 }
 
 impl From<DiskError> for Halt {

@@ -16,9 +16,8 @@
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
-//! | `log` | the block log: a window of recent blocks |
-//! | `archive` | all older blocks, shared among the producers |
-//! | `checkpoints`, `votes`, `recovery` | the rest of the disk, and starting from it |
+//! | `archive` | the blocks that are older than the log's window, shared among the producers |
+//! | `checkpoints`, `recovery` | writing a checkpoint, and starting from a disk |
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
@@ -31,12 +30,10 @@ mod config;
 mod error;
 mod event;
 mod freshness;
-mod held;
 mod inbox;
 mod io;
 mod job;
 mod limits;
-mod log;
 mod mempool;
 mod message;
 mod overlay;
@@ -45,13 +42,11 @@ mod peers;
 mod recovery;
 mod replica;
 mod sample;
-mod segments;
 mod stages;
 mod tree;
 mod verify;
 mod view;
 mod vitals;
-mod votes;
 mod vouching;
 
 pub use archive::{
@@ -62,16 +57,16 @@ pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Endpoint, Event, Peer};
 pub use freshness::{AsOf, Moment, Now, Pulse, window_ms};
-pub use held::HeldBatch;
 pub use inbox::{Pool, has_unreadable_inbox};
 pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
-pub use log::{BlockLog, LogError, LoggedBlock, Summary};
 pub use marrowgate_consensus::Hindrance;
-pub use mempool::Exchange;
-pub use message::{
-    Header, Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status,
+pub use marrowgate_store::{
+    BlockLog, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary, create_producer,
+    create_unproven_producer,
 };
+pub use mempool::Exchange;
+pub use message::{Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status};
 pub use overlay::Tending;
 pub use pace::{Allowance, Pace, wide_connections};
 pub use replica::Replica;
@@ -81,5 +76,4 @@ pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
 pub use vitals::{Strain, Vitals};
-pub use votes::{create_producer, create_unproven_producer};
 pub use vouching::{Duty, Vouchers};

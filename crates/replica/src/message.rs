@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use marrowgate_store::Header;
 use marrowgate_types::{
     BatchHash, Block, BlockHash, Certificate, Hash, Height, ProducerId, Transaction, encode,
 };
@@ -202,15 +203,6 @@ pub enum Response {
     },
     /// Chunks with their hashes.
     Chunks(Vec<(Hash, Vec<u8>)>),
-}
-
-/// A block without its batches.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    /// The block.
-    pub block: Arc<Block>,
-    /// Its own confirm or finalize certificate, if the holder has seen one.
-    pub certificate: Option<Arc<Certificate>>,
 }
 
 impl Message {

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_ledger::{Fault, Ledger, State};
 use marrowgate_state::{Options, StateError, Store};
+use marrowgate_store::segments::Location;
+use marrowgate_store::{Checkpoint, CheckpointList};
+use marrowgate_store::{Entry, intact};
 use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, Seats};
 
-use crate::checkpoints::{Checkpoint, Manifest};
-use crate::log::{Entry, intact};
-use crate::segments::Location;
 use crate::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
@@ -25,7 +25,7 @@ use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 pub(crate) struct Recovered {
     pub(crate) ledger: Ledger,
     pub(crate) blocks: BlockStore,
-    pub(crate) manifest: Manifest,
+    pub(crate) manifest: CheckpointList,
     pub(crate) tree: Tree,
     /// The height up to which the log's blocks are known to be final, whatever state is held.
     pub(crate) log_final: Height,
@@ -65,11 +65,11 @@ pub(crate) fn recover(
     reads: &Reads,
 ) -> Result<Recovered, Halt> {
     let Config { genesis, settings, pack_bytes, .. } = config;
-    let saved = Manifest::load(&**disk, genesis)?;
-    let checkpoints = saved.iter().flat_map(Manifest::all);
+    let saved = CheckpointList::load(&**disk, genesis)?;
+    let checkpoints = saved.iter().flat_map(CheckpointList::all);
     let last_segment = checkpoints.map(|it| it.segment).max().unwrap_or(0);
-    let needed = saved.as_ref().map_or(0, Manifest::needed_segment);
-    let (log, bodies) = BlockLog::open(disk, config, needed, last_segment)?;
+    let needed = saved.as_ref().map_or(0, CheckpointList::needed_segment);
+    let (log, bodies) = BlockLog::open(disk, genesis.chain(), needed, last_segment)?;
     reads.check()?;
     // With neither, nothing says how much of the archive is final.
     if saved.is_none() && log.is_partial() {
@@ -117,8 +117,8 @@ pub(crate) fn recover(
 }
 
 /// The store's states stay as they are, in case an earlier manifest named them and was lost.
-fn new_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<Manifest, Halt> {
-    let manifest = Manifest::new(ledger.genesis().reference(ledger.genesis_state()?.root()));
+fn new_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<CheckpointList, Halt> {
+    let manifest = CheckpointList::new(ledger.genesis().reference(ledger.genesis_state()?.root()));
     manifest.write(disk)?;
     Ok(manifest)
 }
@@ -135,7 +135,11 @@ fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpo
 }
 
 /// The chain up to the latest state that can be used. Unusable states leave the manifest.
-fn open_chain(manifest: &mut Manifest, ledger: &Ledger, log: &BlockLog) -> Result<Trunk, Halt> {
+fn open_chain(
+    manifest: &mut CheckpointList,
+    ledger: &Ledger,
+    log: &BlockLog,
+) -> Result<Trunk, Halt> {
     let open = |Checkpoint { block, certificate, .. }: &Checkpoint| match ledger
         .open_state(block.state_root)
     {

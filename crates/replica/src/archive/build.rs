@@ -1,5 +1,7 @@
 //! Writing a segment's files: from the log, or from stripes that are here or have been fetched.
 
+use marrowgate_store::intact;
+use marrowgate_store::packing::{packed_len, unpack};
 use marrowgate_types::{Block, BlockHash, Height, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
@@ -8,8 +10,6 @@ use super::gather::MOST_STRIPES;
 use super::shelf::{Need, Shelf};
 use super::store::BlockStore;
 use crate::LogError;
-use crate::log::intact;
-use crate::log::packing::{packed_len, unpack};
 
 /// How many stripes ahead a fill asks for, and how many it writes in one job.
 const FILL_STRIPES: u32 = MOST_STRIPES as u32;

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use marrowgate_disk::{Disk, File, Identity};
 use marrowgate_state::{Options, StateError, Store};
+use marrowgate_store::CheckpointList;
+use marrowgate_store::intact;
+use marrowgate_store::packing::unpack;
 use marrowgate_types::{BlockHash, Hash, Height, Rules};
 
 use super::build::Draft;
 use super::files::Stage;
 use super::store::{BlockStore, Lookup};
-use crate::checkpoints::Manifest;
-use crate::log::intact;
-use crate::log::packing::unpack;
 use crate::{BlockLog, Config, Halt, LogError};
 
 /// Why a copy still lacks a final block.
@@ -55,10 +55,10 @@ pub fn complete_copy(
     due: Height,
     fetch: Fetch<'_>,
 ) -> Result<RangeInclusive<Height>, Incomplete> {
-    let manifest = Manifest::load(&**disk, &config.genesis);
-    let manifest = manifest.map_err(|halt| Incomplete::Unreadable(halt.into()))?;
+    let manifest = CheckpointList::load(&**disk, &config.genesis);
+    let manifest = manifest.map_err(|halt| Incomplete::Unreadable(Box::new(halt.into())))?;
     let unchanged: Arc<dyn Disk> = Arc::new(Unchanged(disk.clone()));
-    let (log, _) = BlockLog::open(&unchanged, config, u64::MAX, 0)?;
+    let (log, _) = BlockLog::open(&unchanged, config.genesis.chain(), u64::MAX, 0)?;
     let saved = manifest.and_then(|it| Some(it.finals.last()?.block));
     saved.iter().try_for_each(|it| check_state(&unchanged, config, it.state_root))?;
     let saved = saved.map_or(Height::ZERO, |it| it.height);

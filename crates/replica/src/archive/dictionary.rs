@@ -19,10 +19,10 @@ use indexmap::IndexSet;
 use marrowgate_disk::{
     Disk, DiskError, Format, load_record, push_number, save_record, take_number,
 };
+use marrowgate_store::packing::Scanner;
 use parking_lot::{Mutex, RwLock};
 
 use crate::LogError;
-use crate::log::packing::Scanner;
 
 pub(super) const PREFIX: &str = "addresses-";
 const FORMAT: Format = Format { magic: *b"MGAA", version: 1 };
@@ -191,8 +191,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::log::packing::pack;
-    use crate::log::packing::tests::{CHAIN, varied};
+    use marrowgate_store::packing::pack;
+    use marrowgate_store::packing::samples::{CHAIN, varied};
 
     #[test]
     fn either_twin_is_made_again_from_the_other_when_they_are_read() {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use marrowgate_store::intact;
 use marrowgate_types::Height;
 
 use super::files::Part;
@@ -14,7 +15,6 @@ use super::rerun::{Reach, Runner};
 use super::shelf::Need;
 use super::{Archive, run};
 use crate::io::Io;
-use crate::log::intact;
 use crate::{JobKind, LogError};
 
 /// How long the peers have to show a seal, which is less than a client waits, and then its stripes.

@@ -4,13 +4,13 @@
 //! copy, damage to one whole does not cut off all before it. Whoever takes them checks their hashes.
 
 use marrowgate_disk::{Format, load_record, save_record};
+use marrowgate_store::intact;
 use marrowgate_types::encode;
 
 use super::files::Part;
 use super::shelf::Shelf;
 use super::store::BlockStore;
 use crate::LogError;
-use crate::log::intact;
 
 const FORMAT: Format = Format { magic: *b"MGHD", version: 1 };
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_state::{Options, Store};
+use marrowgate_store::intact;
 use marrowgate_types::{Block, BlockRef, Height};
 
 use super::gather::Gatherer;
@@ -15,7 +16,6 @@ use super::shelf::Need;
 use super::store::BlockStore;
 use super::{Archive, run};
 use crate::io::Io;
-use crate::log::intact;
 use crate::tree::agree;
 use crate::{Halt, HeldBatch, JobKind, LogError, LoggedBlock};
 

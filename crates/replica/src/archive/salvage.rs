@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use marrowgate_store::packing::{packed_len, unpack};
 use marrowgate_types::{Block, BlockHash, Height};
 
 use super::build::Draft;
@@ -18,7 +19,6 @@ use super::store::Lookup;
 use super::talk::Supply;
 use super::{Archive, run};
 use crate::io::Io;
-use crate::log::packing::{packed_len, unpack};
 use crate::peers::{Link, Peers};
 use crate::{JobKind, Peer, Place, Status};
 

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
+use marrowgate_store::segments::ASIDE;
 use marrowgate_types::{ChainId, Height, ProducerId, Seats};
 use parking_lot::Mutex;
 
@@ -16,7 +17,6 @@ use super::code::{Code, Piece, Seal, Stripe};
 use super::dictionary::{self, Dictionaries};
 use super::files::{self, PARTIAL, Part, Read, Stage};
 use super::store::Lookup;
-use crate::segments::ASIDE;
 use crate::{Config, LogError};
 
 /// Something that this node lacks, and can ask its peers for.

@@ -3,15 +3,15 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::{COPY_MARK, Disk};
+use marrowgate_store::CheckpointList;
+use marrowgate_store::packing::{pack, unpack};
+use marrowgate_store::{Window, intact};
 use marrowgate_types::{Block, BlockHash, Genesis, Hash, Height, encode};
 use parking_lot::Mutex;
 
 use super::code::{STRIPE_BYTES, Seal};
 use super::files::{Part, Stage};
 use super::shelf::{Need, Shelf};
-use crate::checkpoints::Manifest;
-use crate::log::packing::{pack, unpack};
-use crate::log::{Window, intact};
 use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
 
 /// A segment that outlasts the window while some piece is not held stays in the log, which takes no
@@ -303,7 +303,7 @@ impl BlockStore {
     /// so it works on a full disk, unless that is a backup.
     pub(crate) fn make_room(
         &self,
-        manifest: &Manifest,
+        manifest: &CheckpointList,
         leased: Option<Height>,
     ) -> Result<(), LogError> {
         let shelf = &self.shelf;

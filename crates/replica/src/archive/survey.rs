@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use marrowgate_store::packing::unpack;
 use marrowgate_types::{Height, ProducerId, Rules};
 
 use super::build::Draft;
@@ -23,7 +24,6 @@ use super::shelf::Need;
 use super::store::{BlockStore, Lookup};
 use super::talk::Talk;
 use crate::io::Io;
-use crate::log::packing::unpack;
 use crate::{JobKind, LogError, LoggedBlock, Message, Peer};
 
 /// How long a survey waits for its last answers. Each may have to pack a whole segment.

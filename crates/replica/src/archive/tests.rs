@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use marrowgate_store::packing::pack;
+use marrowgate_store::packing::samples::{CHAIN, varied};
 use marrowgate_types::{Hash, ProducerId, encode};
 use proptest::prelude::*;
 
 use super::code::Code;
-use crate::log::packing::pack;
-use crate::log::packing::tests::{CHAIN, varied};
 
 const SIXTY: Code = Code { pieces: 60, needed: 20, vouchers: 22 };
 

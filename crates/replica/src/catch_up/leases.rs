@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::{Store, Tree};
+use marrowgate_store::Checkpoint;
 use marrowgate_types::{Certificate, Hash, Height};
 
 use crate::Peer;
-use crate::checkpoints::Checkpoint;
 
 const MAX_LEASES: usize = 3;
 /// Long enough for the peer to restart.

@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
+use marrowgate_store::CheckpointList;
 use marrowgate_types::{Height, Params};
 
 use super::{Around, Chain};
-use crate::checkpoints::{Manifest, Plan};
+use crate::checkpoints::Plan;
 use crate::recovery::replay_bytes;
 use crate::tree::Candidate;
 use crate::{BlockStore, HeldBatch, JobKind, LoggedBlock, Settings};
@@ -26,7 +27,7 @@ const SMALL_BLOCK_BYTES: u64 = 2 << 20;
 const MOST_TIMES_AS_MUCH: u64 = 4;
 
 pub(super) struct Checkpoints {
-    manifest: Manifest,
+    manifest: CheckpointList,
     log_final: Height,
     log_start: Height,
     writing: bool,
@@ -41,7 +42,7 @@ pub(super) struct Checkpoints {
 
 impl Checkpoints {
     pub(super) fn new(
-        manifest: Manifest,
+        manifest: CheckpointList,
         log_final: Height,
         log_start: Height,
         logged_bytes: u64,
@@ -62,7 +63,7 @@ impl Checkpoints {
         self.writing
     }
 
-    pub(super) fn saved(&mut self, manifest: Manifest, log_start: Height) {
+    pub(super) fn saved(&mut self, manifest: CheckpointList, log_start: Height) {
         (self.manifest, self.log_start) = (manifest, log_start);
     }
 
@@ -75,7 +76,7 @@ impl Checkpoints {
 
 impl Chain {
     /// The states that are on disk.
-    pub(crate) fn manifest(&self) -> &Manifest {
+    pub(crate) fn manifest(&self) -> &CheckpointList {
         &self.checkpoints.manifest
     }
 

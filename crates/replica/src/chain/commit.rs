@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use marrowgate_ledger::State;
+use marrowgate_store::intact;
+use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
 use super::{Around, Chain};
-use crate::log::intact;
-use crate::segments::Location;
 use crate::tree::{Candidate, Executed, Stage, Stored};
 use crate::{Action, BlockLog, Halt, Job, JobKind, LoggedBlock, Tip};
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use marrowgate_ledger::{Ledger, State};
+use marrowgate_store::intact;
 use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
 use super::{Around, Chain, job};
-use crate::log::intact;
 use crate::recovery::restore;
 use crate::tree::{Candidate, Executed, Stage, Stored, agree};
 use crate::{Action, Halt, HeldBatch, JobKind};

@@ -17,6 +17,7 @@ mod commit;
 mod execute;
 
 use marrowgate_ledger::Ledger;
+use marrowgate_store::CheckpointList;
 use marrowgate_types::Height;
 
 pub(crate) use self::capacity::shared_capacity;
@@ -25,7 +26,6 @@ use self::checkpoint::Checkpoints;
 pub(crate) use self::commit::Committed;
 use self::execute::Execution;
 use crate::batches::Batches;
-use crate::checkpoints::Manifest;
 use crate::io::Io;
 use crate::tree::{Tree, Trunk};
 use crate::{Action, BlockLog, Counters, Halt, Job, JobKind, Tip};
@@ -77,7 +77,7 @@ impl Chain {
         tree: Tree,
         ledger: Ledger,
         log: BlockLog,
-        manifest: Manifest,
+        manifest: CheckpointList,
         log_final: Height,
         replayed_bytes: u64,
     ) -> Self {
@@ -115,7 +115,7 @@ impl Chain {
         &mut self,
         around: &mut Around<'_>,
         tip: Tip,
-        manifest: Manifest,
+        manifest: CheckpointList,
         log_start: Height,
     ) {
         self.checkpoints.saved(manifest, log_start);

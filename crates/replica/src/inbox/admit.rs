@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_ledger::{self as ledger, Admission, State};
+use marrowgate_store::segments::Location;
 use marrowgate_types::{
     Action, Amount, BYTES_PER_UNIT, BatchKind, Height, Timestamp, Transaction, Units,
 };
@@ -11,7 +12,6 @@ use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
 use crate::limits::{HOLD_BLOCKS, MAX_RIVALS, pool_weight, urgent_pool_weight};
-use crate::segments::Location;
 use crate::{Halt, Peer, Refusal};
 
 /// A keeper gives the asker at most this many blocks more than it gives anyone.

@@ -16,11 +16,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, Format, RecordReader, Scanned};
+use marrowgate_store::intact;
+use marrowgate_store::segments::{Appender, Location, Numbered, Segments};
 use marrowgate_types::{BlockRef, ChainId, Height, Transaction};
 
 use crate::LogError;
-use crate::log::intact;
-use crate::segments::{Appender, Location, Numbered, Segments};
 
 const FORMAT: Format = Format { magic: *b"MGIN", version: 1 };
 /// Begins the name of a segment that could not be read.

@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
+use marrowgate_store::segments::Location;
 use marrowgate_types::{
     Action, Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units,
 };
@@ -35,7 +36,6 @@ use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
 use crate::batches::waiting_bytes_per_block;
 use crate::limits::{blocks_in, unpaid_weight};
-use crate::segments::Location;
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
 
 /// What the replica does after an inbox job.

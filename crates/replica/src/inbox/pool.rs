@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map;
+use marrowgate_store::segments::Location;
 use marrowgate_types::{
     Action, Address, Amount, BatchKind, COUNTED_NONCES, Nonce, Transaction, TxId, Units,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
-
-use crate::segments::Location;
 
 /// A transaction on its way to a block.
 #[derive(Debug, Clone)]

@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashSet;
+use marrowgate_store::intact;
+use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, Height, Transaction, Units};
 use parking_lot::Mutex;
 
@@ -16,8 +18,6 @@ use crate::batches::waiting_bytes_per_block;
 use crate::inbox::{Answer, Class, Inbox, Load, Report, Room, Source, Submission, Verdict};
 use crate::io::Io;
 use crate::limits::resend_weight;
-use crate::log::intact;
-use crate::segments::Location;
 use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal, Update};
 
 /// The most that may await admission. What arrives beyond it is refused at once.

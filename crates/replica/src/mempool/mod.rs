@@ -20,6 +20,7 @@ mod spreader;
 mod window;
 mod wire;
 
+use marrowgate_store::segments::Location;
 use marrowgate_types::{BatchHash, Transaction};
 
 use self::custody::Custody;
@@ -35,7 +36,6 @@ use crate::inbox::{BULKY_BYTES, Inbox, Load, Source};
 use crate::io::Io;
 use crate::limits::blocks_in;
 use crate::peers::{Link, Peers};
-use crate::segments::Location;
 use crate::tree::Trunk;
 use crate::{Action, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool, Verifier};
 

@@ -5,12 +5,12 @@
 //! keep one back for ever by supplying the others. Spares are no help there: transactions take only
 //! the one way up, and there are fewer places for spares than followers would like.
 
+use marrowgate_store::segments::Location;
 use marrowgate_types::Height;
 
 use super::Around;
 use crate::limits::{blocks_in, heartbeat_ms};
 use crate::peers::Link;
-use crate::segments::Location;
 use crate::{Peer, Place, window_ms};
 
 /// This is longer than any request's time-out, so a new upstream is asked before it is judged.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Chain, Consensus, Hindrance, Holding, Signer};
 use marrowgate_disk::Disk;
+use marrowgate_store::{VoteFile, VoteOptions, load_proofs, save_proofs};
 use marrowgate_types::{
     Block, BlockHash, BlockRef, Committee, Genesis, Hash, Phase, ProducerId, Round, Rules,
     Timestamp, Units, Vote, encode,
@@ -15,7 +16,6 @@ use super::clocks::Clocks;
 use crate::limits::blocks_in;
 use crate::stages::Stages;
 use crate::tree::Tree;
-use crate::votes::{VoteFile, load_proofs, save_proofs};
 use crate::{Activity, Config, Halt, JobKind, Lane, Message, Packet, Peer, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks
@@ -64,7 +64,12 @@ impl Producer {
         tree: &Tree,
         now: Timestamp,
     ) -> Result<Self, Halt> {
-        let (votes, mut record) = VoteFile::open(disk.clone(), config)?;
+        let options = VoteOptions {
+            has_started: config.has_started,
+            trust_disk: config.trust_disk,
+            recognise_copies: config.settings.recognise_copies,
+        };
+        let (votes, mut record) = VoteFile::open(disk.clone(), &config.genesis, options)?;
         if config.trust_disk {
             let finalized = tree.trunk.finalized().block;
             let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
@@ -224,7 +229,7 @@ impl Replica {
             }
             Action::Save(record) => {
                 let votes = producer.votes.clone();
-                let save = move || votes.lock().save(&record);
+                let save = move || Ok(votes.lock().save(&record)?);
                 self.run(JobKind::SaveVotes, save, |replica, ()| {
                     replica
                         .role
@@ -254,7 +259,11 @@ impl Replica {
                 tracing::error!(producer = %voter, %round, "a producer has voted twice");
                 let proofs: Vec<_> = producer.consensus.double_votes().cloned().collect();
                 let disk = self.disk.clone();
-                self.run(JobKind::SaveProofs, move || save_proofs(&*disk, &proofs), |_, ()| {});
+                self.run(
+                    JobKind::SaveProofs,
+                    move || Ok(save_proofs(&*disk, &proofs)?),
+                    |_, ()| {},
+                );
             }
             Action::Trusted(block) => tracing::warn!(
                 "going on from block {} ({}) on the operator's word. No node that has answered \

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use marrowgate_state::StateSync;
+use marrowgate_store::Checkpoint;
 use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Replica;
 use crate::catch_up::{Download, Imported, Target};
 use crate::chain::Chain;
-use crate::checkpoints::Checkpoint;
 use crate::{JobKind, Peer, Request, Response, Settings, Tip, Update};
 
 /// How often a node asks for a target while it needs one.

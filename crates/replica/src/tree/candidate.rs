@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use marrowgate_ledger::{Outcome, State};
+use marrowgate_store::segments::Location;
 use marrowgate_types::{BatchHash, Block, Certificate, Params, ProducerId, Units};
 
 use crate::HeldBatch;
 use crate::limits::MAX_BLOCK_BATCHES;
-use crate::segments::Location;
 
 #[derive(Debug)]
 pub(crate) struct Candidate {

@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use marrowgate_consensus::Holding;
 use marrowgate_ledger::State;
+use marrowgate_store::segments::Location;
 use marrowgate_types::{Block, BlockHash, BlockRef, Certificate, Height, Phase, Round};
 
 pub(crate) use self::candidate::{Candidate, Executed, Stage, Stored};
 pub(crate) use self::trunk::{Trunk, TrunkBlock};
-use crate::segments::Location;
 use crate::{Halt, Header};
 
 /// The most candidates, and the most dead blocks, that are kept.

@@ -2,12 +2,12 @@
 
 use marrowgate_consensus::Chain as _;
 use marrowgate_ledger::sandbox::Sandbox;
+use marrowgate_store::segments::Location;
 use marrowgate_types::{Hash, ProducerId, Rules, Timestamp};
 use proptest::prelude::*;
 
 use super::*;
 use crate::Tip;
-use crate::segments::Location;
 
 /// A tree of empty blocks, each with its parent's position in the list. The first is the genesis.
 struct Forest {

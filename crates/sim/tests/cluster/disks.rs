@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, Format, RecordWriter};
-use marrowgate_replica::{Config, Halt, Replica, create_producer};
+use marrowgate_replica::{Config, Halt, Replica, StoreError, create_producer};
 use marrowgate_types::{Action, Amount, Genesis, Signature, Transaction, encode};
 
 use crate::ALICE;
@@ -102,7 +102,7 @@ fn a_disk_of_another_chain_is_refused() {
         let genesis = Arc::new(Genesis { name: "other".into(), ..Genesis::clone(&net.genesis) });
         let config = Config { genesis, ..node.config.clone() };
         let opened = Replica::open(config, Arc::new(node.disk.snapshot()), net.clock(0));
-        assert!(matches!(opened, Err(Halt::OtherChain { .. })));
+        assert!(matches!(opened, Err(Halt::Store(StoreError::OtherChain { .. }))));
     }
 }
 
@@ -110,7 +110,7 @@ fn a_disk_of_another_chain_is_refused() {
 fn a_vote_record_is_never_reset() {
     let net = Net::new(1, 0);
     let disk: Arc<dyn Disk> = Arc::new(net.nodes[0].disk.snapshot());
-    assert!(matches!(create_producer(&disk, &net.genesis), Err(Halt::AlreadyCreated)));
+    assert!(matches!(create_producer(&disk, &net.genesis), Err(StoreError::AlreadyCreated)));
 }
 
 #[test]

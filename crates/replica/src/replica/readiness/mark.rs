@@ -4,9 +4,9 @@
 //! clients. A producer needs none, since its vote record tells the same.
 
 use marrowgate_disk::{COPY_MARK, Disk, Format, Identity, load_record, save_record_with};
+use marrowgate_store::intact;
 use marrowgate_types::encode;
 
-use crate::log::intact;
 use crate::{Halt, LogError, Settings};
 
 const NAME: &str = "caught-up";

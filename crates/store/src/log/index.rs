@@ -23,13 +23,15 @@ fn short(hash: BlockHash) -> u64 {
 
 /// One confirmed block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Entry {
-    pub(crate) block: BlockRef,
+pub struct Entry {
+    /// Its hash and state root.
+    pub block: BlockRef,
     /// The start of its parent's hash.
     parent: u64,
-    pub(crate) time: Timestamp,
+    /// Its time.
+    pub time: Timestamp,
     /// The record of the block itself.
-    pub(crate) body: Location,
+    pub body: Location,
     /// The record of its confirmation.
     pub(super) confirmation: Location,
     /// The record of its final certificate, unless it has none or only a descendant has.

@@ -16,8 +16,10 @@ const LEAST_LEASED_BLOCKS: u64 = 512;
 
 /// How much of the log is kept when nothing else needs it.
 #[derive(Debug, Clone, Copy)]
-pub(crate) enum Window {
+pub enum Window {
+    /// This many bytes.
     Bytes(u64),
+    /// This many blocks.
     Blocks(u64),
 }
 
@@ -69,7 +71,7 @@ impl BlockLog {
     /// Deletes the files before `needed` whose blocks are outside the window, below `checkpoint`,
     /// and `archived`. From `leased` on the window is wider. Gives the last height that is outside
     /// it, deleted or not.
-    pub(crate) fn trim(
+    pub fn trim(
         &self,
         window: Window,
         checkpoint: Height,
@@ -109,7 +111,7 @@ impl BlockLog {
     }
 
     /// Whether some file could not all be read at the start.
-    pub(crate) fn is_partial(&self) -> bool {
+    pub fn is_partial(&self) -> bool {
         self.0.files.lock().values().any(|extent| extent.is_partial)
     }
 
@@ -125,7 +127,7 @@ impl BlockLog {
     }
 
     /// Puts every block so far out of use, and deletes none.
-    pub(crate) fn set_aside(&self) -> Result<(), LogError> {
+    pub fn set_aside(&self) -> Result<(), LogError> {
         self.roll()?;
         let mut files = self.0.files.lock();
         *self.0.index.write() = Index::default();

@@ -21,52 +21,59 @@ const STRETCH_BYTES: u64 = 4 << 20;
 const CACHED_STRETCHES: usize = 40;
 
 /// Begins the names of files that are out of use, which only an operator deletes.
-pub(crate) const ASIDE: &str = "aside";
+pub const ASIDE: &str = "aside";
 
 /// Where a record is. Later records have greater locations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Location {
-    pub(crate) segment: u64,
-    pub(crate) position: Position,
+pub struct Location {
+    /// The number of its file.
+    pub segment: u64,
+    /// Its place in that file.
+    pub position: Position,
 }
 
 impl Location {
     /// A location before every record of `segment`.
-    pub(crate) fn start_of(segment: u64) -> Self {
+    pub fn start_of(segment: u64) -> Self {
         Self { segment, position: Position { offset: 0, len: 0 } }
     }
 }
 
 /// A family of files whose names differ by a number.
 #[derive(Debug, Clone)]
-pub(crate) struct Numbered {
-    pub(crate) disk: Arc<dyn Disk>,
-    pub(crate) prefix: &'static str,
+pub struct Numbered {
+    /// Where they are.
+    pub disk: Arc<dyn Disk>,
+    /// How their names begin.
+    pub prefix: &'static str,
 }
 
 impl Numbered {
-    pub(crate) fn name(&self, number: u64) -> String {
+    /// The name of file `number`.
+    pub fn name(&self, number: u64) -> String {
         format!("{}{number:012}", self.prefix)
     }
 
     /// The numbers that exist, in ascending order.
-    pub(crate) fn list(&self) -> Result<Vec<u64>, LogError> {
+    pub fn list(&self) -> Result<Vec<u64>, LogError> {
         let names = self.disk.list().map_err(LogError::io(self.prefix))?;
         Ok(names.iter().filter_map(|name| name.strip_prefix(self.prefix)?.parse().ok()).collect())
     }
 
     /// Puts a file out of use, under a name that only an operator deletes.
-    pub(crate) fn set_aside(&self, number: u64) -> Result<(), LogError> {
+    pub fn set_aside(&self, number: u64) -> Result<(), LogError> {
         let name = self.name(number);
         self.disk.set_aside(&name, ASIDE).map_err(LogError::io(&name))
     }
 
-    pub(crate) fn size(&self, number: u64) -> Result<u64, LogError> {
+    /// The size of a file in bytes.
+    pub fn size(&self, number: u64) -> Result<u64, LogError> {
         let name = self.name(number);
         self.disk.open(&name).and_then(|file| file.size()).map_err(LogError::io(&name))
     }
 
-    pub(crate) fn remove(&self, number: u64) -> Result<(), LogError> {
+    /// Deletes a file.
+    pub fn remove(&self, number: u64) -> Result<(), LogError> {
         let name = self.name(number);
         self.disk.remove(&name).map_err(LogError::io(&name))
     }
@@ -74,8 +81,9 @@ impl Numbered {
 
 /// The segments of one log, for reading from any thread.
 #[derive(Debug, Clone)]
-pub(crate) struct Segments {
-    pub(crate) files: Numbered,
+pub struct Segments {
+    /// Their files.
+    pub files: Numbered,
     format: Format,
     /// The stretches that were written last, the oldest first, each with its segment.
     cached: Arc<Mutex<VecDeque<Stretch>>>,
@@ -85,37 +93,41 @@ type Stretch = (u64, Range<u64>);
 
 /// One segment, open for reading.
 #[derive(Debug)]
-pub(crate) struct Segment {
+pub struct Segment {
     name: String,
     reader: RecordReader,
 }
 
 impl Segment {
     /// Visits the records that cannot have been forged inside a damaged one.
-    pub(crate) fn scan_framed(&self, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
+    pub fn scan_framed(&self, visit: impl FnMut(Scanned)) -> Result<(), LogError> {
         Ok(self.reader.scan_framed(visit).map(drop)?)
     }
 
     /// Whether a bit has been corrected, which in disk format 1 may have been done wrongly.
-    pub(crate) fn has_corrected(&self) -> bool {
+    pub fn has_corrected(&self) -> bool {
         self.reader.has_corrected()
     }
 
-    pub(crate) fn read_bytes(&self, at: Position) -> Result<Vec<u8>, LogError> {
+    /// The bytes of a record.
+    pub fn read_bytes(&self, at: Position) -> Result<Vec<u8>, LogError> {
         Ok(self.reader.read(at)?)
     }
 
-    pub(crate) fn read<T: BorshDeserialize>(&self, at: Position) -> Result<T, LogError> {
+    /// A record, decoded.
+    pub fn read<T: BorshDeserialize>(&self, at: Position) -> Result<T, LogError> {
         borsh::from_slice(&self.read_bytes(at)?).map_err(|_| self.damaged(at))
     }
 
-    pub(crate) fn damaged(&self, at: Position) -> LogError {
+    /// The error for a damaged record.
+    pub fn damaged(&self, at: Position) -> LogError {
         DiskError::Damaged { name: self.name.clone(), offset: at.offset }.into()
     }
 }
 
 impl Segments {
-    pub(crate) fn new(files: Numbered, format: Format) -> Self {
+    /// The log that `files` make up.
+    pub fn new(files: Numbered, format: Format) -> Self {
         Self { files, format, cached: Arc::default() }
     }
 
@@ -133,7 +145,7 @@ impl Segments {
     }
 
     /// Opens a segment. One that is gone counts as damaged.
-    pub(crate) fn open(&self, segment: u64) -> Result<Segment, LogError> {
+    pub fn open(&self, segment: u64) -> Result<Segment, LogError> {
         let name = self.files.name(segment);
         match RecordReader::find(&*self.files.disk, &name, self.format)? {
             Some(reader) => Ok(Segment { reader, name }),
@@ -141,13 +153,14 @@ impl Segments {
         }
     }
 
-    pub(crate) fn damaged(&self, segment: u64, offset: u64) -> LogError {
+    /// The error for damage at `offset` in a segment.
+    pub fn damaged(&self, segment: u64, offset: u64) -> LogError {
         DiskError::Damaged { name: self.files.name(segment), offset }.into()
     }
 
     /// Visits a segment's intact records from `from` on, and the stretches that are lost. Each
     /// visit also says whether a bit has been corrected so far.
-    pub(crate) fn scan(
+    pub fn scan(
         &self,
         from: Location,
         mut visit: impl FnMut(Scanned, bool),
@@ -161,7 +174,7 @@ impl Segments {
 
     /// Visits a segment's records up to the first that is torn or damaged. Records hold users'
     /// bytes, so what looks like a later one proves nothing.
-    pub(crate) fn scan_trusted(
+    pub fn scan_trusted(
         &self,
         segment: u64,
         mut visit: impl FnMut(Location, &[u8]),
@@ -177,7 +190,7 @@ impl Segments {
 
     /// Starts writing after every segment that exists, and makes those durable. The process that
     /// wrote the last of them may have died before its sync.
-    pub(crate) fn resume(&self, at_least: u64) -> Result<Appender, LogError> {
+    pub fn resume(&self, at_least: u64) -> Result<Appender, LogError> {
         let last = self.files.list()?.last().copied();
         last.into_iter().try_for_each(|last| self.sync(last))?;
         let segment = last.map_or(0, |last| last + 1).max(at_least);
@@ -185,14 +198,14 @@ impl Segments {
     }
 
     /// Creates a segment now, so that its first record need not wait for that.
-    pub(crate) fn begin(&self, segment: u64) -> Result<Appender, LogError> {
+    pub fn begin(&self, segment: u64) -> Result<Appender, LogError> {
         let name = self.files.name(segment);
         let writer = Some(RecordWriter::open(&*self.files.disk, &name, self.format, |_| {})?);
         Ok(Appender { segments: self.clone(), segment, writer })
     }
 
     /// Makes durable what has been written to a segment, by whichever process.
-    pub(crate) fn sync(&self, segment: u64) -> Result<(), LogError> {
+    pub fn sync(&self, segment: u64) -> Result<(), LogError> {
         let name = self.files.name(segment);
         self.files.disk.open(&name).and_then(|file| file.sync()).map_err(LogError::io(&name))
     }
@@ -200,7 +213,7 @@ impl Segments {
 
 /// The writing end of a log.
 #[derive(Debug)]
-pub(crate) struct Appender {
+pub struct Appender {
     segments: Segments,
     segment: u64,
     /// Made at the first record, so that a start that writes nothing leaves no file.
@@ -209,20 +222,18 @@ pub(crate) struct Appender {
 
 impl Appender {
     /// A location after every record so far, and before every later one.
-    pub(crate) fn end(&self) -> Location {
+    pub fn end(&self) -> Location {
         let offset = self.writer.as_ref().map_or(0, RecordWriter::size);
         Location { segment: self.segment, position: Position { offset, len: 0 } }
     }
 
-    pub(crate) fn append(&mut self, record: &impl BorshSerialize) -> Result<Location, LogError> {
+    /// Adds a record.
+    pub fn append(&mut self, record: &impl BorshSerialize) -> Result<Location, LogError> {
         self.append_with(|buffer| record.serialize(buffer).expect("writing to memory cannot fail"))
     }
 
     /// Adds the record that `write` puts at the end of a buffer.
-    pub(crate) fn append_with(
-        &mut self,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> Result<Location, LogError> {
+    pub fn append_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<Location, LogError> {
         let Segments { files, format, .. } = &self.segments;
         let writer = match &mut self.writer {
             Some(writer) => writer,
@@ -244,17 +255,17 @@ impl Appender {
     }
 
     /// Makes the records readable.
-    pub(crate) fn flush(&mut self) -> Result<(), LogError> {
+    pub fn flush(&mut self) -> Result<(), LogError> {
         Ok(self.writer.as_mut().map_or(Ok(()), RecordWriter::flush)?)
     }
 
     /// Makes the records durable.
-    pub(crate) fn sync(&mut self) -> Result<(), LogError> {
+    pub fn sync(&mut self) -> Result<(), LogError> {
         Ok(self.writer.as_mut().map_or(Ok(()), RecordWriter::sync)?)
     }
 
     /// Ends the segment. Later records go to the next.
-    pub(crate) fn roll(&mut self) -> Result<(), LogError> {
+    pub fn roll(&mut self) -> Result<(), LogError> {
         self.sync()?;
         self.segment += u64::from(self.writer.take().is_some());
         Ok(())

@@ -146,7 +146,7 @@ impl<'a> Reader<'a> {
 
 /// Finds the addresses in a stream of sections that comes in parts.
 #[derive(Default)]
-pub(crate) struct Scanner {
+pub struct Scanner {
     /// What has come of the next section's two numbers.
     head: Vec<u8>,
     /// What is left of the current section.
@@ -156,7 +156,7 @@ pub(crate) struct Scanner {
 
 impl Scanner {
     /// Where the next part has addresses, leaving out any that its ends cut.
-    pub(crate) fn addresses(&mut self, part: &[u8]) -> Vec<Range<usize>> {
+    pub fn addresses(&mut self, part: &[u8]) -> Vec<Range<usize>> {
         const EACH: usize = size_of::<Address>();
         let (mut at, mut found) = (0, Vec::new());
         while at < part.len() {

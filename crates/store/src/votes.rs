@@ -24,9 +24,8 @@ use marrowgate_disk::{
 };
 use marrowgate_types::{BlockHash, Genesis, encode};
 
-use crate::log::intact;
 use crate::segments::ASIDE;
-use crate::{Config, Halt, LogError};
+use crate::{LogError, StoreError, intact};
 
 const NAME: &str = "votes";
 const FORMAT: Format = Format { magic: *b"MGVT", version: 1 };
@@ -59,36 +58,36 @@ impl Origin {
 ///
 /// Call this once, when the producer's home is created. A producer whose data is lost must start
 /// without a record, so that it learns from the others which votes it may have cast.
-pub fn create_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), Halt> {
+pub fn create_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), StoreError> {
     create(&**disk, genesis, &Record::first())
 }
 
 /// The same for a key that is probably unused. It first votes once every other producer has answered.
-pub fn create_unproven_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), Halt> {
+pub fn create_unproven_producer(disk: &Arc<dyn Disk>, genesis: &Genesis) -> Result<(), StoreError> {
     create(&**disk, genesis, &Record::first().unproven())
 }
 
-fn create(disk: &dyn Disk, genesis: &Genesis, record: &Record) -> Result<(), Halt> {
+fn create(disk: &dyn Disk, genesis: &Genesis, record: &Record) -> Result<(), StoreError> {
     if last_saved(disk, genesis)?.is_some() {
-        return Err(Halt::AlreadyCreated);
+        return Err(StoreError::AlreadyCreated);
     }
     let bytes = encode(&(genesis.hash(), record, Origin::of(record, None)));
     Ok(save_record(disk, NAME, FORMAT, &bytes)?)
 }
 
 /// Replaces the kept proofs. There is one for each producer at most.
-pub(crate) fn save_proofs(disk: &dyn Disk, proofs: &[DoubleVote]) -> Result<(), Halt> {
+pub fn save_proofs(disk: &dyn Disk, proofs: &[DoubleVote]) -> Result<(), StoreError> {
     Ok(save_record(disk, PROOFS_NAME, PROOFS_FORMAT, &encode(proofs))?)
 }
 
 /// The kept proofs, or none if their file is damaged.
-pub(crate) fn load_proofs(disk: &dyn Disk) -> Result<Vec<DoubleVote>, Halt> {
+pub fn load_proofs(disk: &dyn Disk) -> Result<Vec<DoubleVote>, StoreError> {
     let bytes = intact(load_record(disk, PROOFS_NAME, PROOFS_FORMAT).map_err(LogError::from))?;
     Ok(bytes.flatten().and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
 }
 
 /// The last record and its origin, unless later ones are lost to damage.
-fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Origin)>, Halt> {
+fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Origin)>, StoreError> {
     let mut last = Vec::new();
     let reader = RecordReader::open(disk, NAME, FORMAT)?;
     let end = reader.scan(|scanned| {
@@ -105,13 +104,13 @@ fn last_saved(disk: &dyn Disk, genesis: &Genesis) -> Result<Option<(Record, Orig
     }
     let (mut rest, expected) = (last.as_slice(), genesis.hash());
     match <(BlockHash, Record)>::deserialize(&mut rest) {
-        Ok((found, _)) if found != expected => Err(Halt::OtherChain { expected, found }),
+        Ok((found, _)) if found != expected => Err(StoreError::OtherChain { expected, found }),
         saved => Ok(saved.ok().map(|(_, record)| (record, Origin::decode(rest)))),
     }
 }
 
 /// Whether the file was written in much less time than it took to cast its votes.
-fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result<bool, Halt> {
+fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result<bool, StoreError> {
     let mut heights = BTreeSet::new();
     reader.scan(|scanned| {
         if let Scanned::Record(_, mut bytes) = scanned
@@ -130,15 +129,27 @@ fn stored(genesis: BlockHash, record: &Record, file: Identity) -> Vec<u8> {
     encode(&(genesis, record, Origin::of(record, Some(file))))
 }
 
+/// What a start knows, from outside the vote file, about how far to trust it.
+#[derive(Debug, Clone, Copy)]
+pub struct VoteOptions {
+    /// Whether this node is known to have started before.
+    pub has_started: bool,
+    /// Whether the operator vouches for the disk.
+    pub trust_disk: bool,
+    /// Whether a record in a new file is taken for a copy.
+    pub recognise_copies: bool,
+}
+
+/// The open file of a producer's vote record.
 #[derive(Debug)]
-pub(crate) struct VoteFile {
+pub struct VoteFile {
     disk: Arc<dyn Disk>,
     genesis: BlockHash,
     /// `None` while the file is one that could not be read.
     writer: Option<(RecordWriter, Identity)>,
 }
 
-fn open_writer(disk: &dyn Disk) -> Result<(RecordWriter, Identity), Halt> {
+fn open_writer(disk: &dyn Disk) -> Result<(RecordWriter, Identity), StoreError> {
     let writer = RecordWriter::open(disk, NAME, FORMAT, |_| {})?;
     let identity = writer.identity()?;
     Ok((writer, identity))
@@ -146,13 +157,14 @@ fn open_writer(disk: &dyn Disk) -> Result<(RecordWriter, Identity), Halt> {
 
 impl VoteFile {
     /// Opens the file and returns the record to start from, if there is one.
-    pub(crate) fn open(
+    pub fn open(
         disk: Arc<dyn Disk>,
-        config: &Config,
-    ) -> Result<(Self, Option<Record>), Halt> {
-        let genesis = config.genesis.hash();
-        let (mut record, origin) = match last_saved(&*disk, &config.genesis) {
-            Err(Halt::Log(error)) if error.is_unreadable() => {
+        chain: &Genesis,
+        options: VoteOptions,
+    ) -> Result<(Self, Option<Record>), StoreError> {
+        let genesis = chain.hash();
+        let (mut record, origin) = match last_saved(&*disk, chain) {
+            Err(StoreError::Log(error)) if error.is_unreadable() => {
                 tracing::warn!("the vote record is unreadable, so this producer starts without it");
                 return Ok((Self { disk, genesis, writer: None }, None));
             }
@@ -163,13 +175,13 @@ impl VoteFile {
         let marked = disk.find(COPY_MARK).map_err(LogError::io(COPY_MARK))?.is_some();
         let moved = match origin.file {
             Some(file) => file != reader.identity()?,
-            None => config.has_started || is_younger_than_its_votes(&reader, &config.genesis)?,
+            None => options.has_started || is_younger_than_its_votes(&reader, chain)?,
         };
-        let is_copy = marked || moved && config.settings.recognise_copies;
+        let is_copy = marked || moved && options.recognise_copies;
         if is_copy && record.is_some() {
             tracing::warn!("the data is a copy, so this producer recovers before it votes");
             record = record.map(Record::copied);
-        } else if !origin.is_proven && !config.trust_disk {
+        } else if !origin.is_proven && !options.trust_disk {
             record = record.map(Record::unproven);
         }
         // The verdict is saved in one step, since any write to the file changes its times.
@@ -186,7 +198,7 @@ impl VoteFile {
     }
 
     /// Makes `record` durable.
-    pub(crate) fn save(&mut self, record: &Record) -> Result<(), Halt> {
+    pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         let bytes = |file| stored(self.genesis, record, file);
         match &mut self.writer {
             Some((writer, identity)) if writer.size() < COMPACT_BYTES => {
@@ -212,6 +224,22 @@ mod tests {
 
     use super::*;
 
+    #[derive(Clone)]
+    struct Config {
+        genesis: Genesis,
+        options: VoteOptions,
+    }
+
+    impl Config {
+        fn started(&self, has_started: bool) -> Self {
+            Self { options: VoteOptions { has_started, ..self.options }, ..self.clone() }
+        }
+
+        fn open(&self, disk: &MemDisk) -> Result<(VoteFile, Option<Record>), StoreError> {
+            VoteFile::open(Arc::new(disk.clone()), &self.genesis, self.options)
+        }
+    }
+
     /// A producer's configuration, and its disk as it is before its first start.
     fn created() -> (Config, MemDisk) {
         let (key, disk) = (SecretKey::from_seed([1; 32]), MemDisk::new());
@@ -224,11 +252,12 @@ mod tests {
             allocations: Vec::new(),
         };
         create_producer(&(Arc::new(disk.clone()) as _), &genesis).unwrap();
-        (Config::new(Arc::new(genesis), key, [0; 32]), disk)
+        let options = VoteOptions { has_started: false, trust_disk: false, recognise_copies: true };
+        (Config { genesis, options }, disk)
     }
 
     fn is_copy(disk: &MemDisk, config: &Config) -> bool {
-        let (_, record) = VoteFile::open(Arc::new(disk.clone()), config).unwrap();
+        let (_, record) = config.open(disk).unwrap();
         record.unwrap() == Record::first().copied()
     }
 
@@ -245,7 +274,7 @@ mod tests {
     #[test]
     fn a_record_from_before_the_first_start_is_a_copy_in_a_home_that_has_started() {
         let (config, disk) = created();
-        assert!(is_copy(&disk, &Config { has_started: true, ..config }));
+        assert!(is_copy(&disk, &config.started(true)));
     }
 
     #[test]
@@ -253,9 +282,7 @@ mod tests {
         let (config, disk) = created();
         let old = encode(&(config.genesis.hash(), Record::first()));
         save_record(&disk, NAME, FORMAT, &old).unwrap();
-        let open = |has_started| {
-            VoteFile::open(Arc::new(disk.clone()), &Config { has_started, ..config.clone() })
-        };
+        let open = |has_started| config.started(has_started).open(&disk);
         assert_eq!(open(false).unwrap().1, Some(Record::first().unproven()));
         let (mut file, record) = open(true).unwrap();
         assert_eq!(record, Some(Record::first().unproven()));
@@ -269,13 +296,13 @@ mod tests {
         let old = |file| encode(&(config.genesis.hash(), Record::first(), file));
         save_record_with(&disk, NAME, FORMAT, old).unwrap();
         assert!(is_copy(&disk.copy(), &config));
-        assert_eq!(VoteFile::open(Arc::new(disk), &config).unwrap().1, Some(Record::first()));
+        assert_eq!(config.open(&disk).unwrap().1, Some(Record::first()));
     }
 
     #[test]
     fn only_the_mark_of_a_backup_counts_where_files_change_their_identity() {
         let (mut config, disk) = created();
-        config.settings.recognise_copies = false;
+        config.options.recognise_copies = false;
         assert!(!is_copy(&disk, &config) && !is_copy(&disk.copy(), &config));
         disk.open(COPY_MARK).unwrap();
         assert!(is_copy(&disk, &config) && disk.find(COPY_MARK).unwrap().is_none());
@@ -284,7 +311,7 @@ mod tests {
     #[test]
     fn a_compacted_file_is_no_copy_but_a_copy_of_it_is() {
         let (config, disk) = created();
-        let (mut file, _) = VoteFile::open(Arc::new(disk.clone()), &config).unwrap();
+        let (mut file, _) = config.open(&disk).unwrap();
         let identity = || disk.open(NAME).unwrap().identity().unwrap();
         let (first, mut saves_since) = (identity(), 0);
         while saves_since < 2 {

@@ -13,9 +13,11 @@
 
 mod batch;
 mod outcome;
+#[cfg(any(test, feature = "samples"))]
+pub mod samples;
 mod section;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -24,7 +26,7 @@ use marrowgate_types::{Batch, Block, ChainId, Hash};
 
 pub(crate) use self::batch::{pack_batch, unpack_batch, unpack_sent_batch};
 pub(crate) use self::outcome::{Named, pack_outcome, unpack_outcome, unpack_receipt};
-pub(crate) use self::section::Scanner;
+pub use self::section::Scanner;
 use self::section::{Reader, Writer};
 use crate::{HeldBatch, LoggedBlock};
 
@@ -37,7 +39,8 @@ pub(crate) fn pack_header(block: &Block, state_root: Hash, out: &mut Vec<u8>) {
     section.finish(out);
 }
 
-pub(crate) fn pack(chain: ChainId, logged: &LoggedBlock) -> Vec<u8> {
+/// The packed bytes of a whole block.
+pub fn pack(chain: ChainId, logged: &LoggedBlock) -> Vec<u8> {
     let mut out = Vec::new();
     pack_header(&logged.block, logged.reference.state_root, &mut out);
     logged.batches.iter().for_each(|batch| pack_batch(chain, batch, &mut out));
@@ -46,7 +49,7 @@ pub(crate) fn pack(chain: ChainId, logged: &LoggedBlock) -> Vec<u8> {
 }
 
 /// The length of the block that `bytes` begin with, if all of it is there.
-pub(crate) fn packed_len(bytes: &[u8]) -> Option<usize> {
+pub fn packed_len(bytes: &[u8]) -> Option<usize> {
     let mut rest = bytes;
     let mut header = Reader::next(&mut rest).ok()?;
     let _: (Block, Hash) = (header.sparse().ok()?, header.plain().ok()?);
@@ -56,7 +59,8 @@ pub(crate) fn packed_len(bytes: &[u8]) -> Option<usize> {
     Some(bytes.len() - rest.len())
 }
 
-pub(crate) fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
+/// The block that was packed into `bytes`, with no certificate.
+pub fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
     let mut header = Reader::next(&mut bytes)?;
     let (mut block, state_root): (Block, _) = (header.sparse()?, header.plain()?);
     let batches = header.list(|_| {

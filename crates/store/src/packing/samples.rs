@@ -1,33 +1,32 @@
-//! A block comes back exactly, whatever it holds.
+//! Sample blocks for tests.
 
 use std::sync::Arc;
 
 use marrowgate_ledger::{CallReceipt, Entry, Kind, Outcome, Receipt, Repeat, Status};
 use marrowgate_types::*;
-use proptest::prelude::*;
 
-use super::{Named, pack, pack_outcome, unpack, unpack_receipt};
 use crate::{HeldBatch, LoggedBlock};
 
-pub(crate) const CHAIN: ChainId = ChainId([9; 16]);
+/// The chain that the samples belong to.
+pub const CHAIN: ChainId = ChainId([9; 16]);
 
-fn address(number: u64) -> Address {
+pub(super) fn address(number: u64) -> Address {
     Address(Hash::of(&number.to_le_bytes()).0)
 }
 
-fn transaction(sender: u64, nonce: u64, action: Action) -> Transaction {
+pub(super) fn transaction(sender: u64, nonce: u64, action: Action) -> Transaction {
     let (sender, nonce) = (address(sender), Nonce(nonce));
     let body = Body { chain: CHAIN, sender, nonce, expires: None, action };
     Transaction::new(body, Signature([0xa5; 64])).unwrap()
 }
 
-fn receipt(transaction: &Transaction, fee: u128) -> Receipt {
+pub(super) fn receipt(transaction: &Transaction, fee: u128) -> Receipt {
     let (id, Body { sender, nonce, .. }) = (transaction.id(), transaction.body().clone());
     let (entry, status, kind) = (Entry::Included, Status::Succeeded, Kind::Transfer);
     Receipt { id, sender, nonce, entry, status, units: Units(43), fee: Amount(fee), kind }
 }
 
-fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlock {
+pub(super) fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlock {
     let batch = |some: &[_]| Batch::new(ProducerId(3), BatchKind::Ordinary, some.to_vec());
     let batches: Vec<_> = transactions.chunks(100).map(batch).map(HeldBatch::new).collect();
     let block = Arc::new(Block {
@@ -46,7 +45,7 @@ fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlock {
 }
 
 /// A block with every form of transaction and receipt, chosen by `picks`.
-pub(crate) fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
+pub fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
     let (mut transactions, mut outcome) = (Vec::new(), Outcome::default());
     for &(form, number, amount) in picks {
         let action = match form % 5 {
@@ -93,29 +92,4 @@ pub(crate) fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
         transactions.push(sent);
     }
     block(&transactions, outcome)
-}
-
-proptest! {
-    #[test]
-    fn a_block_comes_back_exactly(picks in prop::collection::vec(any::<(u8, u64, u128)>(), 0..300)) {
-        let block = varied(&picks);
-        let again = unpack(CHAIN, &pack(CHAIN, &block)).unwrap();
-        prop_assert!(again.transactions().eq(block.transactions()));
-        let (held, mut section) = (block.transactions().collect::<Vec<_>>(), Vec::new());
-        pack_outcome(&block.outcome, &held, &mut section);
-        for ordinal in 0..=block.outcome.receipts.len() {
-            let single = unpack_receipt(&section, ordinal, |place| Some(Named::of(held[place])));
-            prop_assert_eq!(single.unwrap(), block.outcome.receipts.get(ordinal).cloned());
-        }
-        prop_assert_eq!((again.reference, again.outcome), (block.reference, block.outcome));
-    }
-}
-
-#[test]
-fn a_transfer_between_strangers_takes_137_bytes_with_its_receipt() {
-    let pay = |n| transaction(n, 200, Action::Transfer { to: address(!n), amount: Amount(9_999) });
-    let transactions: Vec<_> = (0..4_000).map(pay).collect();
-    let receipts = transactions.iter().map(|it| receipt(it, 43)).collect();
-    let block = block(&transactions, Outcome { receipts, repeats: Vec::new() });
-    assert_eq!(pack(CHAIN, &block).len().div_ceil(4_000), 137);
 }

@@ -10,7 +10,7 @@ use marrowgate_types::{Block, BlockRef, Certificate, Height};
 use super::listing::{Listing, Mark};
 use super::{BlockLog, Body, Confirmation, Entry, Extent, LogError, LoggedBlock, tag};
 use crate::HeldBatch;
-use crate::log::packing::pack_outcome;
+use crate::packing::pack_outcome;
 use crate::segments::{Appender, Location};
 
 /// An outcome has no small bound, so it is written in pieces.
@@ -34,7 +34,7 @@ impl Writer {
 impl BlockLog {
     /// Logs a block and its batches, and says where its body is. With `sync`, it and everything
     /// before it are durable on return.
-    pub(crate) fn write_block(
+    pub fn write_block(
         &self,
         block: Arc<Block>,
         batches: &[HeldBatch],
@@ -56,7 +56,7 @@ impl BlockLog {
     }
 
     /// Makes `block` the last confirmed one, in place of any other branch.
-    pub(crate) fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
+    pub fn confirm(&self, block: &LoggedBlock, body: Location) -> Result<(), LogError> {
         let mut encoded = Vec::new();
         pack_outcome(&block.outcome, &block.transactions().collect::<Vec<_>>(), &mut encoded);
         let Writer { appender, marks } = &mut *self.0.writer.lock();
@@ -80,7 +80,7 @@ impl BlockLog {
     }
 
     /// Durably records that a confirmed block is final.
-    pub(crate) fn finalize(&self, certificate: &Certificate) -> Result<(), LogError> {
+    pub fn finalize(&self, certificate: &Certificate) -> Result<(), LogError> {
         let Writer { appender, marks } = &mut *self.0.writer.lock();
         let at = appender.append(&(tag::FINAL, certificate))?;
         appender.sync()?;
@@ -90,7 +90,7 @@ impl BlockLog {
     }
 
     /// Makes the log durable, as a checkpoint needs, and begins its next file.
-    pub(crate) fn roll(&self) -> Result<(), LogError> {
+    pub fn roll(&self) -> Result<(), LogError> {
         let mut files = self.0.files.lock();
         let (end, is_empty) = {
             let writer = self.0.writer.lock();
@@ -111,7 +111,7 @@ impl BlockLog {
     }
 
     /// Expects the child of `head` next. `finalized` is the last final block below it.
-    pub(crate) fn continue_after(&self, finalized: BlockRef, head: Height) {
+    pub fn continue_after(&self, finalized: BlockRef, head: Height) {
         let mut index = self.0.index.write();
         index.finalize(finalized, None);
         index.forget_up_to(finalized.height);
@@ -119,7 +119,7 @@ impl BlockLog {
     }
 
     /// Keeps the blocks up to `finalized`, and expects the one after `last` next.
-    pub(crate) fn skip(&self, finalized: Height, last: Height) -> Result<(), LogError> {
+    pub fn skip(&self, finalized: Height, last: Height) -> Result<(), LogError> {
         self.roll()?;
         let mut index = self.0.index.write();
         index.forget_above(finalized);
@@ -128,7 +128,7 @@ impl BlockLog {
     }
 
     /// The segment that is being written.
-    pub(crate) fn last_segment(&self) -> u64 {
+    pub fn last_segment(&self) -> u64 {
         self.0.writer.lock().appender.end().segment
     }
 }

@@ -9,7 +9,7 @@ use marrowgate_types::{Batch, Block, BlockHash, BlockRef, ChainId, Height};
 
 use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, intact, tag};
 use crate::HeldBatch;
-use crate::log::packing::{
+use crate::packing::{
     Named, pack, pack_header, unpack, unpack_batch, unpack_outcome, unpack_receipt,
 };
 use crate::segments::{Location, Segment};
@@ -53,7 +53,8 @@ impl Opened {
     }
 }
 
-type Runnable = (BlockRef, Arc<Block>, Vec<HeldBatch>);
+/// What it takes to execute a block again and check its root.
+pub type Runnable = (BlockRef, Arc<Block>, Vec<HeldBatch>);
 
 /// An outcome's bytes, as they were read.
 struct Stored {
@@ -78,17 +79,17 @@ impl BlockLog {
     }
 
     /// The same, even if it is [doubtful](LogError::Doubtful).
-    pub(crate) fn corrected_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
+    pub fn corrected_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
         self.read_block(height, true)
     }
 
     /// Takes `block`'s outcome in place of the stored one, should that be doubtful.
-    pub(crate) fn settle(&self, block: &LoggedBlock) {
+    pub fn settle(&self, block: &LoggedBlock) {
         self.0.settled.lock().insert(block.reference.hash, block.outcome.clone());
     }
 
     /// What it takes to run the confirmed block at `height` again, if that much is here and sound.
-    pub(crate) fn without_outcome(&self, height: Height) -> Result<Option<Runnable>, LogError> {
+    pub fn without_outcome(&self, height: Height) -> Result<Option<Runnable>, LogError> {
         let read = |entry: Entry| {
             let opened = self.confirmed_body(entry)?;
             Ok((entry.block, opened.body.block.clone(), opened.batches()?))
@@ -145,7 +146,7 @@ impl BlockLog {
 
     /// Hands `take` the packed bytes of the confirmed block at `height`, a part at a time, and gives
     /// the block. It decodes nothing unless disk format 1 wrote some of the block.
-    pub(crate) fn packed(
+    pub fn packed(
         &self,
         height: Height,
         mut take: impl FnMut(&[u8]) -> Result<(), LogError>,
@@ -177,13 +178,13 @@ impl BlockLog {
     }
 
     /// The block whose body is at `body`, with its batches.
-    pub(crate) fn load(&self, body: Location) -> Result<(Arc<Block>, Vec<HeldBatch>), LogError> {
+    pub fn load(&self, body: Location) -> Result<(Arc<Block>, Vec<HeldBatch>), LogError> {
         let opened = self.open_body(body)?;
         Ok((opened.body.block.clone(), opened.batches()?))
     }
 
     /// Those of a block's batches at `positions` in its list that can be read, one at a time.
-    pub(crate) fn batches(
+    pub fn batches(
         &self,
         body: Location,
         positions: Vec<u16>,
@@ -300,7 +301,6 @@ mod tests {
     use marrowgate_types::{Address, Genesis, Params, Producer, SecretKey, Timestamp};
 
     use super::*;
-    use crate::Config;
 
     const NAME: &str = "blocks-000000000000";
     const OLD_DATA: &str = "../cli/tests/data/format-1/node0/data/chain";
@@ -319,8 +319,7 @@ mod tests {
             producers: (0..producers).map(producer).collect(),
             allocations: Vec::new(),
         };
-        let config = Config::new(Arc::new(genesis), key(0), [0; 32]);
-        let (log, _) = BlockLog::open(&(Arc::new(disk.clone()) as _), &config, 0, 0)?;
+        let (log, _) = BlockLog::open(&(Arc::new(disk.clone()) as _), genesis.chain(), 0, 0)?;
         let sound = log.block(Height(1))?.expect("the log has it");
         let entry = log.entry(sound.reference.height)?.expect("the log has it");
         let piece = log.read::<Confirmation>(entry.confirmation)?.outcome[0];

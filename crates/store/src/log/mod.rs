@@ -12,18 +12,16 @@
 mod hashes;
 mod index;
 mod listing;
-pub(crate) mod packing;
 mod read;
 mod window;
 mod write;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_disk::{Disk, DiskError, Format, Position};
+use marrowgate_disk::{Disk, Format, Position};
 use marrowgate_ledger::Outcome;
 use marrowgate_types::{
     Block, BlockHash, BlockRef, Certificate, ChainId, Hash, Height, Round, Timestamp, Transaction,
@@ -31,52 +29,25 @@ use marrowgate_types::{
 use parking_lot::{Mutex, RwLock};
 
 use self::hashes::Hashes;
-pub(crate) use self::index::Entry;
+pub use self::index::Entry;
 use self::index::Index;
 use self::listing::{Listing, Mark};
+pub use self::read::Runnable;
 use self::window::Extent;
-pub(crate) use self::window::Window;
+pub use self::window::Window;
 use self::write::Writer;
 use crate::segments::{Location, Numbered, Segments};
-use crate::{Config, Header, HeldBatch};
+use crate::{HeldBatch, LogError, intact};
 
 const FORMAT: Format = Format { magic: *b"MGBL", version: 1 };
 
-/// A log could not be read or written.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum LogError {
-    #[error(transparent)]
-    Disk(#[from] DiskError),
-    #[error("a bit of block {0} was corrected, and disk format 1 has nothing to check that by")]
-    Doubtful(Height),
-}
-
-impl LogError {
-    pub(crate) fn io(name: &str) -> impl FnOnce(io::Error) -> Self {
-        move |source| DiskError::Io { name: name.to_owned(), source }.into()
-    }
-
-    /// Whether the fault is confined to some bytes, which are damaged or cannot be read, so that
-    /// another copy of them will do. Unreadable bytes may be intact, and must stay where they are.
-    pub fn is_damage(&self) -> bool {
-        !matches!(self, Self::Disk(DiskError::Io { .. } | DiskError::Version { .. }))
-    }
-
-    pub(crate) fn is_unreadable(&self) -> bool {
-        matches!(self, Self::Disk(DiskError::Unreadable { .. }))
-    }
-}
-
-/// What could be read, or `None` where the disk is damaged or unreadable.
-pub(crate) fn intact<T>(read: Result<T, LogError>) -> Result<Option<T>, LogError> {
-    match read {
-        Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "passing over damaged or unreadable data");
-            Ok(None)
-        }
-        read => read.map(Some),
-    }
+/// A block without its batches.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The block.
+    pub block: Arc<Block>,
+    /// Its own confirm or finalize certificate, if the holder has seen one.
+    pub certificate: Option<Arc<Certificate>>,
 }
 
 /// A confirmed block in full.
@@ -141,7 +112,7 @@ mod tag {
     pub(super) const PLAIN_OUTCOME: u8 = 2;
     pub(super) const CONFIRMATION: u8 = 3;
     pub(super) const FINAL: u8 = 4;
-    /// These are [packed](crate::log::packing).
+    /// These are [packed](crate::packing).
     pub(super) const BATCH: u8 = 5;
     pub(super) const OUTCOME: u8 = 6;
     pub(super) const COUNTS: u8 = 7;
@@ -170,9 +141,9 @@ struct Shared {
 impl BlockLog {
     /// Opens the log, and lists the bodies that are later than its last final block, or lie in
     /// segment `needed` or a later one. New records go to segment `at_least` or a later one.
-    pub(crate) fn open(
+    pub fn open(
         disk: &Arc<dyn Disk>,
-        config: &Config,
+        chain: ChainId,
         needed: u64,
         at_least: u64,
     ) -> Result<(Self, Vec<(Location, Round)>), LogError> {
@@ -207,7 +178,7 @@ impl BlockLog {
         let (index, files, newest) = (RwLock::new(index), Mutex::new(files), Mutex::default());
         Ok((
             Self(Arc::new(Shared {
-                chain: config.genesis.chain(),
+                chain,
                 settled: Mutex::default(),
                 segments,
                 listings,
@@ -239,12 +210,12 @@ impl BlockLog {
     }
 
     /// The last block that the log itself shows to be final.
-    pub(crate) fn finalized(&self) -> Height {
+    pub fn finalized(&self) -> Height {
         self.0.index.read().finalized()
     }
 
     /// The latest final block whose state has one of these roots.
-    pub(crate) fn final_with_root(&self, roots: &[Hash]) -> Option<Entry> {
+    pub fn final_with_root(&self, roots: &[Hash]) -> Option<Entry> {
         let is_it = |it: &Entry| it.finality.is_some() && roots.contains(&it.block.state_root);
         self.0.index.read().last(is_it)
     }
@@ -255,13 +226,14 @@ impl BlockLog {
     }
 
     /// The hash of the confirmed block at `height`, if the log has or ever had it or its child.
-    pub(crate) fn hash(&self, height: Height) -> Option<BlockHash> {
+    pub fn hash(&self, height: Height) -> Option<BlockHash> {
         let child = || self.header(Height(height.0.checked_add(1)?)).ok()?;
         let own = self.0.index.read().get(height).map(|entry| entry.block.hash);
         own.or_else(|| Some(child()?.block.parent)).or_else(|| self.0.hashes.get(height))
     }
 
-    pub(crate) fn header(&self, height: Height) -> Result<Option<Header>, LogError> {
+    /// The confirmed block at `height`, without its batches or outcome.
+    pub fn header(&self, height: Height) -> Result<Option<Header>, LogError> {
         self.with_entry(height, |entry| {
             Ok(Header {
                 block: self.confirmed_block(entry)?,
@@ -270,7 +242,8 @@ impl BlockLog {
         })
     }
 
-    pub(crate) fn entry(&self, height: Height) -> Result<Option<Entry>, LogError> {
+    /// Where the confirmed block at `height` is.
+    pub fn entry(&self, height: Height) -> Result<Option<Entry>, LogError> {
         Ok(self.0.index.read().get(height))
     }
 
@@ -287,15 +260,12 @@ impl BlockLog {
     }
 
     /// The block's own final certificate, if it has one that can be read.
-    pub(crate) fn final_certificate(
-        &self,
-        entry: Entry,
-    ) -> Result<Option<Arc<Certificate>>, LogError> {
+    pub fn final_certificate(&self, entry: Entry) -> Result<Option<Arc<Certificate>>, LogError> {
         entry.finality.map_or(Ok(None), |at| intact(self.read(at)))
     }
 
     /// The best certificate that the block itself has.
-    pub(crate) fn certificate(&self, entry: Entry) -> Result<Option<Arc<Certificate>>, LogError> {
+    pub fn certificate(&self, entry: Entry) -> Result<Option<Arc<Certificate>>, LogError> {
         match self.final_certificate(entry)? {
             None => Ok(self.read::<Confirmation>(entry.confirmation)?.certificate),
             found => Ok(found),
@@ -303,7 +273,7 @@ impl BlockLog {
     }
 
     /// The block whose body is at `body`, without its batches.
-    pub(crate) fn body(&self, body: Location) -> Result<Arc<Block>, LogError> {
+    pub fn body(&self, body: Location) -> Result<Arc<Block>, LogError> {
         Ok(self.read::<Body>(body)?.block)
     }
 

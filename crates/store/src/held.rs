@@ -4,7 +4,7 @@
 //! batch = length:u32 (plain | 0xffff chain section)
 //! ```
 //!
-//! Transfers and calls travel as the [section](crate::log::packing) that the log will write, which is
+//! Transfers and calls travel as the [section](crate::packing) that the log will write, which is
 //! about a quarter shorter. Other actions are packed in a way that a few bytes can make huge, so a batch
 //! with any travels plain. Each node packs a batch for itself, since the hash does not cover the section.
 
@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Action, Batch, ChainId, Params, Transaction, Units, encode};
 
-use crate::log::packing::{pack_batch, unpack_sent_batch};
+use crate::packing::{pack_batch, unpack_sent_batch};
 
 /// A plain batch begins with its author, and this is nobody.
 const PACKED: [u8; 2] = [0xff; 2];
@@ -42,7 +42,8 @@ impl HeldBatch {
         self.0.batch.size_bytes()
     }
 
-    pub(crate) fn total_bytes(batches: &[Self]) -> u64 {
+    /// The length of all their plain encodings.
+    pub fn total_bytes(batches: &[Self]) -> u64 {
         batches.iter().map(|batch| batch.size_bytes() as u64).sum()
     }
 
@@ -52,7 +53,7 @@ impl HeldBatch {
     }
 
     /// The bytes that travel.
-    pub(crate) fn sent(&self) -> &[u8] {
+    pub fn sent(&self) -> &[u8] {
         self.0.sent.get_or_init(|| {
             let packs = |it: &Transaction| {
                 matches!(it.body().action, Action::Transfer { .. } | Action::Call(_))
@@ -69,7 +70,7 @@ impl HeldBatch {
     }
 
     /// The batch that travelled as `sent`, which anyone may have made.
-    pub(crate) fn receive(sent: &[u8]) -> io::Result<Batch> {
+    pub fn receive(sent: &[u8]) -> io::Result<Batch> {
         match sent.strip_prefix(&PACKED) {
             Some(mut rest) => unpack_sent_batch(ChainId::deserialize(&mut rest)?, rest),
             None => borsh::from_slice(sent),
@@ -77,7 +78,7 @@ impl HeldBatch {
     }
 
     /// Adds its section to `out`. That is a copy, if it has been sent or received.
-    pub(crate) fn pack(&self, ours: ChainId, out: &mut Vec<u8>) {
+    pub fn pack(&self, ours: ChainId, out: &mut Vec<u8>) {
         match self.0.sent.get().and_then(|sent| sent.strip_prefix(&PACKED)?.strip_prefix(&ours.0)) {
             Some(section) => out.extend_from_slice(section),
             None => pack_batch(ours, self, out),

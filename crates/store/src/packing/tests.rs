@@ -1,0 +1,33 @@
+//! A block comes back exactly, whatever it holds.
+
+use marrowgate_ledger::Outcome;
+use marrowgate_types::{Action, Amount};
+use proptest::prelude::*;
+
+use super::samples::{CHAIN, address, block, receipt, transaction, varied};
+use super::{Named, pack, pack_outcome, unpack, unpack_receipt};
+
+proptest! {
+    #[test]
+    fn a_block_comes_back_exactly(picks in prop::collection::vec(any::<(u8, u64, u128)>(), 0..300)) {
+        let block = varied(&picks);
+        let again = unpack(CHAIN, &pack(CHAIN, &block)).unwrap();
+        prop_assert!(again.transactions().eq(block.transactions()));
+        let (held, mut section) = (block.transactions().collect::<Vec<_>>(), Vec::new());
+        pack_outcome(&block.outcome, &held, &mut section);
+        for ordinal in 0..=block.outcome.receipts.len() {
+            let single = unpack_receipt(&section, ordinal, |place| Some(Named::of(held[place])));
+            prop_assert_eq!(single.unwrap(), block.outcome.receipts.get(ordinal).cloned());
+        }
+        prop_assert_eq!((again.reference, again.outcome), (block.reference, block.outcome));
+    }
+}
+
+#[test]
+fn a_transfer_between_strangers_takes_137_bytes_with_its_receipt() {
+    let pay = |n| transaction(n, 200, Action::Transfer { to: address(!n), amount: Amount(9_999) });
+    let transactions: Vec<_> = (0..4_000).map(pay).collect();
+    let receipts = transactions.iter().map(|it| receipt(it, 43)).collect();
+    let block = block(&transactions, Outcome { receipts, repeats: Vec::new() });
+    assert_eq!(pack(CHAIN, &block).len().div_ceil(4_000), 137);
+}
