@@ -21,7 +21,11 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")).resolve()
 LIMIT_S = 1800
-RELEASES = {"format-1": ("MARROWGATE_FORMAT_1", "7e425a6"), "format-2": ("MARROWGATE_FORMAT_2", "96606b1")}
+RELEASES = {
+    "format-1": ("MARROWGATE_FORMAT_1", "7e425a6"),
+    "format-2": ("MARROWGATE_FORMAT_2", "96606b1"),
+    "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
+}
 NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 

@@ -3,7 +3,8 @@
 //! `tests/make-four-producers` made the folders. Three withdrawals wait behind the payout, two ballots
 //! are open and a dividend has one approval of two. Node 3 stopped some blocks before the others, and
 //! nodes 0 and 1 are locked on a confirmed block that is not final. `tests/move-four-producers` carried
-//! the folder of format 1 on into format 2.
+//! the folder of format 1 on into format 2, and that one into format 3. The folder of format 3 also
+//! holds a backup, which node 0 made while it ran, some steps before it was killed.
 
 use std::fs;
 use std::path::Path;
@@ -14,11 +15,10 @@ use marrowgate_testkit::devnet::Devnet;
 use marrowgate_types::{Address, Amount, Height, TxId};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-use crate::old_data::{read_json, start_copy};
+use crate::old_data::{open_copy, read_json, start_copy};
 use crate::program::{Ran, command};
-use crate::support::{self, block_on, client, until};
+use crate::support::{self, PATIENCE, block_on, client, until};
 
 const DATA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 const COIN: u128 = 1_000_000;
@@ -63,15 +63,22 @@ fn assert_keeps(old: &Value, new: &Value) {
     }
 }
 
-fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: Height) {
-    let blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
+/// The blocks that the old release served, with the one that its producers were locked on.
+fn old_blocks(dir: &Path) -> Vec<Value> {
+    let mut blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
+    blocks.push(read_json::<Story>(&dir.join("story.json")).locked);
+    blocks
+}
+
+fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, blocks: &[Value], top: Height) {
+    let story: Story = read_json(&dir.join("story.json"));
     let statuses: Vec<Value> = read_json(&dir.join("statuses.json"));
     let mut tops = Vec::new();
     for node in devnet.nodes() {
         until("finality", || node.status().filter(|it| it.final_height >= top));
         let client = client(node.api());
         block_on(async {
-            for old in blocks.iter().chain([&story.locked]) {
+            for old in blocks {
                 let height = Height(old["height"].as_u64().unwrap());
                 assert_keeps(old, &json!(client.block(height).await.unwrap()));
             }
@@ -93,23 +100,51 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, story: &Story, top: He
     assert!(tops.iter().all(|root| *root == tops[0]));
 }
 
-fn start_as_the_original(folder: &str) -> (TempDir, Devnet) {
-    start_copy(&format!("{DATA}/{folder}"))
+/// Starts the four homes of a folder as if they were the originals. None of their blocks may be lost.
+fn upgrade(folder: &str, pending: Pending) {
+    let (scratch, devnet) = start_copy(&format!("{DATA}/{folder}"));
+    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()), pending);
 }
 
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
-    carry_on(start_as_the_original("format-1-four-producers"), Pending::Lapses);
+    upgrade("format-1-four-producers", Pending::Lapses);
 }
 
 #[test]
 fn so_do_four_of_format_2() {
-    carry_on(start_as_the_original("format-2-four-producers"), Pending::Stands);
+    upgrade("format-2-four-producers", Pending::Stands);
+}
+
+#[test]
+fn so_do_four_of_format_3() {
+    upgrade("format-3-four-producers", Pending::Stands);
 }
 
 #[test]
 fn so_do_four_whose_payout_is_frozen_across_both_moves() {
-    carry_on(start_as_the_original("format-2-moved"), Pending::Lapses);
+    upgrade("format-2-moved", Pending::Lapses);
+}
+
+#[test]
+fn so_do_four_whose_payout_has_run_under_every_release() {
+    upgrade("format-3-moved", Pending::Lapses);
+}
+
+#[test]
+fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
+    let (scratch, devnet) = open_copy(&format!("{DATA}/format-3-four-producers"));
+    let dir = scratch.path();
+    devnet.nodes().iter().for_each(|node| fs::remove_dir_all(node.home().join("data")).unwrap());
+    // Another copy may be running at the saved addresses, with the same keys.
+    fs::remove_file(dir.join("backup/addresses.json")).unwrap();
+    fs::rename(dir.join("backup"), devnet.node(0).home().join("data")).unwrap();
+    devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+    devnet.wait_ready(PATIENCE).unwrap();
+
+    let backup: Value = read_json(&dir.join("backup.json"));
+    let saved = backup["final_height"].as_u64().unwrap() as usize;
+    carry_on(&devnet, dir, &old_blocks(dir)[..saved], Pending::Stands);
 }
 
 /// What becomes of the proposed dividend. The first release cannot show that it was never cancelled.
@@ -119,8 +154,10 @@ enum Pending {
     Lapses,
 }
 
-fn carry_on((scratch, devnet): (TempDir, Devnet), pending: Pending) {
-    let (dir, api) = (scratch.path(), devnet.node(3).api());
+/// Finishes what the old release began, and demands exact balances and the same `old_blocks`. The
+/// audit at the end replays every block from the genesis, and compares each state root.
+fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value], pending: Pending) {
+    let api = devnet.node(3).api();
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
     let run = |key: &str, words: &str| {
@@ -170,7 +207,7 @@ fn carry_on((scratch, devnet): (TempDir, Devnet), pending: Pending) {
     let balances = block_on(client.balances(&addresses)).unwrap();
     assert_eq!(balances.balances, amounts);
 
-    assert_the_past_is_served(&devnet, dir, &story, balances.height);
+    assert_the_past_is_served(devnet, dir, old_blocks, balances.height);
     let audit = support::json(dir, &format!("audit --api {api} --genesis genesis.json"));
     let dividends = audit["dividends"].as_array().unwrap().iter();
     let dividends = dividends.map(|it| (it["amount"].clone(), it["each_paid_once"].clone()));
