@@ -23,7 +23,7 @@ use crate::Settings;
 use crate::backup::UNFINISHED_MARK;
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
-pub const DISK_FORMAT: u32 = 3;
+pub const DISK_FORMAT: u32 = 4;
 /// Lies in `data` from the making of the key until the home joins a chain. It names the key and
 /// its own file, so it vouches neither for another key nor from a copy of the home.
 const UNUSED_KEY_MARK: &str = "UNUSED-KEY";

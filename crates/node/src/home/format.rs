@@ -1,5 +1,9 @@
 //! The format of a home's data, and the move from an earlier one.
 //!
+//! The new number is saved before any file of the new format, so no earlier release opens a home
+//! that it would misread. No file is converted here: each part reads its earlier layouts as they
+//! are. A power cut therefore leaves a home that either opens under the old number or has the new.
+//!
 //! Under format 1 a node kept every block unless told otherwise, and such a node must go on doing
 //! so. Any one sign of that past is enough, since each can be lost.
 
@@ -61,8 +65,9 @@ impl Home {
             return Err(HomeError::Format { path: data, found });
         }
         let [mark, _] = self.upgraded_marks();
-        // One flipped bit makes a 3 of a 1, but format 1 did not mark a start.
-        let is_judged = exists(&mark)? || found > Some(1) && self.has_started()?;
+        // One flipped bit makes a 3 of a 1, but format 1 did not mark a start. It cannot make a 4.
+        let is_later = found == Some(4) || found > Some(1) && self.has_started()?;
+        let is_judged = is_later || exists(&mark)?;
         if found == Some(1) || !is_judged && self.has_log_of_format_1()? {
             self.require_room()?;
             // The receipt index is made again in any case. On a full disk, its room is what
@@ -127,6 +132,18 @@ mod tests {
             let (_folder, home) = home_with(&[LOG]);
             fs::write(home.data().join("FORMAT"), flipped).unwrap();
             assert!(home.is_upgraded().unwrap(), "{flipped}");
+        }
+    }
+
+    #[test]
+    fn every_earlier_format_takes_the_new_number_and_keeps_its_files() {
+        for earlier in 1..DISK_FORMAT {
+            let (_folder, home) = home_with(&[LOG]);
+            let (format, log) = (home.data().join("FORMAT"), fs::read(home.0.join(LOG)).unwrap());
+            fs::write(&format, format!("{earlier}\n")).unwrap();
+            home.prepare_data().unwrap();
+            assert_eq!(fs::read_to_string(format).unwrap(), "4\n");
+            assert_eq!(fs::read(home.0.join(LOG)).unwrap(), log);
         }
     }
 
