@@ -200,15 +200,18 @@ impl Restart {
         true
     }
 
-    /// Whether it lacks witnesses, may do without them, and has heard from a majority.
+    /// Whether it is recovering, may give that up, and has heard from a majority.
+    ///
+    /// That includes the wait for votes above the horizon. Witnesses that have restarted too may
+    /// need this producer's answer before they vote, and it gives none while it is behind.
     pub(crate) fn may_overrule(&self) -> bool {
-        let lacks_witnesses = matches!(self.state, State::Bounding(_));
-        self.trust_disk && lacks_witnesses && self.replied.len() + 1 >= self.majority
+        let is_recovering = matches!(self.state, State::Bounding(_) | State::Waiting(_));
+        self.trust_disk && is_recovering && self.replied.len() + 1 >= self.majority
     }
 
     /// Gives up the recovery. It will vote only above `round`, and above all that it knows of.
     pub(crate) fn overrule(&mut self, round: Round, record: &mut Record) {
-        if let State::Bounding(horizon) = self.state {
+        if let State::Bounding(horizon) | State::Waiting(horizon) = self.state {
             (record.floor, record.behind) = (horizon.max(round), false);
             self.state = State::Overruled;
         }

@@ -57,10 +57,13 @@ impl Consensus {
         if self.restart.prove(&self.committee, &mut self.record) {
             self.unsaved.get_or_insert_default();
         }
+        // While a majority makes blocks, the recovery ends by itself and needs nobody's word.
+        let is_about_to_trust = self.is_about_to_trust();
+        self.due.overrule.take_if(|_| !is_about_to_trust);
         let Holding::Held { block, .. } = tip else { return };
         if self.restart.finish(&mut self.record) {
             self.unsaved.get_or_insert_default();
-        } else if self.restart.may_overrule() {
+        } else if is_about_to_trust {
             let wait_ms = if self.committee.size() == 1 { 0 } else { LAST_CALL_MS };
             let due = *self.due.overrule.get_or_insert(self.clock.ms + wait_ms);
             if self.reached(due) && !self.is_awaiting_followers {

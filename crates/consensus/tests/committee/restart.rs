@@ -175,6 +175,26 @@ fn a_majority_of_copies_waits_for_the_operator_and_then_keeps_what_any_producer_
     }
 }
 
+#[test]
+fn the_operators_word_ends_the_wait_of_a_copy_whose_witnesses_have_restarted_too() {
+    for (producers, all_are_trusted) in [(4, false), (4, true), (6, false), (10, true)] {
+        let mut sim = Sim::running(producers, SLOT_MS, 14);
+        let (copy, majority) = (copy_of(&sim, 0), producers / 2 + 1);
+        confirm_more(&mut sim, 3, 4 * SLOT_MS);
+        (0..producers).for_each(|index| sim.stop(index));
+        sim.nodes[0].disk = copy;
+        (0..majority).for_each(|index| sim.restart(index));
+        sim.run(20 * SLOT_MS);
+        assert_eq!(sim.standing(0), Some(Standing::Recovering));
+        for index in 0..if all_are_trusted { majority } else { 1 } {
+            sim.nodes[index].trust_disk = true;
+            sim.restart(index);
+        }
+        confirm_more(&mut sim, 3, 20 * SLOT_MS);
+        sim.heal_and_demand_progress();
+    }
+}
+
 fn unproven(sim: &Sim, index: usize) -> Disk {
     let mut disk = sim.nodes[index].disk.clone();
     disk.record = disk.record.map(|record| record.unproven());

@@ -105,6 +105,21 @@ fn a_copy_votes_only_once_it_has_recovered() {
 }
 
 #[test]
+fn a_trusted_copy_that_has_a_horizon_never_votes_twice() {
+    let bounds = Bounds { restarts: &[Disk::TrustedCopy], rounds: &[3], ..PACED };
+    search::check(bounds, &["final", "the operator's word"]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn large_a_trusted_copy_that_has_a_horizon_undoes_no_block_in_a_later_round() {
+    let bounds =
+        Bounds { restarts: &[Disk::TrustedCopy], restarter: Some(0), rounds: &[1, 3], ..PACED };
+    search::check(Bounds { producers: 2, ..bounds }, &["final", "the operator's word"]);
+    search::check(Bounds { most_signed: 20, ..bounds }, &["final", "the operator's word"]);
+}
+
+#[test]
 #[ignore = "a larger search"]
 fn large_copies_are_no_witnesses_for_each_other() {
     search::check(Bounds { restarts: &[Disk::Copy; 2], rounds: &[3], ..PACED }, &["final"]);

@@ -67,6 +67,10 @@ impl Memo {
         !votes || self.world.bounds.late_answers && !self.is_sure(state)
     }
 
+    pub(crate) fn has_horizon(&self, state: ProducerState) -> bool {
+        self.producers.get(state).machine.standing() == Standing::Recovering
+    }
+
     pub(crate) fn is_sure(&self, state: ProducerState) -> bool {
         self.producers.get(state).machine.is_sure()
     }

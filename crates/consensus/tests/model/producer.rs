@@ -26,6 +26,9 @@ pub(crate) enum Disk {
     Old,
     /// Rolled back to its backup, and known to be a copy.
     Copy,
+    /// The same, and started on the operator's word. That word ends only the wait for votes above
+    /// the horizon here, since without witnesses nothing is promised.
+    TrustedCopy,
     Empty,
 }
 
@@ -38,6 +41,8 @@ pub(crate) enum Input {
         skip: u64,
     },
     Restart(Disk),
+    /// It has waited for as long as the operator's word asks it to, and nobody else can lead.
+    LastCall,
 }
 
 /// What a producer signs or proposes, which the adversary then holds for ever.
@@ -66,6 +71,8 @@ pub(crate) struct World {
     pub(crate) bounds: Bounds,
     pub(crate) setup: Setup,
     pub(crate) tree: Tree,
+    /// Whether any producer has gone on on the operator's word.
+    pub(crate) has_overruled: bool,
 }
 
 impl World {
@@ -143,12 +150,22 @@ impl Producer {
                     match disk {
                         Disk::Good => {}
                         Disk::Old => self.record = Some(self.backup.clone()),
-                        Disk::Copy => self.record = Some(self.backup.clone().copied()),
+                        Disk::Copy | Disk::TrustedCopy => {
+                            self.record = Some(self.backup.clone().copied())
+                        }
                         Disk::Empty => self.record = None,
                     }
                     (self.starts, self.now) = (self.starts + 1, START);
                     let config = world.setup.config(self.id, self.record.clone(), self.starts);
-                    self.machine = Consensus::new(config, self.now);
+                    let trust_disk = *disk == Disk::TrustedCopy;
+                    self.machine = Consensus::new(Config { trust_disk, ..config }, self.now);
+                    self.machine.set_awaiting_followers(trust_disk);
+                }
+                Input::LastCall => {
+                    world.setup.committee.ids().for_each(|peer| self.machine.lost(peer));
+                    self.settle(world, &mut outputs);
+                    self.now = self.now.after_ms(LONG_MS);
+                    self.machine.set_awaiting_followers(false);
                 }
             }
         }
@@ -192,6 +209,7 @@ impl Producer {
                         self.machine.built(world.block(round, parent, self.starts));
                         again = true;
                     }
+                    Action::Trusted(_) => world.has_overruled = true,
                     Action::Broadcast(Message::Vote(vote)) => outputs.push(Output::Vote(vote)),
                     Action::Broadcast(Message::Backing(block)) => {
                         outputs.push(Output::Backing(self.id, block));

@@ -50,7 +50,12 @@ pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
     let setup = Setup::new(bounds.producers, params);
     let mut search = Search {
         honest: setup.committee.ids().filter(|id| !bounds.liars.contains(&id.0)).collect(),
-        memo: Memo::new(World { bounds, tree: Tree::new(setup.genesis), setup }),
+        memo: Memo::new(World {
+            bounds,
+            tree: Tree::new(setup.genesis),
+            setup,
+            has_overruled: false,
+        }),
         queue: BTreeMap::new(),
         origins: Vec::new(),
         seen: BTreeSet::new(),
@@ -63,6 +68,7 @@ pub(crate) fn check(bounds: Bounds, expected: &[&str]) {
         }
         stages += 1;
     }
+    search.seen.extend(search.memo.world.has_overruled.then_some("the operator's word"));
     let states = search.memo.states();
     println!("{bounds:?}: {stages} stages, {states} producer states, saw {:?}", search.seen);
     assert!(expected.iter().all(|thing| search.seen.contains(thing)), "expected {expected:?}");
@@ -149,12 +155,20 @@ impl Search {
     }
 
     /// Every answer that a producer in `state` could get to its challenge, if it needs any.
+    /// The operator's word counts as one.
     fn answers(&mut self, state: ProducerState, reached: &Reached) -> BTreeSet<StepId> {
         if !self.memo.wants_answers(state) {
             return BTreeSet::new();
         }
         let others = reached.states.iter().filter(|states| !states.contains(&state)).flatten();
-        others.filter_map(|&other| self.memo.answer(other, state)).collect()
+        let mut steps: BTreeSet<_> =
+            others.filter_map(|&other| self.memo.answer(other, state)).collect();
+        if self.memo.world.bounds.restarts.contains(&Disk::TrustedCopy)
+            && self.memo.has_horizon(state)
+        {
+            steps.insert(self.memo.step(vec![Input::LastCall]));
+        }
+        steps
     }
 
     fn adversary_steps(
@@ -191,10 +205,12 @@ impl Search {
 }
 
 /// A level forks only with `2 * quorum - n` liars. An old disk with no sign counts as one, but
-/// alone it never forks a final block. A copy or an empty disk does not count.
+/// alone it never forks a final block. A copy or an empty disk does not count. A trusted copy
+/// that has a horizon counts as an old disk, except that it never votes twice.
 fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), String> {
     let (bounds, committee) = (world.bounds, &world.setup.committee);
-    let old_disks = bounds.restarts.iter().filter(|&&disk| disk == Disk::Old).count();
+    let count = |kind| bounds.restarts.iter().filter(|&&disk| disk == kind).count();
+    let old_disks = count(Disk::Old) + count(Disk::TrustedCopy);
     for (phase, quorum) in
         [(Phase::Confirm, committee.majority()), (Phase::Finalize, committee.final_quorum())]
     {
@@ -208,7 +224,7 @@ fn safe(world: &World, signed: &[&Output], adversary: &Adversary) -> Result<(), 
     for output in signed {
         if let Output::Vote(vote) = output
             && !cast.insert((vote.voter, vote.block.round, vote.phase))
-            && old_disks == 0
+            && count(Disk::Old) == 0
         {
             return Err(format!("a double vote: {vote:?}"));
         }
