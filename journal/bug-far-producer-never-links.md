@@ -8,6 +8,6 @@ An independent, model-run test of the clients and the network found it.
 
 **Fix.** Only the first connection has 3 s. A peer that has taken it gets 10 s in all, at both ends.
 
-**Test.** `producers_link_over_a_round_trip_of_a_second` in `crates/node/src/transport/tests/distance.rs`.
+**Test.** `producers_link_over_a_round_trip_of_a_second` in `crates/net/src/tests/distance.rs`.
 
 **Cost.** A connection that says nothing is held for 10 s in place of 3 s, within the same bound on their number.

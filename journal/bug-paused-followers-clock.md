@@ -4,7 +4,7 @@ An independent, model-run test of the clients and the network found it.
 
 **How it shows.** A follower whose clock lost the time of a pause gives an old balance as current, just as it wakes.
 
-**Cause, as far as known.** `crates/node/src/http/freshness.rs` dates by the wall clock alone, and the step is seen only at the replica's next pass.
+**Cause, as far as known.** `crates/http/src/freshness.rs` dates by the wall clock alone, and the step is seen only at the replica's next pass.
 
 **Test.** `known-bugs/cases/clients/paused_follower_clock_back.py`, which `known-bugs/run F129` runs.
 

@@ -11,7 +11,7 @@ freed.
 **Fix.** A refusal stands only if the balance is unchanged, or is too low by itself. A block that ends a pending transaction takes
 its fee, so it changes the balance. Any other answer is `not_ready`, and the sender's retry is judged anew.
 
-**Test.** `a_refusal_stands_unless_a_block_may_have_brought_or_freed_enough` in `crates/node/src/http/submit/funds.rs`. The script
+**Test.** `a_refusal_stands_unless_a_block_may_have_brought_or_freed_enough` in `crates/http/src/submit/funds.rs`. The script
 shows it on a lagging follower.
 
 **Cost, and what is left.** A block that pays a key exactly what it takes from it, fees included, is still missed. That refusal

@@ -5,7 +5,7 @@ import { basename, join } from "node:path";
 import { build } from "esbuild";
 
 const root = import.meta.dirname;
-const outdir = join(root, "../crates/node/console");
+const outdir = join(root, "../crates/http/console");
 const bundled = ["preact", "@noble/curves", "@noble/hashes", "@scure/base"];
 
 async function notice(name) {

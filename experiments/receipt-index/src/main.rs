@@ -1,6 +1,6 @@
 //! Times one design of the receipt index. See the README.
 
-#[path = "../../../crates/node/src/history/index/mod.rs"]
+#[path = "../../../crates/index/src/index/mod.rs"]
 #[allow(dead_code)]
 mod index;
 

@@ -1,6 +1,6 @@
 """A wallet's stream (`address=`) says nothing when a contract pays that address: a withdrawal or a dividend.
 
-node/src/http/feed.rs indexes only the sender, the called contract and a plain transfer's recipient. --control
+http/src/feed.rs indexes only the sender, the called contract and a plain transfer's recipient. --control
 pays by plain transfers.
 """
 

@@ -4,7 +4,7 @@ they are all paid.
 Each list has 20 new transfers, which are sent once only, and one resend of a transfer that is already final.
 The lists flow to a node that was cut off for 12 s. It syncs the new transfers to its inbox, and meanwhile
 learns that it is behind. The look-up that would turn the resend's refusal into `known` now fails, and that
-error replaces the whole answer (hand_over in crates/node/src/http/submit.rs). The same 503 otherwise means
+error replaces the whole answer (hand_over in crates/http/src/submit.rs). The same 503 otherwise means
 that nothing was taken, and the Rust client counts it so.
 
 The node's disk takes 100 ms for a sync, which only widens the moment. On a fast disk about one waking in ten

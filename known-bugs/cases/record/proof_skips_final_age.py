@@ -3,7 +3,7 @@
 It is the story of F75: of five producers one is down, and producer 0 is cut off just before its finalize vote
 leaves, so a payment is final there alone. The others now refuse reads of the final state, and advise
 `at=confirmed`. But `/proof` and `/history` always read the final state, while `guard_state` in
-crates/node/src/http/freshness.rs judges them by the level in the query. So a client that follows the advice
+crates/http/src/freshness.rs judges them by the level in the query. So a client that follows the advice
 gets a proved balance of 0, and an empty history, as current.
 
 With --control the advice is not followed.

@@ -4,7 +4,7 @@ money.
 A wallet holds 5 coins, and pays 4 through the follower. The same block brings it 4 more. Once both are final,
 it pays 4 again through the follower, whose link is 300 ms slow. The node counts the first payment as pending,
 so 1 coin is free and 3 are lacking. It waits for the newest block, as the fix of F15 has it, but then asks
-only whether the *balance* has risen by 3 (`still_lack` in crates/node/src/http/submit/funds.rs). It has not,
+only whether the *balance* has risen by 3 (`still_lack` in crates/http/src/submit/funds.rs). It has not,
 since the pending payment has left it too. So the refusal stands, at a height at which the key has 5 coins and
 nothing pending.
 

@@ -9,20 +9,20 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use marrowgate_http::Submission;
+use marrowgate_net::{Owner, Room, Taking, Transport};
+use marrowgate_process::{Checker, clocks, moment};
 use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
     Verifier, View,
 };
-use marrowgate_types::{Address, Claim, Committee, Transaction};
+use marrowgate_types::{Address, Claim, Committee};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use super::jobs::Workers;
 use super::log::Narrator;
 use super::vouching::Vouching;
-use crate::checker::Checker;
 use crate::now;
-use crate::process::{clocks, moment};
-use crate::transport::{Owner, Room, Taking, Transport};
 
 /// The view is at most this stale, and a jump of the clock is noticed within this time.
 const REFRESH_GAP: Duration = Duration::from_millis(250);
@@ -40,14 +40,26 @@ pub(crate) enum Input {
         event: Event,
         _room: Room,
     },
-    Submit {
-        transactions: Vec<Transaction>,
-        reply: Reply,
-        place: OwnedSemaphorePermit,
-    },
+    Submit(Submission),
     HandOver(Reply),
     /// For every other producer.
     Broadcast(Packet),
+}
+
+impl From<marrowgate_http::Input> for Input {
+    fn from(input: marrowgate_http::Input) -> Self {
+        match input {
+            marrowgate_http::Input::Event(event) => Self::Event(event),
+            marrowgate_http::Input::Submit(submission) => Self::Submit(submission),
+        }
+    }
+}
+
+/// Has other nodes keep the transactions that this one holds, and says whether they all do.
+pub(super) async fn hand_over(inputs: &mpsc::Sender<Input>) -> bool {
+    let (reply, verdicts) = oneshot::channel();
+    let _ = inputs.send(Input::HandOver(reply));
+    verdicts.await.is_ok_and(|verdicts| verdicts == [Ok(())])
 }
 
 impl Input {
@@ -213,8 +225,8 @@ impl Driver {
                 Input::Event(event) | Input::Message { event, .. } => {
                     self.replica.handle(clocks(), event)
                 }
-                Input::Submit { transactions, reply, place } => {
-                    let ticket = self.tickets.issue(reply, Some(place));
+                Input::Submit(Submission { transactions, reply, permit }) => {
+                    let ticket = self.tickets.issue(reply, Some(permit));
                     self.replica.handle(clocks(), Event::Submit { ticket, transactions });
                 }
                 Input::Broadcast(packet) => {

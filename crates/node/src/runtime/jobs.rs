@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
+use marrowgate_process::{Checker, Priority};
 use marrowgate_replica::{Event, Job, JobKind, Queue};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -11,9 +12,7 @@ use prometheus_client::registry::Registry;
 
 use super::Input;
 use super::vitals::SyncTime;
-use crate::checker::Checker;
 use crate::crash::Trap;
-use crate::process::Priority;
 
 type JobTimes = Family<[(&'static str, &'static str); 1], Histogram>;
 

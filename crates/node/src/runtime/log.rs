@@ -2,20 +2,16 @@
 
 use std::time::{Duration, Instant};
 
+use marrowgate_http::{NO_PLACE, early_start};
 use marrowgate_replica::{Relation, Tip, Update, View};
 use marrowgate_types::{Genesis, Height};
 
-use crate::{early_start, now};
+use crate::now;
 
 /// A wait is a trouble after this many slots, and no sooner than the time below.
 const PATIENT_SLOTS: u32 = 5;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const REMINDER_GAP: Duration = Duration::from_secs(30);
-
-/// What a follower without a place says.
-pub(crate) const NO_PLACE: &str = "every node that this follower can reach is full, so it has no place \
-    in the tree: raise `chain.max_followers` on the producers, or give some followers an address in \
-    `peers.advertise`, so that they feed others";
 
 /// Watches the views go by.
 pub(super) struct Narrator {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use marrowgate_http::figures::{self, Figure};
 use marrowgate_replica::{Activity, Relation, StageTimes, View, WaitStage};
 use marrowgate_types::Genesis;
 use prometheus_client::collector::Collector;
@@ -11,8 +12,6 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use tokio::sync::watch;
-
-use crate::figures::{self, Figure};
 
 #[derive(Debug)]
 pub(super) struct Gauges {

@@ -34,6 +34,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_disk::DiskError;
+use marrowgate_http::Handle;
+use marrowgate_index::Accounts;
+use marrowgate_net::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
+use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
 use marrowgate_replica::{
     Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
 };
@@ -46,22 +50,17 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::driver::Input;
-use self::driver::{Driver, Links, Tickets};
+use self::driver::{Driver, Input, Links, Tickets, hand_over};
 use self::jobs::Workers;
-pub(crate) use self::log::NO_PLACE;
 use self::log::Narrator;
 use self::metrics::Gauges;
 use self::vouching::Vouching;
-use crate::checker::{Checker, Gather};
 use crate::crash::Trap;
-use crate::handle::Handle;
-use crate::history::Accounts;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
-use crate::process::{Priority, clocks, ignore_hangups, pool};
-use crate::transport::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
-use crate::{CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, http};
-use crate::{now, raise_open_file_limit, stop_signal};
+use crate::{
+    CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, now, raise_open_file_limit,
+    stop_signal,
+};
 
 const _: () = assert!(Lane::ALL.len() == LANES && Lane::Votes as usize == 0);
 const _: () = assert!(MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES);
@@ -227,12 +226,12 @@ async fn serve(
         false => None,
     };
     let api_listener = listen(&clients, settings.api.listen, "api.listen").await?;
-    let (driver, handle) = parts.wire(replica)?;
+    let view = replica.view();
+    let (driver, handle, inputs) = parts.wire(replica)?;
 
-    let view = handle.view();
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
-        genesis = %handle.genesis().hash(),
+        genesis = %parts.config.genesis.hash(),
         producer = view.producer.map(|id| id.0),
         height = view.confirmed.block.height.0,
         api = %settings.api.listen,
@@ -254,8 +253,8 @@ async fn serve(
     let history = (home.history_data(), accounts);
     let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
-    let api = pool("api-upkeep", threads, Priority::Background)?.spawn(http::serve(
-        handle.clone(),
+    let api = pool("api-upkeep", threads, Priority::Background)?.spawn(marrowgate_http::serve(
+        handle,
         checker,
         (api_listener, clients),
         history,
@@ -276,7 +275,7 @@ async fn serve(
     if !stop.is_cancelled() {
         return Err(NodeError::Halt(halted.await.map_err(io::Error::other)?));
     }
-    if tokio::time::timeout(PARTING_TIME, handle.hand_over()).await != Ok(true) {
+    if tokio::time::timeout(PARTING_TIME, hand_over(&inputs)).await != Ok(true) {
         tracing::warn!("{NOT_HANDED_OVER}");
     }
     if !matches!(home.has_unreadable_inbox(), Ok(false)) {
@@ -291,7 +290,7 @@ async fn serve(
 
 impl Parts<'_> {
     /// Joins the replica to its workers and links, and to those who watch it.
-    fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle)> {
+    fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
         let Config { genesis, key, .. } = &self.config;
         let committee = Committee::clone(&replica.view().committee);
         let (input_sender, inputs) = mpsc::channel();
@@ -332,7 +331,7 @@ impl Parts<'_> {
             )?,
             inputs: input_sender.clone(),
         };
-        let door = Door::new(http::connections::files_left(self.settings.api.max_connections));
+        let door = Door::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
             Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, door, links);
 
@@ -359,7 +358,10 @@ impl Parts<'_> {
             vitals::start(sync_time, transport.clone(), input_sender.clone())?;
         }
 
-        let handle = Handle::new(genesis.clone(), &replica, views, registry, input_sender);
+        let sender = input_sender.clone();
+        // Without a replica the process is ending.
+        let send = move |input: marrowgate_http::Input| drop(sender.send(input.into()));
+        let handle = Handle::new(genesis.clone(), &replica, views, registry, send);
         let driver = Driver {
             deferred: committee.id_of(key.address()).map(|_| Default::default()),
             replica,
@@ -371,7 +373,7 @@ impl Parts<'_> {
             narrator: Narrator::new(genesis),
             tickets: Tickets::default(),
         };
-        Ok((driver, handle))
+        Ok((driver, handle, input_sender))
     }
 }
 

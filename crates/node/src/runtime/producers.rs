@@ -3,13 +3,12 @@
 use std::fmt;
 
 use marrowgate_api::distinct_names;
+use marrowgate_http::figures;
 use marrowgate_replica::{Condition, ProducerView, Strain, View};
 use marrowgate_types::Genesis;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-
-use crate::figures;
 
 fn seconds(ms: impl Into<i128>) -> ConstGauge<f64> {
     ConstGauge::new(ms.into() as f64 / 1e3)

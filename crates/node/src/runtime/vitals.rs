@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use marrowgate_net::Transport;
 use marrowgate_replica::{Event, Queue, Vitals};
 use parking_lot::Mutex;
 
 use super::Input;
-use crate::transport::Transport;
 
 const NAP: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_secs(1);

@@ -7,14 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use marrowgate_process::Checker;
 use marrowgate_replica::{Duty, HeldBatch, MAX_VOUCHED, Vouchers};
 use marrowgate_types::{BatchHash, Claim, ProducerId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
-
-use crate::checker::Checker;
 
 /// Word goes out when all the checks that this producer owes are done, or has waited this long.
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
@@ -153,6 +152,8 @@ impl Vouching {
 #[cfg(test)]
 mod tests {
     use marrowgate_disk::MemDisk;
+    use marrowgate_net::{Owner, Room};
+    use marrowgate_process::{Gather, Priority, clocks};
     use marrowgate_replica::{Config, Message, Replica};
     use marrowgate_types::{
         Action, Address, Amount, Batch, BatchKind, Body, ChainId, Committee, Genesis, Nonce,
@@ -161,10 +162,7 @@ mod tests {
     use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
     use super::*;
-    use crate::checker::Gather;
-    use crate::process::{Priority, clocks};
     use crate::runtime::driver::Links;
-    use crate::transport::{Owner, Room};
 
     const AUTHOR: ProducerId = ProducerId(0);
     const MID_SLOT: Timestamp = Timestamp(1_000);

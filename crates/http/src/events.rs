@@ -1,0 +1,213 @@
+//! The stream of blocks and outcomes, as server-sent events.
+//!
+//! A stream is only a position in the chain. Each event is fetched when the client is ready for it,
+//! so a slow client falls behind without holding memory, and any stream resumes from a height.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use marrowgate_api::limits::{BEAT_MS, HEARTBEAT_SECONDS, STREAM_ADDRESSES};
+use marrowgate_api::{Beat, BlockSummary, Event, Level};
+use marrowgate_index::{Latest, Snapshot};
+use marrowgate_replica::Lap;
+use marrowgate_types::{Address, Height};
+use serde::Deserialize;
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use utoipa::{IntoParams, ToSchema};
+
+use super::connections::{Visitor, crowded};
+use super::feed::{Feed, Piece, message};
+use super::patience::Patience;
+use super::reply::{Refused, Reply};
+use super::request::Query;
+use super::{Api, App, blocks};
+
+/// A stream that has had nothing to tell for this long ends unless its node is current, since a
+/// balancer may then choose a better.
+const QUIET: Duration = Duration::from_secs(4);
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Only {
+    Blocks,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Selection {
+    /// The last final height that the client has. By default, the latest. The `Last-Event-ID`
+    /// header overrides it.
+    #[param(value_type = Option<u64>)]
+    after: Option<Height>,
+    /// `blocks` leaves the outcomes out.
+    #[param(inline)]
+    only: Option<Only>,
+    /// Addresses, with commas between. Only the outcomes of what one of them sent, was sent or was
+    /// called for are listed.
+    address: Option<String>,
+    /// Adds an event of the type `beat`, with the fields of `Health`, four times a second.
+    #[serde(default)]
+    beat: bool,
+}
+
+/// Which outcomes a stream lists.
+enum Filter {
+    None,
+    All { _reader: Arc<()> },
+    Of(Arc<[Address]>),
+}
+
+impl Selection {
+    fn filter(&self, feed: &Feed) -> Reply<Filter> {
+        let (None, Some(list)) = (&self.only, &self.address) else {
+            return Ok(if self.only.is_some() {
+                Filter::None
+            } else {
+                Filter::All { _reader: feed.reader() }
+            });
+        };
+        Refused::unless_within(list.split(',').count(), STREAM_ADDRESSES, "addresses")?;
+        let addresses: Result<_, _> = list.split(',').map(str::parse::<Address>).collect();
+        addresses.map(Filter::Of).map_err(Refused::bad_request)
+    }
+}
+
+/// A stream of confirmed blocks, final blocks and their outcomes.
+#[utoipa::path(get, path = "/v1/events", params(Selection),
+    responses((status = OK, body = Event, content_type = "text/event-stream")))]
+pub(super) async fn events(
+    api: App,
+    visitor: Option<Extension<Visitor>>,
+    headers: HeaderMap,
+    Query(query): Query<Selection>,
+) -> Reply {
+    if visitor.is_some() {
+        return Err(crowded("fill of streams and other connections").into());
+    }
+    let resumed = headers.get("last-event-id").map(|id| {
+        let height = id.to_str().ok().and_then(|id| id.parse().ok());
+        height.ok_or_else(|| Refused::bad_request("Last-Event-ID must be a block's height"))
+    });
+    let snapshot = api.snapshot()?;
+    let after = resumed.transpose()?.or(query.after).unwrap_or(snapshot.height(Level::Final));
+    let mut position = Position {
+        latest: api.history.watch(),
+        api: api.0.clone(),
+        filter: query.filter(&api.feed)?,
+        sent_final: after,
+        sent_records: Some(0),
+        sent_confirmed: None,
+    };
+    // Whatever would end the stream before its first event is a refusal that the client can read.
+    let first = position.due(snapshot).await?;
+    let rest = stream::unfold(position, |mut position| async move {
+        Some((position.next().await.ok()?, position))
+    });
+    // `None` ends the stream, which the signs of life would otherwise keep open.
+    let events = stream::iter(first).chain(rest).map(Some).chain(stream::iter([None]));
+    let stopping = api.stop.clone().cancelled_owned();
+    let all = stream::select(signs_of_life(api.0, query.beat).map(Some), events);
+    let all = all.take_until(stopping).scan((), |(), text| std::future::ready(text));
+    // Without the last of these, nginx holds events back until its buffer is full.
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    let body = Body::from_stream(all.map(Ok::<_, Infallible>));
+    Ok((headers, [("x-accel-buffering", "no")], body).into_response())
+}
+
+/// Beats, or else comments, which keep a proxy from closing the connection.
+fn signs_of_life(api: Arc<Api>, beat: bool) -> impl stream::Stream<Item = Bytes> {
+    let gap = Duration::from_millis(if beat { BEAT_MS } else { HEARTBEAT_SECONDS * 1_000 });
+    let mut timer = interval_at(Instant::now() + if beat { Duration::ZERO } else { gap }, gap);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    stream::poll_fn(move |context| {
+        timer.poll_tick(context).map(|_| match beat {
+            true => Some(message(&Beat::Beat(api.standing().health()), None)),
+            false => Some(Bytes::from_static(b":\n\n")),
+        })
+    })
+}
+
+struct Position {
+    api: Arc<Api>,
+    latest: watch::Receiver<Latest>,
+    filter: Filter,
+    sent_final: Height,
+    /// How far the next final block's outcomes have been sent, or `None` if all have.
+    sent_records: Option<usize>,
+    sent_confirmed: Option<BlockSummary>,
+}
+
+impl Position {
+    async fn next(&mut self) -> Reply<Bytes> {
+        let mut patience = None;
+        let mut looks = interval_at(Instant::now() + QUIET, QUIET);
+        loop {
+            let snapshot =
+                self.latest.borrow_and_update().clone().ok_or_else(Refused::not_ready)?;
+            match self.due(snapshot).await {
+                Ok(Some(text)) => return Ok(text),
+                Ok(None) => tokio::select! {
+                    changed = self.latest.changed() => changed.map_err(|_| Refused::not_ready())?,
+                    _ = looks.tick() => self.api.standing().require_current()?,
+                },
+                Err(Refused::Fetching(height)) => {
+                    patience.get_or_insert_with(Patience::begin).pause(&self.api, height).await?;
+                }
+                Err(refused) => return Err(refused),
+            }
+        }
+    }
+
+    async fn due(&mut self, snapshot: Arc<Snapshot>) -> Reply<Option<Bytes>> {
+        if self.sent_final >= snapshot.height(Level::Final) {
+            let block = self.next_confirmed(&snapshot);
+            return Ok(block.map(|block| message(&Event::Confirmed(block), None)));
+        }
+        let (api, height) = (&self.api, self.sent_final.next());
+        if let Some(start) = self.sent_records {
+            let piece = match &self.filter {
+                Filter::None => None,
+                Filter::All { .. } => Some(api.feed.piece(api, &snapshot, height, start).await?),
+                Filter::Of(these) => {
+                    api.feed.piece_for(api, &snapshot, height, start, these).await?
+                }
+            };
+            if let Some(Piece { text, next }) = piece {
+                self.sent_records = next;
+                return Ok(Some(text));
+            }
+        }
+        let block = match snapshot.recent(height) {
+            Some(block) => block,
+            None => {
+                let read = move |api: &Api, snapshot: &Snapshot| blocks::old(api, snapshot, height);
+                api.read_from(snapshot, read).await?
+            }
+        };
+        if api.feed.announced.fetch_max(height.0, Ordering::Relaxed) < height.0 {
+            api.node.timed(Lap::Announced(height));
+        }
+        (self.sent_final, self.sent_records) = (height, Some(0));
+        Ok(Some(message(&Event::Final(block), Some(height))))
+    }
+
+    /// After a fork switch it starts again above the final block.
+    fn next_confirmed(&mut self, snapshot: &Snapshot) -> Option<BlockSummary> {
+        let standing =
+            self.sent_confirmed.filter(|&sent| snapshot.recent(sent.height) == Some(sent));
+        let after = standing.map_or(self.sent_final, |sent| sent.height.max(self.sent_final));
+        let block = snapshot.recent(Height(after.0.checked_add(1)?))?;
+        self.sent_confirmed = Some(block);
+        Some(block)
+    }
+}

@@ -1,0 +1,235 @@
+//! Taking transactions from clients.
+//!
+//! Each gets its own verdict, and `accepted` means that it is on this node's disk. Sending one
+//! again gives `accepted` or `known`, so a client that lost a reply simply repeats its request.
+//! A request is refused whole only if it has stored nothing.
+//!
+//! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
+//! takes no call either: a vote, for one, could wait here past its deadline.
+
+mod funds;
+mod gate;
+mod gather;
+mod verdict;
+
+use std::sync::Arc;
+
+use axum::response::IntoResponse;
+use borsh::BorshDeserialize;
+use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
+use marrowgate_api::{
+    Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
+};
+use marrowgate_types::{Action, Body, Signature, Transaction, Transactions};
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+pub(super) use self::gate::Gate;
+pub(super) use self::gather::Queues;
+use self::verdict::{Stub, VERDICT_BYTES};
+use super::freshness::not_ready;
+use super::reply::{Encoding, Refused, Reply, Room, binary, json};
+use super::request::{Payload, Query, bad_borsh};
+use super::{Api, App};
+
+/// A request up to this size is decoded in less time than handing it to another thread would take.
+const INLINE_BYTES: usize = 16 << 10;
+/// While this many signatures await their check, requests are refused. It is 0.2 to 0.6 s of a core.
+const MAX_UNCHECKED: usize = 32_768;
+/// Far more JSON values than any transaction has.
+const MAX_VALUES: usize = 8_192;
+
+/// One transaction, or a list of them.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "only for the OpenAPI document, since untagged decoding hides errors")]
+enum Submission {
+    One(Box<JsonTransaction>),
+    Many(Vec<JsonTransaction>),
+}
+
+/// A request, as far as it has been checked.
+struct Checked {
+    /// One for each transaction sent. Those in `valid` count as accepted for now.
+    verdicts: Vec<SubmittedTransaction>,
+    valid: Vec<Transaction>,
+}
+
+impl Checked {
+    /// Keeps from the replica those whose action `is_barred`.
+    fn bar(&mut self, api: &Api, problem: &Problem, is_barred: impl Fn(&Action) -> bool) {
+        let mut provisional = self.verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+        self.valid.retain(|transaction| {
+            let one = provisional.next().expect("each has a verdict");
+            if is_barred(&transaction.body().action) {
+                one.verdict = Stub::of(api, transaction).put_off(problem.clone());
+            }
+            one.verdict == Verdict::Accepted
+        });
+    }
+}
+
+fn is_call(action: &Action) -> bool {
+    matches!(action, Action::Call(_))
+}
+
+/// Whether a node that is full may still have room for it, in a share of its own.
+fn has_own_share(action: &Action) -> bool {
+    is_call(action)
+        || matches!(action, Action::Cancel { .. } | Action::TopUp { .. } | Action::Stop { .. })
+}
+
+/// Sends one transaction or many. A lone JSON object that is not taken for sure gives an error status.
+#[utoipa::path(post, path = "/v1/transactions", params(Demand),
+    request_body(content((Submission = "application/json"), ("application/octet-stream"))),
+    responses((status = OK, content((Submitted = "application/json"), ("application/octet-stream")))))]
+pub(super) async fn submit(
+    api: App,
+    encoding: Encoding,
+    Query(demand): Query<Demand>,
+    payload: Payload,
+) -> Reply {
+    let standing = api.standing();
+    if !api.node.view().ready || api.history.latest().is_none() {
+        standing.require_current()?;
+    }
+    let doubt = standing.doubt().map(|cause| not_ready(&cause));
+    let unmet =
+        standing.require(demand, marrowgate_process::moment()).err().map(Refused::into_problem);
+    let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
+    let full = has_room(&api)?;
+    // The payload stays charged for the transactions that were decoded from it.
+    let (mut checked, _payload) = if payload.bytes.len() <= INLINE_BYTES {
+        (decode(&payload, is_lone)?, payload)
+    } else {
+        let mut memory = api.lanes.json_memory.share();
+        let decoding = move || {
+            memory.hold(if payload.is_binary { 0 } else { payload.parsed_bytes() })?;
+            Ok((decode(&payload, is_lone)?, payload))
+        };
+        Box::pin(api.lanes.signatures.run(decoding)).await?
+    };
+    if let Some(doubt) = &doubt {
+        checked.bar(&api, doubt, is_call);
+    }
+    if let Some(full) = &full {
+        checked.bar(&api, full, |action| !has_own_share(action));
+    }
+    let Checked { mut verdicts, valid } = checked;
+    let room = Room::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
+
+    // Nothing may fail from here on, since transactions may have been stored.
+    let doubt = doubt.or(unmet);
+    let answers = hand_over(&api, valid, doubt.clone()).await;
+    let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
+    provisional.zip(answers).for_each(|(one, answer)| one.verdict = answer);
+    verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
+    // A balancer, or a client with other nodes, goes by the status.
+    let fits_all = |problem: &Problem| {
+        let fits = |it: &SubmittedTransaction| it.verdict == Verdict::Refused(problem.clone());
+        !verdicts.is_empty() && verdicts.iter().all(fits)
+    };
+    let whole = match &verdicts[..] {
+        [SubmittedTransaction { verdict: Verdict::Refused(why) | Verdict::Unknown(why), .. }]
+            if is_lone =>
+        {
+            Some(why.clone())
+        }
+        _ => doubt.into_iter().chain(full).find(fits_all),
+    };
+    let response = match (whole, encoding) {
+        (Some(problem), _) => Refused::from(problem).into_response(),
+        (None, Encoding::Json) => {
+            json(&Submitted { height: api.standing().health().height, transactions: verdicts })
+        }
+        _ => binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>()),
+    };
+    Ok(room.fill(response).await)
+}
+
+/// Refuses a request that would only wait, before it has cost anything. Otherwise it gives the
+/// replica's refusal, if that has just been full.
+fn has_room(api: &Api) -> Reply<Option<Problem>> {
+    if api.checker.backlog() >= MAX_UNCHECKED {
+        return Err(Refused::busy("checking signatures"));
+    }
+    api.gate.pass(&api.checker)
+}
+
+/// Decodes without the size limits, so that an oversized transaction gets a verdict of its own.
+fn decode(payload: &Payload, is_lone: bool) -> Reply<Checked> {
+    if !payload.is_binary {
+        refuse_sprawl(payload, is_lone)?;
+        let sent = if is_lone { vec![payload.json()?] } else { payload.json()? };
+        return gather_valid(sent.len(), sent.into_iter().map(JsonTransaction::into_parts).map(Ok));
+    }
+    let mut rest = &payload.bytes[..];
+    let count = u32::deserialize(&mut rest).map_err(bad_borsh)? as usize;
+    let sent = (0..count).map(|_| BorshDeserialize::deserialize(&mut rest).map_err(bad_borsh));
+    let checked = gather_valid(count, sent)?;
+    rest.is_empty().then_some(checked).ok_or_else(|| bad_borsh("bytes follow the last transaction"))
+}
+
+/// An action is parsed as a tree before its fields are checked, and a tree of tiny values takes many
+/// times the memory of its text.
+fn refuse_sprawl(payload: &Payload, is_lone: bool) -> Reply<()> {
+    if payload.bytes.len() <= MAX_VALUES {
+        return Ok(());
+    }
+    let check = |text: &[u8]| {
+        let values = text.iter().filter(|it| matches!(it, b',' | b'[' | b'{')).count();
+        Refused::unless_within(values, MAX_VALUES, "values in one transaction")
+    };
+    if is_lone {
+        return check(&payload.bytes);
+    }
+    // Counting them takes no memory, and listing them does.
+    let count = payload.json::<Vec<IgnoredAny>>()?.len();
+    Refused::unless_within(count, SUBMIT_TRANSACTIONS, "transactions")?;
+    payload.json::<Vec<&RawValue>>()?.iter().try_for_each(|it| check(it.get().as_bytes()))
+}
+
+fn gather_valid(
+    count: usize,
+    sent: impl Iterator<Item = Reply<(Body, Signature)>>,
+) -> Reply<Checked> {
+    Refused::unless_within(count, SUBMIT_TRANSACTIONS, "transactions")?;
+    let (mut verdicts, mut valid) = (Vec::with_capacity(count), Transactions::with_capacity(count));
+    for parts in sent {
+        let (body, signature) = parts?;
+        let verdict = match valid.push(body, signature) {
+            Ok(()) => Verdict::Accepted,
+            Err(oversized) => Verdict::Refused(Problem::new(ErrorCode::TooLarge, oversized)),
+        };
+        verdicts.push(SubmittedTransaction { id: None, verdict });
+    }
+    let valid = valid.finish();
+    let accepted = verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
+    accepted.zip(&valid).for_each(|(it, transaction)| it.id = Some(transaction.id()));
+    Ok(Checked { verdicts, valid })
+}
+
+/// Gives transactions to the replica, and returns once those that it takes are on disk. With a
+/// `doubt`, the state that they are judged on may be older than their sender's last receipt.
+async fn hand_over(
+    api: &Arc<Api>,
+    transactions: Vec<Transaction>,
+    doubt: Option<Problem>,
+) -> Vec<Verdict> {
+    let stubs: Vec<_> = transactions.iter().map(|it| Stub::of(api, it)).collect();
+    let before = funds::Before::now(api);
+    let mut answers = gather::take(api, transactions).await;
+    if doubt.is_none() {
+        before.reconsider(api, stubs.iter().map(|stub| stub.sender), &mut answers).await;
+    }
+    let answers = stubs.into_iter().zip(answers);
+    let verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
+    // Some may be refused for their own share, while there is room for everything else.
+    let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {
+        Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.has_own_share => Some(why),
+        _ => None,
+    });
+    full.inspect(|problem| api.gate.shut(problem));
+    verdict::review(api, verdicts, doubt).await
+}

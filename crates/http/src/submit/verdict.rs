@@ -1,0 +1,177 @@
+//! From the replica's word on a transaction to its sender's verdict.
+//!
+//! Invariants:
+//! - Nothing here fails, and a transaction that this node holds is never called refused.
+//! - What the history should have told, and did not, leaves a verdict open and never makes it final.
+
+use std::sync::Arc;
+
+use marrowgate_api::{ErrorCode, Problem, Verdict};
+use marrowgate_index::{Found, Snapshot};
+use marrowgate_replica::Refusal;
+use marrowgate_types::{Address, Body, Nonce, Timestamp, Transaction, TxId};
+
+use crate::Api;
+use crate::freshness::not_ready;
+use crate::reply::{Refused, Reply};
+use crate::transactions::look_up_each;
+
+/// A longer message is cut to this. Only a bad module's can be, since it quotes the module.
+const MESSAGE_BYTES: usize = 320;
+/// About the most that one verdict adds to a reply.
+pub(super) const VERDICT_BYTES: usize = MESSAGE_BYTES + 128;
+const RETRY_AFTER_MS: u64 = 100;
+
+/// What is needed of a transaction after the replica has taken it.
+#[derive(Clone, Copy)]
+pub(super) struct Stub {
+    id: TxId,
+    pub(super) sender: Address,
+    nonce: Nonce,
+    expires: Option<Timestamp>,
+    pub(super) has_own_share: bool,
+    /// Whether this node held it before this request.
+    was_held: bool,
+}
+
+fn in_doubt(cause: &str, retry_after_ms: u64) -> Verdict {
+    let message = format!("{cause}, so it may take effect: send the same bytes again");
+    Verdict::Unknown(Problem::new(ErrorCode::InDoubt, message).retry_after_ms(retry_after_ms))
+}
+
+impl Stub {
+    pub(super) fn of(api: &Api, transaction: &Transaction) -> Self {
+        let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
+        let (id, has_own_share) = (transaction.id(), super::has_own_share(action));
+        Self { id, sender, nonce, expires, has_own_share, was_held: api.node.pool().contains(id) }
+    }
+
+    /// The verdict when this request is not taken, for a `problem` that will pass.
+    pub(super) fn put_off(self, problem: Problem) -> Verdict {
+        if !self.was_held {
+            return Verdict::Refused(problem);
+        }
+        let cause = "this node holds the transaction from before, and cannot vouch for it just now";
+        in_doubt(cause, problem.retry_after_ms.unwrap_or(RETRY_AFTER_MS))
+    }
+
+    /// The verdict before any [`review`].
+    pub(super) fn verdict(self, answer: Result<(), Refusal>) -> Verdict {
+        let Err(refusal) = answer else { return Verdict::Accepted };
+        let mut message = refusal.to_string();
+        message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
+        let problem = |code| Problem::new(code, message);
+        match refusal {
+            Refusal::Unshared { retry_after_ms } => {
+                Verdict::Unknown(problem(ErrorCode::InDoubt).retry_after_ms(retry_after_ms))
+            }
+            Refusal::NotReady { retry_after_ms } => {
+                self.put_off(problem(ErrorCode::NotReady).retry_after_ms(retry_after_ms))
+            }
+            Refusal::Full { retry_after_ms } | Refusal::Contested { retry_after_ms, .. } => {
+                self.put_off(problem(ErrorCode::Busy).retry_after_ms(retry_after_ms))
+            }
+            Refusal::BadSignature => Verdict::Refused(problem(ErrorCode::BadSignature)),
+            Refusal::Ledger(refusal) => Verdict::Refused(problem(ledger_code(&refusal))),
+        }
+    }
+
+    /// The replica refuses the retry of a transaction that has taken effect. After a state sync it
+    /// may also still hold one.
+    fn needs_review(self, verdict: &Verdict) -> bool {
+        match verdict {
+            Verdict::Accepted => self.was_held,
+            // This chain's history says nothing of it, and it may have taken effect on its own.
+            Verdict::Refused(Problem { code: ErrorCode::WrongChain, .. }) => false,
+            Verdict::Refused(problem) => !problem.code.is_temporary(),
+            Verdict::Known | Verdict::Unknown(_) => false,
+        }
+    }
+
+    fn reviewed(
+        self,
+        snapshot: &Snapshot,
+        verdict: Verdict,
+        doubt: Option<&Problem>,
+    ) -> Reply<Verdict> {
+        let Self { id, sender, nonce, expires, .. } = self;
+        if !snapshot.confirmed.state.nonce_used(sender, nonce)? {
+            let Verdict::Refused(problem) = &verdict else { return Ok(verdict) };
+            return Ok(match (problem.code, doubt) {
+                // The replica is a block ahead, and that block may hold this very transaction.
+                (ErrorCode::NonceUsed, _) => self.unreviewed(verdict),
+                (ErrorCode::CannotPay, Some(doubt)) => self.put_off(doubt.clone()),
+                // Only a final block that is past its time shows that no block ever held it in time.
+                (ErrorCode::Expired, _) if Some(snapshot.finalized.state.time()) <= expires => {
+                    let cause =
+                        "its time is up, but a block that is not final here yet may hold it";
+                    self.put_off(not_ready(cause))
+                }
+                _ => verdict,
+            });
+        }
+        Ok(match snapshot.winner(sender, nonce)? {
+            Some(winner) if winner == id => Verdict::Known,
+            Some(_) if matches!(snapshot.find(id)?, Found::Lost { .. }) => Verdict::Known,
+            Some(_) if verdict == Verdict::Accepted => verdict,
+            Some(winner) => Verdict::Refused(Problem::new(
+                ErrorCode::NonceUsed,
+                format!("transaction {winner} has used nonce {nonce}: sign this one with another"),
+            )),
+            None => Verdict::Unknown(Problem::new(
+                ErrorCode::HistoryUnavailable,
+                format!(
+                    "nonce {nonce} was used before this node's history begins, perhaps by this \
+                     very transaction: ask another node before you sign it anew"
+                ),
+            )),
+        })
+    }
+
+    /// The verdict when the history could not be asked.
+    fn unreviewed(self, verdict: Verdict) -> Verdict {
+        match verdict {
+            Verdict::Refused(Problem {
+                code: ErrorCode::NonceUsed | ErrorCode::Expired, ..
+            }) => {
+                in_doubt("the node cannot tell just now whether a block holds it", RETRY_AFTER_MS)
+            }
+            Verdict::Refused(_) => self.put_off(Refused::busy("reading").into_problem()),
+            taken => taken,
+        }
+    }
+}
+
+/// Settles by the history those of `verdicts` that a block may have made wrong.
+pub(super) async fn review(
+    api: &Arc<Api>,
+    verdicts: Vec<(Verdict, Stub)>,
+    doubt: Option<Problem>,
+) -> Vec<Verdict> {
+    let open = Vec::from_iter(verdicts.iter().filter(|(it, stub)| stub.needs_review(it)).cloned());
+    let mut reviewed = Vec::new().into_iter();
+    if !open.is_empty() {
+        let look_up = move |api: &Api, snapshot: &Snapshot| {
+            let one = |(it, stub): (_, Stub)| stub.reviewed(snapshot, it, doubt.as_ref());
+            Ok(Vec::from_iter(look_up_each(open, one).map(|it| api.noting_damage(it).ok())))
+        };
+        let reading = async { api.read_from(api.current_snapshot().await?, look_up).await };
+        reviewed = Box::pin(reading).await.unwrap_or_default().into_iter();
+    }
+    let settle = |(verdict, stub): (Verdict, Stub)| match stub.needs_review(&verdict) {
+        true => reviewed.next().flatten().unwrap_or_else(|| stub.unreviewed(verdict)),
+        false => verdict,
+    };
+    verdicts.into_iter().map(settle).collect()
+}
+
+fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
+    use marrowgate_ledger::Refusal::*;
+    match refusal {
+        WrongChain { .. } => ErrorCode::WrongChain,
+        NonceUsed { .. } => ErrorCode::NonceUsed,
+        Expired { .. } => ErrorCode::Expired,
+        CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
+        BadModule(_) => ErrorCode::BadModule,
+    }
+}

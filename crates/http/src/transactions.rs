@@ -1,0 +1,244 @@
+//! The status of transactions.
+//!
+//! The pool is asked first and the history second. A transaction moves from one to the other, so
+//! in this order it cannot slip between them.
+
+use std::time::{Duration, Instant};
+
+use marrowgate_api::limits::OUTCOME_IDS;
+use marrowgate_api::{
+    Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, TransactionInfo,
+    TxStatus, Waiting, schema,
+};
+use marrowgate_index::{Found, Snapshot};
+use marrowgate_ledger::{Kind, OpenCall, Receipt, Status};
+use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
+
+use super::describe::Values;
+use super::freshness::denying_finality;
+use super::reply::{Encoding, Refused, Reply, json};
+use super::request::{Path, Payload};
+use super::{Api, App, describe};
+
+/// Each old block that a lookup touches is read whole, so a request is bounded by time as well.
+const LOOKUP_TIME: Duration = Duration::from_secs(20);
+
+/// A transaction's latest status.
+#[utoipa::path(get, path = "/v1/transactions/{id}", operation_id = "transaction",
+    params(("id" = schema::Hex, Path)), responses((status = OK, body = TransactionInfo)))]
+pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
+    let pooled = api.node.pool().get(id);
+    api.read_from(api.current_snapshot().await?, move |api, snapshot| {
+        match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, pooled) {
+            (Found::Nothing, Some(transaction)) => {
+                Ok(json(&TransactionInfo::pending(&transaction, snapshot.height(Level::Confirmed))))
+            }
+            (Found::Nothing, None) if snapshot.first_height() > Height(1) => Err(Refused::new(
+                ErrorCode::NotFound,
+                perhaps_older(snapshot, &format!("transaction {id}")),
+            )),
+            (found, _) => show(api, snapshot, found, &format!("transaction {id}")),
+        }
+    })
+    .await
+}
+
+/// The status of the transaction that used one of a sender's nonces in a confirmed block.
+#[utoipa::path(get, path = "/v1/accounts/{address}/nonces/{nonce}",
+    operation_id = "transaction_by_nonce",
+    params(("address" = schema::Address, Path), ("nonce" = u64, Path)),
+    responses((status = OK, body = TransactionInfo)))]
+pub(super) async fn by_nonce(api: App, Path((sender, nonce)): Path<(Address, Nonce)>) -> Reply {
+    api.read(move |api, snapshot| {
+        let subject = format!("the transaction with nonce {nonce}");
+        show(api, snapshot, snapshot.find_by_nonce(sender, nonce)?, &subject)
+    })
+    .await
+}
+
+/// The latest status of many transactions, in short.
+#[utoipa::path(post, path = "/v1/outcomes",
+    request_body(content((OutcomesRequest = "application/json"), ("application/octet-stream"))),
+    responses((status = OK, content((Outcomes = "application/json"), ("application/octet-stream")))))]
+pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> Reply {
+    let asked = api.read(move |api, _| {
+        let OutcomesRequest { ids } = payload.decode()?;
+        Refused::unless_within(ids.len(), OUTCOME_IDS, "ids")?;
+        let pooled = |id| api.node.pool().get(id).as_ref().map(Pooled::of);
+        let asked: Vec<_> = ids.into_iter().map(|id| (id, pooled(id))).collect();
+        Ok((asked, payload))
+    });
+    // The payload stays charged for the ids that were decoded from it.
+    let (asked, _payload) = asked.await?;
+    api.read_from(api.current_snapshot().await?, move |api, snapshot| {
+        let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled));
+        let outcomes = outcomes.collect::<Reply<Vec<_>>>()?;
+        if outcomes.contains(&None) {
+            api.standing().require_current()?;
+        }
+        let is_unsaved = outcomes.iter().flatten().any(|it| it.status.has_ended() && !it.r#final);
+        let reply =
+            encoding.reply(&Outcomes { height: snapshot.height(Level::Confirmed), outcomes });
+        Ok(denying_finality(is_unsaved, reply))
+    })
+    .await
+}
+
+/// Maps `items` through a lookup in the history, within the time that one request may take.
+pub(super) fn look_up_each<T, U>(
+    items: Vec<T>,
+    look_up: impl Fn(T) -> Reply<U>,
+) -> impl Iterator<Item = Reply<U>> {
+    let start = Instant::now();
+    let timely = move |item| {
+        let message = "these transactions lie in too many old blocks: send fewer at a time";
+        let late = start.elapsed() > LOOKUP_TIME;
+        if late { Err(Refused::new(ErrorCode::TooLarge, message)) } else { look_up(item) }
+    };
+    items.into_iter().map(timely)
+}
+
+/// The sender and the nonce of a transaction that the pool holds.
+#[derive(Clone, Copy)]
+struct Pooled(Address, Nonce);
+
+impl Pooled {
+    fn of(transaction: &Transaction) -> Self {
+        Self(transaction.body().sender, transaction.body().nonce)
+    }
+}
+
+/// A state sync skips blocks, and leaves in the pool what they held. So one that is there is
+/// pending only if its nonce is unused, or was used by another.
+fn find(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Found> {
+    Ok(match (snapshot.find(id)?, pooled) {
+        (Found::Nothing, Some(Pooled(sender, nonce))) => {
+            match snapshot.find_by_nonce(sender, nonce)? {
+                Found::Open(other) | Found::Ended { receipt: other, .. } if other.id != id => {
+                    Found::Nothing
+                }
+                found => found,
+            }
+        }
+        (found, _) => found,
+    })
+}
+
+fn outcome(snapshot: &Snapshot, id: TxId, pooled: Option<Pooled>) -> Reply<Option<Outcome>> {
+    Ok(match find(snapshot, id, pooled)? {
+        Found::Open(receipt) => Some(describe::outcome(&receipt, false)),
+        Found::Ended { receipt, height } => {
+            Some(describe::outcome(&receipt, snapshot.is_final(height)))
+        }
+        Found::Lost { height, .. } => {
+            Some(Outcome::unpaid(id, TxStatus::Failed, snapshot.is_final(height)))
+        }
+        Found::Nothing if pooled.is_some() => Some(Outcome::unpaid(id, TxStatus::Pending, false)),
+        Found::Nothing | Found::Forgotten => None,
+    })
+}
+
+fn unknown(snapshot: &Snapshot, subject: &str) -> String {
+    let first = snapshot.first_height();
+    format!("{subject} is unknown at this node, whose history begins at block {first}")
+}
+
+fn perhaps_older(snapshot: &Snapshot, subject: &str) -> String {
+    format!("{}. It may have taken effect earlier: ask another node", unknown(snapshot, subject))
+}
+
+fn show(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
+    let is_unsaved = match found {
+        Found::Ended { height, .. } | Found::Lost { height, .. } => !snapshot.is_final(height),
+        _ => false,
+    };
+    describe(api, snapshot, found, subject).map(|reply| denying_finality(is_unsaved, reply))
+}
+
+fn describe(api: &Api, snapshot: &Snapshot, found: Found, subject: &str) -> Reply {
+    Ok(json(&match found {
+        Found::Open(receipt) => open(api, snapshot, &receipt)?,
+        Found::Ended { receipt, height } => return ended(api, snapshot, &receipt, height),
+        Found::Lost { repeat, height, winner } => {
+            let message = format!("transaction {winner} used its nonce first, so it had no effect");
+            let (code, winner, stack) = ("nonce_used".into(), Some(winner), Vec::new());
+            let outcome = Outcome::unpaid(repeat.id, TxStatus::Failed, snapshot.is_final(height));
+            TransactionInfo {
+                ended_height: Some(height),
+                failure: Some(Failure { code, message, winner, step: None, stack }),
+                ..bare(snapshot, outcome, repeat.sender, repeat.nonce)
+            }
+        }
+        Found::Forgotten => {
+            let message = perhaps_older(snapshot, subject);
+            return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
+        }
+        Found::Nothing => {
+            return Err(Refused::new(ErrorCode::NotFound, unknown(snapshot, subject)));
+        }
+    }))
+}
+
+fn bare(snapshot: &Snapshot, outcome: Outcome, sender: Address, nonce: Nonce) -> TransactionInfo {
+    TransactionInfo::bare(outcome, sender, nonce, snapshot.height(Level::Confirmed))
+}
+
+fn open(api: &Api, snapshot: &Snapshot, receipt: &Receipt) -> Reply<TransactionInfo> {
+    let state = &snapshot.confirmed.state;
+    let call = receipt.call().expect("only a call can be open");
+    let mut info = bare(snapshot, describe::outcome(receipt, false), receipt.sender, receipt.nonce);
+    (info.contract, info.started_height) = (Some(call.contract), call.started);
+    if let Status::Waiting(wait) = &receipt.status {
+        let open = state.open_call(receipt.sender, receipt.nonce)?;
+        let OpenCall { ahead, max_units, tip, blocks_left, .. } =
+            open.expect("this state gave the receipt");
+        info.waiting = Some(Waiting {
+            contract: call.contract,
+            behind: describe::behind(wait),
+            held_height: Some(call.held),
+            place: ahead.unwrap_or(0) + 1,
+            max_units,
+            tip,
+            estimate_ms: blocks_left.saturating_mul(api.block_time_ms()),
+            message: wait.to_string(),
+        });
+    } else {
+        let live = state.computations()?.into_iter().find(|c| c.id == receipt.id);
+        info.progress = live.map(|live| describe::computation(live, api.block_time_ms()));
+    }
+    Ok(info)
+}
+
+fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> Reply {
+    let outcome = describe::outcome(receipt, snapshot.is_final(height));
+    let step = receipt.call().and_then(|call| call.started.map(|_| call.steps));
+    let mut info = TransactionInfo {
+        refund: receipt.refund(),
+        started_height: receipt.call().map_or(Some(height), |call| call.started),
+        ended_height: Some(height),
+        failure: receipt.failure().map(|failure| describe::failure(failure, step)),
+        ..bare(snapshot, outcome, receipt.sender, receipt.nonce)
+    };
+    match &receipt.kind {
+        Kind::Deploy { contract } if info.failure.is_none() => info.contract = Some(*contract),
+        &Kind::Stop { computation, approvals, threshold } if info.failure.is_none() => {
+            info.stop = Some(marrowgate_api::StopCount { computation, approvals, threshold });
+        }
+        Kind::Call(call) => {
+            info.contract = Some(call.contract);
+            if info.failure.is_none() {
+                let contract = snapshot.confirmed.state.contract(call.contract)?;
+                let interface = contract.as_ref().and_then(describe::interface);
+                info.output = Some(Bytes(call.output.clone()));
+                let mut values =
+                    Values::of_receipt(interface.as_ref(), api.lanes.json_memory.share());
+                info.result = values.result(&call.method, &call.output)?;
+                info.events = values.events(&call.events)?;
+                // The values stay charged until they are text.
+                return Ok(json(&info));
+            }
+        }
+        _ => {}
+    }
+    Ok(json(&info))
+}

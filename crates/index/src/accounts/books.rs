@@ -1,0 +1,192 @@
+//! Running final blocks again, and noting whose balances each one changed.
+//!
+//! What a transaction did to its sender and its recipient can be read from its block, so the index
+//! keeps only a hint of the place. What a call moved besides is kept in the tree of *payments*. The
+//! hints are made durable before the state and that tree, so a restart may repeat but never skips.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use marrowgate_disk::Disk;
+use marrowgate_ledger::{Landing, Ledger, Outcome, State};
+use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
+use marrowgate_state::{Options, Store, Tree, Value};
+use marrowgate_types::{BlockRef, Genesis, Height, encode};
+use parking_lot::Mutex;
+
+use super::entries::{Statements, changes, landed, payment_key};
+use crate::HistoryError;
+use crate::gaps::Gaps;
+use crate::index::{Index, Key, Place};
+
+/// The key in the tree of payments under which the last block is. No account's key is so short. It
+/// changes with what the books hold, so that an earlier release's are made again.
+const TIP: &[u8] = b"tip 2";
+const CACHE_BYTES: u64 = 64 << 20;
+/// The books are saved when this much has changed, or after this many blocks.
+const DIRTY_BYTES: u64 = 96 << 20;
+const SAVE_BLOCKS: u64 = 1_024;
+/// How long one call works, so that the node can stop during a long rebuild.
+const TURN: Duration = Duration::from_millis(200);
+/// Past this many blocks to run, another thread reads the next meanwhile.
+const FEW_BLOCKS: u64 = 4;
+
+/// A block, and the accounts that it shows to have changed.
+type Prepared = (LoggedBlock, Vec<(Key, usize)>);
+
+fn prepare(
+    blocks: &BlockStore,
+    height: Height,
+    genesis: &Genesis,
+) -> Result<Option<Prepared>, HistoryError> {
+    let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
+    let changed = changes(&block, genesis);
+    let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
+    keys.dedup();
+    Ok(Some((block, keys)))
+}
+
+pub(super) struct Books {
+    ledger: Ledger,
+    /// The calls that have landed in the block that is running.
+    landings: Arc<Mutex<Vec<Landing>>>,
+    tip: BlockRef,
+    /// Whether the tip has been seen to be on the final chain. Saved books may be of a lost one.
+    is_checked: bool,
+    state: State,
+    payments: Tree,
+    index: Index,
+}
+
+impl Books {
+    pub(super) fn open(
+        states: Arc<dyn Disk>,
+        hints: Arc<dyn Disk>,
+        genesis: &Genesis,
+    ) -> Result<Self, HistoryError> {
+        let store = Store::new(states, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?;
+        let (ledger, landings) =
+            (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
+        let watched = landings.clone();
+        ledger.watch_landings(move |landing| watched.lock().push(landing));
+        let saved = store.roots().last().and_then(|&root| store.open(root));
+        let tip = saved.as_ref().map(|payments| payments.get(TIP)).transpose()?.flatten();
+        let tip = tip.and_then(|value| borsh::from_slice::<BlockRef>(&value.bytes).ok());
+        if tip.is_none() {
+            Index::discard(&*hints)?;
+        }
+        let (index, hinted, _) = Index::open(hints, genesis.chain())?;
+        let (tip, state, payments) = match tip.filter(|tip| tip.height <= hinted).zip(saved) {
+            Some((tip, payments)) => (tip, ledger.open_state(tip.state_root)?, payments),
+            None => {
+                let state = ledger.genesis_state()?;
+                (genesis.reference(state.root()), state, store.tree())
+            }
+        };
+        Ok(Self {
+            ledger,
+            landings,
+            tip,
+            is_checked: tip.height == Height::ZERO,
+            state,
+            payments,
+            index,
+        })
+    }
+
+    /// Runs some of the blocks up to `target` that are here, and says whether there were any.
+    pub(super) fn advance(
+        &mut self,
+        blocks: &BlockStore,
+        target: Height,
+    ) -> Result<bool, HistoryError> {
+        self.check(blocks, target)?;
+        let (start, from) = (Instant::now(), self.tip);
+        let ledger = self.ledger.clone();
+        let heights = (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < TURN);
+        let mut prepared = heights
+            .map_while(move |height| prepare(blocks, Height(height), ledger.genesis()).transpose());
+        if target.0 <= from.height.0 + FEW_BLOCKS {
+            prepared.try_for_each(|it| self.enter(it?))?;
+        } else {
+            let (sender, ready) = mpsc::sync_channel(1);
+            thread::scope(|scope| {
+                scope.spawn(move || prepared.try_for_each(|it| sender.send(it).ok()));
+                ready.into_iter().try_for_each(|it| self.enter(it?))
+            })?;
+        }
+        Ok(self.tip != from)
+    }
+
+    /// Holds the tip against the chain that is final up to `target`.
+    fn check(&mut self, blocks: &BlockStore, target: Height) -> Result<(), HistoryError> {
+        if self.tip.height > target {
+            return Err(HistoryError::Diverged(self.tip.height));
+        }
+        if !self.is_checked
+            && let Lookup::Found(found) = blocks.summary(self.tip.height)?
+        {
+            if found.reference != self.tip {
+                return Err(HistoryError::Diverged(self.tip.height));
+            }
+            self.is_checked = true;
+        }
+        Ok(())
+    }
+
+    /// What clients may be told, once the books are known to be of the final chain.
+    pub(super) fn statements(&self) -> Option<Statements> {
+        let (payments, hints) = (self.payments.clone(), self.index.snapshot());
+        let (height, ledger) = (self.tip.height, self.ledger.clone());
+        self.is_checked.then_some(Statements { height, ledger, payments, hints })
+    }
+
+    fn enter(&mut self, (logged, keys): Prepared) -> Result<(), HistoryError> {
+        let height = logged.reference.height;
+        if logged.block.parent != self.tip.hash {
+            return Err(HistoryError::Diverged(height));
+        }
+        let (state, outcome) =
+            self.ledger.run_block(&self.state, &logged.block, logged.transactions())?;
+        if state.root() != logged.reference.state_root || outcome != *logged.outcome {
+            return Err(HistoryError::Diverged(height));
+        }
+        self.note_payments(height, &outcome)?;
+        self.index.add_block(height, keys);
+        (self.tip, self.state, self.is_checked) = (logged.reference, state, true);
+        self.index.maintain(height, &Gaps::default(), Height(1))?;
+        if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
+        {
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), HistoryError> {
+        let landings = std::mem::take(&mut *self.landings.lock());
+        let landings: BTreeMap<_, _> = landings.into_iter().map(|it| (it.call, it)).collect();
+        let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
+        let rows = ended.flat_map(|(ordinal, receipt)| {
+            let place = Place { height, ordinal };
+            let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
+            rows.map(move |(address, moved)| {
+                (payment_key(address, place), Some(Value::new(encode(&moved))))
+            })
+        });
+        Ok(self.payments.update(rows)?)
+    }
+
+    fn save(&mut self) -> Result<(), HistoryError> {
+        self.index.flush(self.tip.height)?;
+        self.payments.insert(TIP, encode(&self.tip))?;
+        let store = self.ledger.store();
+        store.checkpoint(&[self.state.tree(), &self.payments])?;
+        store.retain(&[self.state.root(), self.payments.root()]);
+        if store.prune_is_due() {
+            store.prune()?;
+        }
+        Ok(())
+    }
+}

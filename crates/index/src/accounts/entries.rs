@@ -1,0 +1,181 @@
+//! What a block did to each balance, and reading that back for one account.
+//!
+//! A transaction counts in the block in which it ends. So an account's entries add up to its balance
+//! and to what its open calls have set aside. The fee account's income counts as it arrives.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use marrowgate_api::{AccountEntry, Change, Reason};
+use marrowgate_ledger::{CallReceipt, Kind, Landing, Ledger, Receipt, Status};
+use marrowgate_replica::LoggedBlock;
+use marrowgate_state::Tree;
+use marrowgate_types::{Action, Address, Amount, Genesis, Height, Transaction};
+
+use crate::index::{Hints, Key, Place};
+use crate::{HistoryError, Library};
+
+/// A page reads this many blocks at most, so it may end before its limit.
+const PAGE_BLOCKS: usize = 64;
+
+/// A change of one balance, and who is at its other end.
+pub(super) type Moved = (Reason, Change, Option<Address>);
+
+pub(super) fn payment_key(address: Address, place: Place) -> Vec<u8> {
+    [&address.0[..], &place.pack().to_be_bytes()].concat()
+}
+
+/// What reached the fee account in a block. A call pays for its size when a block first holds it,
+/// and for the rest when it ends.
+fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
+    let for_size = |receipt: &Receipt, call: &CallReceipt| {
+        unit_price.checked_times(receipt.units - call.used).expect("it has been paid")
+    };
+    let (mut income, mut calls) = (Amount::ZERO, HashMap::new());
+    for receipt in &block.outcome.receipts {
+        let call = receipt.call();
+        if receipt.ended() {
+            let is_old = |call: &&CallReceipt| call.held < block.reference.height;
+            income +=
+                receipt.fee - call.filter(is_old).map_or(Amount::ZERO, |it| for_size(receipt, it));
+            call.and_then(|_| calls.remove(&receipt.id));
+        } else if let Some(call) = call.filter(|call| call.held == block.reference.height) {
+            calls.insert(receipt.id, for_size(receipt, call));
+        }
+    }
+    income + calls.into_values().sum()
+}
+
+/// What the block itself shows: fees and transfers, each with the position of its receipt. The fee
+/// account's income follows the last receipt.
+pub(super) fn changes(
+    block: &LoggedBlock,
+    genesis: &Genesis,
+) -> impl Iterator<Item = (usize, Address, Moved)> {
+    let transfer = |it: &Transaction| match it.body().action {
+        Action::Transfer { to, amount } => Some((it.id(), (to, amount))),
+        _ => None,
+    };
+    let transfers: HashMap<_, _> = block.transactions().filter_map(transfer).collect();
+    let receipts = &block.outcome.receipts;
+    let ended = || receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
+    let fees = (Reason::Fees, Change::In(income(block, genesis.params.unit_price)), None);
+    let of_receipt = move |(ordinal, receipt): (usize, &Receipt)| {
+        let Receipt { id, sender, fee, .. } = *receipt;
+        let is_paid = receipt.kind == Kind::Transfer && receipt.status == Status::Succeeded;
+        let ends = transfers.get(&id).filter(|_| is_paid).map(|&(to, amount)| {
+            [(sender, Change::Out(amount), to), (to, Change::In(amount), sender)]
+        });
+        let ends = ends
+            .into_iter()
+            .flatten()
+            .map(|(at, it, other)| (at, (Reason::Transfer, it, Some(other))));
+        let all = [(sender, (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
+        all.map(move |(address, moved)| (ordinal, address, moved))
+    };
+    let all = ended().flat_map(of_receipt).chain([(receipts.len(), genesis.fee_account, fees)]);
+    all.filter(|(_, _, moved)| moved.1.size() > Amount::ZERO)
+}
+
+/// What a call moved as it landed. An other end that is the contract is left out, since a payout has
+/// many, and its receipt names that.
+pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, Vec<Moved>> {
+    let Landing { contract, value, ref credits, .. } = *landing;
+    let paid = credits.iter().map(|&(_, amount)| amount).sum();
+    let payee = credits.first().filter(|_| credits.len() == 1).map(|&(to, _)| to);
+    let own = [
+        (receipt.sender, (Reason::Value, Change::Out(value), None)),
+        (contract, (Reason::Value, Change::In(value), Some(receipt.sender))),
+        (contract, (Reason::Payment, Change::Out(paid), payee)),
+    ];
+    let credits =
+        credits.iter().map(|&(to, amount)| (to, (Reason::Payment, Change::In(amount), None)));
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    for (address, moved) in own.into_iter().chain(credits) {
+        if moved.1.size() > Amount::ZERO {
+            rows.entry(address).or_default().push(moved);
+        }
+    }
+    rows
+}
+
+/// The index at one height.
+pub struct Statements {
+    /// The last block that it covers.
+    pub height: Height,
+    pub(super) ledger: Ledger,
+    pub(super) payments: Tree,
+    pub(super) hints: Hints,
+}
+
+impl Statements {
+    /// The entries of up to `limit` transactions, starting at the cursor `from`. Then the cursor at
+    /// which to go on, now or later, and whether there may be more now.
+    pub fn page(
+        &self,
+        library: &Library,
+        address: Address,
+        from: u64,
+        limit: usize,
+    ) -> Result<(Vec<AccountEntry>, u64, bool), HistoryError> {
+        let (start, end) = (Place::unpack(from), Place { height: self.height.next(), ordinal: 0 });
+        let mut paid = BTreeMap::new();
+        for row in self.payments.range(&address.0, &payment_key(address, start)).take(limit + 1) {
+            let (key, value) = row?;
+            let place = key.last_chunk().map(|&place| Place::unpack(u64::from_be_bytes(place)));
+            let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
+            paid.extend([row.ok_or(HistoryError::Diverged(self.height))?]);
+        }
+        let mut places: BTreeSet<_> = self.hints.from(Key::Account(address), start, limit + 1)?;
+        places.extend(paid.keys());
+        places.retain(|&place| place < end);
+        let heights: BTreeSet<_> = places.iter().take(limit).map(|place| place.height).collect();
+        let cut = heights.iter().nth(PAGE_BLOCKS).map(|&height| Place { height, ordinal: 0 });
+        let rest = cut.or(places.iter().nth(limit).copied());
+        places.retain(|&place| rest.is_none_or(|rest| place < rest));
+
+        let mut entries = if from == 0 { self.allocations(address) } else { Vec::new() };
+        for &height in heights.iter().take(PAGE_BLOCKS) {
+            let block = library.block(height)?.ok_or(HistoryError::Fetching(height))?;
+            let mut found = BTreeMap::<_, Vec<_>>::new();
+            for (ordinal, owner, moved) in changes(&block, self.ledger.genesis()) {
+                if owner == address {
+                    found.entry(ordinal).or_default().push(moved);
+                }
+            }
+            for place in places.iter().filter(|place| place.height == height) {
+                let receipt = block.outcome.receipts.get(place.ordinal);
+                let contract = receipt.and_then(Receipt::call).map(|call| call.contract);
+                let landed =
+                    paid.remove(place).into_iter().flatten().map(|(reason, change, other)| {
+                        let is_payout =
+                            matches!((reason, change), (Reason::Payment, Change::Out(_)));
+                        (reason, change, other.or(contract.filter(|_| !is_payout)))
+                    });
+                let all = found.remove(&place.ordinal).into_iter().flatten().chain(landed);
+                entries.extend(all.map(|(reason, amount, counterparty)| AccountEntry {
+                    height,
+                    time: block.block.time,
+                    transaction: receipt.map(|receipt| receipt.id),
+                    reason,
+                    amount,
+                    counterparty,
+                }));
+            }
+        }
+        Ok((entries, rest.unwrap_or(end).pack().max(from), rest.is_some()))
+    }
+
+    fn allocations(&self, address: Address) -> Vec<AccountEntry> {
+        let genesis = self.ledger.genesis();
+        let own = genesis.allocations.iter().filter(|it| it.address == address);
+        own.map(|allocation| AccountEntry {
+            height: Height::ZERO,
+            time: genesis.time,
+            transaction: None,
+            reason: Reason::Genesis,
+            amount: Change::In(allocation.balance),
+            counterparty: None,
+        })
+        .collect()
+    }
+}

@@ -1,0 +1,107 @@
+//! Any block of the chain: from the log, from the archive behind it, or from this node's peers.
+//!
+//! Nothing here waits for a peer. A read that needs one sets the fetching going, and fails with
+//! [`HistoryError::Fetching`] until the block has come.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use marrowgate_ledger::Receipt;
+use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Summary, View};
+use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
+use tokio::sync::watch;
+
+use super::turn::{Held, Turn, heap_bytes};
+use super::{Blocks, HistoryError};
+
+/// Reads blocks by height, wherever they are kept. Clones are cheap.
+#[derive(Clone)]
+pub struct Library {
+    /// What this node keeps on its own disk.
+    pub store: BlockStore,
+    pub(crate) views: watch::Receiver<Arc<View>>,
+    fetch: Arc<dyn Fn(Vec<Need>) + Send + Sync>,
+}
+
+impl Library {
+    /// Reads from `store`, and calls `fetch` with whatever only other nodes have.
+    pub fn new(
+        store: BlockStore,
+        views: watch::Receiver<Arc<View>>,
+        fetch: impl Fn(Vec<Need>) + Send + Sync + 'static,
+    ) -> Self {
+        Self { store, views, fetch: Arc::new(fetch) }
+    }
+
+    /// The log's unbroken range, which ends at the confirmed block.
+    pub fn heights(&self) -> RangeInclusive<Height> {
+        self.store.log().heights()
+    }
+
+    /// The confirmed block at `height`. One that is not final may have been undone.
+    pub fn block(&self, height: Height) -> Result<Option<Held<LoggedBlock>>, HistoryError> {
+        let turn = Turn::wait();
+        let block = self.fetched(height, self.store.block(height)?)?;
+        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), block)))
+    }
+
+    /// The same block's hash, root and time.
+    pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, HistoryError> {
+        match self.store.log().reference(height)? {
+            None => {
+                let _turn = Turn::wait();
+                Ok(self.recall(height)?.map(|it| (it.reference, it.block.time)))
+            }
+            found => Ok(found),
+        }
+    }
+
+    fn fetched<T>(&self, height: Height, lookup: Lookup<T>) -> Result<Option<T>, HistoryError> {
+        match lookup {
+            Lookup::Found(found) => Ok(Some(found)),
+            Lookup::Elsewhere(_) if height > self.views.borrow().finalized.block.height => Ok(None),
+            Lookup::Elsewhere(needs) => {
+                (self.fetch)(needs);
+                Err(HistoryError::Fetching(height))
+            }
+        }
+    }
+}
+
+impl Blocks for Library {
+    fn heights(&self) -> RangeInclusive<Height> {
+        Library::heights(self)
+    }
+
+    fn oldest(&self) -> Height {
+        self.store.oldest()
+    }
+
+    fn holds(&self, height: Height) -> bool {
+        self.store.holds(height)
+    }
+
+    fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
+        if height < self.oldest() || !self.store.log().holds(height) && !self.holds(height) {
+            return Ok(None);
+        }
+        Ok(match self.store.summary(height)? {
+            Lookup::Found(summary) => Some(summary),
+            Lookup::Elsewhere(_) => None,
+        })
+    }
+
+    fn receipt(
+        &self,
+        height: Height,
+        ordinal: usize,
+    ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
+        // This reads the whole outcome too, though it leaves it packed.
+        let _turn = Turn::wait();
+        self.store.log().receipt(height, ordinal)
+    }
+
+    fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {
+        self.fetched(height, self.store.summary(height)?)
+    }
+}

@@ -1,0 +1,89 @@
+//! Old states, held for clients that read one in several requests.
+//!
+//! A height does not name a confirmed state for good, so a pin is served only while its block is on
+//! the chain of the reader's snapshot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use marrowgate_api::Level;
+use marrowgate_ledger::State;
+use marrowgate_types::Height;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{History, HistoryError, Snapshot};
+
+/// How many old states are held, and for how long after each use.
+const PINNED_STATES: usize = 8;
+const PIN_TIME: Duration = Duration::from_secs(30);
+/// A snapshot lists 256 final blocks, so a pin's is seen among them at any block time above 4 ms.
+const TENDING_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct Pin {
+    level: Level,
+    state: State,
+    /// Whether its block has been seen to be final. The node may not keep that block for long.
+    is_final: bool,
+    used: Instant,
+}
+
+impl Pin {
+    fn is(&self, level: Level, height: Height) -> bool {
+        (self.level, self.state.height()) == (level, height)
+    }
+}
+
+/// The most recently used last.
+#[derive(Default)]
+pub struct Pins(Mutex<VecDeque<Pin>>);
+
+impl Pins {
+    /// The state at `height` of the snapshot's chain, if it is the latest or is held.
+    pub fn find(
+        &self,
+        snapshot: &Snapshot,
+        level: Level,
+        height: Height,
+    ) -> Result<Option<State>, HistoryError> {
+        if height == snapshot.height(level) {
+            return Ok(Some(snapshot.tip(level).state.clone()));
+        }
+        self.note_final(snapshot);
+        let held = self.0.lock().iter().find(|pin| pin.is(level, height)).cloned();
+        let Some(Pin { state, is_final, .. }) = held else { return Ok(None) };
+        let stands = is_final
+            || snapshot.block(height)?.is_some_and(|it| it.reference.state_root == state.root());
+        Ok(stands.then_some(state))
+    }
+
+    fn note_final(&self, snapshot: &Snapshot) {
+        for Pin { state, is_final, .. } in self.0.lock().iter_mut() {
+            let block = snapshot.recent(state.height()).filter(|it| snapshot.is_final(it.height));
+            *is_final |= block.is_some_and(|block| block.state_root == state.root());
+        }
+    }
+
+    /// Keeps `state` readable for a while longer, because a client has just read it.
+    pub fn hold(&self, level: Level, state: &State) {
+        let (mut pins, height) = (self.0.lock(), state.height());
+        let earlier =
+            pins.iter().position(|pin| pin.is(level, height)).and_then(|at| pins.remove(at));
+        let was_final = earlier.is_some_and(|it| it.is_final && it.state.root() == state.root());
+        if pins.len() == PINNED_STATES {
+            pins.pop_front();
+        }
+        let is_final = was_final || level == Level::Final || height == Height::ZERO;
+        pins.push_back(Pin { level, state: state.clone(), is_final, used: Instant::now() });
+    }
+
+    /// Notes which have become final, and lets go of those that nobody reads any more, for ever.
+    pub async fn tend<Never>(&self, history: &History) -> Never {
+        loop {
+            tokio::time::sleep(TENDING_GAP).await;
+            self.0.lock().retain(|pin| pin.used.elapsed() < PIN_TIME);
+            history.latest().inspect(|snapshot| self.note_final(snapshot));
+        }
+    }
+}

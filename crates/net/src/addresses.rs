@@ -1,0 +1,103 @@
+//! Where the producers can be dialled, in their own signed words.
+//!
+//! The book holds the latest record of each producer. A producer that hears of a record of its own
+//! that would outrank its present one issues a later one, so a wrong clock cannot strand it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Address, Claim, Committee, SecretKey, Signature, Statement, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Endpoint;
+
+/// A producer's statement of where it listens.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(super) struct Record {
+    key: Address,
+    issued: Timestamp,
+    endpoint: String,
+    signature: Signature,
+}
+
+/// The records that a node knows.
+pub struct AddressBook {
+    key: SecretKey,
+    committee: Committee,
+    own: Option<Endpoint>,
+    records: BTreeMap<Address, Record>,
+    /// Whose records have changed since they were last passed on.
+    news: BTreeSet<Address>,
+}
+
+impl AddressBook {
+    /// A book with this node's record, if it is a producer that can be dialled at `own`.
+    pub fn new(
+        key: &SecretKey,
+        committee: Committee,
+        own: Option<Endpoint>,
+        now: Timestamp,
+    ) -> Self {
+        let own = own.filter(|_| committee.id_of(key.address()).is_some());
+        let (records, news) = Default::default();
+        let mut book = Self { key: key.clone(), committee, own, records, news };
+        book.issue(now);
+        book
+    }
+
+    fn statement(&self, issued: Timestamp, endpoint: &str) -> Statement {
+        Statement::new("marrowgate.address", self.committee.chain(), &(issued, endpoint))
+    }
+
+    fn issue(&mut self, issued: Timestamp) {
+        if let Some(endpoint) = self.own.as_ref().map(Endpoint::to_string) {
+            let signature = self.key.sign(&self.statement(issued, &endpoint));
+            self.insert(Record { key: self.key.address(), issued, endpoint, signature });
+        }
+    }
+
+    fn insert(&mut self, record: Record) {
+        self.news.insert(record.key);
+        self.records.insert(record.key, record);
+    }
+
+    /// Keeps the records that are later than the book's. A forged one is an error.
+    pub(super) fn learn(&mut self, records: Vec<Record>) -> io::Result<()> {
+        if records.len() > self.committee.size() {
+            return Err(io::Error::other("it sent more addresses than there are producers"));
+        }
+        for record in records {
+            let Record { key, issued, ref endpoint, signature } = record;
+            let is_own = key == self.key.address();
+            let outranks = |known: &Record| match is_own {
+                true => issued >= known.issued && *endpoint != known.endpoint,
+                false => issued > known.issued,
+            };
+            if !self.records.get(&key).is_none_or(outranks) {
+                continue;
+            }
+            let claim =
+                Claim { signer: key, statement: self.statement(issued, endpoint), signature };
+            let well_formed = endpoint.parse::<Endpoint>().is_ok();
+            if !(well_formed && self.committee.id_of(key).is_some() && claim.holds()) {
+                return Err(io::Error::other("it sent an address that no producer signed"));
+            }
+            if is_own { self.issue(issued.after_ms(1)) } else { self.insert(record) }
+        }
+        Ok(())
+    }
+
+    pub(super) fn all(&self) -> Vec<Record> {
+        self.records.values().cloned().collect()
+    }
+
+    /// The records that have changed since the last call.
+    pub(super) fn take_news(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.news).iter().map(|key| self.records[key].clone()).collect()
+    }
+
+    pub(super) fn endpoint_of(&self, key: Address) -> Option<&str> {
+        self.records.get(&key).map(|record| record.endpoint.as_str())
+    }
+}

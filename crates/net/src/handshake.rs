@@ -1,0 +1,194 @@
+//! Making links: dialling out, and gathering the connections that come in.
+//!
+//! A dial opens one connection per lane, all to one address. When every one has proven the same peer, the
+//! dialler either sends one byte on each, which makes them a link, or hangs up because the two are
+//! linked already.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use marrowgate_types::Address;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::greeting::{Greeting, HandshakeError};
+use super::link::Origin;
+use super::reach::{connect_any, look_up};
+use super::tls::Connection;
+use super::{LANES, Transport};
+
+/// Covers five round trips of 2 s, or quicker ones and lost packets.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// The mesh dials again if nobody has taken its connection by then. That covers one such round trip,
+/// and the head starts of a few addresses that are silent. The owner turns to another node by itself.
+const MESH_CONNECT_TIME: Duration = Duration::from_secs(3);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Who asked for a dial. The owner is told the endpoint only of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Caller {
+    Owner,
+    Mesh,
+}
+
+/// The connections that one dial of a peer, or the widening of its link, has made so far.
+struct PartialLink {
+    greeting: Greeting,
+    lanes: Vec<Option<Connection>>,
+    since: Instant,
+}
+
+impl Transport {
+    /// Links to whoever listens at `endpoint`, and returns their key.
+    pub(super) async fn make_link(
+        self: &Arc<Self>,
+        endpoint: &str,
+        caller: Caller,
+    ) -> Option<Address> {
+        let began = Instant::now();
+        let attempt = async {
+            let addresses = look_up(endpoint).await?;
+            let dial = timeout(HANDSHAKE_TIME, self.try_dial(endpoint, &addresses, caller)).await;
+            dial.unwrap_or(Err(HandshakeError::Silent))
+        };
+        let note = |error: &HandshakeError| {
+            let lasting = self.failing.lock().note(endpoint, began);
+            if lasting || error.is_misconfiguration() && self.may_warn() {
+                tracing::warn!(?endpoint, "cannot link to a peer: {error}");
+            } else {
+                tracing::debug!(?endpoint, "cannot link to a peer: {error}");
+            }
+        };
+        attempt.await.inspect_err(note).inspect(|_| self.failing.lock().clear(endpoint)).ok()
+    }
+
+    async fn try_dial(
+        self: &Arc<Self>,
+        endpoint: &str,
+        addresses: &[SocketAddr],
+        caller: Caller,
+    ) -> Result<Address, HandshakeError> {
+        let dial = self.dials.fetch_add(1, Ordering::Relaxed);
+        let limit = if caller == Caller::Mesh { MESH_CONNECT_TIME } else { HANDSHAKE_TIME };
+        let first = timeout(limit, connect_any(addresses)).await;
+        let first = first.map_err(|_| HandshakeError::Silent)??;
+        let (address, mut first) = (first.peer_addr()?, Some(first));
+        let open = |lane| {
+            let made = first.take();
+            async move {
+                let socket = match made {
+                    Some(socket) => socket,
+                    None => TcpStream::connect(address).await?,
+                };
+                self.tls.connect(socket, self.greeting.opening(dial, lane)).await
+            }
+        };
+        let (mut lanes, greetings): (Vec<_>, Vec<_>) =
+            try_join_all((0..LANES as u8).map(open)).await?.into_iter().unzip();
+        let theirs = greetings[0];
+        if greetings.iter().any(|greeting| *greeting != theirs) {
+            return Err(HandshakeError::Scattered);
+        }
+        if caller == Caller::Mesh && !self.is_producer(theirs.key) {
+            return Err(HandshakeError::NotAProducer);
+        }
+        let dialled = (caller == Caller::Owner).then(|| endpoint.to_owned());
+        if self.report_if_linked(&theirs, &dialled) {
+            return Ok(theirs.key);
+        }
+        for connection in &mut lanes {
+            connection.write_u8(1).await?;
+            connection.flush().await?;
+        }
+        let origin = Origin { incarnation: theirs.incarnation, dialler: self.greeting.key, dial };
+        self.adopt(theirs.key, origin, lanes, dialled)?;
+        Ok(theirs.key)
+    }
+
+    /// Accepts connections for as long as the node runs.
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let mut handshakes = JoinSet::new();
+        let mut by_age = VecDeque::new();
+        let mut partial = VecDeque::new();
+        loop {
+            partial.retain(|link: &PartialLink| link.since.elapsed() < HANDSHAKE_TIME);
+            tokio::select! {
+                // A handshake that was given up holds its socket until it has ended.
+                accepted = listener.accept(), if handshakes.len() <= self.door.handshakes => match accepted {
+                    Ok((socket, _)) => {
+                        self.accepted.inc();
+                        by_age.push_back(handshakes.spawn(self.clone().answer(socket)));
+                        if by_age.len() > self.door.handshakes {
+                            by_age.pop_front().inspect(|oldest| oldest.abort());
+                        }
+                    }
+                    Err(error) => {
+                        if self.may_warn() {
+                            tracing::warn!("cannot accept a peer's connection: {error}");
+                        }
+                        sleep(ACCEPT_RETRY).await;
+                    }
+                },
+                Some(ended) = handshakes.join_next() => {
+                    by_age.retain(|handshake| !handshake.is_finished());
+                    if let Ok(Some((connection, greeting))) = ended {
+                        self.gather(&mut partial, connection, greeting);
+                    }
+                }
+                () = sleep(HANDSHAKE_TIME), if !partial.is_empty() => {}
+            }
+        }
+    }
+
+    async fn answer(self: Arc<Self>, socket: TcpStream) -> Option<(Connection, Greeting)> {
+        let handshake = async {
+            let (mut connection, theirs) = self.tls.accept(socket, self.greeting).await?;
+            connection.read_u8().await?;
+            Ok((connection, theirs))
+        };
+        let result = timeout(HANDSHAKE_TIME, handshake).await;
+        // Anyone can connect, so a failure here is no reason to alarm the operator.
+        let note = |error: &HandshakeError| tracing::debug!("dropped a connection: {error}");
+        result.unwrap_or(Err(HandshakeError::Silent)).inspect_err(note).ok()
+    }
+
+    fn gather(
+        self: &Arc<Self>,
+        partial: &mut VecDeque<PartialLink>,
+        connection: Connection,
+        theirs: Greeting,
+    ) {
+        let widens = usize::from(theirs.lane) >= LANES;
+        let (first, count) =
+            if widens { (LANES as u8, self.more_strands(theirs.key)) } else { (0, LANES) };
+        let greeting = theirs.opening(theirs.dial, first);
+        let known = partial.iter().position(|link| link.greeting == greeting);
+        let mut link = known.and_then(|index| partial.remove(index)).unwrap_or_else(|| {
+            let lanes = (0..count).map(|_| None).collect();
+            PartialLink { greeting, lanes, since: Instant::now() }
+        });
+        let Some(lane) = link.lanes.get_mut(usize::from(theirs.lane - first)) else { return };
+        *lane = Some(connection);
+        if link.lanes.iter().all(Option::is_some) {
+            let Greeting { key, incarnation, dial, .. } = theirs;
+            let lanes = link.lanes.into_iter().flatten().collect();
+            let origin = Origin { incarnation, dialler: key, dial };
+            if widens {
+                return self.accept_strands(key, origin, lanes);
+            }
+            let adopted = self.adopt(key, origin, lanes, None);
+            adopted.unwrap_or_else(|error| tracing::debug!("dropped a link: {error}"));
+        } else {
+            partial.push_back(link);
+            while partial.iter().map(|link| link.lanes.len()).sum::<usize>() > self.door.partial {
+                partial.pop_front();
+            }
+        }
+    }
+}

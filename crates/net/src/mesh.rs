@@ -1,0 +1,146 @@
+//! Keeping a producer linked to every other.
+//!
+//! While any producer is missing, it dials that one's latest known address, and each seed that has
+//! not led to a producer it has. Both ends dial, so one of them being reachable is enough, and a
+//! producer that starts or moves is linked at once, however long the others have come to wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use marrowgate_disk::replace_file;
+use marrowgate_types::{Address, encode};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::addresses::Record;
+use super::handshake::Caller;
+use super::link::{Content, Link};
+use super::{LANES, Transport};
+use crate::Endpoint;
+
+const TICK: Duration = Duration::from_millis(100);
+const NEWS_GAP: Duration = Duration::from_secs(1);
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// After this long without a dial, an endpoint's back-off starts afresh.
+const CALM: Duration = Duration::from_secs(10);
+const ADDRESS_LANE: usize = LANES - 1;
+
+/// The dials of one endpoint. A link that is made and soon lost counts like a failure.
+struct Backoff {
+    wait: Duration,
+    /// `None` while a dial is under way.
+    due: Option<Instant>,
+}
+
+impl Backoff {
+    fn dial_ended(&mut self) {
+        // Spread out, so that producers that lost each other at once do not dial in step.
+        let share = 0.5 + f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX) / 2.0;
+        self.due = Some(Instant::now() + self.wait.mul_f64(share));
+        self.wait = LONGEST_WAIT.min(self.wait * 2);
+    }
+}
+
+impl Transport {
+    /// Runs for as long as the node does. `file` keeps the addresses from one start to the next.
+    pub async fn keep_mesh(self: Arc<Self>, seeds: Vec<Endpoint>, file: PathBuf) {
+        self.load_addresses(&file);
+        tokio::join!(self.dial_missing(seeds), self.spread_addresses(file));
+    }
+
+    async fn dial_missing(self: &Arc<Self>, seeds: Vec<Endpoint>) {
+        let mut seeds: BTreeMap<_, _> = seeds.iter().map(|seed| (seed.to_string(), None)).collect();
+        let mut backoffs: BTreeMap<String, Backoff> = BTreeMap::new();
+        let mut dials = JoinSet::<(String, Option<Address>)>::new();
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let now = tokio::select! {
+                _ = ticks.tick() => Instant::now(),
+                Some(Ok((endpoint, found))) = dials.join_next() => {
+                    seeds.entry(endpoint.clone()).and_modify(|key| *key = found.or(*key));
+                    backoffs.entry(endpoint).and_modify(Backoff::dial_ended);
+                    continue;
+                }
+            };
+            backoffs.retain(|_, backoff| backoff.due.is_none_or(|due| now < due + CALM));
+            for endpoint in self.wanted(&seeds) {
+                let fresh = Backoff { wait: FIRST_WAIT, due: Some(now) };
+                let backoff = backoffs.entry(endpoint.clone()).or_insert(fresh);
+                if backoff.due.take_if(|due| *due <= now).is_some() {
+                    let transport = self.clone();
+                    dials.spawn(async move {
+                        let found = transport.make_link(&endpoint, Caller::Mesh).await;
+                        (endpoint, found)
+                    });
+                }
+            }
+        }
+    }
+
+    /// The endpoints that may lead to a missing producer. `seeds` has who last answered at each.
+    fn wanted(&self, seeds: &BTreeMap<String, Option<Address>>) -> BTreeSet<String> {
+        let links = self.links.lock();
+        let keys = self.producers();
+        let missing: Vec<_> =
+            keys.filter(|key| *key != self.greeting.key && !links.contains_key(key)).collect();
+        drop(links);
+        if missing.is_empty() {
+            return BTreeSet::new();
+        }
+        let book = self.addresses.lock();
+        let known = missing.iter().filter_map(|&key| book.endpoint_of(key));
+        let seeds = seeds.iter().filter(|(_, key)| key.is_none_or(|key| missing.contains(&key)));
+        known.chain(seeds.map(|(seed, _)| seed.as_str())).map(str::to_owned).collect()
+    }
+
+    async fn spread_addresses(&self, file: PathBuf) {
+        loop {
+            tokio::time::sleep(NEWS_GAP).await;
+            let news = self.addresses.lock().take_news();
+            if news.is_empty() {
+                continue;
+            }
+            let frame = Bytes::from(encode(&news));
+            for peer in self.producers() {
+                self.send_content(peer, ADDRESS_LANE, Content::Addresses, &frame);
+            }
+            let text = serde_json::to_string_pretty(&self.addresses.lock().all());
+            let (path, text) = (file.clone(), text.expect("records are JSON"));
+            let save = move || replace_file(&path, text.as_bytes());
+            if let Ok(Err(error)) = spawn_blocking(save).await {
+                let file = file.display();
+                tracing::warn!("the producers' addresses were not saved in {file}: {error}");
+            }
+        }
+    }
+
+    /// The file only saves asking the seeds, so a missing or damaged one is passed over.
+    fn load_addresses(&self, file: &Path) {
+        let records = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        if let Err(error) = records.and_then(|records| self.addresses.lock().learn(records)) {
+            tracing::debug!("no saved addresses: {error}");
+        }
+    }
+
+    /// Tells a newly linked producer where the others are.
+    pub(super) fn introduce(&self, peer: Address, link: &Link) {
+        if self.is_producer(peer) && self.is_producer(self.greeting.key) {
+            let records = encode(&self.addresses.lock().all());
+            link.send(ADDRESS_LANE, Content::Addresses, records.into());
+        }
+    }
+
+    pub(super) fn take_addresses(&self, peer: Address, frame: &[u8]) -> io::Result<()> {
+        if !self.is_producer(peer) {
+            return Err(io::Error::other("a follower sent addresses"));
+        }
+        let records: Vec<Record> = borsh::from_slice(frame)?;
+        self.addresses.lock().learn(records)
+    }
+}
