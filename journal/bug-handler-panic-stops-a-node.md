@@ -4,7 +4,7 @@ A model-run reading of the code found it. No request is known that causes such a
 
 **Cause.** A node stops on any panic, so that it never goes on without one of its threads. Only work in the API's lanes was exempt. A bug in parsing a request, or in a handler's own code, would have let anybody stop a producer.
 
-**Fix.** `crates/http/src/bugs.rs` contains a panic in a lane, in a request, or in its connection. The request gets `internal`. A submission gets `in_doubt`, since its transactions may have been stored. A stream is closed. The mark belongs to the task, so other tasks on the same thread are not exempt.
+**Fix.** `crates/http/src/panics.rs` contains a panic in a lane, in a request, or in its connection. The request gets `internal`. A submission gets `in_doubt`, since its transactions may have been stored. A stream is closed. The mark belongs to the task, so other tasks on the same thread are not exempt.
 
 **Test.** `a_bug_is_contained_in_its_own_request_and_in_no_other_task`. It tests the mechanism alone, as the program has no panic to ask for.
 

@@ -6,7 +6,7 @@ An independent, model-run test of the upgrade and the engine found it.
 
 **Cause.** Each request that missed the cache decoded the block's whole outcome for itself, 600 MB here, outside every budget. So did each request for a raw or packed block, a signed transaction or an account's history. Streams that name addresses kept four more.
 
-**Fix.** A block's decoded size is known only once it is decoded, so no budget can be asked first. Requests now take turns at reading blocks (`crates/index/src/turn.rs`). One whose outcome proves to take over 16 MiB keeps the turn until it has done with it. The cache frees an oversized block before the next is decoded, and the streams' index keeps no large block.
+**Fix.** A block's decoded size is known only once it is decoded, so no budget can be asked first. Requests now take turns at reading blocks (`crates/index/src/permit.rs`). One whose outcome proves to take over 16 MiB keeps the turn until it has done with it. The cache frees an oversized block before the next is decoded, and the streams' index keeps no large block.
 
 **Wrong guess.** Reading single receipts from more blocks would not do: a run of lookups decodes the block anyway, and the other routes always do.
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::response::IntoResponse;
 use marrowgate_api::{BlockInfo, BlockOutcomes, BlockSummary, ErrorCode, Level, RawBlock};
-use marrowgate_index::{Held, Snapshot, summarize};
+use marrowgate_index::{BlockGuard, Snapshot, summarize};
 use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 
@@ -137,7 +137,11 @@ pub(super) async fn packed(api: App, Path(height): Path<Height>) -> Reply {
 }
 
 /// The block at `height`, if it has reached `level`.
-pub(super) fn read(snapshot: &Snapshot, height: Height, level: Level) -> Reply<Held<Arc<Summary>>> {
+pub(super) fn read(
+    snapshot: &Snapshot,
+    height: Height,
+    level: Level,
+) -> Reply<BlockGuard<Arc<Summary>>> {
     has_reached(snapshot, height, level)?;
     snapshot.any_block(height)?.ok_or_else(|| unavailable(snapshot, height))
 }

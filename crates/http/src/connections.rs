@@ -1,12 +1,13 @@
-//! Accepting clients, within a bound on their number and on how slow they may be.
+//! Accepting clients, with limits on their number and on how slow they may be.
 //!
-//! A *resident* keeps its connection. Past their bound a newcomer is a *visitor*, which is served one
-//! request and then closed, unless a resident has left meanwhile. So a crowd takes no connection from
-//! anyone who uses theirs, and a scrape of the metrics still gets through. Past the bound on visitors,
-//! a newcomer is told to try again. All these bounds fit in the files that the process may open.
+//! Up to a limit, connections are *kept alive*. Past it, a new connection is *one-shot*: it is served
+//! one request and then closed, unless a kept-alive one has closed meanwhile. So a crowd takes no
+//! connection from anyone who uses theirs, and a scrape of the metrics still gets through. Past the
+//! limit on one-shot connections, a client is told to try again. Together these limits fit in the
+//! files that the process may open.
 //!
-//! A task waits its turn behind every other that is ready, which among thousands of busy connections
-//! takes a good part of a second. A stream needs many turns for each block, so it leaves their threads.
+//! A task runs after every other that is ready, which among thousands of busy connections takes a good
+//! part of a second. An event stream must run many times for each block, so it moves to other threads.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -34,19 +35,19 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::bugs::contain_async;
-use super::front::Front;
-use super::intake::{Intake, Part, WIDE_CONNECTIONS};
+use super::fast_path::FastPath;
+use super::panics::contain_async;
+use super::read_limit::{LimitedReader, Part, WIDE_CONNECTIONS};
 
 /// A connection is closed when it is idle, sends no whole header or reads nothing for this long.
-const SILENCE: Duration = Duration::from_secs(30);
-/// While there are visitors, residents that have been idle for this long are closed, every so often.
-const CROWDED_SILENCE: Duration = Duration::from_secs(5);
-const SWEEP_GAP: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// While the server is crowded, kept-alive connections that are idle for this long are closed.
+const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const HEADER_BYTES: usize = 64 * 1024;
-/// A visitor that has sent nothing for this long gives way to a newcomer.
-const YOUTH: Duration = Duration::from_millis(200);
-/// How long a newcomer waits to become a visitor, and then how long it may listen to its refusal.
+/// A one-shot connection that has sent nothing for this long gives way to a new one.
+const FIRST_BYTE_GRACE: Duration = Duration::from_millis(200);
+/// How long a new connection waits to be admitted, and then how long it has to read its refusal.
 const WAITING: Duration = Duration::from_millis(250);
 const TURNING_AWAY: Duration = Duration::from_secs(1);
 /// Accepting fails when the process is out of files, and trying again at once would spin.
@@ -54,190 +55,192 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Half of the files, up to this many, are kept for the node's links and disk.
 const NODE_FILES: usize = 2_048;
 
-/// Marks the request of a visitor, which must not stay.
+/// Marks a request on a one-shot connection, which must not stay open.
 #[derive(Clone, Copy)]
-pub(super) struct Visitor;
+pub(super) struct OneShot;
 
 /// How many connections of each kind there may be.
 #[derive(Debug, PartialEq, Eq)]
 struct Bounds {
-    residents: usize,
-    visitors: usize,
-    newcomers: usize,
+    keep_alive: usize,
+    one_shot: usize,
+    pending: usize,
 }
 
 impl Bounds {
     fn new(max_connections: usize, open_files: usize) -> Self {
         let files = open_files - NODE_FILES.min(open_files / 2);
-        let newcomers = (files / 16).clamp(1, 256);
-        let visitors = (max_connections.min(files) / 4).clamp(16, 1_024);
-        let residents = max_connections.min(files.saturating_sub(newcomers + visitors));
-        Self { residents, visitors, newcomers }
+        let pending = (files / 16).clamp(1, 256);
+        let one_shot = (max_connections.min(files) / 4).clamp(16, 1_024);
+        let keep_alive = max_connections.min(files.saturating_sub(pending + one_shot));
+        Self { keep_alive, one_shot, pending }
     }
 }
 
 /// How many of the files that the process may open no client can take.
 pub fn files_left(max_connections: usize) -> usize {
     let open_files = open_file_limit();
-    let Bounds { residents, visitors, newcomers } = Bounds::new(max_connections, open_files);
-    open_files.saturating_sub(residents + visitors + newcomers)
+    let Bounds { keep_alive, one_shot, pending } = Bounds::new(max_connections, open_files);
+    open_files.saturating_sub(keep_alive + one_shot + pending)
 }
 
 /// What all connections share.
-struct House {
-    front: Front,
+struct Server {
+    fast_path: FastPath,
     limit: usize,
-    residents: Arc<Semaphore>,
-    visitors: Arc<Semaphore>,
+    keep_alive: Arc<Semaphore>,
+    one_shot: Arc<Semaphore>,
     wide: Arc<Semaphore>,
-    /// Tells all residents that there are visitors.
+    /// Tells all kept-alive connections that their limit has been reached.
     crowded: Notify,
-    /// Tells one visitor that has sent nothing to leave.
-    jostled: Notify,
+    /// Tells one of the one-shot connections that has sent nothing to leave.
+    evict: Notify,
     stop: CancellationToken,
     /// The threads for streams.
     streams: Handle,
     tasks: TaskTracker,
 }
 
-/// One connection's standing in the house.
+/// One connection's permits and activity.
 #[derive(Default)]
-struct Seat {
-    residence: OnceLock<OwnedSemaphorePermit>,
-    visit: Mutex<Option<OwnedSemaphorePermit>>,
+struct Client {
+    keep_alive: OnceLock<OwnedSemaphorePermit>,
+    one_shot: Mutex<Option<OwnedSemaphorePermit>>,
     last_request: Mutex<Option<Instant>>,
     is_stream: AtomicBool,
 }
 
-impl Seat {
-    /// Becomes a resident if there is room. Returns whether it is one.
-    fn settle(&self, house: &House) -> bool {
-        if self.residence.get().is_none()
-            && let Ok(place) = house.residents.clone().try_acquire_owned()
+impl Client {
+    /// Keeps the connection alive if the limit allows. Returns whether it is kept alive.
+    fn try_keep_alive(&self, server: &Server) -> bool {
+        if self.keep_alive.get().is_none()
+            && let Ok(place) = server.keep_alive.clone().try_acquire_owned()
         {
-            self.residence.get_or_init(|| place);
-            self.visit.lock().take();
+            self.keep_alive.get_or_init(|| place);
+            self.one_shot.lock().take();
         }
-        self.residence.get().is_some()
+        self.keep_alive.get().is_some()
     }
 
     /// Returns when this connection is the one that should make room.
-    async fn unwanted(&self, house: &House) {
+    async fn evicted(&self, server: &Server) {
         let opened = Instant::now();
-        if self.residence.get().is_none() {
-            sleep(YOUTH).await;
+        if self.keep_alive.get().is_none() {
+            sleep(FIRST_BYTE_GRACE).await;
             while self.last_request.lock().is_none() {
-                house.jostled.notified().await;
+                server.evict.notified().await;
                 if self.last_request.lock().is_none() {
                     return;
                 }
-                house.jostled.notify_one();
+                server.evict.notify_one();
             }
         }
         loop {
-            house.crowded.notified().await;
-            if self.last_request.lock().unwrap_or(opened).elapsed() >= CROWDED_SILENCE {
+            server.crowded.notified().await;
+            if self.last_request.lock().unwrap_or(opened).elapsed() >= CROWDED_IDLE_TIMEOUT {
                 return;
             }
         }
     }
 }
 
-/// Serves `front` until `stop`, and then until the requests under way are answered. Those run on
+/// Serves `fast_path` until `stop`, and then until the requests under way are answered. Those run on
 /// `requests`, and streams on the caller's threads.
 pub(super) async fn serve(
     (listener, requests): (TcpListener, Handle),
-    front: Front,
+    fast_path: FastPath,
     max_connections: usize,
     stop: CancellationToken,
 ) {
     let open_files = open_file_limit();
     let bounds = Bounds::new(max_connections, open_files);
-    if bounds.residents < max_connections {
-        let connections = bounds.residents;
+    if bounds.keep_alive < max_connections {
+        let connections = bounds.keep_alive;
         tracing::info!(open_files, connections, "the limit on open files bounds the clients");
     }
-    let house = Arc::new(House {
-        front,
-        limit: bounds.residents,
-        residents: Arc::new(Semaphore::new(bounds.residents)),
-        visitors: Arc::new(Semaphore::new(bounds.visitors)),
+    let server = Arc::new(Server {
+        fast_path,
+        limit: bounds.keep_alive,
+        keep_alive: Arc::new(Semaphore::new(bounds.keep_alive)),
+        one_shot: Arc::new(Semaphore::new(bounds.one_shot)),
         wide: Arc::new(Semaphore::new(WIDE_CONNECTIONS)),
         crowded: Notify::new(),
-        jostled: Notify::new(),
+        evict: Notify::new(),
         stop: stop.clone(),
         streams: Handle::current(),
         tasks: TaskTracker::new(),
     });
     let accepting =
-        stop.run_until_cancelled_owned(accept(listener, house.clone(), bounds.newcomers));
-    house.tasks.spawn_on(accepting, &requests);
-    house.tasks.close();
-    house.tasks.wait().await;
+        stop.run_until_cancelled_owned(accept(listener, server.clone(), bounds.pending));
+    server.tasks.spawn_on(accepting, &requests);
+    server.tasks.close();
+    server.tasks.wait().await;
 }
 
-async fn accept(listener: TcpListener, house: Arc<House>, newcomers: usize) {
-    let (newcomers, mut swept) = (Arc::new(Semaphore::new(newcomers)), Instant::now());
-    // While the newcomers are too many, the rest wait in the system's queue.
-    while let Ok(waiting) = newcomers.clone().acquire_owned().await {
+async fn accept(listener: TcpListener, server: Arc<Server>, pending: usize) {
+    let (pending, mut swept) = (Arc::new(Semaphore::new(pending)), Instant::now());
+    // While too many connections await admission, the rest wait in the system's queue.
+    while let Ok(waiting) = pending.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (house, seat) = (house.clone(), Seat::default());
-        if !seat.settle(&house) && swept.elapsed() >= SWEEP_GAP {
+        let (server, client) = (server.clone(), Client::default());
+        if !client.try_keep_alive(&server) && swept.elapsed() >= SWEEP_INTERVAL {
             swept = Instant::now();
-            house.crowded.notify_waiters();
+            server.crowded.notify_waiters();
         }
-        house.tasks.clone().spawn(async move {
-            if seat.residence.get().is_none() {
-                if house.visitors.available_permits() == 0 {
-                    house.jostled.notify_one();
+        server.tasks.clone().spawn(async move {
+            if client.keep_alive.get().is_none() {
+                if server.one_shot.available_permits() == 0 {
+                    server.evict.notify_one();
                 }
-                let Ok(visit) = timeout(WAITING, house.visitors.clone().acquire_owned()).await
+                let Ok(one_shot) = timeout(WAITING, server.one_shot.clone().acquire_owned()).await
                 else {
-                    return timeout(TURNING_AWAY, turn_away(stream, house.limit)).await.ok()?.ok();
+                    return timeout(TURNING_AWAY, turn_away(stream, server.limit)).await.ok()?.ok();
                 };
-                *seat.visit.lock() = visit.ok();
+                *client.one_shot.lock() = one_shot.ok();
             }
             drop(waiting);
-            attend(stream, house, Arc::new(seat)).await;
+            serve_connection(stream, server, Arc::new(client)).await;
             Some(())
         });
     }
 }
 
 /// Serves a connection here until it ends, or until it has asked for a stream.
-async fn attend(stream: TcpStream, house: Arc<House>, seat: Arc<Seat>) {
-    let (its_house, its_seat) = (house.clone(), seat.clone());
+async fn serve_connection(stream: TcpStream, server: Arc<Server>, client: Arc<Client>) {
+    let (its_server, its_client) = (server.clone(), client.clone());
     // A bug in a stream, whose reply has begun, closes the connection.
     let mut talk =
-        Box::pin(contain_async(async move { converse(stream, &its_house, &its_seat).await }));
+        Box::pin(contain_async(
+            async move { answer_requests(stream, &its_server, &its_client).await },
+        ));
     let has_ended = poll_fn(|context| match talk.as_mut().poll(context) {
-        Poll::Pending if seat.is_stream.load(Ordering::Relaxed) => Poll::Ready(false),
+        Poll::Pending if client.is_stream.load(Ordering::Relaxed) => Poll::Ready(false),
         polled => polled.map(|_| true),
     });
     if !has_ended.await {
-        house.tasks.spawn_on(talk, &house.streams);
+        server.tasks.spawn_on(talk, &server.streams);
     }
 }
 
-async fn converse(mut stream: TcpStream, house: &House, seat: &Seat) -> Option<()> {
+async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     let ((reader, writer), part) = (stream.split(), &Mutex::new(Part::Head(0)));
     let mut writer = TimeoutWriter::new(writer);
-    writer.set_timeout(Some(SILENCE));
-    let stream = tokio::io::join(Intake::new(reader, part, house.wide.clone()), writer);
+    writer.set_timeout(Some(IDLE_TIMEOUT));
+    let stream = tokio::io::join(LimitedReader::new(reader, part, server.wide.clone()), writer);
     let answer = |mut request: Request<Incoming>| {
         *part.lock() = Part::Body;
-        *seat.last_request.lock() = Some(Instant::now());
-        seat.is_stream.store(request.uri().path() == "/v1/events", Ordering::Relaxed);
-        let stays = seat.settle(house);
+        *client.last_request.lock() = Some(Instant::now());
+        client.is_stream.store(request.uri().path() == "/v1/events", Ordering::Relaxed);
+        let stays = client.try_keep_alive(server);
         if !stays {
-            request.extensions_mut().insert(Visitor);
+            request.extensions_mut().insert(OneShot);
         }
         async move {
-            let mut response = house.front.answer(request).await;
+            let mut response = server.fast_path.answer(request).await;
             *part.lock() = Part::Head(0);
             if !stays {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -247,17 +250,17 @@ async fn converse(mut stream: TcpStream, house: &House, seat: &Seat) -> Option<(
     };
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(SILENCE)
+        .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(HEADER_BYTES)
         .half_close(true)
         // Otherwise a reply would be copied, and leave its budget before the client has read it.
         .writev(true)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(answer));
-    let (mut connection, stop) = (pin!(connection), house.stop.child_token());
+    let (mut connection, stop) = (pin!(connection), server.stop.child_token());
     tokio::select! {
         biased;
         ended = &mut connection => return ended.ok(),
-        () = seat.unwanted(house) => {}
+        () = client.evicted(server) => {}
         () = stop.cancelled() => {}
     }
     connection.as_mut().graceful_shutdown();
@@ -288,10 +291,10 @@ mod tests {
 
     #[test]
     fn clients_leave_the_node_its_files() {
-        for (open_files, residents) in [(1_024, 352), (20_000, 16_672), (1 << 20, 20_000)] {
+        for (open_files, keep_alive) in [(1_024, 352), (20_000, 16_672), (1 << 20, 20_000)] {
             let bounds = Bounds::new(20_000, open_files);
-            assert_eq!(bounds.residents, residents);
-            let left = open_files - bounds.residents - bounds.visitors - bounds.newcomers;
+            assert_eq!(bounds.keep_alive, keep_alive);
+            let left = open_files - bounds.keep_alive - bounds.one_shot - bounds.pending;
             assert!(left >= NODE_FILES.min(open_files / 2));
         }
     }

@@ -25,11 +25,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::connections::{Visitor, crowded};
+use super::connections::{OneShot, crowded};
 use super::feed::{Feed, Piece, message};
-use super::patience::Patience;
 use super::reply::{Refused, Reply};
 use super::request::Query;
+use super::retry::Retries;
 use super::{Api, App, blocks};
 
 /// A stream that has had nothing to tell for this long ends unless its node is current, since a
@@ -87,11 +87,11 @@ impl Selection {
     responses((status = OK, body = Event, content_type = "text/event-stream")))]
 pub(super) async fn events(
     api: App,
-    visitor: Option<Extension<Visitor>>,
+    one_shot: Option<Extension<OneShot>>,
     headers: HeaderMap,
     Query(query): Query<Selection>,
 ) -> Reply {
-    if visitor.is_some() {
+    if one_shot.is_some() {
         return Err(crowded("fill of streams and other connections").into());
     }
     let resumed = headers.get("last-event-id").map(|id| {
@@ -131,7 +131,7 @@ fn signs_of_life(api: Arc<Api>, beat: bool) -> impl stream::Stream<Item = Bytes>
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     stream::poll_fn(move |context| {
         timer.poll_tick(context).map(|_| match beat {
-            true => Some(message(&Beat::Beat(api.standing().health()), None)),
+            true => Some(message(&Beat::Beat(api.freshness().health()), None)),
             false => Some(Bytes::from_static(b":\n\n")),
         })
     })
@@ -158,10 +158,10 @@ impl Position {
                 Ok(Some(text)) => return Ok(text),
                 Ok(None) => tokio::select! {
                     changed = self.latest.changed() => changed.map_err(|_| Refused::not_ready())?,
-                    _ = looks.tick() => self.api.standing().require_current()?,
+                    _ = looks.tick() => self.api.freshness().require_current()?,
                 },
                 Err(Refused::Fetching(height)) => {
-                    patience.get_or_insert_with(Patience::begin).pause(&self.api, height).await?;
+                    patience.get_or_insert_with(Retries::begin).pause(&self.api, height).await?;
                 }
                 Err(refused) => return Err(refused),
             }
@@ -203,9 +203,9 @@ impl Position {
 
     /// After a fork switch it starts again above the final block.
     fn next_confirmed(&mut self, snapshot: &Snapshot) -> Option<BlockSummary> {
-        let standing =
+        let freshness =
             self.sent_confirmed.filter(|&sent| snapshot.recent(sent.height) == Some(sent));
-        let after = standing.map_or(self.sent_final, |sent| sent.height.max(self.sent_final));
+        let after = freshness.map_or(self.sent_final, |sent| sent.height.max(self.sent_final));
         let block = snapshot.recent(Height(after.0.checked_add(1)?))?;
         self.sent_confirmed = Some(block);
         Some(block)

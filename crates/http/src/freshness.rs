@@ -37,7 +37,7 @@ const REBUILDING: &str =
 
 /// What the node knew when its view or its index last changed.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Standing {
+pub(super) struct Freshness {
     window_ms: u64,
     activity: Activity,
     hindrance: Option<Hindrance>,
@@ -60,7 +60,7 @@ pub(super) struct Standing {
     confirmed_at: Moment,
 }
 
-impl Standing {
+impl Freshness {
     pub(super) fn at_start(view: &View, params: &marrowgate_types::Params) -> Self {
         Self {
             window_ms: window_ms(params),
@@ -81,7 +81,7 @@ impl Standing {
         }
     }
 
-    /// The standing for a read of the state at `level`.
+    /// The freshness for a read of the state at `level`.
     fn at(self, level: Level) -> Self {
         match level {
             Level::Confirmed => self,
@@ -214,10 +214,10 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
     loop {
         let (view, snapshot) =
             (views.borrow_and_update().clone(), latest.borrow_and_update().clone());
-        let mut standing = *api.standing.borrow();
+        let mut freshness = *api.freshness.borrow();
         for view in awaited.take().into_iter().chain([view.clone()]) {
             if snapshot.as_ref().is_some_and(|snapshot| has_indexed(snapshot, &view)) {
-                (standing.as_of, standing.final_as_of) = (view.as_of, view.final_as_of);
+                (freshness.as_of, freshness.final_as_of) = (view.as_of, view.final_as_of);
             } else if snapshot.is_some() {
                 awaited.get_or_insert(view);
             }
@@ -226,10 +226,10 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             Some(snapshot) => (&snapshot.confirmed, &snapshot.finalized),
             None => (&view.confirmed, &view.finalized),
         };
-        if confirmed.block.height != standing.height {
-            standing.confirmed_at = moment();
+        if confirmed.block.height != freshness.height {
+            freshness.confirmed_at = moment();
         }
-        api.standing.send_replace(Standing {
+        api.freshness.send_replace(Freshness {
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
@@ -240,7 +240,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             round: confirmed.block.round,
             final_round: finalized.block.round,
             block_time: confirmed.state.time(),
-            ..standing
+            ..freshness
         });
         drop((view, snapshot));
         tokio::select! {
@@ -287,18 +287,18 @@ pub(super) async fn guard_state(
 }
 
 async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next) -> Reply {
-    let (standing, trails) = await_demand(api, asked).await?;
-    let ages = [standing, standing.at(Level::Final)].map(|it| (it, it.health()));
+    let (freshness, trails) = await_demand(api, asked).await?;
+    let ages = [freshness, freshness.at(Level::Final)].map(|it| (it, it.health()));
     let mut response = next.run(request).await;
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
-    let (standing, health) = ages[usize::from(denies_finality)];
+    let (freshness, health) = ages[usize::from(denies_finality)];
     label_age(Health { stale: health.stale || trails, ..health }, response.headers_mut());
-    let is_stale = standing.shows_stale() || trails || (denies_finality && health.stale);
+    let is_stale = freshness.shows_stale() || trails || (denies_finality && health.stale);
     if !is_stale {
         return Ok(response);
     }
     if response.status() == StatusCode::NOT_FOUND {
-        standing.require_current()?;
+        freshness.require_current()?;
         if trails {
             return Err(not_ready("the node is behind: it is saving the latest blocks").into());
         }
@@ -319,15 +319,15 @@ pub(super) fn denying_finality(does: bool, mut response: Response) -> Response {
 
 /// Waits a moment for a node that may soon meet `demand`. A request that names no age also waits for
 /// the blocks that the node has passed on to its followers, and is told whether it still trails them.
-async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<(Standing, bool)> {
+async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<(Freshness, bool)> {
     let passed_on = demand.max_age_ms.is_none().then(|| api.node.view().passed_on);
     let (came, deadline, mut watch) =
-        (moment(), Instant::now() + PATIENCE, api.standing.subscribe());
+        (moment(), Instant::now() + PATIENCE, api.freshness.subscribe());
     loop {
-        let standing = watch.borrow_and_update().at(level);
-        let trails = passed_on.is_some_and(|it| standing.trails(it, level));
-        let met = standing.require(demand, came).map(|()| (standing, trails));
-        let is_settled = met.is_ok() && !trails || !standing.serves || standing.is_cut_off();
+        let freshness = watch.borrow_and_update().at(level);
+        let trails = passed_on.is_some_and(|it| freshness.trails(it, level));
+        let met = freshness.require(demand, came).map(|()| (freshness, trails));
+        let is_settled = met.is_ok() && !trails || !freshness.serves || freshness.is_cut_off();
         if is_settled || !matches!(timeout_at(deadline, watch.changed()).await, Ok(Ok(()))) {
             return met;
         }
@@ -350,7 +350,7 @@ async fn mark_stale(response: Response, age_ms: u64) -> Reply {
 /// age is from before, so that neither flatters it.
 pub(super) fn label(api: &Api, headers: &mut HeaderMap) {
     headers.reserve(5);
-    let health = api.standing().health();
+    let health = api.freshness().health();
     let heights = |it: Arc<Snapshot>| (it.height(Level::Confirmed), it.height(Level::Final));
     let (height, final_height) =
         api.history.latest().map_or((health.height, health.final_height), heights);
@@ -389,7 +389,7 @@ mod tests {
 
     #[test]
     fn a_final_state_that_stays_in_doubt_is_stale_for_a_read_that_demands_no_age() {
-        let standing = Standing {
+        let freshness = Freshness {
             window_ms: 600_000,
             activity: Activity::Current,
             hindrance: None,
@@ -406,10 +406,10 @@ mod tests {
             block_time: marrowgate_process::now(),
             confirmed_at: moment(),
         };
-        let (plain, doubted) = (Demand::default(), standing.at(Level::Final));
+        let (plain, doubted) = (Demand::default(), freshness.at(Level::Final));
         assert!(doubted.require(plain, moment()).is_ok() && doubted.health().stale);
         assert!(doubted.require(Demand { max_age_ms: Some(u64::MAX), ..plain }, moment()).is_err());
-        assert!(Standing { height: Height(11), ..doubted }.require(plain, moment()).is_err());
-        assert!(!standing.at(Level::Confirmed).shows_stale());
+        assert!(Freshness { height: Height(11), ..doubted }.require(plain, moment()).is_err());
+        assert!(!freshness.at(Level::Confirmed).shows_stale());
     }
 }

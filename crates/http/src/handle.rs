@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use marrowgate_index::Library;
+use marrowgate_index::BlockReader;
 use marrowgate_ledger::Ledger;
 use marrowgate_replica::{Event, Lap, Pool, Refusal, Replica, Verifier, View};
 use marrowgate_types::{Genesis, Transaction};
@@ -37,7 +37,7 @@ pub struct Submission {
 pub struct Handle {
     genesis: Arc<Genesis>,
     ledger: Ledger,
-    blocks: Library,
+    blocks: BlockReader,
     pool: Pool,
     verifier: Verifier,
     views: watch::Receiver<Arc<View>>,
@@ -61,7 +61,7 @@ impl Handle {
         Self {
             genesis,
             ledger: replica.ledger(),
-            blocks: Library::new(replica.block_store(), views.clone(), fetch),
+            blocks: BlockReader::new(replica.block_store(), views.clone(), fetch),
             pool: replica.pool(),
             verifier: replica.verifier(),
             views,
@@ -79,7 +79,7 @@ impl Handle {
         &self.ledger
     }
 
-    pub(crate) fn blocks(&self) -> &Library {
+    pub(crate) fn blocks(&self) -> &BlockReader {
         &self.blocks
     }
 

@@ -9,8 +9,8 @@ use marrowgate_index::blocking;
 use marrowgate_process::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::bugs::contain;
 use super::memory::Workspace;
+use super::panics::contain;
 use super::reply::{Refused, Reply};
 
 /// The memory for all request bodies, and for all replies that clients have yet to read.

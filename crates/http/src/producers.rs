@@ -32,7 +32,7 @@ pub(super) async fn producers(api: App) -> Reply {
     Ok(json(&Producers {
         height: view.confirmed.block.height,
         seen_by: view.producer,
-        stale: api.standing().health().stale,
+        stale: api.freshness().health().stale,
         margin: view.margin(view.committee.final_quorum()),
         block_margin: view.margin(view.committee.majority()),
         producers: producers.map(describe).collect(),

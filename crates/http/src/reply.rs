@@ -13,15 +13,15 @@ use axum::{Extension, Json};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use marrowgate_api::{BINARY, ErrorCode, Problem};
-use marrowgate_index::HistoryError;
+use marrowgate_index::IndexError;
 use marrowgate_types::{Height, encode};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::openapi::{self, Content, OpenApi, Ref};
 
 use super::lanes::Budget;
-use super::patience::Fetching;
 use super::request::names_binary;
+use super::retry::Fetching;
 use super::{Api, App, freshness};
 
 const BUSY_RETRY_MS: u64 = 100;
@@ -33,7 +33,7 @@ pub(super) type Reply<T = Response> = Result<T, Refused>;
 pub(super) enum Refused {
     Problem(Problem),
     /// The index must be rebuilt before it can answer.
-    SpoiledIndex,
+    DamagedIndex,
     /// The block at this height is on its way from other nodes.
     Fetching(Height),
 }
@@ -76,7 +76,7 @@ impl Refused {
     pub(super) fn into_problem(self) -> Problem {
         match self {
             Self::Problem(problem) => problem,
-            Self::SpoiledIndex => not_ready(),
+            Self::DamagedIndex => not_ready(),
             Self::Fetching(at) => freshness::not_ready(&format!("the node is fetching block {at}")),
         }
     }
@@ -92,11 +92,11 @@ impl From<Problem> for Refused {
     }
 }
 
-impl From<HistoryError> for Refused {
-    fn from(error: HistoryError) -> Self {
+impl From<IndexError> for Refused {
+    fn from(error: IndexError) -> Self {
         match error {
-            HistoryError::Fetching(height) => Self::Fetching(height),
-            _ if error.spoils_index() => Self::SpoiledIndex,
+            IndexError::Fetching(height) => Self::Fetching(height),
+            _ if error.invalidates_receipts() => Self::DamagedIndex,
             _ => Self::internal(error),
         }
     }
@@ -163,11 +163,11 @@ pub(super) fn binary(value: &impl BorshSerialize) -> Response {
 }
 
 /// A part of the budget for replies. It is held until the client has read the reply that fills it.
-pub(super) struct Room(Option<OwnedSemaphorePermit>);
+pub(super) struct ReplyPermit(Option<OwnedSemaphorePermit>);
 
-/// Marks a reply that has its [`Room`], so that nothing refuses it any more.
+/// Marks a reply that has its [`ReplyPermit`], so that nothing refuses it any more.
 #[derive(Clone, Copy)]
-struct HasRoom;
+struct HasPermit;
 
 struct Charged {
     bytes: Bytes,
@@ -184,7 +184,7 @@ fn size_bytes(response: &Response) -> usize {
     response.body().size_hint().exact().unwrap_or(0) as usize
 }
 
-impl Room {
+impl ReplyPermit {
     pub(super) fn take(budget: &Budget, bytes: usize) -> Reply<Self> {
         Ok(Self((bytes > Budget::EXEMPT_BYTES).then(|| budget.take(bytes)).transpose()?))
     }
@@ -195,7 +195,7 @@ impl Room {
         if size <= Budget::EXEMPT_BYTES {
             return response;
         }
-        response.extensions_mut().insert(HasRoom);
+        response.extensions_mut().insert(HasPermit);
         let Some(mut taken) = self.0 else { return response };
         let _charge = taken.split(size).unwrap_or(taken);
         let (parts, body) = response.into_parts();
@@ -206,10 +206,10 @@ impl Room {
 }
 
 async fn charge(response: Response, budget: &Budget) -> Reply {
-    if response.extensions().get::<HasRoom>().is_some() {
+    if response.extensions().get::<HasPermit>().is_some() {
         return Ok(response);
     }
-    Ok(Room::take(budget, size_bytes(&response))?.fill(response).await)
+    Ok(ReplyPermit::take(budget, size_bytes(&response))?.fill(response).await)
 }
 
 /// Wraps every route.

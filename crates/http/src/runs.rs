@@ -97,7 +97,7 @@ pub(super) async fn simulate(
     Query(At { at }): Query<At>,
     payload: Payload,
 ) -> Reply {
-    api.standing().require_current()?;
+    api.freshness().require_current()?;
     let limit = api.settings.max_simulation_units;
     run(&api, contract, at, payload, limit, |run, granted| {
         let max_units = run.call.max_units.min(granted);

@@ -52,7 +52,7 @@ pub(super) async fn history(
                 let (height, cursor) = (statements.height, cursor.to_string());
                 Ok(json(&AccountHistory { height, address, entries, cursor, more }))
             }
-            Err(error) if error.spoils_accounts() => {
+            Err(error) if error.invalidates_accounts() => {
                 api.accounts.rebuild();
                 Err(freshness::not_ready("the index by account is being made again").into())
             }

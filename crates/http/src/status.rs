@@ -17,16 +17,16 @@ pub(super) async fn status(api: App) -> Reply {
         Some(BlockSummary::new(tip.block, tip.state.time()))
     };
     let (confirmed, r#final) = (tip(Level::Confirmed), tip(Level::Final));
-    let (standing, height) =
-        (api.standing(), confirmed.map_or(view.confirmed.block.height, |block| block.height));
-    let Health { age_ms, stale, .. } = standing.health();
+    let (freshness, height) =
+        (api.freshness(), confirmed.map_or(view.confirmed.block.height, |block| block.height));
+    let Health { age_ms, stale, .. } = freshness.health();
     let stale = stale || snapshot.is_none();
     Ok(json(&Status {
         height,
-        ready: !stale && !standing.is_rebuilding,
+        ready: !stale && !freshness.is_rebuilding,
         stale,
         age_ms,
-        reason: standing.ailment(),
+        reason: freshness.ailment(),
         chain: api.genesis.chain,
         version: env!("CARGO_PKG_VERSION").into(),
         producer: view.producer,
@@ -45,8 +45,10 @@ pub(super) async fn status(api: App) -> Reply {
 /// A success only if the node is current and the chain moves, for balancers and for clients.
 #[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
 pub(super) async fn health(api: App) -> Reply {
-    let standing = api.standing();
-    standing.ailment().map_or_else(|| Ok(json(&standing.health())), |it| Err(not_ready(&it).into()))
+    let freshness = api.freshness();
+    freshness
+        .ailment()
+        .map_or_else(|| Ok(json(&freshness.health())), |it| Err(not_ready(&it).into()))
 }
 
 /// The genesis, with the chain's id and parameters.

@@ -27,9 +27,9 @@ use utoipa::ToSchema;
 
 pub(super) use self::gate::Gate;
 pub(super) use self::gather::Queues;
-use self::verdict::{Stub, VERDICT_BYTES};
+use self::verdict::{TxSummary, VERDICT_BYTES};
 use super::freshness::not_ready;
-use super::reply::{Encoding, Refused, Reply, Room, binary, json};
+use super::reply::{Encoding, Refused, Reply, ReplyPermit, binary, json};
 use super::request::{Payload, Query, bad_borsh};
 use super::{Api, App};
 
@@ -63,7 +63,7 @@ impl Checked {
         self.valid.retain(|transaction| {
             let one = provisional.next().expect("each has a verdict");
             if is_barred(&transaction.body().action) {
-                one.verdict = Stub::of(api, transaction).put_off(problem.clone());
+                one.verdict = TxSummary::of(api, transaction).put_off(problem.clone());
             }
             one.verdict == Verdict::Accepted
         });
@@ -90,13 +90,13 @@ pub(super) async fn submit(
     Query(demand): Query<Demand>,
     payload: Payload,
 ) -> Reply {
-    let standing = api.standing();
+    let freshness = api.freshness();
     if !api.node.view().ready || api.history.latest().is_none() {
-        standing.require_current()?;
+        freshness.require_current()?;
     }
-    let doubt = standing.doubt().map(|cause| not_ready(&cause));
+    let doubt = freshness.doubt().map(|cause| not_ready(&cause));
     let unmet =
-        standing.require(demand, marrowgate_process::moment()).err().map(Refused::into_problem);
+        freshness.require(demand, marrowgate_process::moment()).err().map(Refused::into_problem);
     let is_lone = !payload.is_binary && payload.bytes.trim_ascii_start().starts_with(b"{");
     let full = has_room(&api)?;
     // The payload stays charged for the transactions that were decoded from it.
@@ -117,7 +117,7 @@ pub(super) async fn submit(
         checked.bar(&api, full, |action| !has_own_share(action));
     }
     let Checked { mut verdicts, valid } = checked;
-    let room = Room::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
+    let room = ReplyPermit::take(&api.lanes.replies, verdicts.len() * VERDICT_BYTES)?;
 
     // Nothing may fail from here on, since transactions may have been stored.
     let doubt = doubt.or(unmet);
@@ -141,7 +141,7 @@ pub(super) async fn submit(
     let response = match (whole, encoding) {
         (Some(problem), _) => Refused::from(problem).into_response(),
         (None, Encoding::Json) => {
-            json(&Submitted { height: api.standing().health().height, transactions: verdicts })
+            json(&Submitted { height: api.freshness().health().height, transactions: verdicts })
         }
         _ => binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>()),
     };
@@ -217,17 +217,18 @@ async fn hand_over(
     transactions: Vec<Transaction>,
     doubt: Option<Problem>,
 ) -> Vec<Verdict> {
-    let stubs: Vec<_> = transactions.iter().map(|it| Stub::of(api, it)).collect();
+    let summaries: Vec<_> = transactions.iter().map(|it| TxSummary::of(api, it)).collect();
     let before = funds::Before::now(api);
     let mut answers = gather::take(api, transactions).await;
     if doubt.is_none() {
-        before.reconsider(api, stubs.iter().map(|stub| stub.sender), &mut answers).await;
+        before.reconsider(api, summaries.iter().map(|summary| summary.sender), &mut answers).await;
     }
-    let answers = stubs.into_iter().zip(answers);
-    let verdicts: Vec<_> = answers.map(|(stub, answer)| (stub.verdict(answer), stub)).collect();
+    let answers = summaries.into_iter().zip(answers);
+    let verdicts: Vec<_> =
+        answers.map(|(summary, answer)| (summary.verdict(answer), summary)).collect();
     // Some may be refused for their own share, while there is room for everything else.
-    let full = verdicts.iter().find_map(|(verdict, stub)| match verdict {
-        Verdict::Refused(why) if why.code == ErrorCode::Busy && !stub.has_own_share => Some(why),
+    let full = verdicts.iter().find_map(|(verdict, summary)| match verdict {
+        Verdict::Refused(why) if why.code == ErrorCode::Busy && !summary.has_own_share => Some(why),
         _ => None,
     });
     full.inspect(|problem| api.gate.shut(problem));

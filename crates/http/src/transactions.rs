@@ -74,7 +74,7 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
         let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled));
         let outcomes = outcomes.collect::<Reply<Vec<_>>>()?;
         if outcomes.contains(&None) {
-            api.standing().require_current()?;
+            api.freshness().require_current()?;
         }
         let is_unsaved = outcomes.iter().flatten().any(|it| it.status.has_ended() && !it.r#final);
         let reply =

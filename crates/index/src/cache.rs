@@ -7,7 +7,7 @@ use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height};
 use parking_lot::Mutex;
 
-use super::turn::heap_bytes;
+use super::permit::heap_bytes;
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOCKS: usize = 256;

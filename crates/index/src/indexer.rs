@@ -15,7 +15,7 @@ use super::gaps::Gaps;
 use super::index::{Index, Key, Keys};
 use super::recent::Recent;
 use super::snapshot::{Shared, Snapshot, summarize};
-use super::{Blocks, HistoryError};
+use super::{Blocks, IndexError};
 
 /// At least this many final blocks stay listed beside the confirmed ones, for event streams.
 const RECENT_FINAL_BLOCKS: u64 = 256;
@@ -64,7 +64,7 @@ impl Indexer {
         disk: Arc<dyn Disk>,
         chain: ChainId,
         blocks: Arc<dyn Blocks>,
-    ) -> Result<Self, HistoryError> {
+    ) -> Result<Self, IndexError> {
         let (index, settled, gaps) = Index::open(disk, chain)?;
         Ok(Self {
             index,
@@ -88,7 +88,7 @@ impl Indexer {
         confirmed: &Tip,
         finalized: &Tip,
         ready: bool,
-    ) -> Result<Progress, HistoryError> {
+    ) -> Result<Progress, IndexError> {
         let tips = (confirmed.block, finalized.block);
         self.published = self.published.filter(|_| ready);
         self.is_closing_gaps = false;
@@ -122,7 +122,7 @@ impl Indexer {
         &mut self,
         tip: BlockRef,
         last_final: Height,
-    ) -> Result<Option<Progress>, HistoryError> {
+    ) -> Result<Option<Progress>, IndexError> {
         let first = *self.shared.blocks.heights().start();
         // The chain's disk may be older than the index.
         self.settled = self.settled.min(last_final);
@@ -162,7 +162,7 @@ impl Indexer {
     }
 
     /// Indexes some of the missing blocks that are here by now, and says whether there were any.
-    fn close_gaps(&mut self) -> Result<bool, HistoryError> {
+    fn close_gaps(&mut self) -> Result<bool, IndexError> {
         let (blocks, oldest) = (self.shared.blocks.clone(), self.shared.blocks.oldest());
         let from = if self.next_probe < oldest { self.settled } else { self.next_probe };
         let missing = self.gaps.downward(from).take_while(|&height| height >= oldest);
@@ -190,7 +190,7 @@ impl Indexer {
         Ok(records > 0)
     }
 
-    fn maintain(&mut self) -> Result<(), HistoryError> {
+    fn maintain(&mut self) -> Result<(), IndexError> {
         let oldest = self.shared.blocks.oldest();
         self.gaps.insert(1..=self.settled.0.min(oldest.0 - 1));
         Ok(self.index.maintain(self.settled, &self.gaps, oldest)?)
@@ -244,7 +244,7 @@ impl Indexer {
         }
     }
 
-    fn read_open_calls(&mut self, state: &State) -> Result<(), HistoryError> {
+    fn read_open_calls(&mut self, state: &State) -> Result<(), IndexError> {
         let entry = |receipt: Receipt| (receipt.id, (receipt.sender, receipt.nonce));
         let open = state.open_calls().take(self.max_open_calls);
         let open = open.map(|receipt| receipt.map(entry)).collect::<Result<_, _>>()?;

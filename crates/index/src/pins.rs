@@ -12,13 +12,13 @@ use marrowgate_types::Height;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{History, HistoryError, Snapshot};
+use super::{IndexError, ReceiptIndex, Snapshot};
 
 /// How many old states are held, and for how long after each use.
 const PINNED_STATES: usize = 8;
 const PIN_TIME: Duration = Duration::from_secs(30);
 /// A snapshot lists 256 final blocks, so a pin's is seen among them at any block time above 4 ms.
-const TENDING_GAP: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct Pin {
@@ -35,18 +35,18 @@ impl Pin {
     }
 }
 
-/// The most recently used last.
+/// The old states that clients are reading, with the most recently used last.
 #[derive(Default)]
-pub struct Pins(Mutex<VecDeque<Pin>>);
+pub struct PinnedStates(Mutex<VecDeque<Pin>>);
 
-impl Pins {
+impl PinnedStates {
     /// The state at `height` of the snapshot's chain, if it is the latest or is held.
     pub fn find(
         &self,
         snapshot: &Snapshot,
         level: Level,
         height: Height,
-    ) -> Result<Option<State>, HistoryError> {
+    ) -> Result<Option<State>, IndexError> {
         if height == snapshot.height(level) {
             return Ok(Some(snapshot.tip(level).state.clone()));
         }
@@ -78,10 +78,10 @@ impl Pins {
         pins.push_back(Pin { level, state: state.clone(), is_final, used: Instant::now() });
     }
 
-    /// Notes which have become final, and lets go of those that nobody reads any more, for ever.
-    pub async fn tend<Never>(&self, history: &History) -> Never {
+    /// Runs for ever. It drops the states that nobody reads, and notes which have become final.
+    pub async fn expire<Never>(&self, history: &ReceiptIndex) -> Never {
         loop {
-            tokio::time::sleep(TENDING_GAP).await;
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
             self.0.lock().retain(|pin| pin.used.elapsed() < PIN_TIME);
             history.latest().inspect(|snapshot| self.note_final(snapshot));
         }

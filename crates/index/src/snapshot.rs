@@ -15,13 +15,13 @@ use parking_lot::RwLock;
 
 use super::cache::BlockCache;
 use super::gaps::Gaps;
-use super::index::{Hints, Key, Place};
+use super::index::{Hints, Key, Location};
 use super::indexer::nonces_used;
+use super::permit::{BlockGuard, LARGE_BYTES, ReadPermit, heap_bytes};
 use super::recent::Recent;
-use super::turn::{Held, LARGE_BYTES, Turn, heap_bytes};
-use super::{Blocks, HistoryError};
+use super::{Blocks, IndexError};
 
-type Result<T> = std::result::Result<T, HistoryError>;
+type Result<T> = std::result::Result<T, IndexError>;
 
 /// What all snapshots of one index have in common.
 pub(super) struct Shared {
@@ -100,19 +100,19 @@ impl Snapshot {
     }
 
     /// This chain's block at `height`, if the log holds it.
-    pub fn block(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
+    pub fn block(&self, height: Height) -> Result<Option<BlockGuard<Arc<Summary>>>> {
         if !self.is_in_range(height) {
             return Ok(None);
         }
         let hash = self.recent(height).map(|block| block.hash);
         let cached = || self.shared.cache.get((height, hash));
         if let Some((_, block)) = cached().filter(|&(bytes, _)| bytes <= LARGE_BYTES) {
-            return Ok(Some(Held::small(block)));
+            return Ok(Some(BlockGuard::small(block)));
         }
-        let turn = Turn::wait();
+        let permit = ReadPermit::wait();
         // An earlier turn may have read it.
         if let Some((bytes, block)) = cached() {
-            return Ok(Some(turn.hold(bytes, block)));
+            return Ok(Some(permit.hold(bytes, block)));
         }
         self.shared.cache.make_room();
         // The log may have switched forks since this snapshot was taken.
@@ -124,17 +124,17 @@ impl Snapshot {
             return self.recall(height);
         }
         let block = block.inspect(|block| self.shared.cache.insert((height, hash), block.clone()));
-        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), block)))
+        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), block)))
     }
 
-    fn recall(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
-        let turn = Turn::wait();
+    fn recall(&self, height: Height) -> Result<Option<BlockGuard<Arc<Summary>>>> {
+        let permit = ReadPermit::wait();
         let block = self.shared.blocks.recall(height)?;
-        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), Arc::new(block))))
+        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), Arc::new(block))))
     }
 
     /// The same, or else a final block that only other nodes keep.
-    pub fn any_block(&self, height: Height) -> Result<Option<Held<Arc<Summary>>>> {
+    pub fn any_block(&self, height: Height) -> Result<Option<BlockGuard<Arc<Summary>>>> {
         match self.block(height)? {
             None if self.is_final(height) => self.recall(height),
             found => Ok(found),
@@ -213,7 +213,7 @@ impl Snapshot {
         // A gap is closed out of order. Only a receipt that ends a transaction is sure to be its last.
         let mut open = None;
         for place in self.hints.find(key) {
-            let Place { height, ordinal } = place?;
+            let Location { height, ordinal } = place?;
             match self.receipt(height, ordinal)?.filter(&is_it) {
                 Some(receipt) if receipt.ended() => return Ok(Some((receipt, height))),
                 Some(receipt) => _ = open.get_or_insert((receipt, height)),
@@ -246,7 +246,7 @@ impl Snapshot {
         let mut places =
             self.hints.find(Key::Repeat(id)).collect::<std::result::Result<Vec<_>, _>>()?;
         places.sort_unstable();
-        for Place { height, ordinal } in places {
+        for Location { height, ordinal } in places {
             let repeat =
                 self.block(height)?.and_then(|it| it.outcome.repeats.get(ordinal).copied());
             if let Some(repeat) = repeat.filter(|repeat| repeat.id == id) {

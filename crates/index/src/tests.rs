@@ -50,8 +50,8 @@ impl Blocks for Log {
         Ok(block.map(|it| (it.reference.hash, it.outcome.receipts.get(ordinal).cloned())))
     }
 
-    fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {
-        Err(HistoryError::Fetching(height))
+    fn recall(&self, height: Height) -> Result<Option<Summary>, IndexError> {
+        Err(IndexError::Fetching(height))
     }
 
     fn summary(&self, height: Height) -> Result<Option<Summary>, LogError> {
@@ -336,7 +336,7 @@ fn many_requests_hold_one_copy_of_a_large_block_at_a_time() {
 fn a_pinned_state_is_served_until_a_fork_undoes_its_block() {
     // The new chain ends below the pin, at it, above it, or long after it has become final.
     for (length, is_final) in [(0, false), (1, false), (2, false), (400, true)] {
-        let (mut world, pins) = (World::new(0), Pins::default());
+        let (mut world, pins) = (World::new(0), PinnedStates::default());
         for _ in 2..=3 {
             world.busy_block();
             pins.hold(Level::Confirmed, &world.tip().state);
@@ -368,7 +368,7 @@ fn damage_to_the_index_is_reported_and_cured_by_rebuilding() {
     let run = world.disk.list().unwrap().pop().unwrap();
     world.disk.spoil(&run, 24);
     let open = Indexer::open(Arc::new(world.disk.clone()), ChainId::ZERO, world.log.clone());
-    assert!(open.is_err_and(|error| error.spoils_index()));
+    assert!(open.is_err_and(|error| error.invalidates_receipts()));
     Index::discard(&world.disk).unwrap();
     let found = world.snapshot().unwrap().find(world.sent[0].id()).unwrap();
     assert!(matches!(found, Found::Ended { height: Height(1), .. }));
@@ -395,14 +395,12 @@ fn a_block_that_cannot_be_read_is_a_gap_until_it_is_mended() {
     let snapshot = world.snapshot().unwrap();
     assert_eq!(snapshot.first_height(), Height(1));
     damage(&world);
-    assert!(
-        matches!(snapshot.find(paid.id()), Err(HistoryError::Fetching(height)) if height == to)
-    );
+    assert!(matches!(snapshot.find(paid.id()), Err(IndexError::Fetching(height)) if height == to));
 }
 
 #[test]
 fn a_pinned_state_outlasts_its_block_in_the_log() {
-    let (mut world, pins) = (World::new(0), Pins::default());
+    let (mut world, pins) = (World::new(0), PinnedStates::default());
     world.busy_block();
     pins.hold(Level::Confirmed, &world.tip().state);
     for blocks in [20, 1_000] {
@@ -417,17 +415,17 @@ fn a_pinned_state_outlasts_its_block_in_the_log() {
 
 #[test]
 fn no_snapshot_takes_back_a_final_height_that_was_told_without_one() {
-    let (mut world, history) = (World::new(0), History::default());
+    let (mut world, history) = (World::new(0), ReceiptIndex::default());
     let begun_earlier = world.snapshot().unwrap();
     world.busy_block();
     world.last_final = 2;
-    let told = || {
+    let announced = || {
         let (snapshot, height) = history.with_final_height(|| Height(2));
         (snapshot.is_some(), height)
     };
-    assert_eq!(told(), (false, Height(2)));
+    assert_eq!(announced(), (false, Height(2)));
     history.publish(begun_earlier);
-    assert_eq!(told(), (false, Height(2)));
+    assert_eq!(announced(), (false, Height(2)));
     history.publish(world.snapshot().unwrap());
-    assert_eq!(told(), (true, Height(2)));
+    assert_eq!(announced(), (true, Height(2)));
 }

@@ -1,7 +1,8 @@
-//! Where the producers can be dialled, in their own signed words.
+//! The producers' network addresses, each signed by its producer.
 //!
-//! The book holds the latest record of each producer. A producer that hears of a record of its own
-//! that would outrank its present one issues a later one, so a wrong clock cannot strand it.
+//! The book holds the latest record of each producer. If a producer hears of an old record of its own
+//! with a later time than its present one, it signs a still later one. So a clock that was once wrong
+//! cannot leave the others dialling an old address.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

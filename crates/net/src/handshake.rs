@@ -17,23 +17,23 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::connect::{connect_any, look_up};
 use super::greeting::{Greeting, HandshakeError};
-use super::link::Origin;
-use super::reach::{connect_any, look_up};
+use super::link::LinkId;
 use super::tls::Connection;
 use super::{LANES, Transport};
 
 /// Covers five round trips of 2 s, or quicker ones and lost packets.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// The mesh dials again if nobody has taken its connection by then. That covers one such round trip,
-/// and the head starts of a few addresses that are silent. The owner turns to another node by itself.
+/// and the head starts of a few addresses that are silent. The handler turns to another node by itself.
 const MESH_CONNECT_TIME: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// Who asked for a dial. The owner is told the endpoint only of its own.
+/// Who asked for a dial. The handler is told the endpoint only of its own.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Caller {
-    Owner,
+    Handler,
     Mesh,
 }
 
@@ -98,7 +98,7 @@ impl Transport {
         if caller == Caller::Mesh && !self.is_producer(theirs.key) {
             return Err(HandshakeError::NotAProducer);
         }
-        let dialled = (caller == Caller::Owner).then(|| endpoint.to_owned());
+        let dialled = (caller == Caller::Handler).then(|| endpoint.to_owned());
         if self.report_if_linked(&theirs, &dialled) {
             return Ok(theirs.key);
         }
@@ -106,8 +106,8 @@ impl Transport {
             connection.write_u8(1).await?;
             connection.flush().await?;
         }
-        let origin = Origin { incarnation: theirs.incarnation, dialler: self.greeting.key, dial };
-        self.adopt(theirs.key, origin, lanes, dialled)?;
+        let link_id = LinkId { incarnation: theirs.incarnation, dialler: self.greeting.key, dial };
+        self.adopt(theirs.key, link_id, lanes, dialled)?;
         Ok(theirs.key)
     }
 
@@ -120,11 +120,11 @@ impl Transport {
             partial.retain(|link: &PartialLink| link.since.elapsed() < HANDSHAKE_TIME);
             tokio::select! {
                 // A handshake that was given up holds its socket until it has ended.
-                accepted = listener.accept(), if handshakes.len() <= self.door.handshakes => match accepted {
+                accepted = listener.accept(), if handshakes.len() <= self.limits.handshakes => match accepted {
                     Ok((socket, _)) => {
                         self.accepted.inc();
                         by_age.push_back(handshakes.spawn(self.clone().answer(socket)));
-                        if by_age.len() > self.door.handshakes {
+                        if by_age.len() > self.limits.handshakes {
                             by_age.pop_front().inspect(|oldest| oldest.abort());
                         }
                     }
@@ -166,7 +166,7 @@ impl Transport {
     ) {
         let widens = usize::from(theirs.lane) >= LANES;
         let (first, count) =
-            if widens { (LANES as u8, self.more_strands(theirs.key)) } else { (0, LANES) };
+            if widens { (LANES as u8, self.more_stripes(theirs.key)) } else { (0, LANES) };
         let greeting = theirs.opening(theirs.dial, first);
         let known = partial.iter().position(|link| link.greeting == greeting);
         let mut link = known.and_then(|index| partial.remove(index)).unwrap_or_else(|| {
@@ -178,15 +178,15 @@ impl Transport {
         if link.lanes.iter().all(Option::is_some) {
             let Greeting { key, incarnation, dial, .. } = theirs;
             let lanes = link.lanes.into_iter().flatten().collect();
-            let origin = Origin { incarnation, dialler: key, dial };
+            let link_id = LinkId { incarnation, dialler: key, dial };
             if widens {
-                return self.accept_strands(key, origin, lanes);
+                return self.accept_stripes(key, link_id, lanes);
             }
-            let adopted = self.adopt(key, origin, lanes, None);
+            let adopted = self.adopt(key, link_id, lanes, None);
             adopted.unwrap_or_else(|error| tracing::debug!("dropped a link: {error}"));
         } else {
             partial.push_back(link);
-            while partial.iter().map(|link| link.lanes.len()).sum::<usize>() > self.door.partial {
+            while partial.iter().map(|link| link.lanes.len()).sum::<usize>() > self.limits.partial {
                 partial.pop_front();
             }
         }

@@ -25,8 +25,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::door::Pass;
-use super::strands::{BEAT, BEAT_GAP, Reading, WIDE_LANE, WIDENING_TIME, Widening, Writing, braid};
+use super::limits::GuestPermit;
+use super::striping::{
+    HEARTBEAT, HEARTBEAT_INTERVAL, LaneReader, LaneWriter, WIDE_LANE, WIDENING_TIME, Widening,
+    split_lane,
+};
 use super::tls::Connection;
 use super::{LANES, MAX_FRAME_BYTES, Transport};
 
@@ -34,43 +37,43 @@ use super::{LANES, MAX_FRAME_BYTES, Transport};
 pub(super) const SEND_QUEUE_BYTES: [usize; LANES] = [8 << 20, 64 << 20, 32 << 20];
 /// What a queued frame costs besides its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 128;
-/// A lane may have this many frames with the owner, of [`MAX_FRAME_BYTES`] in all.
+/// A lane may have this many frames with the handler, of [`MAX_FRAME_BYTES`] in all.
 pub(super) const MAX_UNHANDLED_FRAMES: usize = 16;
 /// A frame from a peer that is held to a pace must end, or anyone could hold its room for ever.
 const FRAME_TIME: Duration = Duration::from_secs(20);
 /// A batch that has waited this long for a producer's link is in a block, or its author has given it up.
 pub(super) const STALE_TIME: Duration = Duration::from_secs(3);
-/// The header after which a lane is read from all its strands.
+/// The header after which a lane is read from all its stripes.
 const WIDENED: u32 = 1 << 30;
 /// How long a closing link goes on, so that last words, such as where else to turn, arrive.
 const LINGER: Duration = Duration::from_millis(250);
 
 /// Which dial made a link. Both ends know it, so both keep the same one of two links.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Origin {
+pub(super) struct LinkId {
     /// The peer's.
     pub(super) incarnation: u64,
     pub(super) dialler: Address,
     pub(super) dial: u64,
 }
 
-impl Origin {
+impl LinkId {
     pub(super) fn replaces(&self, old: &Self) -> bool {
         self.incarnation != old.incarnation || (self.dialler, self.dial) > (old.dialler, old.dial)
     }
 }
 
-/// The room that a received frame takes. Dropping it lets the lane read on.
+/// A received frame's share of its lane's buffer. Dropping it lets the lane read more.
 #[derive(Debug)]
-pub struct Room {
+pub struct FramePermit {
     _in_lane: OwnedSemaphorePermit,
-    /// Whether the sender is held to a pace, and so is nobody whom a block waits for.
+    /// Whether the sender is rate-limited. No block ever waits for such a peer.
     pub paced: bool,
 }
 
-impl Room {
+impl FramePermit {
     /// For a message that came by no link, as in a test.
-    pub fn in_no_lane() -> Self {
+    pub fn detached() -> Self {
         Self { _in_lane: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(), paced: false }
     }
 }
@@ -98,9 +101,9 @@ struct SendQueue {
 
 /// The sending end of a link. Dropping it closes the link.
 pub(super) struct Link {
-    pub(super) origin: Origin,
+    pub(super) link_id: LinkId,
     /// Of a follower that dialled this node. Anyone can be one.
-    pub(super) guest: Option<Pass>,
+    pub(super) guest: Option<GuestPermit>,
     pub(super) pace: watch::Sender<Option<Pace>>,
     /// Whether both ends are producers.
     pub(super) in_mesh: bool,
@@ -127,20 +130,20 @@ impl Link {
     pub(super) fn start(
         transport: &Arc<Transport>,
         peer: Address,
-        origin: Origin,
-        guest: Option<Pass>,
+        link_id: LinkId,
+        guest: Option<GuestPermit>,
         connections: Vec<Connection>,
     ) -> io::Result<Self> {
         let pace = watch::Sender::new((!transport.is_producer(peer)).then_some(Pace::STRANGER));
         let in_mesh = transport.is_producer(peer) && transport.is_producer(transport.greeting.key);
         let (widening, queues, closed) = Default::default();
-        let mut link = Self { origin, guest, pace, in_mesh, widening, queues, closed };
+        let mut link = Self { link_id, guest, pace, in_mesh, widening, queues, closed };
         let address = connections[WIDE_LANE].get_ref().0.peer_addr()?;
         let mut tasks = JoinSet::new();
         for (lane, mut connection) in connections.into_iter().enumerate() {
             let pool = transport.pools.of(lane, link.guest.is_some());
             move_to(pool, &mut connection)?;
-            let (reading, writing, widening) = braid(connection);
+            let (reading, writing, widening) = split_lane(connection);
             if lane == WIDE_LANE {
                 link.widening = Some(widening);
             }
@@ -155,10 +158,10 @@ impl Link {
         }
         let (pool, transport) = (&transport.pools.dials, transport.clone());
         let (closed, pass) = (link.closed.clone(), link.guest.clone());
-        if let Some(widening) = link.widening.as_ref().filter(|_| origin.dialler != peer) {
-            let (transport, strain) = (transport.clone(), widening.strain.clone());
+        if let Some(widening) = link.widening.as_ref().filter(|_| link_id.dialler != peer) {
+            let (transport, load) = (transport.clone(), widening.load.clone());
             pool.spawn(closed.clone().run_until_cancelled_owned(async move {
-                transport.widen_when_busy((peer, origin, address), &strain).await;
+                transport.widen_when_busy((peer, link_id, address), &load).await;
             }));
         }
         pool.spawn(async move {
@@ -170,7 +173,7 @@ impl Link {
                     tracing::debug!(%peer, "a link failed: {error}");
                 }
             }
-            transport.wind_down(peer, origin, tasks, LINGER).await;
+            transport.wind_down(peer, link_id, tasks, LINGER).await;
             drop(pass);
         });
         Ok(link)
@@ -206,26 +209,26 @@ pub(super) fn move_to(pool: &Handle, connection: &mut Connection) -> io::Result<
 }
 
 async fn write_frames(
-    mut lane: Writing,
+    mut lane: LaneWriter,
     mut queued: mpsc::UnboundedReceiver<Queued>,
     shed: Counter,
 ) -> io::Result<()> {
-    let mut beats = interval_at(Instant::now() + BEAT_GAP, BEAT_GAP);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut heartbeats = interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let next = tokio::select! {
             next = queued.recv() => match next {
                 None => return lane.shutdown().await,
                 next => next,
             },
-            _ = beats.tick() => None,
+            _ = heartbeats.tick() => None,
         };
         if let Some(more) = lane.more.as_mut().and_then(|more| more.try_recv().ok()) {
             lane.frame(WIDENED, &[]).await?;
             lane.widen(more);
         }
         let Some(next) = next else {
-            lane.beat().await?;
+            lane.heartbeat().await?;
             continue;
         };
         let header = next.frame.len() as u32 | next.content as u32;
@@ -254,7 +257,7 @@ struct Reader {
 }
 
 impl Reader {
-    async fn run(mut self, mut lane: Reading) -> io::Result<()> {
+    async fn run(mut self, mut lane: LaneReader) -> io::Result<()> {
         let lane_room = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
         loop {
             let header = lane.header().await?;
@@ -262,7 +265,7 @@ impl Reader {
                 lane.widen(timeout(WIDENING_TIME, more).await?.map_err(io::Error::other)?);
                 continue;
             }
-            if header == BEAT {
+            if header == HEARTBEAT {
                 lane.pass_turn();
                 self.await_turn(0).await?;
                 continue;
@@ -271,7 +274,7 @@ impl Reader {
             let paced = self.await_turn(length).await?;
             let bytes = length.max(MAX_FRAME_BYTES / MAX_UNHANDLED_FRAMES) as u32;
             let in_lane = lane_room.clone().acquire_many_owned(bytes).await;
-            let room = Room { _in_lane: in_lane.expect("it is never closed"), paced };
+            let room = FramePermit { _in_lane: in_lane.expect("it is never closed"), paced };
             let mut frame = vec![0; length];
             let limit = if paced { FRAME_TIME } else { Duration::MAX };
             timeout(limit, lane.body(&mut frame)).await??;
@@ -279,7 +282,7 @@ impl Reader {
             // A closed link reads on, since closing a socket with unread bytes resets it.
             if !self.closed.is_cancelled() {
                 let taken = match header & Content::Addresses as u32 {
-                    0 => self.transport.owner.received(self.peer, &frame, room).await,
+                    0 => self.transport.handler.received(self.peer, &frame, room).await,
                     _ => self.transport.take_addresses(self.peer, &frame),
                 };
                 taken.inspect_err(|_| self.transport.close(self.peer, |_| true))?;

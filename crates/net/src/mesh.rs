@@ -23,11 +23,11 @@ use super::{LANES, Transport};
 use crate::Endpoint;
 
 const TICK: Duration = Duration::from_millis(100);
-const NEWS_GAP: Duration = Duration::from_secs(1);
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// After this long without a dial, an endpoint's back-off starts afresh.
-const CALM: Duration = Duration::from_secs(10);
+const BACKOFF_RESET: Duration = Duration::from_secs(10);
 const ADDRESS_LANE: usize = LANES - 1;
 
 /// The dials of one endpoint. A link that is made and soon lost counts like a failure.
@@ -48,9 +48,9 @@ impl Backoff {
 
 impl Transport {
     /// Runs for as long as the node does. `file` keeps the addresses from one start to the next.
-    pub async fn keep_mesh(self: Arc<Self>, seeds: Vec<Endpoint>, file: PathBuf) {
+    pub async fn maintain_mesh(self: Arc<Self>, seeds: Vec<Endpoint>, file: PathBuf) {
         self.load_addresses(&file);
-        tokio::join!(self.dial_missing(seeds), self.spread_addresses(file));
+        tokio::join!(self.dial_missing(seeds), self.gossip_addresses(file));
     }
 
     async fn dial_missing(self: &Arc<Self>, seeds: Vec<Endpoint>) {
@@ -68,7 +68,7 @@ impl Transport {
                     continue;
                 }
             };
-            backoffs.retain(|_, backoff| backoff.due.is_none_or(|due| now < due + CALM));
+            backoffs.retain(|_, backoff| backoff.due.is_none_or(|due| now < due + BACKOFF_RESET));
             for endpoint in self.wanted(&seeds) {
                 let fresh = Backoff { wait: FIRST_WAIT, due: Some(now) };
                 let backoff = backoffs.entry(endpoint.clone()).or_insert(fresh);
@@ -99,9 +99,9 @@ impl Transport {
         known.chain(seeds.map(|(seed, _)| seed.as_str())).map(str::to_owned).collect()
     }
 
-    async fn spread_addresses(&self, file: PathBuf) {
+    async fn gossip_addresses(&self, file: PathBuf) {
         loop {
-            tokio::time::sleep(NEWS_GAP).await;
+            tokio::time::sleep(GOSSIP_INTERVAL).await;
             let news = self.addresses.lock().take_news();
             if news.is_empty() {
                 continue;
@@ -129,7 +129,7 @@ impl Transport {
     }
 
     /// Tells a newly linked producer where the others are.
-    pub(super) fn introduce(&self, peer: Address, link: &Link) {
+    pub(super) fn send_addresses(&self, peer: Address, link: &Link) {
         if self.is_producer(peer) && self.is_producer(self.greeting.key) {
             let records = encode(&self.addresses.lock().all());
             link.send(ADDRESS_LANE, Content::Addresses, records.into());

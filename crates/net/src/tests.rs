@@ -8,8 +8,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use super::door::MAX_HANDSHAKES;
 use super::greeting::HandshakeError;
+use super::limits::MAX_HANDSHAKES;
 use super::link::{MAX_UNHANDLED_FRAMES, SEND_QUEUE_BYTES, STALE_TIME};
 use super::*;
 
@@ -17,17 +17,17 @@ mod distance;
 mod silence;
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const REFUSED: &[u8] = b"a frame that the owner refuses";
+const REFUSED: &[u8] = b"a frame that the handler refuses";
 
 #[derive(Debug)]
 enum Heard {
     Connected(Address, Option<String>),
     DialFailed,
     Disconnected,
-    Frame(Vec<u8>, Room),
+    Frame(Vec<u8>, FramePermit),
 }
 
-impl Owner for mpsc::UnboundedSender<Heard> {
+impl Handler for mpsc::UnboundedSender<Heard> {
     fn connected(&self, peer: Address, dialled: Option<String>) {
         let _ = self.send(Heard::Connected(peer, dialled));
     }
@@ -40,7 +40,12 @@ impl Owner for mpsc::UnboundedSender<Heard> {
         let _ = self.send(Heard::Disconnected);
     }
 
-    fn received<'a>(&'a self, _: Address, frame: &'a [u8], room: Room) -> super::Taking<'a> {
+    fn received<'a>(
+        &'a self,
+        _: Address,
+        frame: &'a [u8],
+        room: FramePermit,
+    ) -> super::Handling<'a> {
         Box::pin(async move {
             if frame == REFUSED {
                 return Err(io::Error::other("refused"));
@@ -91,7 +96,7 @@ impl End {
     async fn on(number: u16, chain: &str, version: u16) -> Self {
         let here = Handle::current;
         let pools = Pools { dials: here(), votes: here(), bulk: here(), guests: here() };
-        let (owner, heard) = mpsc::unbounded_channel();
+        let (handler, heard) = mpsc::unbounded_channel();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("localhost:{}", listener.local_addr().unwrap().port());
         let book = AddressBook::new(
@@ -100,9 +105,9 @@ impl End {
             endpoint.parse().ok(),
             Timestamp::ZERO,
         );
-        let door = Door::new(20_000);
+        let limits = ConnectionLimits::new(20_000);
         let transport =
-            Transport::new(&key(number), committee(chain), book, version, pools, door, owner);
+            Transport::new(&key(number), committee(chain), book, version, pools, limits, handler);
         let mut tasks = JoinSet::new();
         tasks.spawn(transport.clone().listen(listener));
         Self { transport, heard, endpoint, address: key(number).address(), tasks }
@@ -111,21 +116,21 @@ impl End {
     async fn in_mesh(number: u16, seeds: &[&End], dir: &Path) -> Self {
         let mut end = Self::new(number).await;
         let seeds = seeds.iter().map(|seed| seed.endpoint.parse().unwrap()).collect();
-        end.tasks.spawn(end.transport.clone().keep_mesh(seeds, dir.join(number.to_string())));
+        end.tasks.spawn(end.transport.clone().maintain_mesh(seeds, dir.join(number.to_string())));
         end
     }
 
     fn is_linked_to(&self, peer: &End) -> bool {
         let (links, incarnation) =
             (self.transport.links.lock(), peer.transport.greeting.incarnation);
-        links.get(&peer.address).is_some_and(|link| link.origin.incarnation == incarnation)
+        links.get(&peer.address).is_some_and(|link| link.link_id.incarnation == incarnation)
     }
 
     async fn next(&mut self) -> Heard {
         timeout(PATIENCE, self.heard.recv()).await.unwrap().unwrap()
     }
 
-    async fn frame(&mut self) -> (Vec<u8>, Room) {
+    async fn frame(&mut self) -> (Vec<u8>, FramePermit) {
         match self.next().await {
             Heard::Frame(frame, room) => (frame, room),
             other => panic!("expected a frame, and heard {other:?}"),
@@ -155,7 +160,7 @@ impl End {
 
     fn origin_of(&self, peer: &End) -> Option<(Address, u64)> {
         let links = self.transport.links.lock();
-        links.get(&peer.address).map(|link| (link.origin.dialler, link.origin.dial))
+        links.get(&peer.address).map(|link| (link.link_id.dialler, link.link_id.dial))
     }
 }
 
@@ -258,19 +263,19 @@ async fn widen(mut a: End) {
         }
         assert!(start.elapsed() < PATIENCE);
     }
-    assert_eq!(b.transport.accepted.get() as usize, LANES + b.transport.more_strands(a.address));
+    assert_eq!(b.transport.accepted.get() as usize, LANES + b.transport.more_stripes(a.address));
 }
 
 #[tokio::test]
 async fn a_stranger_cannot_widen_its_link() {
     let (mut stranger, mut b) = (End::new(PRODUCERS).await, End::new(1).await);
     stranger.link_to(&mut b).await;
-    let mut strands = Vec::new();
-    for lane in LANES..LANES + b.transport.more_strands(stranger.address) {
+    let mut stripes = Vec::new();
+    for lane in LANES..LANES + b.transport.more_stripes(stranger.address) {
         let greeting = stranger.transport.greeting.opening(0, lane as u8);
-        strands.push(stranger.connect_as(greeting, &b).await.unwrap());
+        stripes.push(stranger.connect_as(greeting, &b).await.unwrap());
     }
-    assert!(strands[0].read_u8().await.is_err());
+    assert!(stripes[0].read_u8().await.is_err());
 }
 
 #[tokio::test]

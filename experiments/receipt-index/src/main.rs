@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
-use index::{Hints, Index, Key, Place};
+use index::{Hints, Index, Key, Location};
 use marrowgate_disk::FsDisk;
 use marrowgate_types::{Address, ChainId, Hash, Height, Nonce, TxId, encode};
 use rustix::time::{ClockId, clock_gettime};
@@ -24,7 +24,7 @@ const LOOKUPS: u64 = 50_000;
 
 trait Design {
     fn add(&mut self, height: Height, keys: Vec<(Key, usize)>);
-    fn find(&self, key: Key) -> Option<Place>;
+    fn find(&self, key: Key) -> Option<Location>;
 }
 
 struct Runs(Index, Option<Hints>);
@@ -36,7 +36,7 @@ impl Design for Runs {
         self.1 = Some(self.0.snapshot());
     }
 
-    fn find(&self, key: Key) -> Option<Place> {
+    fn find(&self, key: Key) -> Option<Location> {
         self.1.as_ref()?.find(key).next().map(Result::unwrap)
     }
 }
@@ -77,10 +77,10 @@ impl Design for Fjall {
         }
     }
 
-    fn find(&self, key: Key) -> Option<Place> {
+    fn find(&self, key: Key) -> Option<Location> {
         let value = self.keyspace.get(self.key(key)).unwrap()?;
         let value = u64::from_le_bytes(value[..].try_into().unwrap());
-        Some(Place { height: Height(value >> 24), ordinal: value as usize & 0xff_ffff })
+        Some(Location { height: Height(value >> 24), ordinal: value as usize & 0xff_ffff })
     }
 }
 
@@ -154,7 +154,7 @@ fn main() {
         let start = Instant::now();
         for number in (0..LOOKUPS).map(|n| n * 2_654_435_761 % total) {
             let (height, ordinal) = (Height(number / PER_BLOCK + 1), (number % PER_BLOCK) as usize);
-            let expected = (offset == 0).then_some(Place { height, ordinal });
+            let expected = (offset == 0).then_some(Location { height, ordinal });
             assert_eq!(design.find(keys(number + offset)[number as usize % 2]), expected);
         }
         start.elapsed().as_secs_f64() * 1e6 / LOOKUPS as f64

@@ -1,7 +1,8 @@
-//! Making sure of `cannot_pay`. It tells a sender not to try again, and even a current node may lack
-//! the block that has just funded them. So it stands only once the node has all that was confirmed
-//! when the request came, and no block has changed the sender's money in a way that may
-//! help.
+//! Confirming a `cannot_pay` refusal before a client is given it.
+//!
+//! That refusal tells a sender not to try again, yet even a current node may lack the block that has
+//! just funded them. So it is given only once the node has every block that was confirmed when the
+//! request came, and none of them has changed the sender's money in a way that may help.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,8 +68,8 @@ impl Before {
     /// What each sender had before, and has by the word from after the request came, if any comes.
     async fn balances(self, api: &Arc<Api>, senders: Vec<Address>) -> Option<Vec<[Amount; 2]>> {
         let (_place, before) = (WAITING.try_acquire().ok()?, self.snapshot?);
-        let mut standing = api.standing.subscribe();
-        timeout(PATIENCE, standing.wait_for(|it| it.knows_all_as_of(self.came)))
+        let mut freshness = api.freshness.subscribe();
+        timeout(PATIENCE, freshness.wait_for(|it| it.knows_all_as_of(self.came)))
             .await
             .ok()?
             .ok()?;

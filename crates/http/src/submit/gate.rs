@@ -1,8 +1,8 @@
-//! The way in for transactions: refusing whole requests before they have cost anything.
+//! Load shedding: refusing whole submissions before they have cost anything.
 //!
-//! It is shut to transfers for a while after the replica has refused one as full. And it turns away a share of
-//! requests while the node itself is *late*, which a probe measures by going where a request goes:
-//! through the API's queue of tasks, and the queue of signatures.
+//! After the replica has refused a transfer because it is full, the gate refuses transfers for a while.
+//! It also refuses a share of all requests while the node itself is *late*. A probe measures that by
+//! passing through the same queues as a request: the API's tasks, and the signature checks.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

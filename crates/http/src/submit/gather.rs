@@ -1,9 +1,8 @@
-//! From a request's transactions to the replica's word on each: checking their signatures, and
-//! handing them over.
+//! Grouping clients' transactions, checking their signatures and handing them to the replica.
 //!
-//! Wallets send one transaction a request. Those that come at about the same time make that journey
-//! together, so a thousand cost one check, one message to the replica and one sync. The fewer come,
-//! the less each waits for company, and one that comes alone does not wait.
+//! Wallets send one transaction a request. Those that arrive at about the same time form a group, so
+//! a thousand cost one check, one message to the replica and one disk sync. The fewer arrive, the less
+//! each waits for others, and one that arrives alone does not wait.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

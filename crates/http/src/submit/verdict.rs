@@ -1,8 +1,8 @@
-//! From the replica's word on a transaction to its sender's verdict.
+//! Turning the replica's answer about a transaction into the verdict that its sender gets.
 //!
 //! Invariants:
 //! - Nothing here fails, and a transaction that this node holds is never called refused.
-//! - What the history should have told, and did not, leaves a verdict open and never makes it final.
+//! - If the index cannot say what became of a transaction, its verdict stays open and is not final.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ const RETRY_AFTER_MS: u64 = 100;
 
 /// What is needed of a transaction after the replica has taken it.
 #[derive(Clone, Copy)]
-pub(super) struct Stub {
+pub(super) struct TxSummary {
     id: TxId,
     pub(super) sender: Address,
     nonce: Nonce,
@@ -39,7 +39,7 @@ fn in_doubt(cause: &str, retry_after_ms: u64) -> Verdict {
     Verdict::Unknown(Problem::new(ErrorCode::InDoubt, message).retry_after_ms(retry_after_ms))
 }
 
-impl Stub {
+impl TxSummary {
     pub(super) fn of(api: &Api, transaction: &Transaction) -> Self {
         let Body { sender, nonce, expires, ref action, .. } = *transaction.body();
         let (id, has_own_share) = (transaction.id(), super::has_own_share(action));
@@ -145,24 +145,27 @@ impl Stub {
 /// Settles by the history those of `verdicts` that a block may have made wrong.
 pub(super) async fn review(
     api: &Arc<Api>,
-    verdicts: Vec<(Verdict, Stub)>,
+    verdicts: Vec<(Verdict, TxSummary)>,
     doubt: Option<Problem>,
 ) -> Vec<Verdict> {
-    let open = Vec::from_iter(verdicts.iter().filter(|(it, stub)| stub.needs_review(it)).cloned());
+    let open =
+        Vec::from_iter(verdicts.iter().filter(|(it, summary)| summary.needs_review(it)).cloned());
     let mut reviewed = Vec::new().into_iter();
     if !open.is_empty() {
         let look_up = move |api: &Api, snapshot: &Snapshot| {
-            let one = |(it, stub): (_, Stub)| stub.reviewed(snapshot, it, doubt.as_ref());
-            Ok(Vec::from_iter(look_up_each(open, one).map(|it| api.noting_damage(it).ok())))
+            let one =
+                |(it, summary): (_, TxSummary)| summary.reviewed(snapshot, it, doubt.as_ref());
+            Ok(Vec::from_iter(look_up_each(open, one).map(|it| api.rebuild_if_damaged(it).ok())))
         };
         let reading = async { api.read_from(api.current_snapshot().await?, look_up).await };
         reviewed = Box::pin(reading).await.unwrap_or_default().into_iter();
     }
-    let settle = |(verdict, stub): (Verdict, Stub)| match stub.needs_review(&verdict) {
-        true => reviewed.next().flatten().unwrap_or_else(|| stub.unreviewed(verdict)),
-        false => verdict,
-    };
-    verdicts.into_iter().map(settle).collect()
+    let try_keep_alive =
+        |(verdict, summary): (Verdict, TxSummary)| match summary.needs_review(&verdict) {
+            true => reviewed.next().flatten().unwrap_or_else(|| summary.unreviewed(verdict)),
+            false => verdict,
+        };
+    verdicts.into_iter().map(try_keep_alive).collect()
 }
 
 fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {

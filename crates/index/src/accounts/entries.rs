@@ -11,8 +11,8 @@ use marrowgate_replica::LoggedBlock;
 use marrowgate_state::Tree;
 use marrowgate_types::{Action, Address, Amount, Genesis, Height, Transaction};
 
-use crate::index::{Hints, Key, Place};
-use crate::{HistoryError, Library};
+use crate::index::{Hints, Key, Location};
+use crate::{BlockReader, IndexError};
 
 /// A page reads this many blocks at most, so it may end before its limit.
 const PAGE_BLOCKS: usize = 64;
@@ -20,7 +20,7 @@ const PAGE_BLOCKS: usize = 64;
 /// A change of one balance, and who is at its other end.
 pub(super) type Moved = (Reason, Change, Option<Address>);
 
-pub(super) fn payment_key(address: Address, place: Place) -> Vec<u8> {
+pub(super) fn payment_key(address: Address, place: Location) -> Vec<u8> {
     [&address.0[..], &place.pack().to_be_bytes()].concat()
 }
 
@@ -112,30 +112,31 @@ impl Statements {
     /// which to go on, now or later, and whether there may be more now.
     pub fn page(
         &self,
-        library: &Library,
+        reader: &BlockReader,
         address: Address,
         from: u64,
         limit: usize,
-    ) -> Result<(Vec<AccountEntry>, u64, bool), HistoryError> {
-        let (start, end) = (Place::unpack(from), Place { height: self.height.next(), ordinal: 0 });
+    ) -> Result<(Vec<AccountEntry>, u64, bool), IndexError> {
+        let (start, end) =
+            (Location::unpack(from), Location { height: self.height.next(), ordinal: 0 });
         let mut paid = BTreeMap::new();
         for row in self.payments.range(&address.0, &payment_key(address, start)).take(limit + 1) {
             let (key, value) = row?;
-            let place = key.last_chunk().map(|&place| Place::unpack(u64::from_be_bytes(place)));
+            let place = key.last_chunk().map(|&place| Location::unpack(u64::from_be_bytes(place)));
             let row = place.zip(borsh::from_slice::<Vec<Moved>>(&value.bytes).ok());
-            paid.extend([row.ok_or(HistoryError::Diverged(self.height))?]);
+            paid.extend([row.ok_or(IndexError::Diverged(self.height))?]);
         }
         let mut places: BTreeSet<_> = self.hints.from(Key::Account(address), start, limit + 1)?;
         places.extend(paid.keys());
         places.retain(|&place| place < end);
         let heights: BTreeSet<_> = places.iter().take(limit).map(|place| place.height).collect();
-        let cut = heights.iter().nth(PAGE_BLOCKS).map(|&height| Place { height, ordinal: 0 });
+        let cut = heights.iter().nth(PAGE_BLOCKS).map(|&height| Location { height, ordinal: 0 });
         let rest = cut.or(places.iter().nth(limit).copied());
         places.retain(|&place| rest.is_none_or(|rest| place < rest));
 
         let mut entries = if from == 0 { self.allocations(address) } else { Vec::new() };
         for &height in heights.iter().take(PAGE_BLOCKS) {
-            let block = library.block(height)?.ok_or(HistoryError::Fetching(height))?;
+            let block = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
             let mut found = BTreeMap::<_, Vec<_>>::new();
             for (ordinal, owner, moved) in changes(&block, self.ledger.genesis()) {
                 if owner == address {

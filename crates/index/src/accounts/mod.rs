@@ -4,8 +4,8 @@
 //! genesis, on a state of its own. That gives the same index whether it saw a block being made or
 //! fetched it later, and no block waits for it. All of it can be made again from the blocks.
 
-mod books;
 mod entries;
+mod replay;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,35 +17,35 @@ use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
 
-use self::books::Books;
 pub use self::entries::Statements;
-use super::{HistoryError, Library, blocking};
+use self::replay::Replayer;
+use super::{BlockReader, IndexError, blocking};
 
 /// The wait after a failure that starting afresh would not cure.
 const RETRY: Duration = Duration::from_secs(60);
 /// The index waits while less room than this is free, since it can be made later and the chain cannot.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
 
-impl From<StateError> for HistoryError {
+impl From<StateError> for IndexError {
     fn from(error: StateError) -> Self {
         Fault::from(error).into()
     }
 }
 
-/// Where the index is published.
-pub struct Accounts {
+/// The index by account, which publishes its [`Statements`] as it advances.
+pub struct AccountIndex {
     folder: PathBuf,
     latest: watch::Sender<Option<Arc<Statements>>>,
     wanted: Notify,
-    spoiled: Notify,
+    damaged: Notify,
 }
 
-impl Accounts {
+impl AccountIndex {
     /// Running the chain twice has a cost. Unless the index is `wanted` now, or was begun earlier, it
     /// is begun when a client first asks.
     pub fn new(folder: PathBuf, wanted: bool) -> Self {
-        let (latest, spoiled) = Default::default();
-        let accounts = Self { folder, latest, wanted: Notify::new(), spoiled };
+        let (latest, damaged) = Default::default();
+        let accounts = Self { folder, latest, wanted: Notify::new(), damaged };
         if wanted || accounts.folder.try_exists().unwrap_or(true) {
             accounts.wanted.notify_one();
         }
@@ -70,21 +70,21 @@ impl Accounts {
 
     /// Asks for a new index, because a read met damage.
     pub fn rebuild(&self) {
-        self.spoiled.notify_waiters();
+        self.damaged.notify_waiters();
     }
 
     /// Follows the final chain for ever. No failure here stops the node.
-    pub async fn follow<Never>(&self, genesis: &Genesis, library: &Library) -> Never {
+    pub async fn follow<Never>(&self, genesis: &Genesis, reader: &BlockReader) -> Never {
         self.wanted.notified().await;
-        if !library.store.is_archive() {
+        if !reader.store.is_archive() {
             return std::future::pending().await;
         }
         let mut afresh = false;
         loop {
-            let failure = self.index(genesis, library, afresh).await.err();
+            let failure = self.index(genesis, reader, afresh).await.err();
             self.latest.send_replace(None);
             let had_begun_afresh = std::mem::replace(&mut afresh, false);
-            afresh = failure.as_ref().is_none_or(HistoryError::spoils_accounts);
+            afresh = failure.as_ref().is_none_or(IndexError::invalidates_accounts);
             let error = failure.map(|error| error.to_string());
             tracing::warn!(error, afresh, "the index by account has failed, and will start again");
             if had_begun_afresh || !afresh {
@@ -93,36 +93,36 @@ impl Accounts {
         }
     }
 
-    /// Ends without an error if the index is found to be spoilt.
+    /// Ends without an error if the index is found to be damaged.
     async fn index(
         &self,
         genesis: &Genesis,
-        library: &Library,
+        reader: &BlockReader,
         afresh: bool,
-    ) -> Result<(), HistoryError> {
+    ) -> Result<(), IndexError> {
         let (folder, genesis, mut views) =
-            (self.folder.clone(), genesis.clone(), library.views.clone());
+            (self.folder.clone(), genesis.clone(), reader.views.clone());
         let disk = FsDisk::new(&folder).map_err(DiskError::io(&folder.display().to_string()))?;
         await_room(&disk).await;
-        let mut books = blocking(move || open(&folder, &genesis, afresh)).await?;
-        let mut spoiled = std::pin::pin!(self.spoiled.notified());
+        let mut replayer = blocking(move || open(&folder, &genesis, afresh)).await?;
+        let mut damaged = std::pin::pin!(self.damaged.notified());
         loop {
             await_room(&disk).await;
-            let (target, library) =
-                (views.borrow_and_update().finalized.block.height, library.clone());
+            let (target, reader) =
+                (views.borrow_and_update().finalized.block.height, reader.clone());
             let moved;
-            (books, moved) = blocking(move || {
-                let moved = books.advance(&library.store, target);
-                (books, moved)
+            (replayer, moved) = blocking(move || {
+                let moved = replayer.advance(&reader.store, target);
+                (replayer, moved)
             })
             .await;
             let moved = moved?;
             if moved || self.latest.borrow().is_none() {
-                self.latest.send_replace(books.statements().map(Arc::new));
+                self.latest.send_replace(replayer.statements().map(Arc::new));
             }
             tokio::select! {
                 biased;
-                () = &mut spoiled => return Ok(()),
+                () = &mut damaged => return Ok(()),
                 () = std::future::ready(()), if moved => {}
                 changed = views.changed() => if changed.is_err() { std::future::pending().await },
             }
@@ -140,11 +140,11 @@ async fn await_room(disk: &FsDisk) {
     }
 }
 
-fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Books, HistoryError> {
+fn open(folder: &Path, genesis: &Genesis, afresh: bool) -> Result<Replayer, IndexError> {
     let name = folder.display().to_string();
     if afresh {
         if_found(std::fs::remove_dir_all(folder)).map_err(DiskError::io(&name))?;
     }
     let disk = |part| FsDisk::new(folder.join(part)).map(Arc::new).map_err(DiskError::io(&name));
-    Books::open(disk("state")?, disk("index")?, genesis)
+    Replayer::open(disk("state")?, disk("index")?, genesis)
 }

@@ -1,6 +1,6 @@
 //! Hints of where in the block log a key's records are.
 //!
-//! An entry is 5 bytes of a salted hash of the key, and a [`Place`]. Whoever reads a hint checks it
+//! An entry is 5 bytes of a salted hash of the key, and a [`Location`]. Whoever reads a hint checks it
 //! against the block, so a hash collision or a hint left by an abandoned block is harmless, and
 //! nothing is ever updated or undone. The newest entries are in memory, and a crash costs only
 //! reading their blocks again. Writing and merging runs happens on other threads.
@@ -49,12 +49,12 @@ pub(super) enum Key {
 
 /// A position in one block's list of receipts, or of repeats.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
+pub(super) struct Location {
     pub(super) height: Height,
     pub(super) ordinal: usize,
 }
 
-impl Place {
+impl Location {
     pub(super) fn pack(self) -> u64 {
         assert!(self.ordinal < 1 << ORDINAL_BITS, "a block has {} records", self.ordinal);
         self.height.0 << ORDINAL_BITS | self.ordinal as u64
@@ -128,7 +128,7 @@ impl Index {
             (self.entries_in_memory, self.blocks_in_memory) = (0, 0);
             let entries = std::mem::take(&mut self.memory);
             let (catalog, written) = (self.catalog.clone(), entries.clone());
-            let floor = Place { height: oldest, ordinal: 0 }.pack();
+            let floor = Location { height: oldest, ordinal: 0 }.pack();
             let covered = (settled, gaps.clone());
             self.flushing = Some((entries, spawn(move || catalog.add(&written, covered, floor))));
         }
@@ -185,9 +185,9 @@ impl Hints {
     pub(super) fn from(
         &self,
         key: Key,
-        start: Place,
+        start: Location,
         count: usize,
-    ) -> Result<BTreeSet<Place>, DiskError> {
+    ) -> Result<BTreeSet<Location>, DiskError> {
         let (key, least) = (key.hash(&self.salt), start.pack());
         let (first, parts) = (run::entry(key, least), self.memory.iter());
         let in_memory =
@@ -196,17 +196,17 @@ impl Hints {
         for run in self.runs.iter().filter(|run| run.label.highest_value >= start.pack()) {
             values.extend(run.find_from(first, count)?);
         }
-        Ok(values.into_iter().take(count).map(Place::unpack).collect())
+        Ok(values.into_iter().take(count).map(Location::unpack).collect())
     }
 
     /// Where `key` may be. What was added last tends to come first. Older runs are read only as
     /// far as the caller goes on.
-    pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Place, DiskError>> {
+    pub(super) fn find(&self, key: Key) -> impl Iterator<Item = Result<Location, DiskError>> {
         let key = key.hash(&self.salt);
         let in_memory = self.memory.iter().rev().map(move |part| Ok(part.values(key).collect()));
         in_memory
             .chain(self.runs.iter().rev().map(move |run| run.find(key)))
-            .map_ok(|values| values.into_iter().rev().map(Place::unpack))
+            .map_ok(|values| values.into_iter().rev().map(Location::unpack))
             .flatten_ok()
     }
 }

@@ -10,7 +10,7 @@ use marrowgate_types::Height;
 use twox_hash::XxHash3_64;
 
 use super::run::{self, Entry};
-use super::{Key, ORDINAL_BITS, Place};
+use super::{Key, Location, ORDINAL_BITS};
 
 /// Fewer entries than this are sorted in half a millisecond, which a new thread may cost too.
 const FEW_ENTRIES: usize = 16_384;
@@ -67,7 +67,7 @@ impl Part {
         let sort = move || {
             let mut all = Vec::with_capacity(estimate);
             keys.keys().for_each(|(key, ordinal)| {
-                let place = Place { height: Height::ZERO, ordinal };
+                let place = Location { height: Height::ZERO, ordinal };
                 all.push(key.hash(&salt) << ORDINAL_BITS | place.pack());
             });
             all.sort_unstable();

@@ -36,7 +36,7 @@ fn finish_writing(index: &mut Index) {
 fn assert_finds(hints: &Hints, heights: impl Iterator<Item = u64>) {
     for height in heights {
         let found = hints.find(key(height, 1)).next().map(Result::unwrap);
-        assert_eq!(found, Some(Place { height: Height(height), ordinal: 1 }));
+        assert_eq!(found, Some(Location { height: Height(height), ordinal: 1 }));
     }
 }
 

@@ -3,7 +3,7 @@
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::sleep;
 
-use super::super::strands::SILENCE;
+use super::super::striping::SILENCE;
 use super::*;
 
 /// How long a connection may be idle in one direction before the firewall forgets it.
@@ -64,7 +64,7 @@ async fn widened() -> (End, End, Arc<Mutex<Option<u8>>>) {
 #[tokio::test]
 async fn a_quiet_link_stays_open_on_every_connection() {
     let (mut a, mut b, _) = widened().await;
-    // Too few frames to give each strand a turn.
+    // Too few frames to give each stripe a turn.
     for _ in 0..SILENCE.as_secs() + 2 {
         b.send(&a, 1, "trickle");
         assert_eq!(a.frame().await.0, b"trickle");

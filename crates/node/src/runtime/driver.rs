@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use marrowgate_http::Submission;
-use marrowgate_net::{Owner, Room, Taking, Transport};
+use marrowgate_net::{FramePermit, Handler, Handling, Transport};
 use marrowgate_process::{Checker, clocks, moment};
 use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
@@ -38,7 +38,7 @@ pub(crate) enum Input {
     Event(Event),
     Message {
         event: Event,
-        _room: Room,
+        _room: FramePermit,
     },
     Submit(Submission),
     HandOver(Reply),
@@ -87,7 +87,7 @@ pub(super) struct Links {
 }
 
 impl Links {
-    async fn take(&self, from: Peer, frame: &[u8], room: Room) -> Result<(), BadMessage> {
+    async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
         let claims = self.verifier.claims(from, &message)?;
         let (inputs, paced) = (self.inputs.clone(), room.paced);
@@ -132,7 +132,7 @@ impl Links {
     }
 }
 
-impl Owner for Links {
+impl Handler for Links {
     fn connected(&self, key: Address, dialled: Option<String>) {
         self.report(Event::Connected { peer: self.link(key, true), dialled });
     }
@@ -145,7 +145,7 @@ impl Owner for Links {
         self.report(Event::Disconnected { peer: self.link(key, false) });
     }
 
-    fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: Room) -> Taking<'a> {
+    fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: FramePermit) -> Handling<'a> {
         Box::pin(async move {
             let from = Peer::of(&self.committee, key);
             self.take(from, frame, room).await.map_err(io::Error::other)

@@ -35,8 +35,8 @@ use std::time::{Duration, Instant};
 
 use marrowgate_disk::DiskError;
 use marrowgate_http::Handle;
-use marrowgate_index::Accounts;
-use marrowgate_net::{AddressBook, Door, LANES, MAX_FRAME_BYTES, Pools, Transport};
+use marrowgate_index::AccountIndex;
+use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
 use marrowgate_replica::{
     Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
@@ -242,14 +242,14 @@ async fn serve(
     }
     if view.producer.is_some() {
         let seeds = settings.peers.seeds.clone();
-        tokio::spawn(driver.transport.clone().keep_mesh(seeds, home.addresses_file()));
+        tokio::spawn(driver.transport.clone().maintain_mesh(seeds, home.addresses_file()));
     }
     drop(view);
     tokio::spawn(room::watch(home.data()));
     let (halt, mut halted) = oneshot::channel();
     std::thread::Builder::new().name("replica".into()).spawn(|| halt.send(driver.run()))?;
 
-    let accounts = Accounts::new(home.accounts_data(), settings.chain.archive == Some(true));
+    let accounts = AccountIndex::new(home.accounts_data(), settings.chain.archive == Some(true));
     let history = (home.history_data(), accounts);
     let threads = settings.process.threads();
     let checker = Checker::start("client-checks", threads, Priority::Background, CLIENT_GATHER)?;
@@ -331,9 +331,10 @@ impl Parts<'_> {
             )?,
             inputs: input_sender.clone(),
         };
-        let door = Door::new(marrowgate_http::files_left(self.settings.api.max_connections));
+        let limits =
+            ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
-            Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, door, links);
+            Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, limits, links);
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");

@@ -152,7 +152,7 @@ impl Vouching {
 #[cfg(test)]
 mod tests {
     use marrowgate_disk::MemDisk;
-    use marrowgate_net::{Owner, Room};
+    use marrowgate_net::{FramePermit, Handler};
     use marrowgate_process::{Gather, Priority, clocks};
     use marrowgate_replica::{Config, Message, Replica};
     use marrowgate_types::{
@@ -264,7 +264,7 @@ mod tests {
         };
         let (batch, flushed) = (bench.receive(200, false), Message::Flushed(0).packet());
         let author = links.committee.key(AUTHOR).unwrap();
-        links.received(author, &flushed.bytes, Room::in_no_lane()).await.unwrap();
+        links.received(author, &flushed.bytes, FramePermit::detached()).await.unwrap();
         assert!(delivered.try_recv().is_err());
         (1..22).for_each(|id| bench.vouching.hear(ProducerId(id), &[batch]));
         assert_eq!(bench.seen.recv().await, Some(Seen::Delivered(batch)));

@@ -1,7 +1,8 @@
-//! How many connections the peer port holds for whoever comes.
+//! Limits on incoming connections at the peer port.
 //!
-//! Anyone can open one, and a node that cannot open a file has to stop. So together they get half of
-//! the files that clients leave, and the rest is for the disk and the links that the node relies on.
+//! Anyone can open a connection, and a node that runs out of file descriptors has to stop. So
+//! incoming connections together get half of the descriptors that API clients cannot take. The rest
+//! are kept for the disk and for the links that the node relies on.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ pub(super) const MAX_HANDSHAKES: usize = 1024;
 const MAX_PARTIAL_LINKS: usize = 512;
 
 /// The bounds, in connections.
-pub struct Door {
+pub struct ConnectionLimits {
     /// Incoming handshakes, and then the connections of links that lack a lane. Past each bound the
     /// oldest goes: refusing the newest would let idle connections keep every producer out.
     pub(super) handshakes: usize,
@@ -24,9 +25,9 @@ pub struct Door {
 
 /// The connections that one guest has. They count until the last copy of this is dropped.
 #[derive(Clone)]
-pub(super) struct Pass(Arc<Mutex<OwnedSemaphorePermit>>);
+pub(super) struct GuestPermit(Arc<Mutex<OwnedSemaphorePermit>>);
 
-impl Door {
+impl ConnectionLimits {
     /// For a node whose clients leave it so many `files`.
     pub fn new(files: usize) -> Self {
         let share = files / 2 / 3;
@@ -38,17 +39,17 @@ impl Door {
     }
 
     /// Lets a guest's link in, if there is room.
-    pub(super) fn admit(&self) -> Option<Pass> {
+    pub(super) fn admit(&self) -> Option<GuestPermit> {
         let lanes = self.guests.clone().try_acquire_many_owned(LANES as u32).ok()?;
-        Some(Pass(Arc::new(Mutex::new(lanes))))
+        Some(GuestPermit(Arc::new(Mutex::new(lanes))))
     }
 }
 
-impl Pass {
-    /// Adds so many `strands`, or returns false if there is no room.
-    pub(super) fn widen(&self, strands: usize) -> bool {
+impl GuestPermit {
+    /// Adds so many `stripes`, or returns false if there is no room.
+    pub(super) fn widen(&self, stripes: usize) -> bool {
         let mut held = self.0.lock();
-        let more = held.semaphore().clone().try_acquire_many_owned(strands as u32);
+        let more = held.semaphore().clone().try_acquire_many_owned(stripes as u32);
         more.map(|more| held.merge(more)).is_ok()
     }
 }

@@ -17,9 +17,9 @@ use marrowgate_types::{BlockRef, Genesis, Height, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, changes, landed, payment_key};
-use crate::HistoryError;
+use crate::IndexError;
 use crate::gaps::Gaps;
-use crate::index::{Index, Key, Place};
+use crate::index::{Index, Key, Location};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
 /// changes with what the books hold, so that an earlier release's are made again.
@@ -29,7 +29,7 @@ const CACHE_BYTES: u64 = 64 << 20;
 const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
-const TURN: Duration = Duration::from_millis(200);
+const READ_LOCK: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
 
@@ -40,7 +40,7 @@ fn prepare(
     blocks: &BlockStore,
     height: Height,
     genesis: &Genesis,
-) -> Result<Option<Prepared>, HistoryError> {
+) -> Result<Option<Prepared>, IndexError> {
     let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
     let changed = changes(&block, genesis);
     let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
@@ -48,7 +48,7 @@ fn prepare(
     Ok(Some((block, keys)))
 }
 
-pub(super) struct Books {
+pub(super) struct Replayer {
     ledger: Ledger,
     /// The calls that have landed in the block that is running.
     landings: Arc<Mutex<Vec<Landing>>>,
@@ -60,12 +60,12 @@ pub(super) struct Books {
     index: Index,
 }
 
-impl Books {
+impl Replayer {
     pub(super) fn open(
         states: Arc<dyn Disk>,
         hints: Arc<dyn Disk>,
         genesis: &Genesis,
-    ) -> Result<Self, HistoryError> {
+    ) -> Result<Self, IndexError> {
         let store = Store::new(states, Options { cache_bytes: CACHE_BYTES, ..Options::default() })?;
         let (ledger, landings) =
             (Ledger::new(genesis, store.clone()), Arc::<Mutex<Vec<_>>>::default());
@@ -101,11 +101,12 @@ impl Books {
         &mut self,
         blocks: &BlockStore,
         target: Height,
-    ) -> Result<bool, HistoryError> {
+    ) -> Result<bool, IndexError> {
         self.check(blocks, target)?;
         let (start, from) = (Instant::now(), self.tip);
         let ledger = self.ledger.clone();
-        let heights = (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < TURN);
+        let heights =
+            (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < READ_LOCK);
         let mut prepared = heights
             .map_while(move |height| prepare(blocks, Height(height), ledger.genesis()).transpose());
         if target.0 <= from.height.0 + FEW_BLOCKS {
@@ -121,15 +122,15 @@ impl Books {
     }
 
     /// Holds the tip against the chain that is final up to `target`.
-    fn check(&mut self, blocks: &BlockStore, target: Height) -> Result<(), HistoryError> {
+    fn check(&mut self, blocks: &BlockStore, target: Height) -> Result<(), IndexError> {
         if self.tip.height > target {
-            return Err(HistoryError::Diverged(self.tip.height));
+            return Err(IndexError::Diverged(self.tip.height));
         }
         if !self.is_checked
             && let Lookup::Found(found) = blocks.summary(self.tip.height)?
         {
             if found.reference != self.tip {
-                return Err(HistoryError::Diverged(self.tip.height));
+                return Err(IndexError::Diverged(self.tip.height));
             }
             self.is_checked = true;
         }
@@ -143,15 +144,15 @@ impl Books {
         self.is_checked.then_some(Statements { height, ledger, payments, hints })
     }
 
-    fn enter(&mut self, (logged, keys): Prepared) -> Result<(), HistoryError> {
+    fn enter(&mut self, (logged, keys): Prepared) -> Result<(), IndexError> {
         let height = logged.reference.height;
         if logged.block.parent != self.tip.hash {
-            return Err(HistoryError::Diverged(height));
+            return Err(IndexError::Diverged(height));
         }
         let (state, outcome) =
             self.ledger.run_block(&self.state, &logged.block, logged.transactions())?;
         if state.root() != logged.reference.state_root || outcome != *logged.outcome {
-            return Err(HistoryError::Diverged(height));
+            return Err(IndexError::Diverged(height));
         }
         self.note_payments(height, &outcome)?;
         self.index.add_block(height, keys);
@@ -164,12 +165,12 @@ impl Books {
         Ok(())
     }
 
-    fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), HistoryError> {
+    fn note_payments(&mut self, height: Height, outcome: &Outcome) -> Result<(), IndexError> {
         let landings = std::mem::take(&mut *self.landings.lock());
         let landings: BTreeMap<_, _> = landings.into_iter().map(|it| (it.call, it)).collect();
         let ended = outcome.receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
         let rows = ended.flat_map(|(ordinal, receipt)| {
-            let place = Place { height, ordinal };
+            let place = Location { height, ordinal };
             let rows = landings.get(&receipt.id).into_iter().flat_map(|it| landed(it, receipt));
             rows.map(move |(address, moved)| {
                 (payment_key(address, place), Some(Value::new(encode(&moved))))
@@ -178,7 +179,7 @@ impl Books {
         Ok(self.payments.update(rows)?)
     }
 
-    fn save(&mut self) -> Result<(), HistoryError> {
+    fn save(&mut self) -> Result<(), IndexError> {
         self.index.flush(self.tip.height)?;
         self.payments.insert(TIP, encode(&self.tip))?;
         let store = self.ledger.store();

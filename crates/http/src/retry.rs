@@ -24,9 +24,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Fetching(pub(super) Height);
 
 /// The pauses between the attempts at one read.
-pub(super) struct Patience(Instant);
+pub(super) struct Retries(Instant);
 
-impl Patience {
+impl Retries {
     pub(super) fn begin() -> Self {
         Self(Instant::now())
     }
@@ -61,7 +61,7 @@ pub(super) async fn hold(api: App, request: Request, next: Next) -> Response {
     if request.method() != Method::GET {
         return next.run(request).await;
     }
-    let (parts, patience) = (request.into_parts().0, Patience::begin());
+    let (parts, patience) = (request.into_parts().0, Retries::begin());
     loop {
         let response = next.clone().run(Request::from_parts(parts.clone(), Body::empty())).await;
         let Some(&Fetching(height)) = response.extensions().get() else { return response };

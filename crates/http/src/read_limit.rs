@@ -1,7 +1,7 @@
 //! Keeping the read buffers of a crowd of connections small.
 //!
 //! A connection's buffer grows with its largest read and its longest head, and stays so. Only a few
-//! connections may therefore be *wide*. The others read in sips, and a long head of theirs waits
+//! connections may therefore be *wide*. The others read a little at a time, and a long head of theirs waits
 //! until a wide connection has closed.
 
 use std::io;
@@ -17,7 +17,7 @@ use tokio_util::sync::PollSemaphore;
 /// How many connections may be wide.
 pub(super) const WIDE_CONNECTIONS: usize = 512;
 /// Half of the buffer that a connection begins with, which a read that filled it would double.
-const SIP_BYTES: usize = 4 << 10;
+const SMALL_READ_BYTES: usize = 4 << 10;
 /// A head of up to this length never waits.
 const SHORT_HEAD_BYTES: usize = 8 << 10;
 
@@ -31,21 +31,21 @@ pub(super) enum Part {
 }
 
 /// A connection's reading side, rationed.
-pub(super) struct Intake<'a, R> {
+pub(super) struct LimitedReader<'a, R> {
     reader: R,
     part: &'a Mutex<Part>,
     places: PollSemaphore,
     width: Option<OwnedSemaphorePermit>,
 }
 
-impl<'a, R> Intake<'a, R> {
+impl<'a, R> LimitedReader<'a, R> {
     /// Whoever answers requests keeps `part` true. A wide connection holds one of the `places`.
     pub(super) fn new(reader: R, part: &'a Mutex<Part>, places: Arc<Semaphore>) -> Self {
         Self { reader, part, places: PollSemaphore::new(places), width: None }
     }
 }
 
-impl<R: AsyncRead + Unpin> AsyncRead for Intake<'_, R> {
+impl<R: AsyncRead + Unpin> AsyncRead for LimitedReader<'_, R> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -58,13 +58,13 @@ impl<R: AsyncRead + Unpin> AsyncRead for Intake<'_, R> {
         if width.is_some() {
             return Pin::new(reader).poll_read(context, buffer);
         }
-        let mut room = [std::mem::MaybeUninit::uninit(); SIP_BYTES];
-        let mut sip = ReadBuf::uninit(&mut room[..SIP_BYTES.min(buffer.remaining())]);
-        ready!(Pin::new(reader).poll_read(context, &mut sip))?;
-        buffer.put_slice(sip.filled());
+        let mut room = [std::mem::MaybeUninit::uninit(); SMALL_READ_BYTES];
+        let mut small = ReadBuf::uninit(&mut room[..SMALL_READ_BYTES.min(buffer.remaining())]);
+        ready!(Pin::new(reader).poll_read(context, &mut small))?;
+        buffer.put_slice(small.filled());
         match &mut *part.lock() {
-            Part::Head(bytes) => *bytes += sip.filled().len(),
-            Part::Body if sip.remaining() == 0 => {
+            Part::Head(bytes) => *bytes += small.filled().len(),
+            Part::Body if small.remaining() == 0 => {
                 *width = places.clone_inner().try_acquire_owned().ok();
             }
             Part::Body => {}
@@ -81,13 +81,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn without_a_place_a_body_comes_in_sips_and_a_long_head_waits() {
+    fn without_a_permit_a_body_comes_in_small_reads_and_a_long_head_waits() {
         let (places, mut buffer) = (Arc::new(Semaphore::new(1)), vec![0; 64 << 10]);
         let [body, other_body, head] = [Part::Body, Part::Body, Part::Head(0)].map(Mutex::new);
-        let [mut wide, mut narrow, mut waiting] =
-            [&body, &other_body, &head].map(|part| Intake::new(repeat(0), part, places.clone()));
-        let mut reads = |intake: &mut Intake<_>| {
-            [(); 3].map(|()| intake.read(&mut buffer).now_or_never().map(|it| it.unwrap() >> 10))
+        let [mut wide, mut narrow, mut waiting] = [&body, &other_body, &head]
+            .map(|part| LimitedReader::new(repeat(0), part, places.clone()));
+        let mut reads = |reader: &mut LimitedReader<_>| {
+            [(); 3].map(|()| reader.read(&mut buffer).now_or_never().map(|it| it.unwrap() >> 10))
         };
         assert_eq!(reads(&mut wide), [Some(4), Some(64), Some(64)]);
         assert_eq!(reads(&mut narrow), [Some(4); 3]);

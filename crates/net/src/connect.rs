@@ -1,7 +1,7 @@
-//! Reaching an endpoint: from its name to a connection, and telling the operator why not.
+//! Resolving an endpoint's name and connecting to it, and telling the operator why that failed.
 //!
-//! A name may have several addresses, of which some swallow packets. So they are tried side by
-//! side, each a moment after the last, and the first to answer serves the whole link.
+//! A name may have several addresses, of which some never answer. So they are tried side by side,
+//! each a moment after the last, and the whole link uses the first that answers.
 
 use std::collections::HashMap;
 use std::io;
@@ -48,9 +48,9 @@ pub(super) async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStrea
 
 /// The endpoints whose last dial failed, each with when it is next worth a line in the log.
 #[derive(Default)]
-pub(super) struct Failing(HashMap<String, Instant>);
+pub(super) struct FailedEndpoints(HashMap<String, Instant>);
 
-impl Failing {
+impl FailedEndpoints {
     /// Notes a dial that began at `began` and failed. Says whether to report it.
     pub(super) fn note(&mut self, endpoint: &str, began: Instant) -> bool {
         if self.0.len() >= MAX_FAILING {
@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn an_endpoint_is_reported_once_it_has_failed_for_a_while_and_then_seldom() {
-        let (mut failing, now) = (Failing::default(), Instant::now());
+        let (mut failing, now) = (FailedEndpoints::default(), Instant::now());
         assert!(!failing.note("new:1", now));
         assert!(failing.note("old:1", now - GRACE));
         assert!(!failing.note("old:1", now));

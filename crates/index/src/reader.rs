@@ -1,7 +1,7 @@
 //! Any block of the chain: from the log, from the archive behind it, or from this node's peers.
 //!
 //! Nothing here waits for a peer. A read that needs one sets the fetching going, and fails with
-//! [`HistoryError::Fetching`] until the block has come.
+//! [`IndexError::Fetching`] until the block has come.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,19 +11,19 @@ use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Summar
 use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
-use super::turn::{Held, Turn, heap_bytes};
-use super::{Blocks, HistoryError};
+use super::permit::{BlockGuard, ReadPermit, heap_bytes};
+use super::{Blocks, IndexError};
 
 /// Reads blocks by height, wherever they are kept. Clones are cheap.
 #[derive(Clone)]
-pub struct Library {
+pub struct BlockReader {
     /// What this node keeps on its own disk.
     pub store: BlockStore,
     pub(crate) views: watch::Receiver<Arc<View>>,
     fetch: Arc<dyn Fn(Vec<Need>) + Send + Sync>,
 }
 
-impl Library {
+impl BlockReader {
     /// Reads from `store`, and calls `fetch` with whatever only other nodes have.
     pub fn new(
         store: BlockStore,
@@ -39,38 +39,38 @@ impl Library {
     }
 
     /// The confirmed block at `height`. One that is not final may have been undone.
-    pub fn block(&self, height: Height) -> Result<Option<Held<LoggedBlock>>, HistoryError> {
-        let turn = Turn::wait();
+    pub fn block(&self, height: Height) -> Result<Option<BlockGuard<LoggedBlock>>, IndexError> {
+        let permit = ReadPermit::wait();
         let block = self.fetched(height, self.store.block(height)?)?;
-        Ok(block.map(|block| turn.hold(heap_bytes(&block.outcome), block)))
+        Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), block)))
     }
 
     /// The same block's hash, root and time.
-    pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, HistoryError> {
+    pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, IndexError> {
         match self.store.log().reference(height)? {
             None => {
-                let _turn = Turn::wait();
+                let _permit = ReadPermit::wait();
                 Ok(self.recall(height)?.map(|it| (it.reference, it.block.time)))
             }
             found => Ok(found),
         }
     }
 
-    fn fetched<T>(&self, height: Height, lookup: Lookup<T>) -> Result<Option<T>, HistoryError> {
+    fn fetched<T>(&self, height: Height, lookup: Lookup<T>) -> Result<Option<T>, IndexError> {
         match lookup {
             Lookup::Found(found) => Ok(Some(found)),
             Lookup::Elsewhere(_) if height > self.views.borrow().finalized.block.height => Ok(None),
             Lookup::Elsewhere(needs) => {
                 (self.fetch)(needs);
-                Err(HistoryError::Fetching(height))
+                Err(IndexError::Fetching(height))
             }
         }
     }
 }
 
-impl Blocks for Library {
+impl Blocks for BlockReader {
     fn heights(&self) -> RangeInclusive<Height> {
-        Library::heights(self)
+        BlockReader::heights(self)
     }
 
     fn oldest(&self) -> Height {
@@ -97,11 +97,11 @@ impl Blocks for Library {
         ordinal: usize,
     ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
         // This reads the whole outcome too, though it leaves it packed.
-        let _turn = Turn::wait();
+        let _permit = ReadPermit::wait();
         self.store.log().receipt(height, ordinal)
     }
 
-    fn recall(&self, height: Height) -> Result<Option<Summary>, HistoryError> {
+    fn recall(&self, height: Height) -> Result<Option<Summary>, IndexError> {
         self.fetched(height, self.store.summary(height)?)
     }
 }

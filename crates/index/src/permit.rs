@@ -1,7 +1,8 @@
-//! Requests take turns at reading blocks, so that many need no more memory for it than one.
+//! Lets one request at a time decode a block, so that many requests need no more memory than one.
 //!
-//! What a block takes once decoded is known only afterwards. So every read waits for the turn, and
-//! one that proves large keeps it for as long as it is used. A thread that has the turn may read on.
+//! A block's decoded size is known only afterwards. So every read first takes the permit, and a read
+//! whose block proves large keeps the permit for as long as it uses the block. A thread that holds
+//! the permit may take it again.
 
 use std::ops::Deref;
 
@@ -12,42 +13,42 @@ use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 pub(super) const LARGE_BYTES: usize = 16 << 20;
 
 /// There is one, as there is one memory for the process.
-static TURN: ReentrantMutex<()> = ReentrantMutex::new(());
+static READ_LOCK: ReentrantMutex<()> = ReentrantMutex::new(());
 
-pub(super) struct Turn {
+pub(super) struct ReadPermit {
     _guard: ReentrantMutexGuard<'static, ()>,
 }
 
-impl Turn {
+impl ReadPermit {
     pub(super) fn wait() -> Self {
-        Self { _guard: TURN.lock() }
+        Self { _guard: READ_LOCK.lock() }
     }
 
-    /// Passes the turn on, unless the `block` that was read in it is large.
-    pub(super) fn hold<T>(self, bytes: usize, block: T) -> Held<T> {
-        Held { block, turn: (bytes > LARGE_BYTES).then_some(self) }
+    /// Releases the permit, unless the `block` that was read under it is large.
+    pub(super) fn hold<T>(self, bytes: usize, block: T) -> BlockGuard<T> {
+        BlockGuard { block, permit: (bytes > LARGE_BYTES).then_some(self) }
     }
 }
 
-/// A block that a request is using.
-pub struct Held<T> {
-    // It is freed before the turn passes on.
+/// A block that a request is using. While a large one lives, other requests wait to read.
+pub struct BlockGuard<T> {
+    // It is freed before the permit is released.
     block: T,
-    turn: Option<Turn>,
+    permit: Option<ReadPermit>,
 }
 
-impl<T> Held<T> {
+impl<T> BlockGuard<T> {
     pub(super) fn small(block: T) -> Self {
-        Self { block, turn: None }
+        Self { block, permit: None }
     }
 
     /// The block, if it is small enough to be kept beyond the request.
     pub fn if_small(self) -> Option<T> {
-        self.turn.is_none().then_some(self.block)
+        self.permit.is_none().then_some(self.block)
     }
 }
 
-impl<T> Deref for Held<T> {
+impl<T> Deref for BlockGuard<T> {
     type Target = T;
 
     fn deref(&self) -> &T {

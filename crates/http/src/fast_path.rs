@@ -1,7 +1,7 @@
-//! Where a request first lands.
+//! The first handler of every request, which takes transactions past the router.
 //!
-//! Nearly all of a busy node's requests send a transaction. Those go straight to their handler, past
-//! the router and its layers, each of which costs every request an allocation and a copy.
+//! Nearly all of a busy node's requests send a transaction. Those go straight to their handler,
+//! because each of the router's layers costs a request an allocation and a copy.
 
 use std::sync::Arc;
 
@@ -16,18 +16,18 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use marrowgate_api::ErrorCode;
 
-use super::bugs::contain_async;
+use super::panics::contain_async;
 use super::reply::Refused;
 use super::{Api, reply, submit};
 
 const SUBMIT: &str = "/v1/transactions";
 
-pub(super) struct Front {
+pub(super) struct FastPath {
     api: Arc<Api>,
     router: TowerToHyperService<Router>,
 }
 
-impl Front {
+impl FastPath {
     pub(super) fn new(api: Arc<Api>, router: Router) -> Self {
         Self { api, router: TowerToHyperService::new(router) }
     }
