@@ -36,18 +36,18 @@ plant() {
     fi
 }
 
-plant skipped-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps + 2)/'
-plant repeated-step P5Steps ledger/src/steps.rs 's/live.progress.steps + 1)/live.progress.steps)/'
-plant early-write P2Landing ledger/src/calls.rs \
+plant skipped-step P5Steps ledger/src/engine/steps.rs 's/live.progress.steps + 1)/live.progress.steps + 2)/'
+plant repeated-step P5Steps ledger/src/engine/steps.rs 's/live.progress.steps + 1)/live.progress.steps)/'
+plant early-write P2Landing ledger/src/engine/calls.rs \
     's/self.stage_credits(&mut execution.host.effects)?;/self.world.accounts.credit_all(std::mem::take(\&mut execution.host.effects.credits).merged())?;/'
-plant dropped-waiting-call WaitingCalls ledger/src/rules2/release.rs '/block.park(parked, Lane::Long/d'
-plant unkept-place WaitingCalls ledger/src/rules2/places.rs 's/^    Ok(has_own_place(world, call.contract, call.sender)?/    Ok(granted/'
-plant outbid-reservation P4Pace ledger/src/rules2/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'
-plant forgotten-contract-lock P3Lock ledger/src/world.rs 's/Ok(!is_clear || self.lock(contract)?.is_some())/Ok(!is_clear)/'
-plant starved-computation P4Pace ledger/src/steps.rs 's/if live.group == due {/if false {/'
-plant free-work P6OnePiece ledger/src/steps.rs \
+plant dropped-waiting-call WaitingCalls ledger/src/engine/scheduler/release.rs '/block.park(parked, Lane::Long/d'
+plant unkept-place WaitingCalls ledger/src/engine/scheduler/places.rs 's/^    Ok(has_own_place(world, call.contract, call.sender)?/    Ok(granted/'
+plant outbid-reservation P4Pace ledger/src/engine/scheduler/places.rs 's/is_unreserved: !is_reserved/is_unreserved: true/'
+plant forgotten-contract-lock P3Lock ledger/src/world/mod.rs 's/Ok(!is_clear || self.lock(contract)?.is_some())/Ok(!is_clear)/'
+plant starved-computation P4Pace ledger/src/engine/steps.rs 's/if live.group == due {/if false {/'
+plant free-work P6OnePiece ledger/src/engine/steps.rs \
     's/self.end(&live.call, Entry::Updated, progress,/self.end(\&live.call, Entry::Updated, Progress { fuel: live.progress.fuel, ..progress },/'
-plant reused-nonce P7Money ledger/src/transactions.rs '/accounts.use_nonce(sender, nonce)?;/d'
+plant reused-nonce P7Money ledger/src/engine/transactions.rs '/accounts.use_nonce(sender, nonce)?;/d'
 plant unsynced-inbox Acknowledged replica/src/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
 plant unsynced-vote DoubleVote store/src/votes.rs 's/Ok(writer.sync()?)/Ok(writer.flush()?)/'
 plant unsynced-final Served store/src/log/write.rs 's/^        appender.sync()?;$/appender.flush()?;/'

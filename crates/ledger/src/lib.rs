@@ -6,68 +6,49 @@
 //!
 //! Results depend on the genesis and the blocks alone. No transaction can make a block fail: an
 //! `Err` from this crate is always a [`Fault`] of this node.
+//!
+//! The crate is built in layers. Each imports only from those above it in this table, which a test checks.
+//!
+//! | Layer | Job |
+//! | --- | --- |
+//! | `fault`, `failure`, `receipt` | what can come of a transaction or of a block |
+//! | `rules` | each version of the rules, as data |
+//! | `world` | the state's tables and their layout under the root |
+//! | `runtime` | runs one call |
+//! | `engine` | applies one block, under the current rules |
+//! | `migrate` | brings a state of earlier rules to later ones |
+//! | `legacy` | the code that only earlier rules run |
+//! | `chain` | chooses the rules for a block, and seals its [`State`] |
+//! | `query` | answers questions about a state |
+//! | [`sandbox`] | a chain in memory, for tests |
 
-mod accounts;
-mod admission;
-mod answer;
-mod apply;
-mod authority;
-mod block;
-mod calls;
-mod charter;
-mod contracts;
-pub mod costs;
-mod effort;
-mod execution;
-mod facts;
+mod chain;
+mod engine;
 mod failure;
 mod fault;
-mod footprint;
-mod forecast;
-mod hindsight;
-mod host;
-mod layers;
-mod ledger;
-mod lines;
-mod lookups;
-mod namesakes;
-mod parked;
-mod prepaid;
-mod progress;
-mod proof;
+mod legacy;
+mod migrate;
+mod query;
 mod receipt;
-mod request;
-mod row_index;
-mod rows;
-mod rules1;
-mod rules2;
-mod rules3;
+mod rules;
+mod runtime;
 pub mod sandbox;
-mod schedule;
-mod simulation;
-mod state;
-mod steps;
-mod stores;
-mod supply;
-mod table;
-mod terms;
-mod transactions;
-mod upgrade;
 mod world;
 
-pub use admission::{Admission, Refusal, check_chain};
-pub use apply::Begun;
-pub use charter::MAX_RESERVATIONS;
-pub use contracts::BadModule;
-pub use costs::NONCE_WORD_UNITS;
-pub use facts::{Halt, MAX_HALTS};
+pub use chain::apply::Begun;
+pub use chain::state::{Account, Contract, State};
+pub use engine::ledger::{Landing, Ledger};
 pub use failure::{BadReservation, Cause, Failure, Limit};
 pub use fault::{Fault, Result};
-pub use ledger::{Landing, Ledger};
 pub use marrowgate_vm::{Module, StackFrame, Trap};
-pub use progress::{Computation, Line, OpenCall};
-pub use proof::{BadProof, BalanceProof};
+pub use query::admission::{Admission, Refusal, check_chain};
+pub use query::progress::{Computation, Line, OpenCall};
+pub use query::proof::{BadProof, BalanceProof};
+pub use query::simulation::{Burden, Simulation};
 pub use receipt::{CallReceipt, Entry, Event, Kind, Outcome, Receipt, Repeat, Status, Wait};
-pub use simulation::{Burden, Simulation};
-pub use state::{Account, Contract, State};
-pub use terms::Board;
+pub use rules::costs;
+pub use rules::costs::NONCE_WORD_UNITS;
+pub use runtime::modules::BadModule;
+pub use world::charter::MAX_RESERVATIONS;
+pub use world::facts::{Halt, MAX_HALTS};
+pub use world::terms::Board;

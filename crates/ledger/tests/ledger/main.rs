@@ -13,6 +13,7 @@ mod fairness;
 mod golden;
 mod host;
 mod landing;
+mod layers;
 mod memory;
 mod namesakes;
 mod outlook;

@@ -1,0 +1,241 @@
+//! The state after a block, and what it says about accounts and contracts.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use marrowgate_state::Tree;
+use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Params, Rules, Timestamp, TxId};
+use marrowgate_vm::Module;
+
+use crate::chain::versions::bring_to;
+use crate::world::World;
+use crate::world::accounts::NonceUse;
+use crate::world::storage::Space;
+use crate::{Board, Fault, Halt, Ledger, Limit, Result};
+
+/// The state after one block. It never changes, and a clone shares it.
+#[derive(Clone)]
+pub struct State(Arc<Sealed>);
+
+struct Sealed {
+    ledger: Ledger,
+    tree: Tree,
+    root: Hash,
+    world: World,
+    /// A world of earlier rules, as the next block will find it.
+    upgraded: Mutex<Option<World>>,
+}
+
+/// What the state says about an address.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Account {
+    /// Its balance, published credits included and reserves for open calls left out.
+    pub balance: Amount,
+    /// One past the highest used nonce below 2^32.
+    pub next_nonce: Nonce,
+    /// Whether it is a contract.
+    pub is_contract: bool,
+    /// The computation that holds its lock.
+    pub locked_by: Option<TxId>,
+    /// The calls in its line.
+    pub waiting: u64,
+}
+
+/// A deployed contract.
+#[derive(Clone)]
+pub struct Contract {
+    /// Who deployed it.
+    pub deployer: Address,
+    /// The BLAKE3 digest of its code.
+    pub code_hash: Hash,
+    /// The contracts whose storage it may read.
+    pub reads: Vec<Address>,
+    /// Its code, loaded.
+    pub module: Module,
+    /// Who may stop its computations: an account, or a contract whose board then decides.
+    pub authority: Option<Address>,
+    /// The board that it declares.
+    pub board: Option<Board>,
+    /// Its computations that were cancelled or stopped.
+    pub cancels: u64,
+    /// Whether a reservation holds it.
+    pub reserved: bool,
+}
+
+impl Ledger {
+    /// The state of block 0.
+    pub fn genesis_state(&self) -> Result<State> {
+        State::seal(self, World::genesis(self.genesis(), self.store())?)
+    }
+
+    /// A state that was checkpointed or synced.
+    pub fn open_state(&self, root: Hash) -> Result<State> {
+        State::open(self, self.store().open(root).ok_or(Fault::UnknownRoot(root))?)
+    }
+}
+
+impl State {
+    pub(crate) fn seal(ledger: &Ledger, mut world: World) -> Result<Self> {
+        Self::open(ledger, world.commit()?)
+    }
+
+    /// Every state is read back from its tree, so a node that restarts has nothing less.
+    pub(crate) fn open(ledger: &Ledger, tree: Tree) -> Result<Self> {
+        let (root, world) = (tree.root(), World::open(ledger.genesis(), &tree)?);
+        Ok(Self(Arc::new(Sealed {
+            ledger: ledger.clone(),
+            tree,
+            root,
+            world,
+            upgraded: Mutex::default(),
+        })))
+    }
+
+    /// A copy to read or to build on.
+    pub(crate) fn world(&self) -> World {
+        self.0.world.clone()
+    }
+
+    /// A copy as a block that names `rules` finds it.
+    pub(crate) fn world_under(&self, rules: Rules) -> Result<World> {
+        let mut world = self.world();
+        bring_to(&mut world, rules, self.ledger().modules())?;
+        Ok(world)
+    }
+
+    /// A copy under the current rules, which any call that starts from now on runs under.
+    pub(crate) fn current_world(&self) -> Result<World> {
+        if self.rules() == Rules::CURRENT {
+            return Ok(self.world());
+        }
+        // Readers who come together wait for one move, and do not each make it.
+        let mut upgraded = self.0.upgraded.lock().unwrap_or_else(PoisonError::into_inner);
+        match &*upgraded {
+            Some(world) => Ok(world.clone()),
+            None => Ok(upgraded.insert(self.world_under(Rules::CURRENT)?).clone()),
+        }
+    }
+
+    /// The rules of its block. A chain's first block brings its genesis to the current ones.
+    pub fn rules(&self) -> Rules {
+        self.0.world.charter.rules
+    }
+
+    /// The parameters of the next block.
+    pub fn params(&self) -> &Params {
+        &self.0.world.charter.params
+    }
+
+    /// Who may make reservations.
+    pub fn steward(&self) -> Address {
+        self.0.world.charter.steward
+    }
+
+    /// The groups of contracts for each of which a place is kept.
+    pub fn reservations(&self) -> &[Vec<Address>] {
+        &self.0.world.charter.reservations
+    }
+
+    /// The halts that it remembers, in order.
+    pub fn halts(&self) -> Result<Vec<Halt>> {
+        self.0.world.facts.halts_after(Timestamp::ZERO).map(|halt| Ok(halt?)).collect()
+    }
+
+    /// The ledger that made it.
+    pub fn ledger(&self) -> &Ledger {
+        &self.0.ledger
+    }
+
+    /// The hash of everything in it.
+    pub fn root(&self) -> Hash {
+        self.0.root
+    }
+
+    /// Its block's height.
+    pub fn height(&self) -> Height {
+        self.0.world.height
+    }
+
+    /// Its block's time.
+    pub fn time(&self) -> Timestamp {
+        self.0.world.time
+    }
+
+    /// The tree to checkpoint.
+    pub fn tree(&self) -> &Tree {
+        &self.0.tree
+    }
+
+    /// The published credits that are not folded yet.
+    pub fn unfolded_credits(&self) -> u64 {
+        self.0.world.accounts.layers.header.published
+    }
+
+    /// An address's balance, which is 0 if it was never used.
+    pub fn balance(&self, address: Address) -> Result<Amount> {
+        self.0.world.accounts.clone().balance(address)
+    }
+
+    /// All that the state says about an address.
+    pub fn account(&self, address: Address) -> Result<Account> {
+        let mut world = self.world();
+        Ok(Account {
+            balance: world.accounts.balance(address)?,
+            next_nonce: world.accounts.next_nonce(address)?,
+            is_contract: world.contracts.get(address.0)?.is_some(),
+            locked_by: world.lock(address)?,
+            waiting: world.lines.length(address)?,
+        })
+    }
+
+    /// Whether a transaction or a cancel has used the nonce.
+    pub fn nonce_used(&self, sender: Address, nonce: Nonce) -> Result<bool> {
+        Ok(self.0.world.accounts.clone().nonce(sender, nonce)? == NonceUse::Used)
+    }
+
+    /// Whether a new call to the contract would find it locked, or find a line.
+    pub fn would_wait(&self, contract: Address) -> Result<bool> {
+        self.world().would_wait(contract)
+    }
+
+    /// The contract at an address.
+    pub fn contract(&self, address: Address) -> Result<Option<Contract>> {
+        let mut world = self.current_world()?;
+        let Some(row) = world.contracts.get(address.0)?.cloned() else { return Ok(None) };
+        Ok(Some(Contract {
+            deployer: row.deployer,
+            code_hash: row.code.hash,
+            module: self.ledger().modules().of(&row.code)?,
+            cancels: row.cancels(),
+            authority: row.standing.and_then(|standing| standing.authority),
+            reads: row.reads,
+            board: world.board(address)?,
+            reserved: world.charter.reservation(address).is_some(),
+        }))
+    }
+
+    /// The module that a new call of the contract runs.
+    pub fn code(&self, contract: Address) -> Result<Option<Vec<u8>>> {
+        let mut contracts = self.current_world()?.contracts;
+        let Some(row) = contracts.get(contract.0)? else { return Ok(None) };
+        Ok(Some(row.code.blob.read()?.to_vec()))
+    }
+
+    /// The root of all that has landed in a contract's storage.
+    pub fn storage_root(&self, contract: Address) -> Result<Option<Hash>> {
+        Ok(self.0.world.contracts.clone().get(contract.0)?.map(|row| row.storage.root()))
+    }
+
+    /// A value that has landed in a contract's storage.
+    pub fn storage(&self, contract: Address, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let mut contracts = self.0.world.contracts.clone();
+        let row = contracts.get(contract.0)?.filter(|_| key.len() <= Limit::KeyBytes.most());
+        let Some(row) = row else { return Ok(None) };
+        Ok(row.storage.get(&Space::Data.key(key))?.map(|value| value.bytes))
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "State {:.12} at height {}", self.root(), self.height())
+    }
+}

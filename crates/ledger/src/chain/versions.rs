@@ -1,0 +1,32 @@
+//! Chooses the code for each version of the rules, and the migrations that lead to it.
+
+use marrowgate_types::Rules;
+
+use crate::Result;
+use crate::engine::procedures::Procedures;
+use crate::legacy::{rules1, rules2};
+use crate::migrate::{migrate, to_rules_3};
+use crate::rules::{BAD_RULES, Rulebook};
+use crate::runtime::modules::Modules;
+use crate::world::World;
+
+pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
+    match rules {
+        Rules::FIRST => Ok(&rules1::PROCEDURES),
+        Rules::SECOND => Ok(&rules2::PROCEDURES),
+        Rules::CURRENT => Ok(const { &Procedures::with(to_rules_3::SUCCESSION) }),
+        _ => Err(BAD_RULES),
+    }
+}
+
+/// Makes a committed world what a block that names `rules` finds.
+pub(super) fn bring_to(world: &mut World, rules: Rules, modules: &Modules) -> Result<()> {
+    let from = world.charter.rules;
+    if from > rules {
+        return Err(BAD_RULES);
+    }
+    if from < rules {
+        migrate(world, Rulebook::of(rules)?, procedures(rules)?, modules)?;
+    }
+    Ok(())
+}

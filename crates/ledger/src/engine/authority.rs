@@ -1,0 +1,121 @@
+//! The transactions that only some may send: a contract's authority, and the chain's steward.
+//!
+//! None of them runs code or joins a line, so each works while its contract is locked.
+
+use std::sync::Arc;
+
+use marrowgate_types::{Address, TxId};
+
+use crate::engine::block::Block;
+use crate::failure::BadReservation;
+use crate::world::terms::Board;
+use crate::{Cause, Result};
+
+/// What an action came to, or why it failed.
+pub(crate) type Verdict<T = ()> = std::result::Result<T, Cause>;
+
+impl Block {
+    /// Who holds a contract's authority, unless there is no such contract.
+    fn authority(&mut self, contract: Address) -> Result<Verdict<Option<Address>>> {
+        let row = self.world.contracts.get(contract.0)?;
+        let authority = row.map(|row| row.standing.as_ref().and_then(|it| it.authority));
+        Ok(authority.ok_or(Cause::NoSuchContract { address: contract }))
+    }
+
+    /// Counts the sender's wish to stop a computation, and ends it if that makes enough. Gives the
+    /// approvals so far, and how many it takes. Only those who are members now count.
+    pub(crate) fn stop(
+        &mut self,
+        sender: Address,
+        contract: Address,
+        computation: TxId,
+        by: TxId,
+    ) -> Result<Verdict<(u8, u8)>> {
+        let Board { members, threshold, .. } = match self.authority(contract)? {
+            Err(cause) => return Ok(Err(cause)),
+            Ok(None) => Board::default(),
+            Ok(Some(holder)) => self.world.board(holder)?.unwrap_or(Board {
+                members: vec![holder],
+                threshold: 1,
+                goes_first: false,
+            }),
+        };
+        if !members.contains(&sender) {
+            return Ok(Err(Cause::NotAuthority));
+        }
+        let live = self.world.schedule.rows.get(contract.0)?;
+        if live.is_none_or(|live| live.call.id != computation) {
+            return Ok(Err(Cause::NotOpen));
+        }
+        let live = self.world.schedule.live(contract)?;
+        live.stoppers.retain(|stopper| *stopper != sender && members.contains(stopper));
+        live.stoppers.push(sender);
+        let approvals = u8::try_from(live.stoppers.len()).expect("it ends at its threshold");
+        if approvals >= threshold {
+            let (caller, nonce) = (live.call.sender, live.call.nonce);
+            self.interrupt(caller, nonce, Cause::Stopped { by })?;
+        }
+        Ok(Ok((approvals, threshold)))
+    }
+
+    pub(crate) fn set_authority(
+        &mut self,
+        sender: Address,
+        contract: Address,
+        next: Option<Address>,
+    ) -> Result<Verdict> {
+        match self.authority(contract)? {
+            Err(cause) => return Ok(Err(cause)),
+            Ok(holder) if holder != Some(sender) => return Ok(Err(Cause::NotAuthority)),
+            Ok(_) => {}
+        }
+        self.world.contract_mut(contract)?.standing.get_or_insert_default().authority = next;
+        Ok(Ok(()))
+    }
+
+    fn require_steward(&self, sender: Address) -> Verdict {
+        let steward = self.world.charter.steward;
+        (sender == steward).then_some(()).ok_or(Cause::NotSteward { steward })
+    }
+
+    pub(crate) fn reserve(&mut self, sender: Address, contracts: &[Address]) -> Result<Verdict> {
+        for &address in contracts {
+            if self.world.contracts.get(address.0)?.is_none() {
+                return Ok(Err(Cause::NoSuchContract { address }));
+            }
+        }
+        let mut group = contracts.to_vec();
+        group.sort();
+        group.dedup();
+        let reserved = self
+            .require_steward(sender)
+            .and_then(|()| self.add_reservation(group).map_err(Cause::CannotReserve));
+        Ok(reserved)
+    }
+
+    fn add_reservation(&mut self, group: Vec<Address>) -> std::result::Result<(), BadReservation> {
+        let charter = Arc::make_mut(&mut self.world.charter);
+        let most = charter.most_reservations();
+        if charter.reservations.contains(&group) {
+            Ok(())
+        } else if group.is_empty() {
+            Err(BadReservation::Empty)
+        } else if let Some(&contract) = group.iter().find(|it| charter.reservation(**it).is_some())
+        {
+            Err(BadReservation::Taken { contract })
+        } else if charter.reservations.len() as u64 >= most {
+            Err(BadReservation::NoRoom { most })
+        } else {
+            charter.reservations.push(group);
+            Ok(())
+        }
+    }
+
+    pub(crate) fn unreserve(&mut self, sender: Address, contract: Address) -> Verdict {
+        self.require_steward(sender)?;
+        let absent = Cause::CannotReserve(BadReservation::Absent { contract });
+        let position = self.world.charter.reservation(contract).ok_or(absent)?;
+        Arc::make_mut(&mut self.world.charter).reservations.remove(position);
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! A block while it is applied.
+//!
+//! Folding, continuations and the calls that leave their lines come first, from the parent state
+//! alone, so that they can run ahead of the slot. Then come the new transactions. Each part has an
+//! offer of effort of its own, so none can crowd out another.
+
+use marrowgate_types::{Address, Amount, Continuation, Fuel, Timestamp};
+
+use crate::engine::ledger::Ledger;
+use crate::engine::procedures::Procedures;
+use crate::rules::costs::TRANSFER;
+use crate::runtime::effort::Effort;
+use crate::runtime::modules::HeldCode;
+use crate::world::World;
+use crate::{Outcome, Result};
+
+/// A first run can write to every page of its memory, and pays nothing for their hashing. This is
+/// 64 MiB, or 32 pages for each of 500 computations that start together.
+const NEW_FROZEN_PAGES: usize = 16_384;
+
+/// If fewer calls than this were released ahead of the slot, the rest follow the new transactions,
+/// as far as effort lasts. More would delay those transactions.
+pub(crate) const OWED_RELEASES: u64 = 4_096;
+
+/// A step that effort has cut short, and that extensions go on with.
+#[derive(Clone, Copy)]
+pub(crate) struct Unfinished {
+    pub(crate) contract: Address,
+    /// Its place among the block's continuations.
+    pub(crate) position: usize,
+    /// What is left of its offer.
+    pub(crate) fuel: Fuel,
+}
+
+/// A block while it is applied.
+#[derive(Clone)]
+pub(crate) struct Block {
+    pub(crate) ledger: Ledger,
+    pub(crate) procedures: &'static Procedures,
+    /// The time of the block before it, unless that is the genesis.
+    pub(crate) parent_time: Option<Timestamp>,
+    pub(crate) world: World,
+    pub(crate) outcome: Outcome,
+    pub(crate) continuations: Vec<Continuation>,
+    pub(crate) unfinished: Option<Unfinished>,
+    /// What the fee account gets when the block ends.
+    pub(crate) fees: Amount,
+    /// What a call's first run is offered.
+    pub(crate) first_step: Fuel,
+    /// The places that calls may still take. One that a cancel frees is free from the next block
+    /// on, which bounds the freezing in a block.
+    pub(crate) free_places: u64,
+    /// The memory pages that new computations may still freeze. Then no more places are given.
+    pub(crate) pages_to_freeze: usize,
+    pub(crate) effort: Effort,
+    /// The effort that the lines have had ahead of the slot.
+    pub(crate) lines_had: u64,
+    /// What the bytes that were made ahead of the slot count as.
+    pub(crate) ahead_on_bytes: u64,
+    /// How many calls may be released after the new transactions.
+    pub(crate) owed_releases: u64,
+    /// The most effort for each unit that a new call has had beyond all estimate.
+    pub(crate) dearest_unit: u64,
+    pub(crate) code: HeldCode,
+}
+
+impl Block {
+    /// The block that follows `world`, with its credits folded.
+    pub(crate) fn after(
+        ledger: &Ledger,
+        mut world: World,
+        procedures: &'static Procedures,
+    ) -> Result<Self> {
+        let (charter, parent_time) =
+            (world.charter.clone(), (world.height.0 > 0).then_some(world.time));
+        let (params, rates) = (&charter.params, &world.rulebook.rates);
+        (world.height, world.time) = (world.height.next(), params.next_slot_start(world.time));
+        // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
+        let twice_staged = 2 * params.block_units.to_fuel().0 / TRANSFER.base.0;
+        world.accounts.fold(twice_staged.min((procedures.most_folded)(params)))?;
+        Ok(Self {
+            ledger: ledger.clone(),
+            procedures,
+            parent_time,
+            world,
+            outcome: Outcome::default(),
+            continuations: Vec::new(),
+            unfinished: None,
+            fees: Amount::ZERO,
+            first_step: (procedures.first_run)(params).to_fuel(),
+            free_places: 0,
+            pages_to_freeze: NEW_FROZEN_PAGES,
+            effort: Effort::new(rates, 0),
+            lines_had: 0,
+            ahead_on_bytes: 0,
+            owed_releases: OWED_RELEASES,
+            dearest_unit: 0,
+            code: HeldCode::default(),
+        })
+    }
+
+    /// Pays the fee account, and gives the world after the block.
+    pub(crate) fn close(mut self) -> Result<(World, Outcome)> {
+        self.world.accounts.credit(self.ledger.genesis().fee_account, self.fees)?;
+        Ok((self.world, self.outcome))
+    }
+}

@@ -1,0 +1,238 @@
+//! The life of a call: parked, started, frozen, stepped, and ended by landing, failure or cancel.
+//!
+//! Until it lands, a call changes no balance and no storage. While it is live its contract is
+//! locked, so the balance that it pinned can only have grown, and the landing cannot overdraw.
+
+use marrowgate_types::{Address, Fuel, Hash, Nonce, TxId};
+
+use crate::engine::block::Block;
+use crate::runtime::execution::{Ending, Execution, frozen_effects};
+use crate::runtime::host::{Effects, Host};
+use crate::world::Location;
+use crate::world::layers::{MAX_DIRECT_CREDITS, Stage};
+use crate::world::lines::{Lane, NO_LINE, Turn};
+use crate::world::parked::Parked;
+use crate::world::prepaid::{Prepaid, Progress, least_fuel};
+use crate::world::schedule::{Group, Live};
+use crate::world::table::numbered;
+use crate::{Cause, Entry, Failure, Kind, Landing, Receipt, Result, Status};
+
+impl Block {
+    /// Puts a call at the back of a lane. If its line is new, that has `turn`.
+    pub(crate) fn park(&mut self, parked: Parked, lane: Lane, turn: Turn) -> Result<()> {
+        let (key, contract) = (parked.call.key(), parked.call.contract);
+        let ticket = self.world.lines.push(parked, lane, turn)?;
+        self.world.open_calls.set(key, Some(Location::Waiting { contract, ticket }));
+        Ok(())
+    }
+
+    /// The first call of a lane, which is known to have one.
+    pub(crate) fn head(&mut self, contract: Address, lane: Lane) -> Result<(u64, Parked)> {
+        self.world.lines.calls(contract, lane)?.head()?.cloned().ok_or(NO_LINE)
+    }
+
+    /// Prepares and runs a call whose contract is unlocked, and commits it if it ends. Otherwise it
+    /// is long, and gives its execution, which has left no trace until [`Self::make_live`].
+    pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
+        let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
+        let mut for_size = Fuel::ZERO;
+        let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
+            for_size = code.least_fuel();
+            if call.pins.is_some() {
+                progress.fuel = least_fuel(code, call.tip, call.max_units);
+            }
+            self.code.module(self.ledger.modules(), code, &mut self.effort)
+        })?;
+        let mut execution = match prepared {
+            Ok(execution) => execution,
+            Err(cause) => {
+                return self
+                    .fail(call, Entry::Included, progress, None, cause.into())
+                    .map(|()| None);
+            }
+        };
+        let ending = execution.run_in_block(self.first_step, call.max_units, &mut self.effort)?;
+        execution.spend(&mut self.effort, for_size);
+        let Some(ending) = ending else { return Ok(Some(execution)) };
+        progress.fuel = progress.fuel.max(execution.fuel_used());
+        self.end(call, Entry::Included, progress, execution, ending).map(|()| None)
+    }
+
+    /// Gives a long call a place, and locks its contract.
+    pub(crate) fn make_live(&mut self, call: &Prepaid, execution: Execution) -> Result<()> {
+        let progress =
+            Progress { started: Some(self.world.height), steps: 0, fuel: execution.fuel_used() };
+        self.pages_to_freeze = self.pages_to_freeze.saturating_sub(execution.dirty_pages());
+        self.free_places =
+            if self.pages_to_freeze == 0 { 0 } else { self.free_places.saturating_sub(1) };
+        let group = self.world.schedule.join();
+        self.freeze(call.clone(), group, Vec::new(), progress, execution)?;
+        self.world.lines.set_turn(call.contract, Turn::Locked { computation: call.id })?;
+        self.world.open_calls.set(call.key(), Some(Location::Running { contract: call.contract }));
+        self.report(call, Entry::Included, Status::Running, progress);
+        Ok(())
+    }
+
+    /// Ends the sender's open call with this nonce, if there is one, and gives its id.
+    pub(crate) fn interrupt(
+        &mut self,
+        sender: Address,
+        nonce: Nonce,
+        cause: Cause,
+    ) -> Result<Option<TxId>> {
+        let key = numbered(sender, nonce.0);
+        let (call, progress, layer) = match self.world.open_calls.get(key)?.copied() {
+            None => return Ok(None),
+            Some(Location::Waiting { contract, ticket }) => {
+                let call = self.world.lines.line(contract)?.get(ticket)?;
+                // A stranger's cancels must not be able to void what a board has approved.
+                if self.world.board(contract)?.is_some_and(|board| board.members.contains(&sender))
+                {
+                    self.count_cancel(contract)?;
+                }
+                let was_first = self.world.lines.remove(contract, ticket)?;
+                (self.procedures.refile)(&mut self.world, contract, was_first)?;
+                self.world.open_calls.set(key, None);
+                // It has had a run that found no place, and will never pay for the one that counts.
+                let tried =
+                    if Lane::of(ticket) == Lane::Long { self.first_step } else { Fuel::ZERO };
+                let fuel = tried.min(call.max_units.to_fuel());
+                (call, Progress { fuel, ..Progress::default() }, None)
+            }
+            Some(Location::Running { contract }) => {
+                let live = self.world.schedule.live(contract)?.clone();
+                self.count_cancel(contract)?;
+                self.unlock(&live)?;
+                (live.call, live.progress, frozen_effects(&live.frozen)?.layer)
+            }
+        };
+        self.fail(&call, Entry::Updated, progress, layer, cause.into())?;
+        Ok(Some(call.id))
+    }
+
+    fn count_cancel(&mut self, contract: Address) -> Result<()> {
+        if let Some(standing) = &mut self.world.contract_mut(contract)?.standing {
+            standing.cancels += 1;
+        }
+        Ok(())
+    }
+
+    /// Moves the credits to the call's layer once they are too many to keep at hand.
+    pub(crate) fn stage_credits(&mut self, effects: &mut Effects) -> Result<()> {
+        if effects.credits.merged().len() > MAX_DIRECT_CREDITS {
+            let (layers, mut credits) =
+                (&mut self.world.accounts.layers, std::mem::take(&mut effects.credits));
+            let far_loads = layers.far_loads(effects.layer, &mut credits)?;
+            self.effort.spend(self.world.rulebook.rates.far_load * far_loads);
+            effects.layer = Some(layers.stage(effects.layer, credits)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn freeze(
+        &mut self,
+        call: Prepaid,
+        group: Group,
+        stoppers: Vec<Address>,
+        progress: Progress,
+        mut execution: Execution,
+    ) -> Result<Hash> {
+        self.effort.spend_on_freezing(execution.dirty_pages());
+        self.stage_credits(&mut execution.host.effects)?;
+        let (transfers, last_step) = (execution.host.effects.transfers, self.world.height);
+        let (contract, frozen) = (call.contract, execution.freeze()?);
+        let hash = frozen.root();
+        let live = Live { call, progress, last_step, transfers, group, frozen, stoppers };
+        self.world.schedule.rows.set(contract.0, Some(live));
+        Ok(hash)
+    }
+
+    pub(crate) fn unlock(&mut self, live: &Live) -> Result<()> {
+        self.world.schedule.leave(live.call.contract, live.group);
+        self.world.open_calls.set(live.call.key(), None);
+        (self.procedures.refile)(&mut self.world, live.call.contract, false)
+    }
+
+    /// Lands everything that the call did, or nothing.
+    pub(crate) fn end(
+        &mut self,
+        call: &Prepaid,
+        entry: Entry,
+        progress: Progress,
+        Execution { host: Host { mut effects, stores, .. }, code_hash, .. }: Execution,
+        ending: Ending,
+    ) -> Result<()> {
+        if let Err(failure) = ending {
+            return self.fail(call, entry, progress, effects.layer, failure);
+        }
+        let row = self.world.contract_mut(call.contract)?;
+        stores.land(&mut row.storage)?;
+        if code_hash != row.code.hash {
+            (self.procedures.succession.convert_storage)(
+                &mut self.world,
+                self.ledger.modules(),
+                call.contract,
+                code_hash,
+            )?;
+        }
+        let accounts = &mut self.world.accounts;
+        if let Some(watcher) = self.ledger.landing_watcher() {
+            let mut credits = effects.credits.clone();
+            effects.layer.into_iter().try_for_each(|it| accounts.layers.list(it, &mut credits))?;
+            let credits = credits.merged().to_vec();
+            watcher(Landing { call: call.id, contract: call.contract, value: call.value, credits });
+        }
+        accounts.credit(call.contract, call.value)?;
+        accounts.debit(call.contract, effects.paid)?;
+        accounts.credit_all(effects.credits.merged())?;
+        if let Some(layer) = effects.layer {
+            accounts.layers.end(layer, Stage::Published)?;
+        }
+        if let Kind::Call(details) =
+            &mut self.settle(call, entry, Status::Succeeded, progress)?.kind
+        {
+            (details.output, details.events) = (effects.output, effects.events);
+        }
+        Ok(())
+    }
+
+    fn fail(
+        &mut self,
+        call: &Prepaid,
+        entry: Entry,
+        progress: Progress,
+        layer: Option<u64>,
+        failure: Failure,
+    ) -> Result<()> {
+        if let Some(layer) = layer {
+            self.world.accounts.layers.end(layer, Stage::Dropped)?;
+        }
+        self.world.accounts.credit(call.sender, call.value)?;
+        self.settle(call, entry, Status::failed(failure), progress)?;
+        Ok(())
+    }
+
+    /// Splits the prepaid units between the fee account and the sender.
+    fn settle(
+        &mut self,
+        call: &Prepaid,
+        entry: Entry,
+        status: Status,
+        progress: Progress,
+    ) -> Result<&mut Receipt> {
+        let (genesis, used) = (self.ledger.genesis(), progress.fuel.to_units());
+        self.fees += call.cost(genesis, used);
+        self.world.accounts.credit(call.sender, call.cost(genesis, call.max_units - used))?;
+        Ok(self.report(call, entry, status, progress))
+    }
+
+    pub(crate) fn report(
+        &mut self,
+        call: &Prepaid,
+        entry: Entry,
+        status: Status,
+        progress: Progress,
+    ) -> &mut Receipt {
+        self.outcome.receipts.push_mut(call.receipt(self.ledger.genesis(), entry, status, progress))
+    }
+}

@@ -1,0 +1,98 @@
+//! One chain's rules, bound to one node's store.
+
+use std::sync::{Arc, OnceLock};
+
+use marrowgate_state::Store;
+use marrowgate_types::{Address, Amount, ChainId, Genesis, TxId};
+
+use crate::runtime::modules::Modules;
+
+/// Makes states from blocks. It holds no state of its own, so it serves every fork.
+#[derive(Clone)]
+pub struct Ledger(Arc<Shared>);
+
+struct Shared {
+    genesis: Genesis,
+    chain: ChainId,
+    store: Store,
+    modules: Modules,
+    step_watcher: OnceLock<StepWatcher>,
+    landing_watcher: OnceLock<LandingWatcher>,
+}
+
+type StepWatcher = Box<dyn Fn(TxId, u64) + Send + Sync>;
+
+type LandingWatcher = Box<dyn Fn(Landing) + Send + Sync>;
+
+/// The money that a call moved as it succeeded, which its receipt does not show.
+#[derive(Debug, Clone)]
+pub struct Landing {
+    /// The call.
+    pub call: TxId,
+    /// The contract.
+    pub contract: Address,
+    /// What the sender attached for it.
+    pub value: Amount,
+    /// What it paid to each account.
+    pub credits: Vec<(Address, Amount)>,
+}
+
+impl Ledger {
+    /// The ledger of a genesis that has passed [`Genesis::check`].
+    pub fn new(genesis: &Genesis, store: Store) -> Self {
+        let (modules, step_watcher) = (Modules::new(&genesis.params), OnceLock::new());
+        let (genesis, chain) = (genesis.clone(), genesis.chain());
+        Self(Arc::new(Shared {
+            genesis,
+            chain,
+            store,
+            modules,
+            step_watcher,
+            landing_watcher: OnceLock::new(),
+        }))
+    }
+
+    /// Has `watcher` called inside every continuation, with its computation and step number: when
+    /// its instructions have run, and before it freezes or lands. Only the first watcher counts.
+    pub fn watch_steps(&self, watcher: impl Fn(TxId, u64) + Send + Sync + 'static) {
+        self.0.step_watcher.get_or_init(|| Box::new(watcher));
+    }
+
+    /// Has `watcher` told of every call that succeeds. Listing a long call's credits takes as long
+    /// as reading all unfolded ones, so this is not for a ledger that a block waits for.
+    pub fn watch_landings(&self, watcher: impl Fn(Landing) + Send + Sync + 'static) {
+        self.0.landing_watcher.get_or_init(|| Box::new(watcher));
+    }
+
+    pub(crate) fn landing_watcher(&self) -> Option<&LandingWatcher> {
+        self.0.landing_watcher.get()
+    }
+
+    pub(crate) fn in_step(&self, computation: TxId, step: u64) {
+        self.0.step_watcher.get().inspect(|watcher| watcher(computation, step));
+    }
+
+    /// The chain's genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    /// The store that holds its states.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub(crate) fn chain(&self) -> ChainId {
+        self.0.chain
+    }
+
+    pub(crate) fn modules(&self) -> &Modules {
+        &self.0.modules
+    }
+}
+
+impl std::fmt::Debug for Ledger {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Ledger of {}", self.chain())
+    }
+}

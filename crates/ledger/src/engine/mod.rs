@@ -1,0 +1,14 @@
+//! Applies one block to a world: its transactions, the steps of its computations, and its lines.
+//!
+//! This is the engine of the current rules. Where an earlier version ran other code, a block calls
+//! it through its [`Procedures`](procedures::Procedures).
+
+mod authority;
+pub(crate) mod block;
+mod calls;
+mod cancels;
+pub(crate) mod ledger;
+pub(crate) mod procedures;
+pub(crate) mod scheduler;
+mod steps;
+pub(crate) mod transactions;

@@ -1,0 +1,92 @@
+//! The code in which versions of the rules differ.
+//!
+//! The engine lies below the migrations and the earlier versions, so it reaches them through this
+//! table. A difference that a number or a flag can express belongs in the `Rulebook`.
+
+use marrowgate_types::{Address, Hash, Params, Transaction, Units};
+
+use crate::Result;
+use crate::engine::block::Block;
+use crate::engine::cancels;
+use crate::engine::scheduler::{places, queues, release, shares};
+use crate::rules::Rulebook;
+use crate::runtime::modules::{BadModule, Modules};
+use crate::world::World;
+use crate::world::facts::Halt;
+use crate::world::prepaid::Prepaid;
+use crate::world::schedule::Live;
+use crate::world::terms::{Standing, declared_types};
+
+/// A new contract's standing, and the types that it declares.
+pub(crate) type Accepted = std::result::Result<(Option<Standing>, Option<Vec<u8>>), BadModule>;
+
+/// How one version of the rules replaces the treasury modules of earlier releases.
+pub(crate) struct Succession {
+    /// The module that runs in place of a released one, in a contract that exists or is deployed.
+    pub(crate) successor: fn(Hash) -> Option<&'static [u8]>,
+    /// Converts what a replaced module, known by its hash, has stored in a contract. That is done in
+    /// the migration, and again when a call that was frozen across it lands its own copy of the storage.
+    pub(crate) convert_storage: fn(&mut World, &Modules, Address, Hash) -> Result<()>,
+}
+
+/// The functions that one version of the rules applies a block with.
+pub(crate) struct Procedures {
+    pub(crate) succession: Succession,
+    /// The most that a block folds, beside what the last one staged.
+    pub(crate) most_folded: fn(&Params) -> u64,
+    /// What a call's first run is offered.
+    pub(crate) first_run: fn(&Params) -> Units,
+    /// The computations of a committed world, in the order in which they get spare units.
+    pub(crate) queue: fn(&mut World) -> Result<Vec<Live>>,
+    /// Runs the continuations and takes calls out of their lines, ahead of the slot.
+    pub(crate) ahead: fn(&mut Block) -> Result<()>,
+    /// Puts a block's transactions in the order in which they run.
+    pub(crate) order: fn(Vec<&Transaction>) -> Vec<&Transaction>,
+    /// All that follows once the block's time and transactions are known.
+    pub(crate) finish: fn(&mut Block, &[&Transaction]) -> Result<()>,
+    /// Judges a module, given the contract's address and its deployer.
+    pub(crate) accept: fn(&Modules, &Rulebook, &[u8], Address, Address) -> Accepted,
+    /// Runs or parks a call that a block holds for the first time.
+    pub(crate) hold: fn(&mut Block, Prepaid, &[u8]) -> Result<()>,
+    /// Gives a contract's line its turn anew, once its lock has lifted or a call in it has changed.
+    /// It is told whether the first call of a lane has left.
+    pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,
+}
+
+impl Procedures {
+    /// The engine's own functions.
+    pub(crate) const fn with(succession: Succession) -> Self {
+        Self {
+            succession,
+            most_folded: shares::most_folded,
+            first_run: Params::first_run_units,
+            queue: places::queue,
+            ahead: shares::ahead,
+            order: cancels::first,
+            finish,
+            accept,
+            hold: release::hold,
+            refile: |world, contract, _| queues::refile(world, contract, 0),
+        }
+    }
+}
+
+fn finish(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
+    if let Some(from) = block.parent_time {
+        let gap = Halt { from, until: block.world.time };
+        block.world.facts.note_gap(gap, &block.world.charter.params)?;
+    }
+    shares::apply_new(block, transactions)
+}
+
+fn accept(
+    modules: &Modules,
+    rulebook: &Rulebook,
+    code: &[u8],
+    contract: Address,
+    deployer: Address,
+) -> Accepted {
+    let module = modules.load_new(code, rulebook)?;
+    let standing = Standing::new(contract, modules.board_of(&module)?, Some(deployer));
+    Ok((Some(standing), declared_types(&module).map_err(BadModule::Section)?))
+}

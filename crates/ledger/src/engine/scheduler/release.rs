@@ -1,0 +1,222 @@
+//! Which calls run in a block: new ones that need not wait, and those that leave their lines.
+//!
+//! Reserved contracts have their share first. The other lines are served in three orders, each
+//! with the same effort: the oldest call, which bounds every wait by what came before it; the
+//! least effort had, which keeps a short line from waiting for a long one; and the highest tip.
+
+use marrowgate_types::{Address, Amount, Hash, Units};
+
+use super::estimates;
+use super::places::{finds_place, has_open_place, is_kept_free};
+use super::queues::refile;
+use crate::engine::block::Block;
+use crate::world::lines::{Lane, Queue, Turn};
+use crate::world::parked::Parked;
+use crate::world::prepaid::{Pins, Prepaid, Progress};
+use crate::{Entry, Result, Status, Wait};
+
+/// The effort that a line may use before the next has its turn.
+const TURN: u64 = 1_000_000;
+/// Finding a line, and putting it back in the queues.
+const TURN_CHANGE: u64 = 30_000;
+
+/// Once new calls have had half of their effort, one runs only if this many like it would fit. So
+/// dear calls leave the rest to cheap ones, wherever those lie in the block.
+const ROOM: u64 = 16;
+/// Ordinary writes count as up to this many times the estimate of their call.
+const SURPRISE: u64 = 4;
+
+/// Says whether the call began. Otherwise it is long, and its run has left no trace.
+fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Result<bool> {
+    block.effort.spend(estimates::of_call(input));
+    let Some(execution) = block.first_run(call, input)? else { return Ok(true) };
+    let has_place = finds_place(block, call, granted)?;
+    if has_place {
+        let board = block.world.board(call.contract)?;
+        let began_on_board = board.is_some_and(|board| board.members.contains(&call.sender));
+        let mut call = call.clone();
+        call.pins = call.pins.map(|pins| Pins { began_on_board, ..pins });
+        block.make_live(&call, execution)?;
+    }
+    Ok(has_place)
+}
+
+/// Runs a new call if there is effort for it and nothing goes before it, and otherwise parks it.
+pub(crate) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
+    let (contract, world) = (call.contract, &mut block.world);
+    let row = world.contracts.get(contract.0)?;
+    let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
+    let (code_hash, cancels, bytes_to_load) = row.unwrap_or((Hash::ZERO, 0, 0));
+    let most = estimates::of_first_run(world, bytes_to_load, call.max_units);
+    let units = call.max_units.min(block.first_step.to_units()).0;
+    let needed = (ROOM * most).max(2 * block.dearest_unit * units);
+    let has_room = block.effort.left() > needed.min(block.effort.offered() / 2);
+    let (unit_price, position) =
+        (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
+    let (prices, began_on_board) = (world.charter.rules, false);
+    call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
+    // A call to no contract has no line to wait in, and fails at once.
+    let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
+        let (left, before) = (block.effort.left(), block.effort.unforeseen());
+        let began = begin(block, &call, input, false)?;
+        // Nothing foretells a run's bytes or depth. So the first such run must not take the second
+        // half, and later calls are judged by it.
+        let (unforeseen, quarter) =
+            (block.effort.unforeseen() - before, block.effort.offered() / 4);
+        if unforeseen > SURPRISE * most {
+            block.dearest_unit = block.dearest_unit.max(unforeseen / units.max(1));
+        }
+        if left > 2 * quarter && unforeseen > quarter {
+            block.effort.restore_quarter();
+        }
+        if began {
+            return Ok(());
+        }
+        (Lane::Long, Wait::Place)
+    } else {
+        let board = world.board(contract)?.filter(|board| board.goes_first);
+        let goes_first = board.is_some_and(|board| board.members.contains(&call.sender));
+        let wait =
+            world.lock(contract)?.map_or(Wait::Line, |computation| Wait::Lock { computation });
+        (if goes_first { Lane::Board } else { Lane::Plain }, wait)
+    };
+    // A call before it runs in its place, so new calls do not slow a moving line.
+    block.owed_releases += u64::from(wait == Wait::Line);
+    block.report(&call, Entry::Parked, Status::Waiting(wait), Progress::default());
+    block.park(Parked { call, input: input.to_vec() }, lane, Turn::UNFILED)?;
+    refile(&mut block.world, contract, 0)
+}
+
+/// Runs the first call of a lane, and says whether it began. The caller refiles the line.
+fn run_head(block: &mut Block, contract: Address, lane: Lane, granted: bool) -> Result<bool> {
+    let (ticket, parked) = block.head(contract, lane)?;
+    let call = &parked.call;
+    let began = begin(block, call, &parked.input, granted)?;
+    if began && block.world.lock(contract)?.is_none() {
+        block.world.open_calls.set(call.key(), None);
+    } else if !began && lane == Lane::Long {
+        return Ok(false);
+    } else if !began {
+        block.report(call, Entry::Updated, Status::Waiting(Wait::Place), Progress::default());
+        block.park(parked, Lane::Long, Turn::UNFILED)?;
+    }
+    block.world.lines.remove(contract, ticket).map(|_| began)
+}
+
+/// Whether `next` would have won the turn in this order as `first` did. Otherwise a small call
+/// could win turns for dear ones behind it.
+fn shares_turn(order: Queue, first: Terms, next: Terms, least_step: Units) -> bool {
+    match order {
+        Queue::ByTip => next.tip >= first.tip,
+        Queue::ByShare => next.max_units <= first.max_units.max(least_step),
+        _ => true,
+    }
+}
+
+/// What a call is ranked by, beside its age.
+#[derive(Clone, Copy)]
+struct Terms {
+    tip: Amount,
+    max_units: Units,
+}
+
+/// Runs a line's ready calls for about `length` of effort, and at most `most` of them. Loading
+/// cannot be cut short, so the line may also run calls for as long as that took.
+fn take_turn(
+    block: &mut Block,
+    contract: Address,
+    order: Queue,
+    length: u64,
+    most: &mut u64,
+) -> Result<()> {
+    let (spent, loading) = (block.effort.spent(), block.effort.loading());
+    let (least_step, mut first) = (block.world.charter.params.step_units, None);
+    let rulebook = block.world.rulebook;
+    while block.world.lock(contract)?.is_none()
+        && let Some(line) = block.world.lines.line_mut(contract)?
+        && let Some(lane) = line.ready_lane(rulebook)?
+        && let Some((_, Parked { call, .. })) = line.lane_mut(lane).head()?
+        && let next = (Terms { tip: call.tip, max_units: call.max_units })
+        && shares_turn(order, *first.get_or_insert(next), next, least_step)
+    {
+        run_head(block, contract, lane, false)?;
+        *most -= 1;
+        block.owed_releases = block.owed_releases.saturating_sub(1);
+        let length = length + 2 * (block.effort.loading() - loading);
+        if *most == 0 || !block.effort.is_on_offer() || block.effort.spent() - spent >= length {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Serves the ready lines until the offer is used, or `most` calls have run.
+pub(crate) fn release(block: &mut Block, mut most: u64) -> Result<()> {
+    // Each order with the effort that it has had. No line joins one meanwhile.
+    let mut orders = vec![(0, Queue::ByAge), (0, Queue::ByShare), (0, Queue::ByTip)];
+    while most > 0
+        && block.effort.is_on_offer()
+        && let Some(&mut (ref mut had, order)) = orders.iter_mut().min_by_key(|(had, _)| *had)
+    {
+        let lines = &mut block.world.lines;
+        let Some(contract) = lines.first(order, &[])? else {
+            orders.retain(|(_, other)| *other != order);
+            continue;
+        };
+        let by_share = order == Queue::ByShare;
+        if let (true, Turn::Open { ready: Some((_, share)), .. }) =
+            (by_share, lines.line(contract)?.turn)
+        {
+            lines.header.count = lines.header.count.max(share.served);
+        }
+        let before = block.effort.spent();
+        take_turn(block, contract, order, TURN, &mut most)?;
+        block.effort.spend(TURN_CHANGE);
+        let spent = block.effort.spent() - before;
+        *had += spent;
+        refile(&mut block.world, contract, if by_share { spent } else { 0 })?;
+    }
+    Ok(())
+}
+
+/// Gives each reserved contract an equal part of `effort`, and one call at least.
+pub(crate) fn serve_reserved(block: &mut Block, effort: u64) -> Result<()> {
+    let mut busy = Vec::new();
+    for &contract in block.world.charter.clone().reservations.iter().flatten() {
+        busy.extend(block.world.lines.rows.get(contract.0)?.map(|_| contract));
+    }
+    let length = effort / busy.len().max(1) as u64;
+    for contract in busy {
+        block.effort.offer(length);
+        // Whoever sent the first call that waits for a place, it is tried: a removed officer's then
+        // fails, and does not keep the board from the place.
+        while let Some(Turn::Open { claim: Some(_), .. }) =
+            block.world.lines.rows.get(contract.0)?.map(|it| it.turn)
+            && block.effort.is_on_offer()
+            && is_kept_free(&mut block.world, contract)?
+            && run_head(block, contract, Lane::Long, false)?
+        {
+            refile(&mut block.world, contract, 0)?;
+        }
+        take_turn(block, contract, Queue::ByAge, length, &mut { u64::MAX })?;
+        refile(&mut block.world, contract, 0)?;
+    }
+    Ok(())
+}
+
+/// Offers each open place once, by turns to the highest tip and to the longest wait.
+pub(crate) fn grant_places(block: &mut Block) -> Result<()> {
+    for _ in 0..block.free_places {
+        let Some(contract) = block.world.lines.next_claimant()? else { break };
+        if block.free_places == 0
+            || !block.effort.is_on_offer()
+            || !has_open_place(&mut block.world)?
+        {
+            break;
+        }
+        block.world.lines.header.age_is_next ^= true;
+        run_head(block, contract, Lane::Long, true)?;
+        refile(&mut block.world, contract, 0)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Continuations: which computations step in a block, and each step apart from its commit.
+//!
+//! The spare units go to one computation at a time, so that locks lift early. They may be more than
+//! any slot has time for at the worst, so a step also ends when its offer of effort is spent. A
+//! least step is never cut short.
+
+use marrowgate_types::{Amount, Continuation, Fuel, Hash, Params, Units};
+
+use crate::engine::block::{Block, Unfinished};
+use crate::runtime::execution::{Ending, Execution};
+use crate::world::prepaid::Progress;
+use crate::world::schedule::Live;
+use crate::{Entry, Result};
+
+/// A timed step looks at the effort after this much, which is 9 ms at the worst, or sooner if
+/// less is on offer.
+const SLICE: Units = Units(2_000);
+
+/// What came of running a computation.
+pub(crate) struct Stepped {
+    /// The new frozen hash, unless it ended.
+    after: Option<Hash>,
+    taken: Fuel,
+    is_cut_short: bool,
+}
+
+impl Block {
+    /// Runs the steps that are due. Each counts as at least a least step, which bounds their number.
+    /// Effort ends none unless the block `is_timed`.
+    pub(crate) fn run_continuations(&mut self, is_timed: bool) -> Result<()> {
+        let Params { block_units, step_units, max_live, .. } = self.world.charter.params;
+        let (due, members) = self.world.schedule.due(self.world.height);
+        let mut spare = block_units - Units(members * step_units.0);
+        let queue = (self.procedures.queue)(&mut self.world)?;
+        let is_favoured = queue.first().map_or(Ok(false), |first| self.is_favoured(first))?;
+        if !is_favoured {
+            self.effort.offer(self.effort.left() / members.max(1));
+        }
+        for live in queue {
+            let units = if live.group == due { spare + step_units } else { spare };
+            if units < step_units {
+                continue;
+            }
+            let (computation, step) = (live.call.id, live.progress.steps + 1);
+            let (contract, before) = (live.call.contract, live.frozen.root());
+            let Stepped { after, taken, is_cut_short } =
+                self.step(live, step, units.to_fuel(), is_timed)?;
+            if is_cut_short && is_favoured {
+                let (position, fuel) = (self.continuations.len(), units.to_fuel() - taken);
+                self.unfinished = Some(Unfinished { contract, position, fuel });
+            }
+            let passes_on = after.is_none() && (!is_timed || self.effort.is_on_offer());
+            spare = if passes_on { units - taken.to_units().max(step_units) } else { Units::ZERO };
+            self.continuations.push(Continuation { computation, step, units, before, after });
+        }
+        self.free_places = max_live.saturating_sub(self.world.schedule.count());
+        Ok(())
+    }
+
+    /// One that neither tips nor is reserved would have every node's idle time for next to nothing.
+    /// So it gets no extension, and no more effort than each guaranteed step might claim.
+    fn is_favoured(&mut self, Live { call, .. }: &Live) -> Result<bool> {
+        Ok(call.tip > Amount::ZERO || self.world.is_reserved(call)?)
+    }
+
+    /// Goes on with a step that was cut short. It stays one step.
+    pub(crate) fn resume_step(&mut self) -> Result<()> {
+        let Some(unfinished) = self.unfinished.take() else { return Ok(()) };
+        let live = self.world.schedule.live(unfinished.contract)?.clone();
+        let step = live.progress.steps;
+        let Stepped { after, taken, is_cut_short } =
+            self.step(live, step, unfinished.fuel, true)?;
+        self.continuations[unfinished.position].after = after;
+        self.unfinished =
+            is_cut_short.then(|| Unfinished { fuel: unfinished.fuel - taken, ..unfinished });
+        Ok(())
+    }
+
+    /// Thaws a computation, runs it as step number `step`, and commits what came of it.
+    pub(crate) fn step(
+        &mut self,
+        live: Live,
+        step: u64,
+        offer: Fuel,
+        is_timed: bool,
+    ) -> Result<Stepped> {
+        let row = self.world.contract(live.call.contract)?;
+        let mut execution = Execution::thaw(&live.frozen, live.call.prices(), |hash| {
+            self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
+        })?;
+        let (ending, is_cut_short) = if is_timed {
+            self.run_timed(&mut execution, offer, live.call.max_units)?
+        } else {
+            (execution.run(offer, live.call.max_units)?, false)
+        };
+        self.ledger.in_step(live.call.id, step);
+        let progress = Progress { steps: step, fuel: execution.fuel_used(), ..live.progress };
+        let taken = progress.fuel - live.progress.fuel;
+        Ok(Stepped {
+            after: self.commit_step(live, progress, execution, ending)?,
+            taken,
+            is_cut_short,
+        })
+    }
+
+    /// Runs a step until its offer or the effort is spent, and says whether the effort cut it short.
+    /// This reads and writes nothing but the execution and the effort.
+    fn run_timed(
+        &mut self,
+        execution: &mut Execution,
+        offer: Fuel,
+        max_units: Units,
+    ) -> Result<(Option<Ending>, bool)> {
+        let least = self.world.charter.params.step_units.to_fuel();
+        let slice = SLICE.to_fuel().min(self.effort.sure_fuel()).max(least);
+        // A call pays for no depth that it has made itself, so a slice could make 100 MB.
+        let piece = if self.effort.footprint.is_some() { least } else { slice };
+        let (start, mut slice_end) = (execution.fuel_used(), slice);
+        loop {
+            let taken = execution.fuel_used() - start;
+            let (left, left_of_slice) = (offer - taken, slice_end - taken);
+            let fuel = piece.min(left).min(left_of_slice);
+            let ending = execution.run_in_block(fuel, max_units, &mut self.effort)?;
+            let is_dear = execution.spend_on_slice(&mut self.effort);
+            if ending.is_some() || fuel == left {
+                return Ok((ending, false));
+            }
+            if (fuel == left_of_slice || is_dear) && !self.effort.is_on_offer() {
+                return Ok((None, true));
+            }
+            if fuel == left_of_slice {
+                slice_end = execution.fuel_used() - start + slice;
+            }
+        }
+    }
+
+    fn commit_step(
+        &mut self,
+        live: Live,
+        progress: Progress,
+        mut execution: Execution,
+        ending: Option<Ending>,
+    ) -> Result<Option<Hash>> {
+        let Some(ending) = ending else {
+            return self
+                .freeze(live.call, live.group, live.stoppers, progress, execution)
+                .map(Some);
+        };
+        self.unlock(&live)?;
+        if ending.is_ok() {
+            self.stage_credits(&mut execution.host.effects)?;
+        }
+        self.end(&live.call, Entry::Updated, progress, execution, ending).map(|()| None)
+    }
+}

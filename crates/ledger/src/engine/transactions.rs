@@ -1,0 +1,271 @@
+//! A transaction's first block: its nonce, its fee, and its action.
+//!
+//! One whose nonce is used does nothing at all. Any other uses up its nonce and pays for its size,
+//! as far as its sender can, whatever else becomes of it.
+
+use marrowgate_state::Value;
+use marrowgate_types::{Action, Address, Amount, Genesis, Hash, Nonce, Transaction, Units};
+
+use crate::engine::authority::Verdict;
+use crate::engine::block::Block;
+use crate::world::accounts::{NonceUse, share_word};
+use crate::world::contracts::{Code, ContractRow};
+use crate::world::lines::Lane;
+use crate::world::prepaid::{Prepaid, plain_fee, reserve};
+use crate::world::rows::WARMED_ROWS;
+use crate::world::storage::Space;
+use crate::world::table::numbered;
+use crate::world::terms::TYPES_KEY;
+use crate::world::{Location, World};
+use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
+
+/// What a transaction costs before its action runs.
+pub(crate) struct Bill {
+    /// For its size and nonce words.
+    units: Units,
+    pub(crate) fee: Amount,
+    /// The fee and all that the action moves or reserves, unless that overflows.
+    pub(crate) total: Option<Amount>,
+}
+
+impl Bill {
+    /// The bill, unless the transaction's nonce is used.
+    pub(crate) fn of(
+        genesis: &Genesis,
+        world: &mut World,
+        transaction: &Transaction,
+    ) -> Result<Option<Self>> {
+        let (body, charter) = (transaction.body(), &world.charter);
+        let unit_price = charter.params.unit_price;
+        let mut units = match world.accounts.nonce(body.sender, body.nonce)? {
+            NonceUse::Used => return Ok(None),
+            NonceUse::Unused => transaction.size_units(),
+            NonceUse::OpensWord => transaction.size_units() + NONCE_WORD_UNITS,
+        };
+        let moved = match &body.action {
+            Action::Transfer { amount, .. } => Some(*amount),
+            Action::Deploy { .. }
+            | Action::Stop { .. }
+            | Action::Reserve { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => Some(Amount::ZERO),
+            &Action::TopUp { nonce, max_units, tip } => {
+                match world.open_call(body.sender, nonce)? {
+                    Some(call) => call.raised(genesis, max_units, tip).map(|(_, added)| added),
+                    None => Some(Amount::ZERO),
+                }
+            }
+            Action::Call(call) => reserve(unit_price, call),
+            Action::Cancel { nonce } => {
+                let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;
+                if opens_word && !share_word(*nonce, body.nonce) {
+                    units += NONCE_WORD_UNITS;
+                }
+                // A sender whose money is all reserved must be able to get it back, so a cancel
+                // that ends a call pays afterwards, out of the refund.
+                if world.open_calls.get(numbered(body.sender, nonce.0))?.is_some() {
+                    let fee = plain_fee(unit_price, units);
+                    return Ok(Some(Self { units, fee, total: Some(Amount::ZERO) }));
+                }
+                Some(Amount::ZERO)
+            }
+        };
+        let fee = plain_fee(unit_price, units);
+        Ok(Some(Self { units, fee, total: moved.and_then(|moved| moved.checked_add(fee)) }))
+    }
+}
+
+/// The sender, and the recipient if it is a transfer.
+fn accounts_of(transaction: &Transaction) -> [Address; 2] {
+    let body = transaction.body();
+    [body.sender, if let Action::Transfer { to, .. } = body.action { to } else { body.sender }]
+}
+
+impl Block {
+    /// Applies a block's transactions. Their calls run as far as effort is on offer.
+    pub(crate) fn apply_all(&mut self, transactions: &[&Transaction]) -> Result<()> {
+        self.world.accounts.rows.reserve(transactions.len());
+        self.world.accounts.rows.prefetch(transactions.iter().map(|it| it.body().sender))?;
+        self.outcome.receipts.reserve(transactions.len());
+        let mut named = Vec::new();
+        for group in transactions.chunks(WARMED_ROWS / 2) {
+            named.clear();
+            named.extend(group.iter().map(|it| accounts_of(it)));
+            std::hint::black_box(
+                group.iter().fold(0, |all, it| all ^ it.id().0[0] ^ it.size_bytes() as u8),
+            );
+            self.world.accounts.rows.warm(named.as_flattened());
+            group.iter().try_for_each(|transaction| self.apply(transaction))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply(&mut self, transaction: &Transaction) -> Result<()> {
+        let body = transaction.body();
+        let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
+        let Some(bill) = Bill::of(self.ledger.genesis(), &mut self.world, transaction)? else {
+            self.outcome.repeats.push(Repeat { id, sender, nonce });
+            return Ok(());
+        };
+        self.world.accounts.use_nonce(sender, nonce)?;
+        let mut fee = bill.fee;
+        let mut kind = None;
+        let verdict = match (self.take_payment(transaction, &bill)?, &body.action) {
+            (Some(cause), _) => {
+                fee = self.world.accounts.debit_up_to(sender, fee)?;
+                Err(cause)
+            }
+            (None, Action::Transfer { to, amount }) => {
+                Ok(self.world.accounts.credit(*to, *amount)?)
+            }
+            (None, Action::Deploy { code, reads }) => {
+                self.deploy(Address::of_contract(sender, nonce), sender, code, reads)?
+            }
+            (None, Action::Call(call)) => {
+                self.fees += fee;
+                let now = (self.world.height, self.world.time);
+                let prepaid = Prepaid::new(transaction, call, bill.units, now);
+                return (self.procedures.hold)(self, prepaid, &call.input);
+            }
+            (None, &Action::Cancel { nonce: named }) => {
+                let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
+                kind = Some(Kind::Cancel { nonce: named, ended });
+                if ended.is_some() {
+                    fee = self.world.accounts.debit_up_to(sender, fee)?;
+                    Ok(())
+                } else {
+                    self.use_up(sender, named, nonce)?
+                }
+            }
+            (None, &Action::TopUp { nonce, max_units, tip }) => {
+                self.top_up(sender, nonce, max_units, tip)?
+            }
+            (None, &Action::Stop { contract, computation }) => {
+                self.stop(sender, contract, computation, id)?.map(|(approvals, threshold)| {
+                    kind = Some(Kind::Stop { computation, approvals, threshold });
+                })
+            }
+            (None, Action::Reserve { contracts }) => self.reserve(sender, contracts)?,
+            (None, &Action::Unreserve { contract }) => self.unreserve(sender, contract),
+            (None, &Action::SetAuthority { contract, authority }) => {
+                self.set_authority(sender, contract, authority)?
+            }
+        };
+        self.fees += fee;
+        let kind = kind.unwrap_or_else(|| self.kind_at_first(transaction, fee));
+        let status = verdict.map_or_else(Status::failed, |()| Status::Succeeded);
+        let (entry, units) = (Entry::Included, bill.units);
+        self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
+        Ok(())
+    }
+
+    /// Takes the bill's total, or takes nothing and says why the transaction fails.
+    fn take_payment(&mut self, transaction: &Transaction, bill: &Bill) -> Result<Option<Cause>> {
+        let body = transaction.body();
+        if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
+            return Ok(Some(Cause::Expired { at }));
+        }
+        let Some(needed) = bill.total else { return Ok(Some(Cause::AmountOverflow)) };
+        let short = self.world.accounts.try_debit(body.sender, needed)?;
+        Ok(short.map(|available| Cause::CannotPay { needed, available }))
+    }
+
+    /// What its receipt says before its action has done anything.
+    fn kind_at_first(&self, transaction: &Transaction, fee: Amount) -> Kind {
+        let body = transaction.body();
+        match &body.action {
+            Action::Transfer { .. } => Kind::Transfer,
+            Action::Deploy { .. } => {
+                Kind::Deploy { contract: Address::of_contract(body.sender, body.nonce) }
+            }
+            Action::Call(call) => Kind::Call(Box::new(CallReceipt {
+                contract: call.contract,
+                method: call.method.clone(),
+                held: self.world.height,
+                started: None,
+                steps: 0,
+                used: Units::ZERO,
+                prepaid: fee,
+                refund: Amount::ZERO,
+                output: Vec::new(),
+                events: Vec::new(),
+            })),
+            &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
+            &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },
+            &Action::Stop { computation, .. } => {
+                Kind::Stop { computation, approvals: 0, threshold: 1 }
+            }
+            Action::Reserve { .. } => Kind::Reserve,
+            Action::Unreserve { .. } => Kind::Unreserve,
+            Action::SetAuthority { .. } => Kind::SetAuthority,
+        }
+    }
+
+    fn deploy(
+        &mut self,
+        contract: Address,
+        deployer: Address,
+        code: &[u8],
+        reads: &[Address],
+    ) -> Result<Verdict> {
+        for &address in reads {
+            if self.world.contracts.get(address.0)?.is_none() {
+                return Ok(Err(Cause::NoSuchContract { address }));
+            }
+        }
+        let code = (self.procedures.succession.successor)(Hash::of(code)).unwrap_or(code);
+        let Ok((standing, types)) = (self.procedures.accept)(
+            self.ledger.modules(),
+            self.world.rulebook,
+            code,
+            contract,
+            deployer,
+        ) else {
+            return Ok(Err(Cause::BadModule));
+        };
+        if standing.is_some() {
+            self.world.facts.add_contracts([contract])?;
+        }
+        let (store, reads) = (self.ledger.store(), reads.to_vec());
+        let (code, mut storage) = (Code::new(store, code)?, store.tree());
+        if let Some(types) = types {
+            storage.insert(&Space::Data.key(TYPES_KEY), Value::new(types))?;
+        }
+        let row = ContractRow { deployer, reads, code, storage, standing, former: Vec::new() };
+        self.world.contracts.set(contract.0, Some(row));
+        Ok(Ok(()))
+    }
+
+    /// A cancel whose nonce is `own` names a nonce that has no open call.
+    fn use_up(&mut self, sender: Address, named: Nonce, own: Nonce) -> Result<Verdict> {
+        if named != own && self.world.accounts.nonce(sender, named)? == NonceUse::Used {
+            return Ok(Err(Cause::NothingToCancel));
+        }
+        self.world.accounts.use_nonce(sender, named).map(Ok)
+    }
+
+    /// The bill has taken what this adds to the call's reserve.
+    fn top_up(
+        &mut self,
+        sender: Address,
+        nonce: Nonce,
+        units: Units,
+        tip: Amount,
+    ) -> Result<Verdict> {
+        let Some(call) = self.world.open_call(sender, nonce)? else {
+            return Ok(Err(Cause::NotOpen));
+        };
+        let (call, _) = call.raised(self.ledger.genesis(), units, tip).expect("it was billed");
+        match self.world.open_calls.get(call.key())?.copied() {
+            Some(Location::Waiting { contract, ticket }) => {
+                self.world.lines.calls(contract, Lane::of(ticket))?.replace(ticket, &call)?;
+                (self.procedures.refile)(&mut self.world, contract, false)?;
+            }
+            _ => {
+                let live = self.world.schedule.live(call.contract)?;
+                live.call = call;
+            }
+        }
+        Ok(Ok(()))
+    }
+}

@@ -1,0 +1,7 @@
+//! The code that only earlier versions of the rules run, to replay their stored blocks.
+//!
+//! Nothing here may change a result: the roots of released chains depend on it. When the engine
+//! stops doing what a released version did, the old code moves here.
+
+pub(crate) mod rules1;
+pub(crate) mod rules2;

@@ -1,0 +1,67 @@
+//! Migrates a state to later rules, which also puts new treasury modules in the released ones' place.
+//!
+//! A migration runs inside the first block of those rules, on whichever parent that has. It rewrites
+//! no open call, no account, and no storage but a little of a treasury's. Its time follows the number
+//! of contracts and lines, and of treasuries' payments and departures.
+
+mod released;
+pub(crate) mod to_rules_2;
+pub(crate) mod to_rules_3;
+
+use std::sync::Arc;
+
+use marrowgate_types::{Address, Rules};
+
+use crate::engine::procedures::Procedures;
+use crate::rules::Rulebook;
+use crate::runtime::modules::Modules;
+use crate::world::World;
+use crate::world::contracts::Code;
+use crate::world::lines::LinesHeader;
+use crate::world::terms::Standing;
+use crate::{Fault, Result};
+
+/// Brings a committed world of earlier rules to those of `to`, which run by `procedures`.
+pub(crate) fn migrate(
+    world: &mut World,
+    to: &'static Rulebook,
+    procedures: &Procedures,
+    modules: &Modules,
+) -> Result<()> {
+    let succession = &procedures.succession;
+    world.rulebook = to;
+    let from = std::mem::replace(&mut Arc::make_mut(&mut world.charter).rules, to.rules);
+    if to.sets_namesakes_aside {
+        world.accounts.rows.set_namesakes_aside();
+    }
+    let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
+    for row in world.contracts.rows(&[]) {
+        let (address, mut row) = row?;
+        let (successor, mut board) = ((succession.successor)(row.code.hash), None);
+        if successor.is_none() && from > Rules::FIRST {
+            continue;
+        }
+        if let Some(successor) = successor {
+            let code = Code::new(&store, successor)?;
+            board = modules.board_of(&modules.of(&code)?).map_err(|_| Fault::Corrupt("module"))?;
+            replaced.push((Address(address), row.code.hash));
+            row.former.push(std::mem::replace(&mut row.code, code));
+        }
+        // The users of a contract of rules 1 were promised nobody who could end their calls.
+        row.standing.get_or_insert_with(|| Standing::new(Address(address), board, None));
+        world.contracts.set(address, Some(row));
+        addresses.push(Address(address));
+    }
+    replaced.into_iter().try_for_each(|(contract, writer)| {
+        (succession.convert_storage)(world, modules, contract, writer)
+    })?;
+    if from == Rules::FIRST {
+        world.facts.add_contracts(addresses)?;
+        // A call that waited for a place tries again, and may now fit its first run.
+        world.lines.header = LinesHeader::default();
+        for line in world.lines.rows.rows(&[]) {
+            (procedures.refile)(world, Address(line?.0), false)?;
+        }
+    }
+    world.commit().map(drop)
+}

@@ -1,0 +1,37 @@
+//! The treasury modules of each release, known by their hashes.
+
+use marrowgate_types::Hash;
+
+/// The hashes of a release's register, fund and ballots.
+pub(super) struct Released(pub(super) [&'static str; 3]);
+
+/// One of a treasury's contracts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    Register,
+    Fund,
+    Ballots,
+}
+
+impl Released {
+    /// The part whose module has this hash.
+    pub(super) fn part(&self, code_hash: Hash) -> Option<Part> {
+        let at =
+            self.0.iter().position(|hex| hex.parse::<Hash>().is_ok_and(|it| it == code_hash))?;
+        Some([Part::Register, Part::Fund, Part::Ballots][at])
+    }
+}
+
+/// Release 0.1.0.
+pub(super) const FIRST: Released = Released([
+    "5db5999a3fe2144c91431b313b5bdd7171caecc14271c181768a1e2b906454db",
+    "9b3df2d4b0a7261960deb4ca287f57e99462bccceaf811121b3d1bf20e7f28e2",
+    "f9dd9ed74f34482b6c6c1139d7ab1f3a736283de41524da9e4df1d5669728d11",
+]);
+
+/// Release 0.2.0.
+pub(super) const SECOND: Released = Released([
+    "f3051594aa2c595b6beaadaef8e5c24bcbbb010f266dd9db976c160616534f3f",
+    "326a809fa1c49a94bb41c587928dd4841fe1233b1b3c97a9368a5b059b1be4e8",
+    "0ee54be1252673d7ab9de5c24c11c785a92b92ea13cc786087e04c97e8ca578a",
+]);

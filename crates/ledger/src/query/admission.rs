@@ -1,0 +1,183 @@
+//! Whether a node should accept a transaction. This is advice: a block may hold any transaction.
+
+use std::collections::BTreeMap;
+
+use marrowgate_types::{
+    Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
+};
+
+use crate::engine::transactions::Bill;
+use crate::world::World;
+use crate::{BadModule, Result, State};
+
+/// Why a transaction would do nothing, or fail before its action ran. Amounts are in base units.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("it was signed for chain {found}, and this is chain {expected}: sign it again")]
+    WrongChain { expected: ChainId, found: ChainId },
+    #[error("the sender has already used nonce {nonce}: look that transaction up, or use another")]
+    NonceUsed { nonce: Nonce },
+    #[error("it expired at {at} ms: sign it again with a later time, or none")]
+    Expired { at: Timestamp },
+    #[error(
+        "it needs {needed} base units, and the sender has {available} beside their pending \
+         transactions: add money, or send less"
+    )]
+    CannotPay { needed: Amount, available: Amount },
+    #[error("its amount and fee add up to more than 128 bits can hold: lower them")]
+    AmountOverflow,
+    #[error("the module cannot be deployed: {0}")]
+    BadModule(BadModule),
+}
+
+/// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
+pub fn check_chain(
+    expected: ChainId,
+    transaction: &Transaction,
+) -> std::result::Result<(), Refusal> {
+    let found = transaction.body().chain;
+    (found == expected).then_some(()).ok_or(Refusal::WrongChain { expected, found })
+}
+
+/// An [`Admission`] forgets its rows when it has this many, which is 8 MiB or so.
+const MAX_REMEMBERED_ROWS: usize = 1 << 16;
+
+/// Nobody pays for validating a module that is then refused. So once an [`Admission`] has refused
+/// this much code, it takes deployments unseen, and a bad one pays for its size and fails in a block.
+const MAX_REFUSED_CODE_BYTES: usize = 2 * MAX_CODE_BYTES;
+
+/// Judges transactions against one state. It remembers the rows that it reads, so a sender's later
+/// transactions cost no walk through the tree.
+pub struct Admission {
+    state: State,
+    world: World,
+    refused_code_bytes: usize,
+    /// The members of every reserved contract's board, with its reservation, once they have been read.
+    officers: Option<BTreeMap<Address, usize>>,
+}
+
+impl Admission {
+    /// Judges against `state`.
+    pub fn new(state: &State) -> Self {
+        Self { state: state.clone(), world: state.world(), refused_code_bytes: 0, officers: None }
+    }
+
+    /// The state that it judges against.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Reads the senders of the transactions that will be judged next, in one pass.
+    pub fn expect<'a>(&mut self, next: impl IntoIterator<Item = &'a Transaction>) -> Result<()> {
+        if self.world.cached_rows() >= MAX_REMEMBERED_ROWS {
+            self.world = self.state.world();
+        }
+        let senders = next.into_iter().map(|transaction| transaction.body().sender);
+        self.world.accounts.rows.prefetch(senders)
+    }
+
+    /// Whether a new call to the contract would wait for a lock. A line that is only being released
+    /// moves as fast as blocks can fill it, so its calls are ordinary ones.
+    pub fn would_wait(&mut self, contract: Address) -> Result<bool> {
+        Ok(self.world.lock(contract)?.is_some())
+    }
+
+    /// The position of the reservation that a call may use, which gives it a share of each block.
+    pub fn reservation(&mut self, transaction: &Transaction) -> Result<Option<usize>> {
+        let body = transaction.body();
+        let Action::Call(call) = &body.action else { return Ok(None) };
+        self.world.reservation(call.contract, body.sender)
+    }
+
+    /// The position of a reservation that has a contract whose board the account is on.
+    pub fn office(&mut self, account: Address) -> Result<Option<usize>> {
+        if self.officers.is_none() {
+            let mut officers = BTreeMap::new();
+            for (position, group) in self.world.charter.clone().reservations.iter().enumerate() {
+                for &contract in group {
+                    let members = self.world.board(contract)?.into_iter().flat_map(|it| it.members);
+                    officers.extend(members.map(|member| (member, position)));
+                }
+            }
+            self.officers = Some(officers);
+        }
+        Ok(self.officers.as_ref().and_then(|officers| officers.get(&account).copied()))
+    }
+
+    /// The most that the transaction takes from its sender's balance, of which `reserved` is
+    /// spoken for, or why to refuse it.
+    ///
+    /// A cancel of an open call takes nothing, because it pays out of the refund. Any other runs
+    /// before the transaction that it names, and so may use what is reserved. A deployment's
+    /// module is validated, which takes milliseconds.
+    pub fn admit(
+        &mut self,
+        transaction: &Transaction,
+        now: Timestamp,
+        reserved: Amount,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
+        let is_cancel = matches!(transaction.body().action, Action::Cancel { .. });
+        self.judge(transaction, now, if is_cancel { Amount::ZERO } else { reserved }, false)
+    }
+
+    /// [`Self::admit`] for a cancel that frees nothing which this node has counted: its target is
+    /// not pending, or `is_second` to another cancel. It must be able to pay beside the sender's other
+    /// cancels, which have `reserved`.
+    pub fn admit_spare_cancel(
+        &mut self,
+        transaction: &Transaction,
+        now: Timestamp,
+        reserved: Amount,
+        is_second: bool,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
+        self.judge(transaction, now, reserved, is_second)
+    }
+
+    fn judge(
+        &mut self,
+        transaction: &Transaction,
+        now: Timestamp,
+        reserved: Amount,
+        gets_no_refund: bool,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
+        let (ledger, body) = (self.state.ledger(), transaction.body());
+        if let Err(refusal) = check_chain(ledger.chain(), transaction) {
+            return Ok(Err(refusal));
+        }
+        let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction)? else {
+            return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
+        };
+        if let Some(at) = body.expires.filter(|&at| now > at) {
+            return Ok(Err(Refusal::Expired { at }));
+        }
+        let Some(needed) = bill.total else { return Ok(Err(Refusal::AmountOverflow)) };
+        let needed = if gets_no_refund { needed.max(bill.fee) } else { needed };
+        let accounts = &mut self.world.accounts;
+        if accounts.row(body.sender)?.base.saturating_sub(reserved) < needed {
+            let available = accounts.balance(body.sender)?.saturating_sub(reserved);
+            if available < needed {
+                return Ok(Err(Refusal::CannotPay { needed, available }));
+            }
+        }
+        if let Action::Deploy { code, .. } = &body.action
+            && self.refused_code_bytes < MAX_REFUSED_CODE_BYTES
+            && let Err(error) = ledger.check_module(code)
+        {
+            self.refused_code_bytes += code.len();
+            return Ok(Err(Refusal::BadModule(error)));
+        }
+        Ok(Ok(needed))
+    }
+}
+
+impl State {
+    /// [`Admission::admit`] for a sender with nothing else pending.
+    pub fn admit(
+        &self,
+        transaction: &Transaction,
+        now: Timestamp,
+    ) -> Result<std::result::Result<Amount, Refusal>> {
+        Admission::new(self).admit(transaction, now, Amount::ZERO)
+    }
+}

@@ -1,0 +1,168 @@
+//! Estimates of how long calls wait and run.
+//!
+//! They assume that every call uses all its prepaid units, and that no new one comes.
+
+use marrowgate_types::{Address, Amount, Params, Units};
+
+use crate::engine::block::OWED_RELEASES;
+use crate::engine::scheduler::estimates;
+use crate::engine::scheduler::places::{Priority, has_open_place, has_own_place, ranked};
+use crate::engine::scheduler::shares::Shares;
+use crate::world::World;
+use crate::world::lines::Lane;
+use crate::world::prepaid::Prepaid;
+use crate::world::schedule::Live;
+use crate::{Result, State};
+
+/// An estimate reads this many calls of a lane, and takes the rest to be like them.
+const SAMPLE: usize = 512;
+
+/// The blocks that each of these computations, given in order, needs to use up its units.
+///
+/// One that is not first gets its guaranteed steps until those before it have ended.
+fn blocks_left(params: &Params, queue: &[Units]) -> Vec<u64> {
+    let gap = u128::from(params.step_gap_blocks);
+    let step = u128::from(params.step_units.0);
+    let mut up_to_here = 0;
+    let estimates = (0..queue.len() as u128).rev().zip(queue).map(|(behind, left)| {
+        let left = u128::from(left.0);
+        up_to_here += left;
+        let per_round = (u128::from(params.block_units.0) * gap).saturating_sub(behind * step);
+        let in_turn = (up_to_here * gap).div_ceil(per_round.max(step));
+        u64::try_from(in_turn.min(left.div_ceil(step) * gap).max(1)).unwrap_or(u64::MAX)
+    });
+    estimates.collect()
+}
+
+/// One state's computations, in the order in which they get spare units.
+pub(crate) struct Forecast {
+    world: World,
+    queue: Vec<(Priority, Live)>,
+    blocks_left: Vec<u64>,
+}
+
+impl Forecast {
+    pub(crate) fn of(state: &State) -> Result<Self> {
+        let mut world = state.world();
+        let queue = ranked(&mut world)?;
+        let units: Vec<_> = queue.iter().map(|(_, live)| live.units_left()).collect();
+        Ok(Self { world, queue, blocks_left: blocks_left(state.params(), &units) })
+    }
+
+    /// Each computation with the blocks until it ends.
+    pub(crate) fn computations(&self) -> impl Iterator<Item = (&Live, u64)> {
+        self.queue.iter().map(|(_, live)| live).zip(self.blocks_left.iter().copied())
+    }
+
+    /// The highest tip among the computations that a tip can pass.
+    pub(crate) fn highest_tip(&self) -> Option<Amount> {
+        self.queue.iter().find(|(priority, _)| !priority.is_reserved()).map(|(_, it)| it.call.tip)
+    }
+
+    /// The blocks until the contract's lock lifts, if it is locked.
+    pub(crate) fn until_unlocked(&self, contract: Address) -> Option<u64> {
+        self.computations().find(|(live, _)| live.call.contract == contract).map(|(_, left)| left)
+    }
+
+    /// The blocks until there is a place for a call of `sender`.
+    pub(crate) fn until_place(&mut self, contract: Address, sender: Address) -> Result<u64> {
+        let is_free =
+            has_open_place(&mut self.world)? || has_own_place(&mut self.world, contract, sender)?;
+        Ok(self.blocks_left.iter().copied().min().filter(|_| !is_free).unwrap_or(0))
+    }
+
+    /// The blocks that the continuations of a new computation take, once its contract is unlocked.
+    pub(crate) fn running(
+        &mut self,
+        contract: Address,
+        sender: Address,
+        units: Units,
+        tip: Amount,
+    ) -> Result<u64> {
+        let own = Priority::new(self.world.reservation(contract, sender)?.is_some(), tip, units);
+        let others = self.queue.iter().filter(|(_, live)| live.call.contract != contract);
+        let position = others.clone().filter(|(priority, _)| *priority <= own).count();
+        let mut queue: Vec<_> = others.map(|(_, live)| live.units_left()).collect();
+        queue.insert(position, units);
+        Ok(blocks_left(&self.world.charter.params, &queue)[position])
+    }
+
+    /// The calls that go before the one with this ticket, or before a new call of `sender`, and the
+    /// blocks that they and the lock take.
+    pub(crate) fn waiting(
+        &mut self,
+        contract: Address,
+        sender: Address,
+        ticket: Option<u64>,
+    ) -> Result<(u64, u64)> {
+        let locked = self.until_unlocked(contract);
+        let (mut ahead, mut blocks) = (0, locked.unwrap_or(0));
+        let Some(mut line) = self.world.lines.rows.get(contract.0)?.cloned() else {
+            return Ok((0, blocks));
+        };
+        let board = self.world.board(contract)?;
+        let goes_first = board.is_some_and(|it| it.goes_first && it.members.contains(&sender));
+        let own = ticket.map_or(if goes_first { Lane::Board } else { Lane::Plain }, Lane::of);
+        for lane in line.order(self.world.rulebook)? {
+            let calls = line.lane(lane);
+            let count = match ticket {
+                Some(ticket) if lane == own => calls.tree().rank(&ticket.to_be_bytes())?,
+                // While they have no place, they are passed.
+                _ if lane == Lane::Long
+                    && !has_open_place(&mut self.world)?
+                    && locked.is_none() =>
+                {
+                    0
+                }
+                _ => calls.len()?,
+            };
+            let sample = calls.iter().take(SAMPLE.min(count as usize)).map(|it| Ok(it?.1.call));
+            let taken = self.clearing(contract, &sample.collect::<Result<Vec<_>>>()?, count)?;
+            (ahead, blocks) = (ahead + count, blocks.saturating_add(taken));
+            if lane == own {
+                break;
+            }
+        }
+        Ok((ahead, blocks))
+    }
+
+    /// The blocks that `count` calls take, of which `sample` are the first.
+    fn clearing(&mut self, contract: Address, sample: &[Prepaid], count: u64) -> Result<u64> {
+        let charter = self.world.charter.clone();
+        let first_run = charter.params.first_run_units();
+        let whole = |sum: u128| {
+            u64::try_from(sum * u128::from(count) / sample.len().max(1) as u128).unwrap_or(u64::MAX)
+        };
+        let each = |call: &Prepaid| {
+            estimates::of_call(&[])
+                + self.world.rulebook.rates.host * call.max_units.min(first_run).to_fuel().0
+        };
+        let effort = whole(sample.iter().map(|it| u128::from(each(it))).sum());
+        let Shares { ahead, lines, .. } = Shares::of(&self.world);
+        // Light calls get only the share that runs ahead of the slot.
+        let releasing = (effort / lines).max((effort / ahead).min(count / OWED_RELEASES));
+        let long = sample.iter().filter(|call| call.max_units > first_run);
+        let Some(slowest) = long.clone().min_by_key(|call| call.tip) else { return Ok(releasing) };
+        let units =
+            whole(long.clone().map(|call| u128::from((call.max_units - first_run).0)).sum());
+        let running = self.running(contract, slowest.sender, Units(units), slowest.tip)?;
+        Ok(releasing.saturating_add(running.max(whole(long.count() as u128))))
+    }
+
+    /// The blocks from now until a new call of this cost ends, its first included.
+    pub(crate) fn new_call(
+        &mut self,
+        contract: Address,
+        sender: Address,
+        units: Units,
+        tip: Amount,
+    ) -> Result<u64> {
+        let (_, waiting) = self.waiting(contract, sender, None)?;
+        let rest = units.saturating_sub(self.world.charter.params.first_run_units());
+        if rest == Units::ZERO {
+            return Ok(waiting.max(1));
+        }
+        let start = waiting.max(self.until_place(contract, sender)?).max(1);
+        Ok(start.saturating_add(self.running(contract, sender, rest, tip)?))
+    }
+}

@@ -1,0 +1,9 @@
+//! Answers questions about a state. Nothing here decides what a block does.
+
+pub(crate) mod admission;
+mod forecast;
+mod hindsight;
+pub(crate) mod progress;
+pub(crate) mod proof;
+pub(crate) mod simulation;
+mod supply;

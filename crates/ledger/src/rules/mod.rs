@@ -1,0 +1,98 @@
+//! Each version of the rules, as a table of data. No code runs here.
+//!
+//! A released version never changes, because its blocks must replay to the same roots. To change a
+//! result, add a field to [`Rulebook`], give the released versions the value that keeps their
+//! results, and read the field where the result is decided.
+
+pub mod costs;
+mod rates;
+
+use marrowgate_types::{Action, Rules};
+
+pub(crate) use self::rates::Rates;
+use crate::{Fault, Result};
+
+pub(crate) const BAD_RULES: Fault = Fault::Corrupt("version of the rules");
+
+/// The data in which versions of the rules differ.
+pub(crate) struct Rulebook {
+    pub(crate) rules: Rules,
+    /// What work counts as in a block's effort.
+    pub(crate) rates: Rates,
+    /// How many of the host's functions a new module may import. Their list only grows at its end.
+    pub(crate) imports: usize,
+    /// Whether a call that pinned these prices pays for the depth of every entry of a snapshot that
+    /// it scans, and not only of an iterator's first.
+    pub(crate) prices_scanned_depth: bool,
+    /// Whether an account whose address begins like an earlier one's lies in a tree of its own.
+    pub(crate) sets_namesakes_aside: bool,
+    /// Whether a board's calls wait for those that rules 1 parked. Those had one lane, so the
+    /// board's own earlier calls are among them.
+    pub(crate) keeps_first_order: bool,
+    /// Whether `max_live`, and one more for each reservation, bounds the live computations.
+    /// Otherwise those of reservations that have ended do not keep a new one from its place.
+    pub(crate) bounds_reserved_places: bool,
+    /// Whether a module that declares one of the ledger's custom sections twice is refused.
+    pub(crate) refuses_repeated_sections: bool,
+}
+
+const FIRST: Rulebook = Rulebook {
+    rules: Rules::FIRST,
+    rates: rates::FIRST,
+    // Up to `hash`.
+    imports: 16,
+    prices_scanned_depth: false,
+    sets_namesakes_aside: false,
+    keeps_first_order: false,
+    bounds_reserved_places: true,
+    refuses_repeated_sections: false,
+};
+
+const SECOND: Rulebook = Rulebook {
+    rules: Rules::SECOND,
+    rates: rates::SECOND,
+    // Up to `halt_at`.
+    imports: 19,
+    ..FIRST
+};
+
+const THIRD: Rulebook = Rulebook {
+    rules: Rules::CURRENT,
+    rates: rates::THIRD,
+    prices_scanned_depth: true,
+    sets_namesakes_aside: true,
+    keeps_first_order: true,
+    bounds_reserved_places: false,
+    refuses_repeated_sections: true,
+    ..SECOND
+};
+
+static RULEBOOKS: [Rulebook; 3] = [FIRST, SECOND, THIRD];
+
+impl Rulebook {
+    pub(crate) fn of(rules: Rules) -> Result<&'static Self> {
+        RULEBOOKS.iter().find(|it| it.rules == rules).ok_or(BAD_RULES)
+    }
+
+    /// That of the rules which every new block names.
+    pub(crate) fn current() -> &'static Self {
+        Self::of(Rules::CURRENT).expect("every version has a rulebook")
+    }
+
+    /// Whether this version has the action. A block ignores a transaction whose action it lacks:
+    /// that version's release could not decode it, so only a lying leader includes one.
+    pub(crate) fn has_action(&self, action: &Action) -> bool {
+        let since = match action {
+            Action::Transfer { .. }
+            | Action::Deploy { .. }
+            | Action::Call(_)
+            | Action::Cancel { .. } => Rules::FIRST,
+            Action::TopUp { .. }
+            | Action::Stop { .. }
+            | Action::Reserve { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => Rules::SECOND,
+        };
+        since <= self.rules
+    }
+}

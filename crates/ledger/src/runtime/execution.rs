@@ -1,0 +1,242 @@
+//! One call as it runs: started, run a step at a time, frozen into a tree and thawed from it.
+//!
+//! An execution reads nothing but what it holds, all of it pinned at the start. That is why its
+//! result, writes and fuel are the same wherever it is cut.
+
+mod pages;
+mod patch;
+
+use marrowgate_state::{Tree, Value};
+use marrowgate_types::{Fuel, Hash, Rules, Units, encode};
+use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES};
+
+use self::pages::SavedPages;
+use crate::rules::Rulebook;
+use crate::rules::costs::RECORD;
+use crate::runtime::effort::Effort;
+use crate::runtime::host::{Context, Effects, Host, Origin, Outlook};
+use crate::runtime::lookups::Lookups;
+use crate::runtime::stores::Stores;
+use crate::world::World;
+use crate::world::contracts::Code;
+use crate::world::facts::Facts;
+use crate::world::request::Request;
+use crate::world::table::decode;
+use crate::world::terms::{Standing, cap};
+use crate::{Cause, Failure, Fault, Result};
+
+const MAX_STACK_FRAMES: usize = 16;
+/// What a frame adds to a receipt beside its name.
+const FRAME_BYTES: usize = 13;
+/// The part of a failure's stack that the fee for a call's size covers.
+const FREE_STACK_BYTES: usize = 320;
+
+// The entries of a frozen state.
+const START: &[u8] = b"start";
+const MACHINE: &[u8] = b"machine";
+const EFFECTS: &[u8] = b"effects";
+const STORES: &[u8] = b"stores";
+/// Only a call that started under rules 2 or later has one.
+const OUTLOOK: &[u8] = b"outlook";
+
+/// How a call ended.
+pub(crate) type Ending = std::result::Result<(), Failure>;
+
+pub(crate) struct Execution {
+    machine: Machine,
+    pages: SavedPages,
+    pub(crate) code_hash: Hash,
+    pub(crate) host: Host,
+}
+
+fn entry(frozen: &Tree, key: &[u8]) -> Result<Value> {
+    frozen.get(key)?.ok_or(Fault::Corrupt("frozen state"))
+}
+
+/// What a frozen call has done so far, without thawing it.
+pub(crate) fn frozen_effects(frozen: &Tree) -> Result<Effects> {
+    decode(&entry(frozen, EFFECTS)?.bytes)
+}
+
+/// The size of the memory pages that a frozen call has written.
+pub(crate) fn frozen_memory_bytes(frozen: &Tree) -> Result<u64> {
+    Ok(SavedPages::count(&entry(frozen, MACHINE)?)? * PAGE_BYTES as u64)
+}
+
+impl Execution {
+    /// Pins what the call may see. Nothing runs yet.
+    pub(crate) fn start(
+        world: &mut World,
+        request: &Request<'_>,
+        module_of: impl FnOnce(&Code) -> Result<Module>,
+    ) -> Result<std::result::Result<Self, Cause>> {
+        let &Request { caller, nonce, contract, value, held, held_at, .. } = request;
+        let Some(row) = world.contracts.get(contract.0)?.cloned() else {
+            return Ok(Err(Cause::NoSuchContract { address: contract }));
+        };
+        let (code_hash, module) = (row.code.hash, module_of(&row.code)?);
+        let method = module.export(request.method);
+        let Some(method) = method.filter(|method| method.params() + method.results() == 0) else {
+            return Ok(Err(Cause::NoSuchMethod));
+        };
+        let Some(balance) = world.accounts.balance(contract)?.checked_add(value) else {
+            return Ok(Err(Cause::AmountOverflow));
+        };
+        let pages = SavedPages::new(row.storage.store(), row.standing.is_some());
+        let mut trees = vec![row.storage];
+        for &named in &row.reads {
+            trees.push(world.contract(named)?.storage.clone());
+        }
+        let (deployer, height, time) = (row.deployer, world.height, world.time);
+        let outlook = row.standing.map(|Standing { cancels, .. }| {
+            let cancels_when_held = request.cancels_when_held.unwrap_or(cancels);
+            let origin = Origin { nonce, held, cancels, cancels_when_held };
+            let cap =
+                cap(&module, request.method, &world.charter.params).filter(|_| caller != deployer);
+            Outlook { origin, cap, facts: world.facts.clone() }
+        });
+        let host = Host {
+            prices: Rulebook::of(request.prices.unwrap_or(world.charter.rules))?,
+            outlook,
+            context: Context { caller, contract, deployer, value, balance, height, time, held_at },
+            input: request.input.to_vec(),
+            effects: Effects::default(),
+            stores: Stores::new(trees),
+            is_view: false,
+            lookups: Lookups::default(),
+            footprint: None,
+            most_far_loads: u64::MAX,
+        };
+        Ok(Ok(Self { machine: Machine::start(&module, method, &[]), pages, code_hash, host }))
+    }
+
+    pub(crate) fn thaw(
+        frozen: &Tree,
+        prices: Rules,
+        module_of: impl FnOnce(Hash) -> Result<Module>,
+    ) -> Result<Self> {
+        let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
+        let module = &module_of(code_hash)?;
+        let outlook = match frozen.get(OUTLOOK)? {
+            Some(saved) => {
+                let (origin, cap) = decode(&saved.bytes)?;
+                Some(Outlook { origin, cap, facts: Facts(saved.tree(0)?) })
+            }
+            None => None,
+        };
+        let saved = entry(frozen, MACHINE)?;
+        let machine = Machine::thaw(module, &saved.blob(0)?.read()?)
+            .map_err(|_| Fault::Corrupt("frozen machine"))?;
+        let stores = Stores::thaw(&entry(frozen, STORES)?)?;
+        let host = Host {
+            prices: Rulebook::of(prices)?,
+            outlook,
+            context,
+            input,
+            effects: frozen_effects(frozen)?,
+            stores,
+            is_view: false,
+            lookups: Lookups::default(),
+            footprint: None,
+            most_far_loads: u64::MAX,
+        };
+        Ok(Self { machine, pages: SavedPages::thaw(&saved)?, code_hash, host })
+    }
+
+    /// The frozen state. Only the pages that this step wrote are hashed.
+    pub(crate) fn freeze(self) -> Result<Tree> {
+        let Self { machine, pages, code_hash, mut host } = self;
+        host.effects.credits.merged();
+        let store = pages.store().clone();
+        let frozen = Value::default().with_blob(&store.blob(&machine.freeze())?);
+        let machine = pages.freeze(machine.dirty_pages(), frozen)?;
+        let mut frozen = store.tree();
+        let outlook =
+            host.outlook.map(|it| Value::new(encode(&(it.origin, it.cap))).with_tree(&it.facts.0));
+        frozen.update([
+            (EFFECTS, Some(encode(&host.effects).into())),
+            (MACHINE, Some(machine)),
+            (OUTLOOK, outlook),
+            (START, Some(encode(&(code_hash, &host.context, &host.input)).into())),
+            (STORES, Some(host.stores.freeze()?)),
+        ])?;
+        Ok(frozen)
+    }
+
+    pub(crate) fn dirty_pages(&self) -> usize {
+        self.machine.dirty_pages().count()
+    }
+
+    /// Counts the effort of its first run, of whose start `for_size` was for the module's size.
+    pub(crate) fn spend(&self, effort: &mut Effort, for_size: Fuel) {
+        effort.spend_on_run(self.machine.last_step(), for_size, &self.host.lookups);
+    }
+
+    /// Counts the effort of the slice of a step that it has just run, and says whether its bytes or
+    /// its far chunks decided that.
+    pub(crate) fn spend_on_slice(&mut self, effort: &mut Effort) -> bool {
+        effort
+            .spend_on_slice(self.machine.last_step(), &std::mem::take(&mut self.host.lookups.marks))
+    }
+
+    pub(crate) fn fuel_used(&self) -> Fuel {
+        self.machine.fuel_used()
+    }
+
+    /// [`Self::run`], with the bytes that it makes and the far chunks that it reads noted in `effort`.
+    pub(crate) fn run_in_block(
+        &mut self,
+        offer: Fuel,
+        max_units: Units,
+        effort: &mut Effort,
+    ) -> Result<Option<Ending>> {
+        self.host.footprint = effort.footprint.take();
+        // A cap promises that its method takes no lock. At these prices such a run has paid for all depth
+        // but what it has just made, which is in memory and under 100,000 chunks.
+        let is_capped = self.cap().is_some_and(|cap| cap.to_fuel() <= offer);
+        let runs_whole = is_capped && self.host.prices.prices_scanned_depth;
+        self.host.most_far_loads = if runs_whole { u64::MAX } else { effort.most_far_loads(offer) };
+        let ending = self.run(offer, max_units);
+        // Only the last output is kept.
+        if matches!(ending, Ok(Some(Ok(())))) && !self.host.effects.output.is_empty() {
+            self.host.count_record(self.host.effects.output.len());
+        }
+        effort.footprint = self.host.footprint.take();
+        effort.far_loads = std::mem::take(&mut self.host.stores.far_loads);
+        ending
+    }
+
+    fn cap(&self) -> Option<Units> {
+        self.host.outlook.as_ref()?.cap
+    }
+
+    /// Runs one step of at most `offer`, and says how the call ended if it did.
+    pub(crate) fn run(&mut self, offer: Fuel, max_units: Units) -> Result<Option<Ending>> {
+        let cap = self.cap().filter(|&cap| cap <= max_units);
+        let prepaid = cap.unwrap_or(max_units).to_fuel() - self.fuel_used();
+        let outcome = self.machine.run(&mut self.host, &self.pages, offer.min(prepaid));
+        self.pages.check()?;
+        let cause = match outcome.map_err(Fault::UnderContract)? {
+            Outcome::Returned(_) => return Ok(Some(Ok(()))),
+            Outcome::OutOfFuel if offer < prepaid || self.host.is_winded() => return Ok(None),
+            Outcome::OutOfFuel => {
+                cap.map_or(Cause::OutOfUnits { max_units }, |cap| Cause::OverCap { cap })
+            }
+            Outcome::Trapped(trap) => Cause::Trap(trap),
+            Outcome::Stopped(cause) => cause,
+        };
+        Ok(Some(Err(self.failure(cause))))
+    }
+
+    /// Every node keeps the stack in a receipt, so it is no larger than the call has paid for.
+    fn failure(&self, cause: Cause) -> Failure {
+        let allowance = Fuel(self.fuel_used().0 / 2) + RECORD.of_bytes(FREE_STACK_BYTES);
+        let mut bytes = 0;
+        let frames = self.machine.backtrace().take(MAX_STACK_FRAMES);
+        let stack = frames.take_while(|frame| {
+            bytes += FRAME_BYTES + frame.name.as_ref().map_or(0, String::len);
+            RECORD.of_bytes(bytes) <= allowance
+        });
+        Failure { cause, stack: stack.collect() }
+    }
+}

@@ -1,0 +1,390 @@
+//! The functions that a contract imports.
+//!
+//! Each one checks its limits, charges, and only then has an effect, so one that does not fit the
+//! step is simply made again in the next. No result here depends on the step or the block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ethnum::U256;
+use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, Units, encode};
+use marrowgate_vm::{Guest, Import, Interrupt};
+
+use crate::rules::Rulebook;
+use crate::rules::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
+use crate::runtime::answer::Answer;
+use crate::runtime::footprint::Footprint;
+use crate::runtime::lookups::{Lookups, Mark};
+use crate::runtime::stores::{OWN_STORE, Stores};
+use crate::world::facts::Facts;
+use crate::world::layers::Credits;
+use crate::world::storage::Space;
+use crate::{Cause, Event, Limit};
+
+/// A longer message of `fail` is cut to this.
+const MAX_MESSAGE_BYTES: u32 = 1024;
+/// What each event counts beside its name and data, so that empty ones are bounded too.
+const EVENT_OVERHEAD_BYTES: usize = 16;
+/// The result -1.
+const ABSENT: u32 = u32::MAX;
+
+/// What is pinned when a call starts. Its encoding is what `context` writes.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Context {
+    pub(crate) caller: Address,
+    pub(crate) contract: Address,
+    pub(crate) deployer: Address,
+    pub(crate) value: Amount,
+    /// The attached value included.
+    pub(crate) balance: Amount,
+    pub(crate) height: Height,
+    pub(crate) time: Timestamp,
+    pub(crate) held_at: Timestamp,
+}
+
+/// Where a call comes from. Its encoding is what `origin` writes.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    pub(crate) nonce: Nonce,
+    pub(crate) held: Height,
+    pub(crate) cancels: u64,
+    pub(crate) cancels_when_held: u64,
+}
+
+/// What else is pinned when a call starts, from rules 2 on.
+pub(crate) struct Outlook {
+    pub(crate) origin: Origin,
+    /// The most units that its module allows it.
+    pub(crate) cap: Option<Units>,
+    pub(crate) facts: Facts,
+}
+
+/// What a call has done so far, beside its writes to storage.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Effects {
+    pub(crate) output: Vec<u8>,
+    pub(crate) events: Vec<Event>,
+    event_bytes: u32,
+    /// The credits that are not in `layer` yet.
+    pub(crate) credits: Credits,
+    pub(crate) layer: Option<u64>,
+    pub(crate) transfers: u64,
+    pub(crate) paid: Amount,
+}
+
+/// The host's side of one call.
+pub(crate) struct Host {
+    /// The rules whose prices of fuel it pays.
+    pub(crate) prices: &'static Rulebook,
+    pub(crate) outlook: Option<Outlook>,
+    pub(crate) context: Context,
+    pub(crate) input: Vec<u8>,
+    pub(crate) effects: Effects,
+    pub(crate) stores: Stores,
+    /// A view leaves no receipt, so its output may be large.
+    pub(crate) is_view: bool,
+    /// Since the start or the thaw.
+    pub(crate) lookups: Lookups,
+    /// The block's, while it runs in one that counts bytes.
+    pub(crate) footprint: Option<Footprint>,
+    /// Past this many far chunks it is *winded*: its next call to the host waits for the next step.
+    pub(crate) most_far_loads: u64,
+}
+
+/// Lists each import once, for both the loader and the dispatch.
+macro_rules! imports {
+    ($($name:ident($params:literal) -> $returns:literal,)*) => {
+        pub(crate) const IMPORTS: [Import; [$($params),*].len()] = [$(Import {
+            module: "marrowgate",
+            name: stringify!($name),
+            params: $params,
+            returns: $returns,
+        }),*];
+
+        const FUNCTIONS: [fn(&mut Host, &[u32], &mut Guest<'_>) -> Answer<u32>; IMPORTS.len()] =
+            [$(|host, args, guest| {
+                let args: [u32; $params] = args.try_into().expect("the loader checks the type");
+                host.$name(args, guest)
+            }),*];
+    };
+}
+
+imports! {
+    input(2) -> true,
+    output(2) -> false,
+    fail(2) -> false,
+    event(4) -> false,
+    context(1) -> false,
+    storage_get(5) -> true,
+    storage_set(4) -> false,
+    storage_remove(2) -> false,
+    iter_open(5) -> true,
+    iter_next(3) -> true,
+    iter_close(1) -> false,
+    snapshot_keep(3) -> false,
+    snapshot_open(2) -> true,
+    transfer(2) -> false,
+    mul_div(4) -> false,
+    hash(3) -> false,
+    origin(1) -> false,
+    is_contract(1) -> true,
+    halt_at(2) -> true,
+}
+
+impl marrowgate_vm::Host for Host {
+    type Stop = Cause;
+
+    fn call(
+        &mut self,
+        import: usize,
+        args: &[u32],
+        guest: &mut Guest<'_>,
+    ) -> Result<u32, Interrupt<Cause>> {
+        if self.is_winded() {
+            return Err(Interrupt::OutOfFuel);
+        }
+        FUNCTIONS[import](self, args, guest).map_err(|stop| stop.0)
+    }
+}
+
+/// Checks, charges for and reads bytes that the contract passes.
+fn take(guest: &mut Guest<'_>, at: u32, len: u32, limit: Limit, price: Price) -> Answer<Vec<u8>> {
+    limit.check(len as usize)?;
+    guest.charge(price.of_bytes(len as usize))?;
+    Ok(guest.read_vec(at, len)?)
+}
+
+fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
+    Ok(u128::from_le_bytes(guest.read_array(at)?))
+}
+
+impl Host {
+    pub(crate) fn is_winded(&self) -> bool {
+        self.stores.far_loads > self.most_far_loads
+    }
+
+    /// Charges for the call, and takes the key that it is about.
+    fn take_key(
+        &mut self,
+        guest: &mut Guest<'_>,
+        at: u32,
+        len: u32,
+        price: Price,
+    ) -> Answer<Vec<u8>> {
+        guest.charge(price.base)?;
+        self.lookups.count += 1;
+        take(guest, at, len, Limit::KeyBytes, price)
+    }
+
+    fn mark(&mut self, store: u32, space: Space, key: &[u8]) -> Mark {
+        self.lookups.mark(self.context.contract, store, space as u8, key)
+    }
+
+    /// Counts the bytes of a write that has been paid for.
+    fn count_write(&mut self, space: Space, key: &[u8], value_bytes: usize) -> Answer<()> {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.count(self.context.contract, self.stores.path_to(space, key)?, value_bytes);
+        }
+        Ok(())
+    }
+
+    /// The same for what goes into the receipt.
+    pub(crate) fn count_record(&mut self, bytes: usize) {
+        self.footprint.iter_mut().for_each(|footprint| footprint.count_record(bytes));
+    }
+
+    fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::COPY.base)?;
+        if self.input.len() <= cap as usize {
+            guest.charge(costs::COPY.of_bytes(self.input.len()))?;
+            guest.write(out, &self.input)?;
+        }
+        Ok(self.input.len() as u32)
+    }
+
+    fn output(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let (limit, price) = if self.is_view {
+            (Limit::ViewOutputBytes, costs::COPY)
+        } else {
+            (Limit::OutputBytes, costs::RECORD)
+        };
+        guest.charge(price.base)?;
+        self.effects.output = take(guest, at, len, limit, price)?;
+        Ok(0)
+    }
+
+    fn fail(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let len = len.min(MAX_MESSAGE_BYTES);
+        guest.charge(costs::RECORD.of(len as usize))?;
+        self.count_record(len as usize);
+        // The cut may fall inside a character, so the message is what is valid from its start.
+        let bytes = guest.read_vec(at, len)?;
+        let message = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+        Err(Cause::Message(message.to_owned()).into())
+    }
+
+    fn event(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [name, name_len, data, data_len] = args;
+        guest.charge(costs::RECORD.of(EVENT_OVERHEAD_BYTES))?;
+        let name = take(guest, name, name_len, Limit::EventNameBytes, costs::RECORD)?;
+        let data = take(guest, data, data_len, Limit::EventBytes, costs::RECORD)?;
+        self.effects.event_bytes += name_len + data_len + EVENT_OVERHEAD_BYTES as u32;
+        Limit::AllEventBytes.check(self.effects.event_bytes as usize)?;
+        let name = String::from_utf8(name).map_err(|_| Cause::NotUtf8)?;
+        self.count_record(name.len() + data.len());
+        self.effects.events.push(Event { name, data });
+        Ok(0)
+    }
+
+    fn context(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        let bytes = encode(&self.context);
+        guest.charge(costs::COPY.of(bytes.len()))?;
+        guest.write(out, &bytes)?;
+        Ok(0)
+    }
+
+    fn outlook(&self) -> &Outlook {
+        self.outlook.as_ref().expect("no module of rules 1 imports a function that needs it")
+    }
+
+    fn origin(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        let bytes = encode(&self.outlook().origin);
+        guest.charge(costs::COPY.of(bytes.len()))?;
+        guest.write(out, &bytes)?;
+        Ok(0)
+    }
+
+    fn is_contract(&mut self, [address]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::READ.base)?;
+        self.lookups.count += 1;
+        Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
+    }
+
+    fn halt_at(&mut self, [time, out]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::READ.base)?;
+        let time = Timestamp(u64::from_le_bytes(guest.read_array(time)?));
+        let Some(halt) = self.outlook().facts.halt_at(time)? else { return Ok(ABSENT) };
+        guest.write(out, &encode(&halt))?;
+        Ok(0)
+    }
+
+    fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [store, key, key_len, out, cap] = args;
+        let key = self.take_key(guest, key, key_len, costs::READ)?;
+        // In a step, a key that lies beside the last one takes no more than its fuel counts for.
+        if !self.stores.is_thawed || self.stores.seek(store, &key)? {
+            self.mark(store, Space::Data, &key);
+        }
+        let depth = self.stores.excess_depth(store, Space::Data, &key)?;
+        guest.charge(READ_PER_BRANCH.times(depth))?;
+        let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
+        guest.charge(costs::READ.of_bytes(value.len()))?;
+        if value.len() <= cap as usize {
+            guest.write(out, value)?;
+        }
+        Ok(value.len() as u32)
+    }
+
+    fn storage_set(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [key, key_len, value, value_len] = args;
+        let key = self.take_key(guest, key, key_len, costs::WRITE)?;
+        self.mark(OWN_STORE, Space::Data, &key);
+        let value = take(guest, value, value_len, Limit::ValueBytes, costs::WRITE)?;
+        // Charged in full beside a large value, the depth would not fit a least step.
+        let depth =
+            WRITE_PER_BRANCH.times(self.stores.excess_depth(OWN_STORE, Space::Data, &key)?);
+        guest.charge(depth.saturating_sub(costs::WRITE.of_bytes(value.len())))?;
+        self.count_write(Space::Data, &key, value.len())?;
+        self.stores.write(&key, Some(value));
+        Ok(0)
+    }
+
+    fn storage_remove(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let key = self.take_key(guest, key, len, costs::WRITE)?;
+        let depth = self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
+        guest.charge(WRITE_PER_BRANCH.times(depth))?;
+        self.count_write(Space::Data, &key, 0)?;
+        self.stores.write(&key, None);
+        Ok(0)
+    }
+
+    fn iter_open(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
+        let [store, prefix, prefix_len, from, from_len] = args;
+        let prefix = self.take_key(guest, prefix, prefix_len, costs::READ)?;
+        let from = take(guest, from, from_len, Limit::KeyBytes, costs::READ)?;
+        self.stores.open_cursor(store, &prefix, &from)
+    }
+
+    fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        self.lookups.count += 1;
+        let price = if self.stores.is_on_own(handle)? { costs::READ } else { costs::SCAN };
+        guest.charge(price.base)?;
+        guest.charge(
+            READ_PER_BRANCH.times(self.stores.excess_depth_of_next(handle, self.prices)?),
+        )?;
+        let cursor = self.stores.filled_cursor(handle)?;
+        let Some(entry) = cursor.peek() else { return Ok(ABSENT) };
+        let len = entry.len();
+        guest.charge(price.of_bytes(len))?;
+        if len <= cap as usize {
+            guest.write(out, entry)?;
+            cursor.advance();
+        }
+        Ok(len as u32)
+    }
+
+    fn iter_close(&mut self, [handle]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::COPY.base)?;
+        self.stores.close_cursor(handle)?;
+        Ok(0)
+    }
+
+    fn snapshot_keep(&mut self, [store, key, len]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        let key = self.take_key(guest, key, len, costs::KEEP)?;
+        let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
+        guest.charge(WRITE_PER_BRANCH.times(depth))?;
+        self.stores.keep_snapshot(store, &key)?;
+        self.footprint.iter_mut().for_each(Footprint::hold_versions);
+        self.count_write(Space::Snapshots, &key, 0)?;
+        Ok(0)
+    }
+
+    fn snapshot_open(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        let key = self.take_key(guest, key, len, costs::READ)?;
+        let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
+        guest.charge(READ_PER_BRANCH.times(depth))?;
+        let mark = self.mark(OWN_STORE, Space::Snapshots, &key);
+        let handle = self.stores.open_snapshot(&key)?;
+        Ok(handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark)).unwrap_or(ABSENT))
+    }
+
+    fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::TRANSFER.base)?;
+        self.lookups.count += 1;
+        let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
+        let available = self.context.balance - self.effects.paid;
+        if amount > available {
+            return Err(Cause::Overdraft { amount, available }.into());
+        }
+        if amount > Amount::ZERO {
+            self.effects.credits.add(to, amount);
+            self.effects.paid += amount;
+            self.effects.transfers += 1;
+        }
+        Ok(0)
+    }
+
+    fn mul_div(&mut self, [a, b, c, out]: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::MUL_DIV.base)?;
+        let product = U256::new(read_amount(guest, a)?) * U256::new(read_amount(guest, b)?);
+        let quotient = product.checked_div(U256::new(read_amount(guest, c)?));
+        let quotient = quotient.and_then(|quotient| u128::try_from(quotient).ok());
+        guest.write(out, &quotient.ok_or(Cause::Arithmetic)?.to_le_bytes())?;
+        Ok(0)
+    }
+
+    fn hash(&mut self, [at, len, out]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
+        guest.charge(costs::HASH.base)?;
+        let bytes = take(guest, at, len, Limit::HashBytes, costs::HASH)?;
+        guest.write(out, &Hash::of(&bytes).0)?;
+        Ok(0)
+    }
+}

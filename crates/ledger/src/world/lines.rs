@@ -1,0 +1,357 @@
+//! Lines: the calls that wait for each contract.
+//!
+//! A line exists only while it has calls. It has three lanes, and each keeps its calls in the order
+//! in which they joined. It is in the queues exactly as its turn says, and a locked one is in none,
+//! so a block does no work for calls that cannot run.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_state::{Tree, Value};
+use marrowgate_types::{Address, Amount, TxId, encode};
+
+use crate::rules::Rulebook;
+use crate::world::parked::{Calls, Parked};
+use crate::world::prepaid::{Arrival, Prepaid};
+use crate::world::table::{Row, Table, decode};
+use crate::{Fault, Result, Wait};
+
+pub(crate) const NO_LINE: Fault = Fault::Corrupt("line");
+
+/// A ticket's highest two bits are its lane.
+const LANE_SHIFT: u32 = 62;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// The only lane of rules 1.
+    Plain,
+    /// The calls of a board that goes first.
+    Board,
+    /// Calls that have proved long, and found no place. The others pass them.
+    Long,
+}
+
+impl Lane {
+    pub(crate) fn of(ticket: u64) -> Self {
+        [Self::Plain, Self::Board, Self::Long, Self::Long][(ticket >> LANE_SHIFT) as usize]
+    }
+}
+
+/// The orders in which lines are served. They share one tree, and each key ends with the contract.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Queue {
+    /// Rules 1: the ready lines.
+    ByAddress,
+    /// The lines that wait for a place.
+    PlaceByTip,
+    PlaceByAge,
+    /// The lines that are ready.
+    ByAge,
+    ByTip,
+    ByShare,
+}
+
+/// What the first call of a lane is ranked by.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Rank {
+    pub(crate) arrival: Arrival,
+    pub(crate) tip: Amount,
+}
+
+impl Rank {
+    fn by_age(self, queue: Queue, contract: Address) -> Vec<u8> {
+        encode(&(queue as u8, self.age(), contract))
+    }
+
+    fn by_tip(self, queue: Queue, contract: Address) -> Vec<u8> {
+        encode(&(queue as u8, (!self.tip.0).to_be_bytes(), self.age(), contract))
+    }
+
+    fn age(self) -> impl BorshSerialize {
+        (self.arrival.0.0.to_be_bytes(), self.arrival.1.to_be_bytes())
+    }
+}
+
+/// A ready line's standing in [`Queue::ByShare`], on the clock of [`LinesHeader::count`].
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Share {
+    /// Where the effort that it has had so far ends.
+    pub(crate) served: u64,
+    /// Where its next call would end at the worst.
+    pub(crate) due: u64,
+}
+
+/// What must happen before a line's calls run.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Turn {
+    Locked {
+        computation: TxId,
+    },
+    /// Rules 1 only.
+    Ready,
+    /// Rules 1 only.
+    Place {
+        tip: Amount,
+        claim: u64,
+    },
+    /// It has calls that are ready to run, or one that claims a place, or both.
+    Open {
+        ready: Option<(Rank, Share)>,
+        claim: Option<Rank>,
+    },
+}
+
+impl Turn {
+    /// A line that is in no queue yet.
+    pub(crate) const UNFILED: Self = Self::Open { ready: None, claim: None };
+
+    pub(crate) fn wait(self) -> Wait {
+        match self {
+            Self::Locked { computation } => Wait::Lock { computation },
+            Self::Ready | Self::Open { ready: Some(_), .. } => Wait::Line,
+            Self::Place { .. } | Self::Open { ready: None, .. } => Wait::Place,
+        }
+    }
+
+    fn queue_keys(self, contract: Address) -> Vec<Vec<u8>> {
+        let mut keys = Vec::new();
+        match self {
+            Self::Locked { .. } => {}
+            Self::Ready => keys.push(encode(&(Queue::ByAddress as u8, contract))),
+            Self::Place { tip, claim } => {
+                let (highest_first, claim) = ((!tip.0).to_be_bytes(), claim.to_be_bytes());
+                keys.push(encode(&(Queue::PlaceByTip as u8, highest_first, claim, contract)));
+                keys.push(encode(&(Queue::PlaceByAge as u8, claim, contract)));
+            }
+            Self::Open { ready, claim } => {
+                if let Some((rank, Share { due, .. })) = ready {
+                    keys.push(rank.by_age(Queue::ByAge, contract));
+                    keys.push(encode(&(
+                        Queue::ByShare as u8,
+                        due.to_be_bytes(),
+                        rank.age(),
+                        contract,
+                    )));
+                    keys.extend(
+                        (rank.tip > Amount::ZERO).then(|| rank.by_tip(Queue::ByTip, contract)),
+                    );
+                }
+                if let Some(rank) = claim {
+                    keys.push(rank.by_age(Queue::PlaceByAge, contract));
+                    keys.push(rank.by_tip(Queue::PlaceByTip, contract));
+                }
+            }
+        }
+        keys
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct LineRow {
+    pub(crate) turn: Turn,
+    next_ticket: u64,
+    lanes: [Calls; 3],
+}
+
+impl LineRow {
+    pub(crate) fn lane(&self, lane: Lane) -> &Calls {
+        &self.lanes[lane as usize]
+    }
+
+    pub(crate) fn lane_mut(&mut self, lane: Lane) -> &mut Calls {
+        &mut self.lanes[lane as usize]
+    }
+
+    /// A call that is known to be there.
+    pub(crate) fn get(&self, ticket: u64) -> Result<Prepaid> {
+        self.lane(Lane::of(ticket)).get(ticket)
+    }
+
+    pub(crate) fn len(&self) -> Result<u64> {
+        self.lanes.iter().map(Calls::len).sum()
+    }
+
+    fn is_empty(&mut self) -> Result<bool> {
+        for lane in &mut self.lanes {
+            if lane.head()?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The committed calls with their tickets, in the order in which they run if places are free.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Result<(u64, Parked)>> + use<> {
+        [Lane::Board, Lane::Long, Lane::Plain]
+            .map(|lane| self.lane(lane).iter())
+            .into_iter()
+            .flatten()
+    }
+
+    /// The lanes, in the order in which their next calls run if places are free.
+    pub(crate) fn order(&mut self, rulebook: &Rulebook) -> Result<[Lane; 3]> {
+        let is_old = |(_, it): &(u64, Parked)| it.call.pins.is_none();
+        if rulebook.keeps_first_order && self.lane_mut(Lane::Plain).head()?.is_some_and(is_old) {
+            return Ok([Lane::Plain, Lane::Board, Lane::Long]);
+        }
+        Ok([Lane::Board, Lane::Long, Lane::Plain])
+    }
+
+    /// The lane whose first call runs next without a place, if any.
+    pub(crate) fn ready_lane(&mut self, rulebook: &Rulebook) -> Result<Option<Lane>> {
+        for lane in self.order(rulebook)? {
+            if lane != Lane::Long && self.lane_mut(lane).head()?.is_some() {
+                return Ok(Some(lane));
+            }
+        }
+        Ok(None)
+    }
+
+    /// What the call with this ticket waits for.
+    pub(crate) fn wait(&self, ticket: u64) -> Wait {
+        match self.turn {
+            Turn::Open { .. } if Lane::of(ticket) == Lane::Long => Wait::Place,
+            turn => turn.wait(),
+        }
+    }
+}
+
+impl Row for LineRow {
+    fn to_value(&self) -> Value {
+        let [plain, others @ ..] = self.lanes.each_ref().map(Calls::tree);
+        let value = Value::new(encode(&(self.turn, self.next_ticket))).with_tree(plain);
+        let is_plain = others.iter().all(|tree| tree.is_empty());
+        others.into_iter().filter(|_| !is_plain).fold(value, Value::with_tree)
+    }
+
+    fn from_value(value: &Value) -> Result<Self> {
+        let ((turn, next_ticket), plain) = (decode(&value.bytes)?, value.tree(0)?);
+        let other = |link| {
+            if link < value.link_count() { value.tree(link) } else { Ok(plain.store().tree()) }
+        };
+        let (board, long) = (other(1)?, other(2)?);
+        Ok(Self { turn, next_ticket, lanes: [plain, board, long].map(Calls::new) })
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinesHeader {
+    /// Rules 1: release goes round the lines in the order of their addresses, and on after this one.
+    pub(crate) last_released: Option<Address>,
+    /// Whether the next place goes to the longest wait, and not to the highest tip.
+    pub(crate) age_is_next: bool,
+    /// Under rules 1, the claims so far. Later, the effort that a line which was always ready would
+    /// have had by its share.
+    pub(crate) count: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Lines {
+    pub(crate) header: LinesHeader,
+    pub(crate) rows: Table<32, LineRow>,
+    queues: Tree,
+    /// The keys that have yet to join or leave the queues. Many cost least in one pass.
+    requeued: BTreeMap<Vec<u8>, Option<Value>>,
+}
+
+impl Lines {
+    pub(crate) fn new(header: LinesHeader, rows: Tree, queues: Tree) -> Self {
+        Self { header, rows: Table::new(rows), queues, requeued: BTreeMap::new() }
+    }
+
+    /// A line that is known to exist.
+    pub(crate) fn line(&mut self, contract: Address) -> Result<&LineRow> {
+        self.rows.get(contract.0)?.ok_or(NO_LINE)
+    }
+
+    /// A contract's line, to change it or to read its first calls.
+    pub(crate) fn line_mut(&mut self, contract: Address) -> Result<Option<&mut LineRow>> {
+        if self.rows.get(contract.0)?.is_none() {
+            return Ok(None);
+        }
+        Ok(self.rows.slot(contract.0)?.as_mut())
+    }
+
+    pub(crate) fn length(&mut self, contract: Address) -> Result<u64> {
+        self.rows.get(contract.0)?.map_or(Ok(0), LineRow::len)
+    }
+
+    /// A lane of a line that is known to exist.
+    pub(crate) fn calls(&mut self, contract: Address, lane: Lane) -> Result<&mut Calls> {
+        Ok(self.rows.slot(contract.0)?.as_mut().ok_or(NO_LINE)?.lane_mut(lane))
+    }
+
+    /// Writes the changes, and gives the tree of lines.
+    pub(crate) fn commit(&mut self) -> Result<&Tree> {
+        self.rows.changed_rows().flat_map(|line| &mut line.lanes).try_for_each(Calls::commit)?;
+        self.rows.commit()
+    }
+
+    /// Writes the changes, and gives the tree of queues.
+    pub(crate) fn queues(&mut self) -> Result<&Tree> {
+        if !self.requeued.is_empty() {
+            self.queues.update(std::mem::take(&mut self.requeued))?;
+        }
+        Ok(&self.queues)
+    }
+
+    /// Puts a call at the back of a lane, and gives its ticket. A new line has `turn`.
+    pub(crate) fn push(&mut self, parked: Parked, lane: Lane, turn: Turn) -> Result<u64> {
+        let contract = parked.call.contract;
+        let slot = self.rows.slot(contract.0)?;
+        let is_new = slot.is_none();
+        let lanes = || [(); 3].map(|()| Calls::new(self.queues.store().tree()));
+        let line = slot.get_or_insert_with(|| LineRow { turn, next_ticket: 0, lanes: lanes() });
+        let ticket = (lane as u64) << LANE_SHIFT | line.next_ticket;
+        line.next_ticket += 1;
+        line.lane_mut(lane).push(ticket, parked);
+        if is_new {
+            self.requeue(contract, None, Some(turn));
+        }
+        Ok(ticket)
+    }
+
+    /// Removes a call, and its line if that is then empty. Says whether it was first in its lane.
+    pub(crate) fn remove(&mut self, contract: Address, ticket: u64) -> Result<bool> {
+        let slot = self.rows.slot(contract.0)?;
+        let line = slot.as_mut().ok_or(NO_LINE)?;
+        let (turn, was_first) = (line.turn, line.lane_mut(Lane::of(ticket)).remove(ticket)?);
+        if line.is_empty()? {
+            *slot = None;
+            self.requeue(contract, Some(turn), None);
+        }
+        Ok(was_first)
+    }
+
+    /// Does nothing if the contract has no line.
+    pub(crate) fn set_turn(&mut self, contract: Address, turn: Turn) -> Result<()> {
+        let Some(line) = self.line_mut(contract)? else { return Ok(()) };
+        let old = std::mem::replace(&mut line.turn, turn);
+        if old != turn {
+            self.requeue(contract, Some(old), Some(turn));
+        }
+        Ok(())
+    }
+
+    fn requeue(&mut self, contract: Address, old: Option<Turn>, new: Option<Turn>) {
+        let keys = |turn: Option<Turn>| turn.into_iter().flat_map(|turn| turn.queue_keys(contract));
+        self.requeued.extend(keys(old).map(|key| (key, None)));
+        self.requeued.extend(keys(new).map(|key| (key, Some(Value::default()))));
+    }
+
+    /// The first line of a queue whose key is not less than `from`.
+    pub(crate) fn first(&mut self, queue: Queue, from: &[u8]) -> Result<Option<Address>> {
+        let first = self.queues()?.range(&[queue as u8], from).next().transpose()?;
+        first.map(|(key, _)| key.last_chunk().copied().map(Address).ok_or(NO_LINE)).transpose()
+    }
+
+    /// Whether some call needs nothing but its turn.
+    pub(crate) fn has_ready(&mut self) -> Result<bool> {
+        Ok(self.first(Queue::ByAge, &[])?.is_some())
+    }
+
+    /// The line that gets the next free place.
+    pub(crate) fn next_claimant(&mut self) -> Result<Option<Address>> {
+        self.first(if self.header.age_is_next { Queue::PlaceByAge } else { Queue::PlaceByTip }, &[])
+    }
+}

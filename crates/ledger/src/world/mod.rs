@@ -1,0 +1,264 @@
+//! The whole state as tables, and its layout under the root.
+//!
+//! The root tree has one entry. Its bytes are the header, and its links are the tables.
+
+pub(crate) mod accounts;
+pub(crate) mod charter;
+pub(crate) mod contracts;
+pub(crate) mod facts;
+pub(crate) mod layers;
+pub(crate) mod lines;
+pub(crate) mod namesakes;
+pub(crate) mod parked;
+pub(crate) mod prepaid;
+pub(crate) mod request;
+mod row_index;
+pub(crate) mod rows;
+pub(crate) mod schedule;
+pub(crate) mod storage;
+pub(crate) mod table;
+pub(crate) mod terms;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_state::{Store, Tree, Value};
+use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp, TxId};
+
+use crate::rules::{BAD_RULES, Rulebook};
+use crate::world::accounts::Accounts;
+use crate::world::charter::Charter;
+use crate::world::contracts::ContractRow;
+use crate::world::facts::Facts;
+use crate::world::layers::{Layers, LayersHeader};
+use crate::world::lines::{Lines, LinesHeader, Turn};
+use crate::world::prepaid::Prepaid;
+use crate::world::rows::Rows;
+use crate::world::schedule::Schedule;
+use crate::world::storage::Space;
+use crate::world::table::{Table, decode_grown, encode_grown, numbered, plain_row};
+use crate::world::terms::Board;
+use crate::{Fault, Result};
+
+/// The key of the root's entry. Proofs begin here, so the layout under it only grows.
+pub(crate) const ROOT_KEY: &[u8] = b"ledger.1";
+
+/// The links of the root's entry, in order.
+#[derive(Clone, Copy)]
+pub(crate) enum Link {
+    Accounts,
+    Credits,
+    Layers,
+    NonceWords,
+    Contracts,
+    Computations,
+    Lines,
+    Queues,
+    OpenCalls,
+    /// From rules 2 on.
+    Facts,
+    /// From rules 3 on, once there is one.
+    Namesakes,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    height: Height,
+    time: Timestamp,
+    group_sizes: Vec<u16>,
+    layers: LayersHeader,
+    lines: LinesHeader,
+}
+
+/// Where an open call is.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Location {
+    Waiting { contract: Address, ticket: u64 },
+    Running { contract: Address },
+}
+plain_row!(Location);
+
+/// A clone is cheap after `commit`, and changes nothing in the original.
+#[derive(Clone)]
+pub(crate) struct World {
+    /// That of the charter's rules.
+    pub(crate) rulebook: &'static Rulebook,
+    pub(crate) charter: Arc<Charter>,
+    pub(crate) facts: Facts,
+    pub(crate) height: Height,
+    pub(crate) time: Timestamp,
+    pub(crate) accounts: Accounts,
+    pub(crate) contracts: Table<32, ContractRow>,
+    pub(crate) schedule: Schedule,
+    pub(crate) lines: Lines,
+    /// Every waiting or running call, by sender and nonce.
+    pub(crate) open_calls: Table<40, Location>,
+}
+
+impl World {
+    pub(crate) fn genesis(genesis: &Genesis, store: &Store) -> Result<Self> {
+        let header = Header {
+            height: Height::ZERO,
+            time: genesis.time,
+            group_sizes: vec![0; genesis.params.step_gap_blocks as usize],
+            layers: LayersHeader::default(),
+            lines: LinesHeader::default(),
+        };
+        let mut world = Self::assemble(header, Charter::of(genesis), |_| Ok(store.tree()))?;
+        for allocation in &genesis.allocations {
+            world.accounts.credit(allocation.address, allocation.balance)?;
+        }
+        Ok(world)
+    }
+
+    pub(crate) fn open(genesis: &Genesis, root: &Tree) -> Result<Self> {
+        let entry = root.get(ROOT_KEY)?.ok_or(Fault::Corrupt("root"))?;
+        let (header, charter): (_, Option<Charter>) = decode_grown(&entry.bytes)?;
+        if charter.as_ref().is_some_and(|charter| charter.rules == Rules::FIRST) {
+            return Err(BAD_RULES);
+        }
+        let charter = charter.unwrap_or_else(|| Charter::of(genesis));
+        Self::assemble(header, charter, |link| match link {
+            Link::Facts | Link::Namesakes if entry.link_count() <= link as usize => {
+                Ok(root.store().tree())
+            }
+            _ => Ok(entry.tree(link as usize)?),
+        })
+    }
+
+    fn assemble(
+        header: Header,
+        charter: Charter,
+        tree: impl Fn(Link) -> Result<Tree>,
+    ) -> Result<Self> {
+        let Header { height, time, group_sizes, layers, lines } = header;
+        let rulebook = Rulebook::of(charter.rules)?;
+        let namesakes = rulebook.sets_namesakes_aside.then(|| tree(Link::Namesakes));
+        Ok(Self {
+            rulebook,
+            charter: Arc::new(charter),
+            facts: Facts(tree(Link::Facts)?),
+            height,
+            time,
+            accounts: Accounts {
+                rows: Rows::new(tree(Link::Accounts)?, namesakes.transpose()?),
+                words: Table::new(tree(Link::NonceWords)?),
+                layers: Layers::new(layers, tree(Link::Layers)?, tree(Link::Credits)?),
+            },
+            contracts: Table::new(tree(Link::Contracts)?),
+            schedule: Schedule { rows: Table::new(tree(Link::Computations)?), group_sizes },
+            lines: Lines::new(lines, tree(Link::Lines)?, tree(Link::Queues)?),
+            open_calls: Table::new(tree(Link::OpenCalls)?),
+        })
+    }
+
+    /// Writes every change, and gives the root tree.
+    pub(crate) fn commit(&mut self) -> Result<Tree> {
+        let mut entry = Value::default()
+            .with_tree(self.accounts.rows.commit()?)
+            .with_tree(self.accounts.layers.commit()?)
+            .with_tree(self.accounts.layers.rows.commit()?)
+            .with_tree(self.accounts.words.commit()?)
+            .with_tree(self.contracts.commit()?)
+            .with_tree(self.schedule.rows.commit()?)
+            .with_tree(self.lines.commit()?)
+            .with_tree(self.lines.queues()?)
+            .with_tree(self.open_calls.commit()?);
+        let charter = Some(&*self.charter).filter(|charter| charter.rules != Rules::FIRST);
+        if charter.is_some() {
+            entry = entry.with_tree(&self.facts.0);
+        }
+        if let Some(namesakes) = self.accounts.rows.namesakes() {
+            entry = entry.with_tree(namesakes);
+        }
+        let header = Header {
+            height: self.height,
+            time: self.time,
+            group_sizes: self.schedule.group_sizes.clone(),
+            layers: self.accounts.layers.header.clone(),
+            lines: self.lines.header.clone(),
+        };
+        entry.bytes = encode_grown(&header, charter);
+        let mut root = self.facts.0.store().tree();
+        root.insert(ROOT_KEY, entry)?;
+        Ok(root)
+    }
+
+    /// How many rows the tables that senders can name have read or changed.
+    pub(crate) fn cached_rows(&self) -> usize {
+        let Self { accounts, schedule, lines, open_calls, .. } = self;
+        accounts.rows.cached_rows()
+            + accounts.words.cached_rows()
+            + schedule.rows.cached_rows()
+            + lines.rows.cached_rows()
+            + open_calls.cached_rows()
+    }
+
+    /// A contract that is known to exist.
+    pub(crate) fn contract(&mut self, address: Address) -> Result<&ContractRow> {
+        self.contracts.get(address.0)?.ok_or(Fault::Corrupt("contract address"))
+    }
+
+    /// The same, to change it.
+    pub(crate) fn contract_mut(&mut self, address: Address) -> Result<&mut ContractRow> {
+        self.contracts.slot(address.0)?.as_mut().ok_or(Fault::Corrupt("contract address"))
+    }
+
+    /// The board that a contract declares, as it has landed. One that cannot be read has no members.
+    pub(crate) fn board(&mut self, contract: Address) -> Result<Option<Board>> {
+        let row = self.contracts.get(contract.0)?;
+        let Some((keeper, place)) = row.and_then(|row| row.board(contract)) else {
+            return Ok(None);
+        };
+        let Some(keeper) = keeper else { return Ok(Some(Board::default())) };
+        let (key, skip, goes_first) =
+            (Space::Data.key(&place.key), usize::from(place.skip), place.goes_first);
+        let value = self.contract(keeper)?.storage.get(&key)?;
+        let board = value.and_then(|it| Board::deserialize(&mut it.bytes.get(skip..)?).ok());
+        Ok(Some(Board { goes_first, ..board.unwrap_or_default() }))
+    }
+
+    /// The reservation that a call may use: its contract's, unless that has a board of others.
+    pub(crate) fn reservation(
+        &mut self,
+        contract: Address,
+        sender: Address,
+    ) -> Result<Option<usize>> {
+        let Some(position) = self.charter.reservation(contract) else { return Ok(None) };
+        let may = self.board(contract)?.is_none_or(|board| board.members.contains(&sender));
+        Ok(may.then_some(position))
+    }
+
+    /// Whether a computation has its contract's reservation. A change of the board does not take
+    /// that away, since the contract would then stay locked for as long as strangers liked.
+    pub(crate) fn is_reserved(&mut self, call: &Prepaid) -> Result<bool> {
+        let began_on_board = call.pins.is_some_and(|pins| pins.began_on_board);
+        Ok(began_on_board && self.charter.reservation(call.contract).is_some()
+            || self.reservation(call.contract, call.sender)?.is_some())
+    }
+
+    /// The computation that holds a contract's lock.
+    pub(crate) fn lock(&mut self, contract: Address) -> Result<Option<TxId>> {
+        Ok(self.schedule.rows.get(contract.0)?.map(|live| live.call.id))
+    }
+
+    /// The sender's call with this nonce, if it is waiting or running.
+    pub(crate) fn open_call(&mut self, sender: Address, nonce: Nonce) -> Result<Option<Prepaid>> {
+        Ok(match self.open_calls.get(numbered(sender, nonce.0))?.copied() {
+            None => None,
+            Some(Location::Running { contract }) => {
+                Some(self.schedule.live(contract)?.call.clone())
+            }
+            Some(Location::Waiting { contract, ticket }) => {
+                Some(self.lines.line(contract)?.get(ticket)?)
+            }
+        })
+    }
+
+    /// Whether a new call to the contract would find it locked, or find calls that go before it.
+    pub(crate) fn would_wait(&mut self, contract: Address) -> Result<bool> {
+        let turn = self.lines.rows.get(contract.0)?.map(|line| line.turn);
+        let is_clear = matches!(turn, None | Some(Turn::Open { ready: None, .. }));
+        Ok(!is_clear || self.lock(contract)?.is_some())
+    }
+}

@@ -1,0 +1,186 @@
+//! A call whose money the ledger holds, and the arithmetic of its fee.
+//!
+//! The sender's balance has lost the fee for the call's size, which is gone, and the reserve, which
+//! is in no balance until the call ends. So fee + refund = prepaid by construction.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{
+    Address, Amount, Call, Fuel, Genesis, Hash, Height, Nonce, Rules, Timestamp, Transaction, TxId,
+    Units,
+};
+
+use crate::world::contracts::Code;
+use crate::world::request::Request;
+use crate::world::table::numbered;
+use crate::{CallReceipt, Entry, Kind, Receipt, Status};
+
+/// The cost of `units` without a tip. The genesis keeps the price within 64 bits, so it fits.
+pub(crate) fn plain_fee(unit_price: Amount, units: Units) -> Amount {
+    Amount(unit_price.0.strict_mul(units.0.into()))
+}
+
+/// The attached value and the price of all of `max_units`, unless that overflows.
+pub(crate) fn reserve(unit_price: Amount, call: &Call) -> Option<Amount> {
+    unit_price.checked_add(call.tip)?.checked_times(call.max_units)?.checked_add(call.value)
+}
+
+/// A tip may have moved a call up a queue, so it pays for its module's size even if it cannot start.
+pub(crate) fn least_fuel(code: &Code, tip: Amount, max_units: Units) -> Fuel {
+    if tip > Amount::ZERO { code.least_fuel().min(max_units.to_fuel()) } else { Fuel::ZERO }
+}
+
+/// How far a call has run.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    pub(crate) started: Option<Height>,
+    pub(crate) steps: u64,
+    pub(crate) fuel: Fuel,
+}
+
+/// What a call pins when a block first holds it, so that no later change reaches it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pins {
+    pub(crate) unit_price: Amount,
+    /// The rules whose prices of fuel it pays.
+    pub(crate) prices: Rules,
+    /// Its contract's code then. If a move replaces that while the call waits, it runs the new.
+    pub(crate) code_hash: Hash,
+    /// Its contract's cancelled computations.
+    pub(crate) cancels: u64,
+    /// Orders the calls that one block held.
+    pub(crate) position: u32,
+    /// Whether its sender was on its contract's board when it became a computation.
+    pub(crate) began_on_board: bool,
+}
+
+/// When a call came: its block, and its position there.
+pub(crate) type Arrival = (Height, u32);
+
+/// A call, without its input, whose [`reserve`] has been taken.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Prepaid {
+    pub(crate) id: TxId,
+    pub(crate) sender: Address,
+    pub(crate) nonce: Nonce,
+    pub(crate) contract: Address,
+    pub(crate) method: String,
+    pub(crate) value: Amount,
+    pub(crate) max_units: Units,
+    pub(crate) tip: Amount,
+    /// What it paid for when a block first held it.
+    entry_units: Units,
+    pub(crate) held: Height,
+    held_at: Timestamp,
+    /// A call that was held under rules 1 has none, and pays the prices of the genesis. The row that
+    /// holds the call stores them.
+    #[borsh(skip)]
+    pub(crate) pins: Option<Pins>,
+}
+
+impl Prepaid {
+    pub(crate) fn new(
+        transaction: &Transaction,
+        call: &Call,
+        entry_units: Units,
+        (held, held_at): (Height, Timestamp),
+    ) -> Self {
+        Self {
+            id: transaction.id(),
+            sender: transaction.body().sender,
+            nonce: transaction.body().nonce,
+            contract: call.contract,
+            method: call.method.clone(),
+            value: call.value,
+            max_units: call.max_units,
+            tip: call.tip,
+            entry_units,
+            held,
+            held_at,
+            pins: None,
+        }
+    }
+
+    pub(crate) fn arrival(&self) -> Arrival {
+        (self.held, self.pins.map_or(0, |pins| pins.position))
+    }
+
+    /// Its key among the open calls.
+    pub(crate) fn key(&self) -> [u8; 40] {
+        numbered(self.sender, self.nonce.0)
+    }
+
+    pub(crate) fn request<'a>(&'a self, input: &'a [u8]) -> Request<'a> {
+        let &Self { sender: caller, nonce, contract, value, held, held_at, pins, .. } = self;
+        let cancels_when_held = Some(pins.map_or(0, |pins| pins.cancels));
+        let (method, prices) = (&self.method, Some(self.prices()));
+        Request {
+            caller,
+            nonce,
+            contract,
+            method,
+            input,
+            value,
+            held,
+            held_at,
+            cancels_when_held,
+            prices,
+        }
+    }
+
+    pub(crate) fn prices(&self) -> Rules {
+        self.pins.map_or(Rules::FIRST, |pins| pins.prices)
+    }
+
+    fn unit_price(&self, genesis: &Genesis) -> Amount {
+        self.pins.map_or(genesis.params.unit_price, |pins| pins.unit_price)
+    }
+
+    /// The cost of `units` of execution, which are at most `max_units`.
+    pub(crate) fn cost(&self, genesis: &Genesis, units: Units) -> Amount {
+        let price = self.unit_price(genesis) + self.tip;
+        price.checked_times(units).expect("the reserve did not overflow")
+    }
+
+    /// The call with at least these units and this tip, and what that adds to its reserve, unless
+    /// its amounts would overflow.
+    pub(crate) fn raised(
+        &self,
+        genesis: &Genesis,
+        max_units: Units,
+        tip: Amount,
+    ) -> Option<(Self, Amount)> {
+        let (max_units, tip) = (max_units.max(self.max_units), tip.max(self.tip));
+        let price = self.unit_price(genesis).checked_add(tip)?;
+        let added = price.checked_times(max_units)? - self.cost(genesis, self.max_units);
+        Some((Self { max_units, tip, ..self.clone() }, added))
+    }
+
+    pub(crate) fn receipt(
+        &self,
+        genesis: &Genesis,
+        entry: Entry,
+        status: Status,
+        progress: Progress,
+    ) -> Receipt {
+        let used = progress.fuel.to_units();
+        let entry_fee = plain_fee(self.unit_price(genesis), self.entry_units);
+        // The fee account gets its entry fee back, and can reserve that money again by a top-up.
+        let with_entry = |units| Amount(entry_fee.0.saturating_add(self.cost(genesis, units).0));
+        let (fee, prepaid) = (with_entry(used), with_entry(self.max_units));
+        let open = matches!(status, Status::Waiting(_) | Status::Running);
+        let kind = Kind::Call(Box::new(CallReceipt {
+            contract: self.contract,
+            method: self.method.clone(),
+            held: self.held,
+            started: progress.started,
+            steps: progress.steps,
+            used,
+            prepaid,
+            refund: if open { Amount::ZERO } else { self.cost(genesis, self.max_units - used) },
+            output: Vec::new(),
+            events: Vec::new(),
+        }));
+        let &Self { id, sender, nonce, .. } = self;
+        Receipt { id, sender, nonce, entry, status, units: self.entry_units + used, fee, kind }
+    }
+}

@@ -1,0 +1,65 @@
+//! No circle of imports joins two layers of the crate.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Lowest first, as the crate's own documentation lists them.
+const LAYERS: [&str; 12] = [
+    "fault", "failure", "receipt", "rules", "world", "runtime", "engine", "migrate", "legacy",
+    "chain", "query", "sandbox",
+];
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| !it.is_empty())
+}
+
+fn sources(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|it| sources(&it.unwrap().path())).collect(),
+        Err(_) => vec![path.to_owned()],
+    }
+}
+
+/// The layer of each name that the crate's root has: the layers themselves, and what it re-exports.
+fn layers_by_name(root: &str) -> BTreeMap<&str, usize> {
+    let mut layers: BTreeMap<_, _> = LAYERS.into_iter().zip(0..).collect();
+    for export in root.split("pub use ").skip(1).filter_map(|it| it.split(';').next()) {
+        if let Some(layer) = LAYERS.iter().position(|&it| Some(it) == words(export).next()) {
+            layers.extend(words(export.rsplit("::").next().unwrap()).map(|name| (name, layer)));
+        }
+    }
+    layers
+}
+
+/// The names that a file takes from the crate's root.
+fn imports(source: &str) -> Vec<&str> {
+    let paths = source.split("crate::").skip(1).flat_map(|rest| match rest.strip_prefix('{') {
+        Some(list) => list.split('}').next().unwrap().split(',').collect(),
+        None => vec![rest],
+    });
+    paths.filter_map(|path| words(path).next()).collect()
+}
+
+#[test]
+fn no_layer_imports_from_a_higher_one() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let root = fs::read_to_string(folder.join("lib.rs")).unwrap();
+    let (layers, mut upward) = (layers_by_name(&root), Vec::new());
+    for file in sources(&folder).iter().filter(|it| !it.ends_with("src/lib.rs")) {
+        let path = file.strip_prefix(&folder).unwrap().to_str().unwrap();
+        let own = layers.get(words(path).next().unwrap()).expect("each file lies in a layer");
+        let source = fs::read_to_string(file).unwrap();
+        let higher = imports(&source).into_iter().filter(|name| layers.get(name) > Some(own));
+        upward.extend(higher.map(|name| format!("{path} imports {name}")));
+    }
+    assert_eq!(upward, [""; 0]);
+}
+
+#[test]
+fn a_re_exported_name_counts_as_its_layer() {
+    let layers = layers_by_name("pub use chain::state::{Account, State};");
+    let imported = imports("use crate::{Result, State};\nuse crate::world::World;");
+    assert_eq!(imported, ["Result", "State", "world"]);
+    assert!(layers["State"] > layers["world"]);
+}
