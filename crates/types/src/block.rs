@@ -29,8 +29,15 @@ impl Rules {
     pub const FIRST: Self = Self(1);
     /// Those of the second release, likewise.
     pub const SECOND: Self = Self(2);
-    /// The rules of every block that this program proposes.
-    pub const CURRENT: Self = Self(3);
+    /// Those of the third release, likewise.
+    pub const THIRD: Self = Self(3);
+    /// Those of the fourth release.
+    pub const FOURTH: Self = Self(4);
+    /// Every version that this program knows, oldest first.
+    pub const ALL: [Self; 4] = [Self::FIRST, Self::SECOND, Self::THIRD, Self::FOURTH];
+    /// The latest of them, which every block that this program proposes names. Code that is about
+    /// one version uses that version's own name.
+    pub const CURRENT: Self = Self::ALL[Self::ALL.len() - 1];
 
     /// The version's number.
     pub fn number(self) -> u16 {
@@ -122,17 +129,18 @@ impl BorshDeserialize for Block {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
         let (rules, extensions, round) = match u64::deserialize_reader(reader)? {
-            NAMES_RULES => match BorshDeserialize::deserialize_reader(reader)? {
-                named @ (Rules::SECOND | Rules::CURRENT, 0..=MAX_EXTENSIONS, _) => named,
-                (Rules::SECOND | Rules::CURRENT, ..) => {
+            NAMES_RULES => {
+                let (rules, extensions, round) = BorshDeserialize::deserialize_reader(reader)?;
+                // A block of the first rules has only its own encoding.
+                if !Rules::ALL[1..].contains(&rules) {
+                    let message = format!("the block names rules {rules}: upgrade this program");
+                    return Err(invalid(message));
+                }
+                if extensions > MAX_EXTENSIONS {
                     return Err(invalid("the block names too many extensions".into()));
                 }
-                (other, ..) => {
-                    return Err(invalid(format!(
-                        "the block names rules {other}: upgrade this program"
-                    )));
-                }
-            },
+                (rules, extensions, round)
+            }
             round => (Rules::FIRST, 0, Round(round)),
         };
         let (height, parent, time, producer, continuations, batches) =

@@ -1,7 +1,7 @@
 """Since receipts count as bytes, 50,000 waiting calls of under 70 units that write nothing miss 15 blocks.
 
 Each `output` counts 256 bytes, or 8 microseconds, for 116 fuel, though it only replaces the one before it
-(`count_record` in crates/ledger/src/runtime/host.rs). Each call here sets an empty output 250 times. With --events it
+(`count_record` in the host of crates/ledger). Each call here sets an empty output 250 times. With --events it
 emits 55 small events instead. Default genesis and settings. --control runs release 96606b1.
 """
 

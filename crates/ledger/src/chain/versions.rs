@@ -5,7 +5,7 @@ use marrowgate_types::Rules;
 use crate::Result;
 use crate::engine::procedures::Procedures;
 use crate::legacy::{rules1, rules2};
-use crate::migrate::{migrate, to_rules_3};
+use crate::migrate::{migrate, to_rules_3, to_rules_4};
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::runtime::modules::Modules;
 use crate::world::World;
@@ -14,7 +14,8 @@ pub(super) fn procedures(rules: Rules) -> Result<&'static Procedures> {
     match rules {
         Rules::FIRST => Ok(&rules1::PROCEDURES),
         Rules::SECOND => Ok(&rules2::PROCEDURES),
-        Rules::CURRENT => Ok(const { &Procedures::with(to_rules_3::SUCCESSION) }),
+        Rules::THIRD => Ok(const { &Procedures::with(to_rules_3::SUCCESSION) }),
+        Rules::FOURTH => Ok(const { &Procedures::with(to_rules_4::SUCCESSION) }),
         _ => Err(BAD_RULES),
     }
 }
@@ -25,8 +26,10 @@ pub(super) fn bring_to(world: &mut World, rules: Rules, modules: &Modules) -> Re
     if from > rules {
         return Err(BAD_RULES);
     }
-    if from < rules {
-        migrate(world, Rulebook::of(rules)?, procedures(rules)?, modules)?;
+    // A state passes through every version, except that rules 3 took one of rules 1 in a single step.
+    let is_on_the_way = |&step: &Rules| step == rules || (Rules::THIRD..rules).contains(&step);
+    for step in Rules::ALL.into_iter().filter(|&step| step > from).filter(is_on_the_way) {
+        migrate(world, Rulebook::of(step)?, procedures(step)?, modules)?;
     }
     Ok(())
 }

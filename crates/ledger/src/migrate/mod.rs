@@ -5,8 +5,10 @@
 //! of contracts and lines, and of treasuries' payments and departures.
 
 mod released;
+mod take_over;
 pub(crate) mod to_rules_2;
 pub(crate) mod to_rules_3;
+pub(crate) mod to_rules_4;
 
 use std::sync::Arc;
 
@@ -29,16 +31,16 @@ pub(crate) fn migrate(
     modules: &Modules,
 ) -> Result<()> {
     let succession = &procedures.succession;
-    world.rulebook = to;
-    let from = std::mem::replace(&mut Arc::make_mut(&mut world.charter).rules, to.rules);
-    if to.sets_namesakes_aside {
+    let from = std::mem::replace(&mut world.rulebook, to);
+    Arc::make_mut(&mut world.charter).rules = to.rules;
+    if to.sets_namesakes_aside && !from.sets_namesakes_aside {
         world.accounts.rows.set_namesakes_aside();
     }
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
     for row in world.contracts.rows(&[]) {
         let (address, mut row) = row?;
         let (successor, mut board) = ((succession.successor)(row.code.hash), None);
-        if successor.is_none() && from > Rules::FIRST {
+        if successor.is_none() && from.rules > Rules::FIRST {
             continue;
         }
         if let Some(successor) = successor {
@@ -55,7 +57,7 @@ pub(crate) fn migrate(
     replaced.into_iter().try_for_each(|(contract, writer)| {
         (succession.convert_storage)(world, modules, contract, writer)
     })?;
-    if from == Rules::FIRST {
+    if from.rules == Rules::FIRST {
         world.facts.add_contracts(addresses)?;
         // A call that waited for a place tries again, and may now fit its first run.
         world.lines.header = LinesHeader::default();

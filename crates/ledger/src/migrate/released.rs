@@ -35,3 +35,10 @@ pub(super) const SECOND: Released = Released([
     "326a809fa1c49a94bb41c587928dd4841fe1233b1b3c97a9368a5b059b1be4e8",
     "0ee54be1252673d7ab9de5c24c11c785a92b92ea13cc786087e04c97e8ca578a",
 ]);
+
+/// Release 0.3.0.
+pub(super) const THIRD: Released = Released([
+    "1a1680bcf69b9b7fc2416f9777618ea5718052f785975a2b6ed3201fb91612c2",
+    "7af2f65d3123d23f3a15b0487ee901ddba3cb4c16303c922bd7c0a94db1de45e",
+    "47799b37c7d9bfc9eed3c6203adab39c6687d9b0ac4bca445f1c2dd7fd029cb1",
+]);

@@ -57,7 +57,7 @@ const SECOND: Rulebook = Rulebook {
 };
 
 const THIRD: Rulebook = Rulebook {
-    rules: Rules::CURRENT,
+    rules: Rules::THIRD,
     rates: rates::THIRD,
     prices_scanned_depth: true,
     sets_namesakes_aside: true,
@@ -67,7 +67,9 @@ const THIRD: Rulebook = Rulebook {
     ..SECOND
 };
 
-static RULEBOOKS: [Rulebook; 3] = [FIRST, SECOND, THIRD];
+const FOURTH: Rulebook = Rulebook { rules: Rules::FOURTH, ..THIRD };
+
+static RULEBOOKS: [Rulebook; Rules::ALL.len()] = [FIRST, SECOND, THIRD, FOURTH];
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {

@@ -17,7 +17,9 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 fn sources(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|it| sources(&it.unwrap().path())).collect(),
-        Err(_) => vec![path.to_owned()],
+        Err(_) => {
+            Vec::from_iter(path.extension().filter(|it| *it == "rs").map(|_| path.to_owned()))
+        }
     }
 }
 

@@ -38,7 +38,7 @@ fn chunks_to(chain: &Sandbox, address: Address, balance: Amount) -> usize {
 
 #[test]
 fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answer() {
-    for rules in [Rules::FIRST, Rules::SECOND, Rules::CURRENT] {
+    for rules in Rules::ALL {
         let mut chain = Sandbox::under_first_rules(Params::default());
         chain.go_on_under(rules);
         let (early, late, funds) = (Sandbox::user(70), Sandbox::user(71), Amount(1 << 40));
@@ -47,9 +47,9 @@ fn dust_under_rules_3_makes_no_account_lie_deep_and_earlier_dust_changes_no_answ
         chain.fund(early, funds);
         pay_each(&mut chain, alice(), &dust);
         let depth = chunks_to(&chain, early, funds);
-        assert_eq!(depth > 60, rules < Rules::CURRENT);
+        assert_eq!(depth > 60, rules < Rules::THIRD);
         // Every proof now looks among the namesakes first.
-        let most = if rules < Rules::CURRENT { depth + 2 } else { MOST_CHUNKS };
+        let most = if rules < Rules::THIRD { depth + 2 } else { MOST_CHUNKS };
 
         chain.upgrade();
         chain.block();

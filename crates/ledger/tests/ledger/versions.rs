@@ -29,9 +29,17 @@ fn rules_2_schedule_a_crowd_as_their_release_did() {
     assert_eq!(story(chain), include_str!("crowd-2.txt"));
 }
 
+/// And the third release this one.
+#[test]
+fn rules_3_schedule_a_crowd_as_their_release_did() {
+    let mut chain = under(Rules::THIRD, crowded());
+    chain.extensions = 1;
+    assert_eq!(story(chain), include_str!("crowd-3.txt"));
+}
+
 #[test]
 fn every_open_call_ends_whichever_block_the_move_falls_in() {
-    [Rules::FIRST, Rules::SECOND].into_iter().for_each(move_in_every_block);
+    [Rules::FIRST, Rules::SECOND, Rules::THIRD].into_iter().for_each(move_in_every_block);
 }
 
 fn move_in_every_block(from: Rules) {
@@ -108,7 +116,7 @@ fn the_rules_never_fall_and_the_first_know_no_later_import_or_action() {
     chain.upgrade();
     let id = chain.send(alice(), deploy);
     assert_eq!(chain.wait(id).status, Status::Succeeded);
-    for earlier in [Rules::FIRST, Rules::SECOND] {
+    for earlier in [Rules::FIRST, Rules::SECOND, Rules::THIRD] {
         assert!(chain.state().ledger().begin_under(earlier, chain.state()).is_err());
     }
     assert_eq!(chain.state().contract(contract).unwrap().unwrap().authority, None);
@@ -122,6 +130,7 @@ fn a_module_that_declares_a_section_twice_is_refused_from_rules_3_on() {
         for (rules, code, is_taken) in [
             (Rules::CURRENT, &once, true),
             (Rules::CURRENT, &twice, false),
+            (Rules::THIRD, &twice, false),
             (Rules::SECOND, &twice, true),
         ] {
             let mut chain = under(rules, Params::default());

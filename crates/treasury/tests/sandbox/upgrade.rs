@@ -483,9 +483,7 @@ fn an_old_treasury_runs_the_modules_that_a_new_one_does() {
     assert_eq!(
         modules(old),
         modules(new),
-        "Old treasuries lack a change to the contracts. If no release has had rules 3, copy the three \
-         modules from crates/treasury/wasm to crates/ledger/src/migrate/to_rules_3. Otherwise leave those files \
-         as they are, and replace the modules in the move to a new version of the rules."
+        "Old treasuries lack a change to the contracts. Run contracts/build."
     );
 }
 

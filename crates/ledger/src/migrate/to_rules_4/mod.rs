@@ -1,0 +1,37 @@
+//! What rules 4 make of a treasury of an earlier release.
+//!
+//! Every chain reaches rules 4 through rules 3, so the new module converts only the storage of rules 3.
+//!
+//! The modules here are part of rules 4. `contracts/build` writes them until those rules are
+//! released, and must not afterwards: other bytes would give stored blocks other roots.
+
+use marrowgate_types::{Address, Hash};
+
+use super::take_over::take_over;
+use super::{released, to_rules_3};
+use crate::Result;
+use crate::engine::procedures::Succession;
+use crate::runtime::modules::Modules;
+use crate::world::World;
+
+pub(crate) const SUCCESSION: Succession = Succession { successor, convert_storage };
+
+const MODULES: [&[u8]; 3] =
+    [include_bytes!("register.wasm"), include_bytes!("fund.wasm"), include_bytes!("ballots.wasm")];
+
+fn successor(code_hash: Hash) -> Option<&'static [u8]> {
+    let part = released::THIRD.part(code_hash).or_else(|| to_rules_3::replaced(code_hash))?;
+    Some(MODULES[part as usize]).filter(|code| Hash::of(code) != code_hash)
+}
+
+fn convert_storage(
+    world: &mut World,
+    modules: &Modules,
+    contract: Address,
+    writer: Hash,
+) -> Result<()> {
+    // A call that began under rules 1 or 2 may land now, with storage that rules 3 never saw.
+    (to_rules_3::SUCCESSION.convert_storage)(world, modules, contract, writer)?;
+    let module = modules.of(&world.contract(contract)?.code)?;
+    take_over(world, &module, contract, "take_over_from_rules_3")
+}
