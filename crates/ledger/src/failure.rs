@@ -1,7 +1,5 @@
 //! Why a transaction failed. A failure is the same on every node.
 
-use std::fmt;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Timestamp, TxId, Units};
 use marrowgate_vm::{StackFrame, Trap};
@@ -138,42 +136,4 @@ pub enum Limit {
     HashBytes,
     Iterators,
     Snapshots,
-}
-
-impl Limit {
-    /// The most that is allowed.
-    pub const fn most(self) -> usize {
-        match self {
-            Self::KeyBytes => 256,
-            Self::ValueBytes => 8 * 1024,
-            Self::OutputBytes | Self::EventBytes => 4 * 1024,
-            Self::ViewOutputBytes => 1024 * 1024,
-            Self::EventNameBytes => 64,
-            Self::AllEventBytes => 16 * 1024,
-            Self::HashBytes => 32 * 1024,
-            Self::Iterators | Self::Snapshots => 16,
-        }
-    }
-
-    pub(crate) fn check(self, size: usize) -> Result<(), Cause> {
-        if size <= self.most() { Ok(()) } else { Err(Cause::Limit(self)) }
-    }
-}
-
-impl fmt::Display for Limit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let what = match self {
-            Self::KeyBytes => "bytes in a key",
-            Self::ValueBytes => "bytes in a value",
-            Self::OutputBytes => "bytes of output from a call",
-            Self::ViewOutputBytes => "bytes of output from a view",
-            Self::EventNameBytes => "bytes in an event's name",
-            Self::EventBytes => "bytes of data in an event",
-            Self::AllEventBytes => "bytes in all the events of a call",
-            Self::HashBytes => "bytes hashed at once",
-            Self::Iterators => "open iterators",
-            Self::Snapshots => "snapshots opened by a call",
-        };
-        write!(f, "at most {} {what}", self.most())
-    }
 }

@@ -19,7 +19,17 @@ pub const MAX_EXTENSIONS: u8 = 24;
 
 /// A version of the ledger's rules. Along a chain it never falls.
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
 )]
 #[serde(transparent)]
 pub struct Rules(u16);

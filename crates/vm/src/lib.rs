@@ -25,7 +25,7 @@ mod price;
 pub use error::{Fault, LoadError, ThawError, Trap};
 pub use frozen::VERSION;
 pub use host::{Guest, GuestError, Host, Import, Interrupt};
-pub use limits::{Limits, MAX_FROZEN_BYTES, MAX_MODULE_BYTES};
+pub use limits::{Features, Limits, MAX_FROZEN_BYTES, MAX_MODULE_BYTES};
 pub use machine::{Machine, Outcome, Spent, StackFrame};
 pub use memory::{NoPages, PAGE_BYTES, Page, Pages};
 pub use module::{Export, Module};

@@ -1,6 +1,8 @@
 //! Every bound on a module and on a call. All of them decide results, so all are part of
 //! [`crate::VERSION`].
 
+use wasmparser::WasmFeatures;
+
 /// The largest module, custom sections included.
 pub const MAX_MODULE_BYTES: usize = 256 * 1024;
 /// No frozen state is longer. Memory pages are kept apart from it.
@@ -30,15 +32,36 @@ pub(crate) const fn max_validated_values(module_bytes: usize) -> usize {
     8192 + 8 * module_bytes
 }
 
+/// The parts of WebAssembly that a module may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Features(pub(crate) WasmFeatures);
+
+impl Features {
+    /// WebAssembly 2.0 without floats and SIMD, and with extended constants.
+    // `GC_TYPES` only admits `externref`. The list is spelled out so that a newer parser cannot widen it.
+    pub const INTEGER: Self = Self(
+        WasmFeatures::MUTABLE_GLOBAL
+            .union(WasmFeatures::SIGN_EXTENSION)
+            .union(WasmFeatures::MULTI_VALUE)
+            .union(WasmFeatures::BULK_MEMORY)
+            .union(WasmFeatures::REFERENCE_TYPES)
+            .union(WasmFeatures::GC_TYPES)
+            .union(WasmFeatures::EXTENDED_CONST),
+    );
+}
+
 /// The bounds that a chain chooses for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// The most linear memory that a call may have. It is rounded down to 64 KiB.
     pub max_memory_bytes: u32,
+    /// What a module may use.
+    pub features: Features,
 }
 
 impl Limits {
-    pub(crate) const DEFAULT: Self = Self { max_memory_bytes: 2 * 1024 * 1024 };
+    pub(crate) const DEFAULT: Self =
+        Self { max_memory_bytes: 2 * 1024 * 1024, features: Features::INTEGER };
 
     pub(crate) const fn max_wasm_pages(self) -> u32 {
         self.max_memory_bytes / WASM_PAGE_BYTES as u32

@@ -7,7 +7,7 @@ use marrowgate_types::{Address, Continuation, Rules, Timestamp, Transaction};
 use crate::chain::versions::procedures;
 use crate::engine::block::Block;
 use crate::engine::scheduler::shares;
-use crate::rules::Rulebook;
+use crate::rules;
 use crate::{BadModule, Ledger, Outcome, Receipt, Result, State};
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
@@ -78,8 +78,7 @@ impl Ledger {
     /// Says why a deployment of this module would fail.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
         let accept = procedures(Rules::CURRENT).expect("the current rules are known").accept;
-        accept(self.modules(), Rulebook::current(), code, Address([0; 32]), Address([0; 32]))
-            .map(drop)
+        accept(self.modules(), rules::CURRENT, code, Address([0; 32]), Address([0; 32])).map(drop)
     }
 
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.

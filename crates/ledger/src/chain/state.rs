@@ -204,7 +204,7 @@ impl State {
         Ok(Some(Contract {
             deployer: row.deployer,
             code_hash: row.code.hash,
-            module: self.ledger().modules().of(&row.code)?,
+            module: self.ledger().modules().of(&row.code, world.rulebook)?,
             cancels: row.cancels(),
             authority: row.standing.and_then(|standing| standing.authority),
             reads: row.reads,

@@ -8,7 +8,6 @@ use marrowgate_types::{Address, Amount, Continuation, Fuel, Timestamp};
 
 use crate::engine::ledger::Ledger;
 use crate::engine::procedures::Procedures;
-use crate::rules::costs::TRANSFER;
 use crate::runtime::effort::Effort;
 use crate::runtime::modules::HeldCode;
 use crate::world::World;
@@ -76,7 +75,8 @@ impl Block {
         let (params, rates) = (&charter.params, &world.rulebook.rates);
         (world.height, world.time) = (world.height.next(), params.next_slot_start(world.time));
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
-        let twice_staged = 2 * params.block_units.to_fuel().0 / TRANSFER.base.0;
+        let twice_staged =
+            2 * params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0;
         world.accounts.fold(twice_staged.min((procedures.most_folded)(params)))?;
         Ok(Self {
             ledger: ledger.clone(),

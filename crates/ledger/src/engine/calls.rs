@@ -36,13 +36,14 @@ impl Block {
     pub(crate) fn first_run(&mut self, call: &Prepaid, input: &[u8]) -> Result<Option<Execution>> {
         let mut progress = Progress { started: Some(self.world.height), ..Progress::default() };
         let mut for_size = Fuel::ZERO;
-        let prepared = Execution::start(&mut self.world, &call.request(input), |code| {
-            for_size = code.least_fuel();
-            if call.pins.is_some() {
-                progress.fuel = least_fuel(code, call.tip, call.max_units);
-            }
-            self.code.module(self.ledger.modules(), code, &mut self.effort)
-        })?;
+        let prepared =
+            Execution::start(&mut self.world, &call.request(input), |code, rulebook| {
+                for_size = code.least_fuel();
+                if call.pins.is_some() {
+                    progress.fuel = least_fuel(code, call.tip, call.max_units);
+                }
+                self.code.module(self.ledger.modules(), code, rulebook, &mut self.effort)
+            })?;
         let mut execution = match prepared {
             Ok(execution) => execution,
             Err(cause) => {

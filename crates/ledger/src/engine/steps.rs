@@ -85,8 +85,8 @@ impl Block {
         is_timed: bool,
     ) -> Result<Stepped> {
         let row = self.world.contract(live.call.contract)?;
-        let mut execution = Execution::thaw(&live.frozen, live.call.prices(), |hash| {
-            self.code.module(self.ledger.modules(), row.pinned(hash)?, &mut self.effort)
+        let mut execution = Execution::thaw(&live.frozen, live.call.prices(), |hash, rulebook| {
+            self.code.module(self.ledger.modules(), row.pinned(hash)?, rulebook, &mut self.effort)
         })?;
         let (ending, is_cut_short) = if is_timed {
             self.run_timed(&mut execution, offer, live.call.max_units)?

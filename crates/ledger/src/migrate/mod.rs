@@ -45,7 +45,8 @@ pub(crate) fn migrate(
         }
         if let Some(successor) = successor {
             let code = Code::new(&store, successor)?;
-            board = modules.board_of(&modules.of(&code)?).map_err(|_| Fault::Corrupt("module"))?;
+            board =
+                modules.board_of(&modules.of(&code, to)?).map_err(|_| Fault::Corrupt("module"))?;
             replaced.push((Address(address), row.code.hash));
             row.former.push(std::mem::replace(&mut row.code, code));
         }

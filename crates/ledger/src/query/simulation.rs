@@ -190,9 +190,9 @@ impl State {
         mut hold: impl FnMut(Burden) -> Outer<(), E>,
     ) -> Outer<DryRun, E> {
         let mut least_units = Units::ZERO;
-        let started = Execution::start(&mut world, request, |code| {
+        let started = Execution::start(&mut world, request, |code, rulebook| {
             least_units = least_fuel(code, tip, max_units).to_units();
-            self.ledger().modules().of(code)
+            self.ledger().modules().of(code, rulebook)
         })?;
         let mut execution = match started {
             Ok(execution) => execution,

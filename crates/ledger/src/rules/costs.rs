@@ -1,7 +1,7 @@
 //! The price of everything that the host does for a contract.
 //!
 //! One fuel stands for about 1 ns of a node's work, later hashing and folding included. Prices
-//! are part of the protocol: changing one changes fees and state roots. A price depends on the
+//! belong to a version of the rules, since they decide fees and state roots. A price depends on the
 //! operation's arguments and on what the call pinned, and every operation fits an empty least step.
 
 use marrowgate_types::{Fuel, Units};
@@ -12,10 +12,6 @@ pub const NONCE_WORD_UNITS: Units = Units(12);
 /// A key costs more for each branch of its tree beyond these. Ten million keys lie about six deep,
 /// but keys that are chosen for it can lie 500 deep.
 pub const FREE_BRANCHES: usize = 16;
-/// What each such branch adds to a read.
-pub const READ_PER_BRANCH: Fuel = Fuel(100);
-/// What each such branch adds to a write.
-pub const WRITE_PER_BRANCH: Fuel = Fuel(200);
 
 /// The price of a host call, beside the interpreter's own price for making it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,22 +38,52 @@ impl Price {
     }
 }
 
-/// `input`, `context`, `origin`, `iter_close`, and a view's `output`.
-pub const COPY: Price = Price::new(20, 1);
-/// `output`, `fail` and `event`. Every node keeps these bytes in a receipt.
-pub const RECORD: Price = Price::new(100, 400);
-/// `storage_get`, `iter_open`, `snapshot_open`, `is_contract`, `halt_at`, and `iter_next` on the contract's own storage,
-/// where any write makes the iterator look its place up again.
-pub const READ: Price = Price::new(1_000, 4);
-/// `iter_next` on a snapshot.
-pub const SCAN: Price = Price::new(220, 4);
-/// `storage_set` and `storage_remove`.
-pub const WRITE: Price = Price::new(3_000, 128);
-/// `snapshot_keep`, which cannot share its work with other writes.
-pub const KEEP: Price = Price::new(8_000, 128);
-/// `transfer`: staging the credit, hashing it, and folding it later.
-pub const TRANSFER: Price = Price::new(3_050, 0);
-/// `mul_div`.
-pub const MUL_DIV: Price = Price::new(100, 0);
-/// `hash`.
-pub const HASH: Price = Price::new(80, 16);
+/// The prices of one version of the rules. A call pays those that it pinned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Prices {
+    /// `input`, `context`, `origin`, `iter_close`, and a view's `output`.
+    pub copy: Price,
+    /// `output`, `fail` and `event`. Every node keeps these bytes in a receipt.
+    pub record: Price,
+    /// `storage_get`, `iter_open`, `snapshot_open`, `is_contract`, `halt_at`, and `iter_next` on the contract's own storage,
+    /// where any write makes the iterator look its place up again.
+    pub read: Price,
+    /// `iter_next` on a snapshot.
+    pub scan: Price,
+    /// `storage_set` and `storage_remove`.
+    pub write: Price,
+    /// `snapshot_keep`, which cannot share its work with other writes.
+    pub keep: Price,
+    /// `transfer`: staging the credit, hashing it, and folding it later.
+    pub transfer: Price,
+    /// `mul_div`.
+    pub mul_div: Price,
+    /// `hash`.
+    pub hash: Price,
+    /// What each branch beyond [`FREE_BRANCHES`] adds to a read.
+    pub read_per_branch: Fuel,
+    /// What each such branch adds to a write.
+    pub write_per_branch: Fuel,
+    /// Whether a scan of a snapshot pays for the depth of every entry, and not only of its first.
+    pub(crate) charges_scanned_depth: bool,
+}
+
+pub(super) const FIRST: Prices = Prices {
+    copy: Price::new(20, 1),
+    record: Price::new(100, 400),
+    read: Price::new(1_000, 4),
+    scan: Price::new(220, 4),
+    write: Price::new(3_000, 128),
+    keep: Price::new(8_000, 128),
+    transfer: Price::new(3_050, 0),
+    mul_div: Price::new(100, 0),
+    hash: Price::new(80, 16),
+    read_per_branch: Fuel(100),
+    write_per_branch: Fuel(200),
+    charges_scanned_depth: false,
+};
+
+pub(super) const THIRD: Prices = Prices { charges_scanned_depth: true, ..FIRST };
+
+/// The prices that a new call pays.
+pub const CURRENT: Prices = super::CURRENT.prices;

@@ -5,10 +5,14 @@
 //! results, and read the field where the result is decided.
 
 pub mod costs;
+mod limits;
 mod rates;
 
 use marrowgate_types::{Action, Rules};
+use marrowgate_vm::Features;
 
+use self::costs::Prices;
+pub(crate) use self::limits::Limits;
 pub(crate) use self::rates::Rates;
 use crate::{Fault, Result};
 
@@ -17,13 +21,16 @@ pub(crate) const BAD_RULES: Fault = Fault::Corrupt("version of the rules");
 /// The data in which versions of the rules differ.
 pub(crate) struct Rulebook {
     pub(crate) rules: Rules,
+    /// What the host's functions cost.
+    pub(crate) prices: Prices,
+    /// How much a call may ask of them.
+    pub(crate) limits: Limits,
+    /// The parts of WebAssembly that a new module may use. They only grow.
+    pub(crate) features: Features,
     /// What work counts as in a block's effort.
     pub(crate) rates: Rates,
     /// How many of the host's functions a new module may import. Their list only grows at its end.
     pub(crate) imports: usize,
-    /// Whether a call that pinned these prices pays for the depth of every entry of a snapshot that
-    /// it scans, and not only of an iterator's first.
-    pub(crate) prices_scanned_depth: bool,
     /// Whether an account whose address begins like an earlier one's lies in a tree of its own.
     pub(crate) sets_namesakes_aside: bool,
     /// Whether a board's calls wait for those that rules 1 parked. Those had one lane, so the
@@ -38,10 +45,12 @@ pub(crate) struct Rulebook {
 
 const FIRST: Rulebook = Rulebook {
     rules: Rules::FIRST,
+    prices: costs::FIRST,
+    limits: limits::FIRST,
+    features: Features::INTEGER,
     rates: rates::FIRST,
     // Up to `hash`.
     imports: 16,
-    prices_scanned_depth: false,
     sets_namesakes_aside: false,
     keeps_first_order: false,
     bounds_reserved_places: true,
@@ -58,8 +67,8 @@ const SECOND: Rulebook = Rulebook {
 
 const THIRD: Rulebook = Rulebook {
     rules: Rules::THIRD,
+    prices: costs::THIRD,
     rates: rates::THIRD,
-    prices_scanned_depth: true,
     sets_namesakes_aside: true,
     keeps_first_order: true,
     bounds_reserved_places: false,
@@ -69,16 +78,14 @@ const THIRD: Rulebook = Rulebook {
 
 const FOURTH: Rulebook = Rulebook { rules: Rules::FOURTH, ..THIRD };
 
-static RULEBOOKS: [Rulebook; Rules::ALL.len()] = [FIRST, SECOND, THIRD, FOURTH];
+const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[FIRST, SECOND, THIRD, FOURTH];
+
+/// That of the rules which every new block names.
+pub(crate) const CURRENT: &Rulebook = &RULEBOOKS[RULEBOOKS.len() - 1];
 
 impl Rulebook {
     pub(crate) fn of(rules: Rules) -> Result<&'static Self> {
         RULEBOOKS.iter().find(|it| it.rules == rules).ok_or(BAD_RULES)
-    }
-
-    /// That of the rules which every new block names.
-    pub(crate) fn current() -> &'static Self {
-        Self::of(Rules::CURRENT).expect("every version has a rulebook")
     }
 
     /// Whether this version has the action. A block ignores a transaction whose action it lacks:

@@ -12,7 +12,6 @@ use marrowgate_vm::{Machine, Module, Outcome, PAGE_BYTES};
 
 use self::pages::SavedPages;
 use crate::rules::Rulebook;
-use crate::rules::costs::RECORD;
 use crate::runtime::effort::Effort;
 use crate::runtime::host::{Context, Effects, Host, Origin, Outlook};
 use crate::runtime::lookups::Lookups;
@@ -68,13 +67,14 @@ impl Execution {
     pub(crate) fn start(
         world: &mut World,
         request: &Request<'_>,
-        module_of: impl FnOnce(&Code) -> Result<Module>,
+        module_of: impl FnOnce(&Code, &Rulebook) -> Result<Module>,
     ) -> Result<std::result::Result<Self, Cause>> {
         let &Request { caller, nonce, contract, value, held, held_at, .. } = request;
         let Some(row) = world.contracts.get(contract.0)?.cloned() else {
             return Ok(Err(Cause::NoSuchContract { address: contract }));
         };
-        let (code_hash, module) = (row.code.hash, module_of(&row.code)?);
+        let rulebook = Rulebook::of(request.prices.unwrap_or(world.charter.rules))?;
+        let (code_hash, module) = (row.code.hash, module_of(&row.code, rulebook)?);
         let method = module.export(request.method);
         let Some(method) = method.filter(|method| method.params() + method.results() == 0) else {
             return Ok(Err(Cause::NoSuchMethod));
@@ -96,7 +96,7 @@ impl Execution {
             Outlook { origin, cap, facts: world.facts.clone() }
         });
         let host = Host {
-            prices: Rulebook::of(request.prices.unwrap_or(world.charter.rules))?,
+            rulebook,
             outlook,
             context: Context { caller, contract, deployer, value, balance, height, time, held_at },
             input: request.input.to_vec(),
@@ -113,10 +113,11 @@ impl Execution {
     pub(crate) fn thaw(
         frozen: &Tree,
         prices: Rules,
-        module_of: impl FnOnce(Hash) -> Result<Module>,
+        module_of: impl FnOnce(Hash, &Rulebook) -> Result<Module>,
     ) -> Result<Self> {
         let (code_hash, context, input) = decode(&entry(frozen, START)?.bytes)?;
-        let module = &module_of(code_hash)?;
+        let rulebook = Rulebook::of(prices)?;
+        let module = &module_of(code_hash, rulebook)?;
         let outlook = match frozen.get(OUTLOOK)? {
             Some(saved) => {
                 let (origin, cap) = decode(&saved.bytes)?;
@@ -129,7 +130,7 @@ impl Execution {
             .map_err(|_| Fault::Corrupt("frozen machine"))?;
         let stores = Stores::thaw(&entry(frozen, STORES)?)?;
         let host = Host {
-            prices: Rulebook::of(prices)?,
+            rulebook,
             outlook,
             context,
             input,
@@ -194,7 +195,7 @@ impl Execution {
         // A cap promises that its method takes no lock. At these prices such a run has paid for all depth
         // but what it has just made, which is in memory and under 100,000 chunks.
         let is_capped = self.cap().is_some_and(|cap| cap.to_fuel() <= offer);
-        let runs_whole = is_capped && self.host.prices.prices_scanned_depth;
+        let runs_whole = is_capped && self.host.prices().charges_scanned_depth;
         self.host.most_far_loads = if runs_whole { u64::MAX } else { effort.most_far_loads(offer) };
         let ending = self.run(offer, max_units);
         // Only the last output is kept.
@@ -230,12 +231,13 @@ impl Execution {
 
     /// Every node keeps the stack in a receipt, so it is no larger than the call has paid for.
     fn failure(&self, cause: Cause) -> Failure {
-        let allowance = Fuel(self.fuel_used().0 / 2) + RECORD.of_bytes(FREE_STACK_BYTES);
+        let record = self.host.prices().record;
+        let allowance = Fuel(self.fuel_used().0 / 2) + record.of_bytes(FREE_STACK_BYTES);
         let mut bytes = 0;
         let frames = self.machine.backtrace().take(MAX_STACK_FRAMES);
         let stack = frames.take_while(|frame| {
             bytes += FRAME_BYTES + frame.name.as_ref().map_or(0, String::len);
-            RECORD.of_bytes(bytes) <= allowance
+            record.of_bytes(bytes) <= allowance
         });
         Failure { cause, stack: stack.collect() }
     }

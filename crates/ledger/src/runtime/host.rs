@@ -9,7 +9,7 @@ use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Timestamp, Units, e
 use marrowgate_vm::{Guest, Import, Interrupt};
 
 use crate::rules::Rulebook;
-use crate::rules::costs::{self, Price, READ_PER_BRANCH, WRITE_PER_BRANCH};
+use crate::rules::costs::{Price, Prices};
 use crate::runtime::answer::Answer;
 use crate::runtime::footprint::Footprint;
 use crate::runtime::lookups::{Lookups, Mark};
@@ -72,8 +72,8 @@ pub(crate) struct Effects {
 
 /// The host's side of one call.
 pub(crate) struct Host {
-    /// The rules whose prices of fuel it pays.
-    pub(crate) prices: &'static Rulebook,
+    /// The rules whose prices and limits it pinned.
+    pub(crate) rulebook: &'static Rulebook,
     pub(crate) outlook: Option<Outlook>,
     pub(crate) context: Context,
     pub(crate) input: Vec<u8>,
@@ -145,13 +145,6 @@ impl marrowgate_vm::Host for Host {
     }
 }
 
-/// Checks, charges for and reads bytes that the contract passes.
-fn take(guest: &mut Guest<'_>, at: u32, len: u32, limit: Limit, price: Price) -> Answer<Vec<u8>> {
-    limit.check(len as usize)?;
-    guest.charge(price.of_bytes(len as usize))?;
-    Ok(guest.read_vec(at, len)?)
-}
-
 fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
     Ok(u128::from_le_bytes(guest.read_array(at)?))
 }
@@ -159,6 +152,24 @@ fn read_amount(guest: &mut Guest<'_>, at: u32) -> Answer<u128> {
 impl Host {
     pub(crate) fn is_winded(&self) -> bool {
         self.stores.far_loads > self.most_far_loads
+    }
+
+    pub(crate) fn prices(&self) -> &'static Prices {
+        &self.rulebook.prices
+    }
+
+    /// Checks, charges for and reads bytes that the contract passes.
+    fn take(
+        &self,
+        guest: &mut Guest<'_>,
+        at: u32,
+        len: u32,
+        limit: Limit,
+        price: Price,
+    ) -> Answer<Vec<u8>> {
+        self.rulebook.limits.check(limit, len as usize)?;
+        guest.charge(price.of_bytes(len as usize))?;
+        Ok(guest.read_vec(at, len)?)
     }
 
     /// Charges for the call, and takes the key that it is about.
@@ -171,7 +182,7 @@ impl Host {
     ) -> Answer<Vec<u8>> {
         guest.charge(price.base)?;
         self.lookups.count += 1;
-        take(guest, at, len, Limit::KeyBytes, price)
+        self.take(guest, at, len, Limit::KeyBytes, price)
     }
 
     fn mark(&mut self, store: u32, space: Space, key: &[u8]) -> Mark {
@@ -192,9 +203,9 @@ impl Host {
     }
 
     fn input(&mut self, [out, cap]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::COPY.base)?;
+        guest.charge(self.prices().copy.base)?;
         if self.input.len() <= cap as usize {
-            guest.charge(costs::COPY.of_bytes(self.input.len()))?;
+            guest.charge(self.prices().copy.of_bytes(self.input.len()))?;
             guest.write(out, &self.input)?;
         }
         Ok(self.input.len() as u32)
@@ -202,18 +213,18 @@ impl Host {
 
     fn output(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         let (limit, price) = if self.is_view {
-            (Limit::ViewOutputBytes, costs::COPY)
+            (Limit::ViewOutputBytes, self.prices().copy)
         } else {
-            (Limit::OutputBytes, costs::RECORD)
+            (Limit::OutputBytes, self.prices().record)
         };
         guest.charge(price.base)?;
-        self.effects.output = take(guest, at, len, limit, price)?;
+        self.effects.output = self.take(guest, at, len, limit, price)?;
         Ok(0)
     }
 
     fn fail(&mut self, [at, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
         let len = len.min(MAX_MESSAGE_BYTES);
-        guest.charge(costs::RECORD.of(len as usize))?;
+        guest.charge(self.prices().record.of(len as usize))?;
         self.count_record(len as usize);
         // The cut may fall inside a character, so the message is what is valid from its start.
         let bytes = guest.read_vec(at, len)?;
@@ -223,11 +234,11 @@ impl Host {
 
     fn event(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
         let [name, name_len, data, data_len] = args;
-        guest.charge(costs::RECORD.of(EVENT_OVERHEAD_BYTES))?;
-        let name = take(guest, name, name_len, Limit::EventNameBytes, costs::RECORD)?;
-        let data = take(guest, data, data_len, Limit::EventBytes, costs::RECORD)?;
+        guest.charge(self.prices().record.of(EVENT_OVERHEAD_BYTES))?;
+        let name = self.take(guest, name, name_len, Limit::EventNameBytes, self.prices().record)?;
+        let data = self.take(guest, data, data_len, Limit::EventBytes, self.prices().record)?;
         self.effects.event_bytes += name_len + data_len + EVENT_OVERHEAD_BYTES as u32;
-        Limit::AllEventBytes.check(self.effects.event_bytes as usize)?;
+        self.rulebook.limits.check(Limit::AllEventBytes, self.effects.event_bytes as usize)?;
         let name = String::from_utf8(name).map_err(|_| Cause::NotUtf8)?;
         self.count_record(name.len() + data.len());
         self.effects.events.push(Event { name, data });
@@ -236,7 +247,7 @@ impl Host {
 
     fn context(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         let bytes = encode(&self.context);
-        guest.charge(costs::COPY.of(bytes.len()))?;
+        guest.charge(self.prices().copy.of(bytes.len()))?;
         guest.write(out, &bytes)?;
         Ok(0)
     }
@@ -247,19 +258,19 @@ impl Host {
 
     fn origin(&mut self, [out]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
         let bytes = encode(&self.outlook().origin);
-        guest.charge(costs::COPY.of(bytes.len()))?;
+        guest.charge(self.prices().copy.of(bytes.len()))?;
         guest.write(out, &bytes)?;
         Ok(0)
     }
 
     fn is_contract(&mut self, [address]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::READ.base)?;
+        guest.charge(self.prices().read.base)?;
         self.lookups.count += 1;
         Ok(self.outlook().facts.is_contract(Address(guest.read_array(address)?))?.into())
     }
 
     fn halt_at(&mut self, [time, out]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::READ.base)?;
+        guest.charge(self.prices().read.base)?;
         let time = Timestamp(u64::from_le_bytes(guest.read_array(time)?));
         let Some(halt) = self.outlook().facts.halt_at(time)? else { return Ok(ABSENT) };
         guest.write(out, &encode(&halt))?;
@@ -268,15 +279,15 @@ impl Host {
 
     fn storage_get(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, key, key_len, out, cap] = args;
-        let key = self.take_key(guest, key, key_len, costs::READ)?;
+        let key = self.take_key(guest, key, key_len, self.prices().read)?;
         // In a step, a key that lies beside the last one takes no more than its fuel counts for.
         if !self.stores.is_thawed || self.stores.seek(store, &key)? {
             self.mark(store, Space::Data, &key);
         }
         let depth = self.stores.excess_depth(store, Space::Data, &key)?;
-        guest.charge(READ_PER_BRANCH.times(depth))?;
+        guest.charge(self.prices().read_per_branch.times(depth))?;
         let Some(value) = self.stores.get(store, &key)? else { return Ok(ABSENT) };
-        guest.charge(costs::READ.of_bytes(value.len()))?;
+        guest.charge(self.rulebook.prices.read.of_bytes(value.len()))?;
         if value.len() <= cap as usize {
             guest.write(out, value)?;
         }
@@ -285,22 +296,25 @@ impl Host {
 
     fn storage_set(&mut self, args: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
         let [key, key_len, value, value_len] = args;
-        let key = self.take_key(guest, key, key_len, costs::WRITE)?;
+        let key = self.take_key(guest, key, key_len, self.prices().write)?;
         self.mark(OWN_STORE, Space::Data, &key);
-        let value = take(guest, value, value_len, Limit::ValueBytes, costs::WRITE)?;
+        let value = self.take(guest, value, value_len, Limit::ValueBytes, self.prices().write)?;
         // Charged in full beside a large value, the depth would not fit a least step.
-        let depth =
-            WRITE_PER_BRANCH.times(self.stores.excess_depth(OWN_STORE, Space::Data, &key)?);
-        guest.charge(depth.saturating_sub(costs::WRITE.of_bytes(value.len())))?;
+        let depth = self.prices().write_per_branch.times(self.stores.excess_depth(
+            OWN_STORE,
+            Space::Data,
+            &key,
+        )?);
+        guest.charge(depth.saturating_sub(self.prices().write.of_bytes(value.len())))?;
         self.count_write(Space::Data, &key, value.len())?;
         self.stores.write(&key, Some(value));
         Ok(0)
     }
 
     fn storage_remove(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = self.take_key(guest, key, len, costs::WRITE)?;
+        let key = self.take_key(guest, key, len, self.prices().write)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Data, &key)?;
-        guest.charge(WRITE_PER_BRANCH.times(depth))?;
+        guest.charge(self.prices().write_per_branch.times(depth))?;
         self.count_write(Space::Data, &key, 0)?;
         self.stores.write(&key, None);
         Ok(0)
@@ -308,17 +322,20 @@ impl Host {
 
     fn iter_open(&mut self, args: [u32; 5], guest: &mut Guest<'_>) -> Answer<u32> {
         let [store, prefix, prefix_len, from, from_len] = args;
-        let prefix = self.take_key(guest, prefix, prefix_len, costs::READ)?;
-        let from = take(guest, from, from_len, Limit::KeyBytes, costs::READ)?;
-        self.stores.open_cursor(store, &prefix, &from)
+        let prefix = self.take_key(guest, prefix, prefix_len, self.prices().read)?;
+        let from = self.take(guest, from, from_len, Limit::KeyBytes, self.prices().read)?;
+        self.stores.open_cursor(store, &prefix, &from, &self.rulebook.limits)
     }
 
     fn iter_next(&mut self, [handle, out, cap]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
         self.lookups.count += 1;
-        let price = if self.stores.is_on_own(handle)? { costs::READ } else { costs::SCAN };
+        let price =
+            if self.stores.is_on_own(handle)? { self.prices().read } else { self.prices().scan };
         guest.charge(price.base)?;
         guest.charge(
-            READ_PER_BRANCH.times(self.stores.excess_depth_of_next(handle, self.prices)?),
+            self.prices()
+                .read_per_branch
+                .times(self.stores.excess_depth_of_next(handle, self.prices())?),
         )?;
         let cursor = self.stores.filled_cursor(handle)?;
         let Some(entry) = cursor.peek() else { return Ok(ABSENT) };
@@ -332,15 +349,15 @@ impl Host {
     }
 
     fn iter_close(&mut self, [handle]: [u32; 1], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::COPY.base)?;
+        guest.charge(self.prices().copy.base)?;
         self.stores.close_cursor(handle)?;
         Ok(0)
     }
 
     fn snapshot_keep(&mut self, [store, key, len]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = self.take_key(guest, key, len, costs::KEEP)?;
+        let key = self.take_key(guest, key, len, self.prices().keep)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
-        guest.charge(WRITE_PER_BRANCH.times(depth))?;
+        guest.charge(self.prices().write_per_branch.times(depth))?;
         self.stores.keep_snapshot(store, &key)?;
         self.footprint.iter_mut().for_each(Footprint::hold_versions);
         self.count_write(Space::Snapshots, &key, 0)?;
@@ -348,16 +365,16 @@ impl Host {
     }
 
     fn snapshot_open(&mut self, [key, len]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        let key = self.take_key(guest, key, len, costs::READ)?;
+        let key = self.take_key(guest, key, len, self.prices().read)?;
         let depth = self.stores.excess_depth(OWN_STORE, Space::Snapshots, &key)?;
-        guest.charge(READ_PER_BRANCH.times(depth))?;
+        guest.charge(self.prices().read_per_branch.times(depth))?;
         let mark = self.mark(OWN_STORE, Space::Snapshots, &key);
-        let handle = self.stores.open_snapshot(&key)?;
+        let handle = self.stores.open_snapshot(&key, &self.rulebook.limits)?;
         Ok(handle.inspect(|&handle| self.lookups.note_snapshot(handle, mark)).unwrap_or(ABSENT))
     }
 
     fn transfer(&mut self, [to, amount]: [u32; 2], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::TRANSFER.base)?;
+        guest.charge(self.prices().transfer.base)?;
         self.lookups.count += 1;
         let (to, amount) = (Address(guest.read_array(to)?), Amount(read_amount(guest, amount)?));
         let available = self.context.balance - self.effects.paid;
@@ -373,7 +390,7 @@ impl Host {
     }
 
     fn mul_div(&mut self, [a, b, c, out]: [u32; 4], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::MUL_DIV.base)?;
+        guest.charge(self.prices().mul_div.base)?;
         let product = U256::new(read_amount(guest, a)?) * U256::new(read_amount(guest, b)?);
         let quotient = product.checked_div(U256::new(read_amount(guest, c)?));
         let quotient = quotient.and_then(|quotient| u128::try_from(quotient).ok());
@@ -382,8 +399,8 @@ impl Host {
     }
 
     fn hash(&mut self, [at, len, out]: [u32; 3], guest: &mut Guest<'_>) -> Answer<u32> {
-        guest.charge(costs::HASH.base)?;
-        let bytes = take(guest, at, len, Limit::HashBytes, costs::HASH)?;
+        guest.charge(self.prices().hash.base)?;
+        let bytes = self.take(guest, at, len, Limit::HashBytes, self.prices().hash)?;
         guest.write(out, &Hash::of(&bytes).0)?;
         Ok(0)
     }

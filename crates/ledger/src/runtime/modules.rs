@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::{Hash, MAX_CODE_BYTES, Params};
+use marrowgate_types::{Hash, MAX_CODE_BYTES, Params, Rules};
 use marrowgate_vm::{Limits, LoadError, Module};
 use quick_cache::{Weighter, sync::Cache};
 
-use crate::rules::Rulebook;
+use crate::rules::{self, Rulebook};
 use crate::runtime::effort::Effort;
 use crate::runtime::host::IMPORTS;
 use crate::world::contracts::Code;
@@ -36,18 +36,21 @@ pub enum BadModule {
     Section(&'static str),
 }
 
+/// The hash of some code, and the version of the rules that it was loaded for.
+type Key = (Hash, Rules);
+
 #[derive(Clone)]
 struct ByHeapBytes;
 
-impl Weighter<Hash, Module> for ByHeapBytes {
-    fn weight(&self, _: &Hash, module: &Module) -> u64 {
+impl Weighter<Key, Module> for ByHeapBytes {
+    fn weight(&self, _: &Key, module: &Module) -> u64 {
         module.heap_bytes() as u64
     }
 }
 
 pub(crate) struct Modules {
-    limits: Limits,
-    cache: Cache<Hash, Module, ByHeapBytes>,
+    max_memory_bytes: u32,
+    cache: Cache<Key, Module, ByHeapBytes>,
 }
 
 impl Modules {
@@ -55,7 +58,11 @@ impl Modules {
         let max_memory_bytes = params.max_memory_bytes.try_into().expect("the genesis bounds it");
         // Few expected items mean few shards, each with room for many of the largest modules.
         let cache = Cache::with_weighter(64, CACHE_BYTES, ByHeapBytes);
-        Self { limits: Limits { max_memory_bytes }, cache }
+        Self { max_memory_bytes, cache }
+    }
+
+    fn limits(&self, rulebook: &Rulebook) -> Limits {
+        Limits { max_memory_bytes: self.max_memory_bytes, features: rulebook.features }
     }
 
     /// Loads a module that is to be deployed under `rulebook`.
@@ -64,7 +71,7 @@ impl Modules {
         code: &[u8],
         rulebook: &Rulebook,
     ) -> std::result::Result<Module, BadModule> {
-        let module = Module::load(code, &self.limits, &IMPORTS[..rulebook.imports])?;
+        let module = Module::load(code, &self.limits(rulebook), &IMPORTS[..rulebook.imports])?;
         if rulebook.refuses_repeated_sections {
             check_declared_once(&module).map_err(BadModule::Section)?;
         }
@@ -78,10 +85,12 @@ impl Modules {
         check_caps(module).and_then(|()| BoardPlace::declared(module)).map_err(BadModule::Section)
     }
 
-    /// Code that was deployed. Imports are only ever added, so one list serves all rules.
-    pub(crate) fn of(&self, code: &Code) -> Result<Module> {
-        self.cache.get_or_insert_with(&code.hash, || {
-            Module::load(&code.blob.read()?, &self.limits, &IMPORTS)
+    /// Code that was deployed, loaded for a call that has pinned `rulebook`. That code may be newer
+    /// than the call, so it gets all of today's features and imports, which only ever grow.
+    pub(crate) fn of(&self, code: &Code, rulebook: &Rulebook) -> Result<Module> {
+        self.cache.get_or_insert_with(&(code.hash, rulebook.rules), || {
+            let limits = Limits { features: rules::CURRENT.features, ..self.limits(rulebook) };
+            Module::load(&code.blob.read()?, &limits, &IMPORTS)
                 .map_err(|_| Fault::Corrupt("module"))
         })
     }
@@ -91,7 +100,7 @@ impl Modules {
 #[derive(Clone, Default)]
 pub(crate) struct HeldCode {
     code_bytes: u64,
-    modules: BTreeMap<Hash, Option<Module>>,
+    modules: BTreeMap<Hash, Option<(Rules, Module)>>,
 }
 
 impl HeldCode {
@@ -105,20 +114,22 @@ impl HeldCode {
         &mut self,
         modules: &Modules,
         code: &Code,
+        rulebook: &Rulebook,
         effort: &mut Effort,
     ) -> Result<Module> {
         let (code_hash, code_bytes) = (code.hash, code.bytes);
         if let Some(held) = self.modules.get(&code_hash) {
-            return held.clone().map_or_else(|| modules.of(code), Ok);
+            let held = held.clone().filter(|(rules, _)| *rules == rulebook.rules);
+            return held.map_or_else(|| modules.of(code, rulebook), |(_, module)| Ok(module));
         }
         effort.spend_on_loading(code_bytes);
         if self.code_bytes + code_bytes > MAX_HELD_CODE_BYTES {
             *self = Self::default();
         }
-        let module = modules.of(code)?;
+        let module = modules.of(code, rulebook)?;
         let is_small = module.heap_bytes() <= HELD_BYTES_PER_BYTE * code_bytes as usize;
         self.code_bytes += code_bytes;
-        self.modules.insert(code_hash, is_small.then(|| module.clone()));
+        self.modules.insert(code_hash, is_small.then(|| (rulebook.rules, module.clone())));
         Ok(module)
     }
 }

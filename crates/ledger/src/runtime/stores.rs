@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Iter, Reader, Tree, Value};
 use marrowgate_types::encode;
 
-use crate::rules::Rulebook;
-use crate::rules::costs::FREE_BRANCHES;
+use crate::rules::Limits;
+use crate::rules::costs::{FREE_BRANCHES, Prices};
 use crate::runtime::answer::Answer;
 use crate::world::storage::{Space, far};
 use crate::world::table::decode;
@@ -204,21 +204,27 @@ impl Stores {
         Ok(())
     }
 
-    pub(crate) fn open_snapshot(&mut self, key: &[u8]) -> Answer<Option<u32>> {
+    pub(crate) fn open_snapshot(&mut self, key: &[u8], limits: &Limits) -> Answer<Option<u32>> {
         let (key, own) = (Space::Snapshots.key(key), &self.trees[OWN_STORE as usize]);
         self.far_loads += far(own.reader()?.seek(&key)?);
         let link = self.writes.get(&key).map_or_else(|| own.get(&key), |it| Ok(it.clone()))?;
         let Some(link) = link else { return Ok(None) };
         self.opened_snapshots += 1;
-        Limit::Snapshots.check(self.opened_snapshots as usize)?;
+        limits.check(Limit::Snapshots, self.opened_snapshots as usize)?;
         self.trees.push(link.tree(0)?);
         Ok(Some(self.trees.len() as u32 - 1))
     }
 
-    pub(crate) fn open_cursor(&mut self, store: u32, prefix: &[u8], from: &[u8]) -> Answer<u32> {
+    pub(crate) fn open_cursor(
+        &mut self,
+        store: u32,
+        prefix: &[u8],
+        from: &[u8],
+        limits: &Limits,
+    ) -> Answer<u32> {
         self.tree(store)?;
         let free = self.cursors.iter().position(Option::is_none).unwrap_or(self.cursors.len());
-        Limit::Iterators.check(free + 1)?;
+        limits.check(Limit::Iterators, free + 1)?;
         if free == self.cursors.len() {
             self.cursors.push(None);
         }
@@ -256,12 +262,12 @@ impl Stores {
     }
 
     /// The excess depth of the lookups that a cursor's next entry may need: of `from`, and of its key.
-    pub(crate) fn excess_depth_of_next(&mut self, handle: u32, prices: &Rulebook) -> Answer<u64> {
+    pub(crate) fn excess_depth_of_next(&mut self, handle: u32, prices: &Prices) -> Answer<u64> {
         let cursor = self.cursor(handle)?;
         let store = cursor.store;
         // Going on through a snapshot does not look `from` up.
         if store != OWN_STORE && cursor.has_advanced {
-            if !prices.prices_scanned_depth {
+            if !prices.charges_scanned_depth {
                 return Ok(0);
             }
             let found = self.filled_cursor(handle)?.position.as_ref();

@@ -15,17 +15,17 @@ fn page(name: &str) -> String {
 fn the_published_costs_are_those_in_the_code() {
     let page = page("costs.md").replace(',', "");
     let rows = [
-        ("`input` `context` `origin` `iter_close`", COPY),
-        ("`output` in a view", COPY),
-        ("`output` `fail` `event`", RECORD),
-        ("`storage_get` `iter_open` `snapshot_open`", READ),
-        ("`iter_next` on the contract's own storage", READ),
-        ("`iter_next` on a snapshot", SCAN),
-        ("`storage_set` `storage_remove`", WRITE),
-        ("`snapshot_keep`", KEEP),
-        ("`transfer`", TRANSFER),
-        ("`mul_div`", MUL_DIV),
-        ("`hash`", HASH),
+        ("`input` `context` `origin` `iter_close`", CURRENT.copy),
+        ("`output` in a view", CURRENT.copy),
+        ("`output` `fail` `event`", CURRENT.record),
+        ("`storage_get` `iter_open` `snapshot_open`", CURRENT.read),
+        ("`iter_next` on the contract's own storage", CURRENT.read),
+        ("`iter_next` on a snapshot", CURRENT.scan),
+        ("`storage_set` `storage_remove`", CURRENT.write),
+        ("`snapshot_keep`", CURRENT.keep),
+        ("`transfer`", CURRENT.transfer),
+        ("`mul_div`", CURRENT.mul_div),
+        ("`hash`", CURRENT.hash),
     ];
     let rows = rows.map(|(name, Price { base, per_16_bytes })| {
         format!("| {name} | {base} | {per_16_bytes} |")
@@ -34,7 +34,8 @@ fn the_published_costs_are_those_in_the_code() {
         format!("**{FUEL_PER_UNIT} fuel make one unit**"),
         format!("| 1 unit for each {BYTES_PER_UNIT} bytes"),
         format!(
-            "beyond {FREE_BRANCHES} adds {READ_PER_BRANCH} fuel to a read and {WRITE_PER_BRANCH} to a write"
+            "beyond {FREE_BRANCHES} adds {} fuel to a read and {} to a write",
+            CURRENT.read_per_branch, CURRENT.write_per_branch
         ),
         format!("| {NONCE_WORD_UNITS} units |"),
     ];
@@ -80,19 +81,27 @@ fn a_host_call_is_charged_its_price_for_the_bytes_that_it_handles() {
     // Each pair runs the same instructions, and differs only in what the host charges.
     let kept = || script().reopen(b"key");
     for (dear, cheap, difference) in [
-        (script().set(b"key", &[0; 93]), script().event(b"", b""), WRITE.of(96) - RECORD.of(16)),
+        (
+            script().set(b"key", &[0; 93]),
+            script().event(b"", b""),
+            CURRENT.write.of(96) - CURRENT.record.of(16),
+        ),
         (
             script().remove(b"key"),
             script().pay(bob(), 0),
-            Fuel(WRITE.of(3).0.wrapping_sub(TRANSFER.base.0)),
+            Fuel(CURRENT.write.of(3).0.wrapping_sub(CURRENT.transfer.base.0)),
         ),
-        (script().get(0, b"key"), script().get(0, b""), READ.of_bytes(3) + READ.of_bytes(93)),
-        (script().hash(&[0; 100]), script().hash(b""), HASH.of_bytes(100)),
-        (script().keep(0, b"ab"), script().keep(0, b""), KEEP.of_bytes(2)),
+        (
+            script().get(0, b"key"),
+            script().get(0, b""),
+            CURRENT.read.of_bytes(3) + CURRENT.read.of_bytes(93),
+        ),
+        (script().hash(&[0; 100]), script().hash(b""), CURRENT.hash.of_bytes(100)),
+        (script().keep(0, b"ab"), script().keep(0, b""), CURRENT.keep.of_bytes(2)),
         (
             kept().open(0, b"z", b"").next(0),
             kept().open(1, b"z", b"").next(0),
-            READ.base - SCAN.base,
+            CURRENT.read.base - CURRENT.scan.base,
         ),
     ] {
         assert_eq!(fuel(&dear).wrapping_sub(fuel(&cheap)), difference.0);
@@ -104,12 +113,12 @@ fn keys_chosen_to_lie_deep_pay_for_their_depth_wherever_the_call_is_cut() {
     let (mut chain, register) = one_puppet(0);
     let contract = chain.deploy(alice(), &CODE, &[register]);
     let scripts = [
-        (script().get(0, &DEEP_KEY), READ_PER_BRANCH),
-        (script().get(1, &DEEP_KEY), READ_PER_BRANCH),
-        (script().open(0, b"", b"").next(0), READ_PER_BRANCH),
-        (script().open(1, b"", b"").next(0).times(9), READ_PER_BRANCH.times(9)),
-        (script().set(&DEEP_KEY, b"v"), WRITE_PER_BRANCH),
-        (script().remove(&DEEP_KEY), WRITE_PER_BRANCH),
+        (script().get(0, &DEEP_KEY), CURRENT.read_per_branch),
+        (script().get(1, &DEEP_KEY), CURRENT.read_per_branch),
+        (script().open(0, b"", b"").next(0), CURRENT.read_per_branch),
+        (script().open(1, b"", b"").next(0).times(9), CURRENT.read_per_branch.times(9)),
+        (script().set(&DEEP_KEY, b"v"), CURRENT.write_per_branch),
+        (script().remove(&DEEP_KEY), CURRENT.write_per_branch),
     ];
     let units = |chain: &Sandbox, script: &Script, cuts: usize| {
         let cuts = [1_000, 2_000, 20_000].map(Fuel).into_iter().cycle().take(cuts);

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use wasmparser::{
     ConstExpr, CustomSectionReader, ExternalKind, FuncType, FuncValidatorAllocations, KnownCustom,
     MemoryType, Name, Operator, Parser, Payload, TableType, TypeRef, ValType, ValidPayload,
-    Validator, WasmFeatures,
+    Validator,
 };
 
 use crate::code::{Body, Function, Instruction};
@@ -26,16 +26,6 @@ use crate::limits::{
 };
 use crate::module::Parts;
 use crate::price;
-
-/// WebAssembly 2.0 without floats and SIMD, and with extended constants. `GC_TYPES` only admits
-/// `externref`. The list is spelled out so that a newer parser cannot widen it.
-const FEATURES: WasmFeatures = WasmFeatures::MUTABLE_GLOBAL
-    .union(WasmFeatures::SIGN_EXTENSION)
-    .union(WasmFeatures::MULTI_VALUE)
-    .union(WasmFeatures::BULK_MEMORY)
-    .union(WasmFeatures::REFERENCE_TYPES)
-    .union(WasmFeatures::GC_TYPES)
-    .union(WasmFeatures::EXTENDED_CONST);
 
 #[derive(Clone, Copy)]
 enum Global {
@@ -61,8 +51,8 @@ pub(crate) fn load(wasm: &[u8], limits: Limits, imports: &[Import]) -> Result<Pa
     let mut loader = Loader::default();
     loader.parts.wasm_bytes = wasm.len();
     let mut parser = Parser::new(0);
-    parser.set_features(FEATURES);
-    let mut validator = Validator::new_with_features(FEATURES);
+    parser.set_features(limits.features.0);
+    let mut validator = Validator::new_with_features(limits.features.0);
     let mut allocations = FuncValidatorAllocations::default();
     for payload in parser.parse_all(wasm) {
         let payload = payload?;

@@ -33,7 +33,7 @@ fn load(wasm: &[u8]) -> Result<Module, LoadError> {
         params,
         returns: false,
     });
-    let limits = Limits { max_memory_bytes: 64 << 20 };
+    let limits = Limits { max_memory_bytes: 64 << 20, ..Limits::default() };
     Module::load(wasm, &limits, &[IMPORTS, &constants, &prints].concat())
 }
 

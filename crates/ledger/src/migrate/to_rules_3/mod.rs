@@ -38,7 +38,7 @@ fn convert_storage(
     let Some(part) = replaced(writer) else { return Ok(()) };
     // Later rules may have replaced this module too, but the contract still has it.
     let code = world.contract(contract)?.pinned(Hash::of(MODULES[part as usize]))?.clone();
-    take_over(world, &modules.of(&code)?, contract, "take_over")
+    take_over(world, modules, &code, contract, "take_over")
 }
 
 #[cfg(test)]

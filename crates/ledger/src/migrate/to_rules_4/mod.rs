@@ -32,6 +32,6 @@ fn convert_storage(
 ) -> Result<()> {
     // A call that began under rules 1 or 2 may land now, with storage that rules 3 never saw.
     (to_rules_3::SUCCESSION.convert_storage)(world, modules, contract, writer)?;
-    let module = modules.of(&world.contract(contract)?.code)?;
-    take_over(world, &module, contract, "take_over_from_rules_3")
+    let code = world.contract(contract)?.code.clone();
+    take_over(world, modules, &code, contract, "take_over_from_rules_3")
 }
