@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use crate::{Address, BlockRef, ChainId, Genesis, Phase, ProducerId};
+use crate::{Address, BlockRef, ChainId, Genesis, Params, Phase, Producer, ProducerId};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Committee {
     chain: ChainId,
     keys: Vec<Address>,
+    names: Vec<String>,
     final_quorum: usize,
 }
 
@@ -44,8 +45,17 @@ pub(crate) fn two_thirds(producers: usize) -> usize {
 impl Committee {
     /// The producers that `genesis` names. Outside tests, ask [`Seats`] instead.
     pub fn new(genesis: &Genesis) -> Self {
-        let keys = genesis.producers.iter().map(|producer| producer.key).collect();
-        Self { chain: genesis.chain(), keys, final_quorum: genesis.final_quorum() }
+        Self::of(genesis.chain(), &genesis.producers, &genesis.params)
+    }
+
+    /// A later epoch's committee on the same chain, with the final quorum that `params` give it.
+    pub fn succeeded_by(&self, producers: &[Producer], params: &Params) -> Self {
+        Self::of(self.chain, producers, params)
+    }
+
+    fn of(chain: ChainId, producers: &[Producer], params: &Params) -> Self {
+        let (keys, names) = producers.iter().map(|it| (it.key, it.name.clone())).unzip();
+        Self { chain, keys, names, final_quorum: params.final_quorum_of(producers.len()) }
     }
 
     /// The chain that they produce.
@@ -66,6 +76,11 @@ impl Committee {
     /// The producer's public key, if there is such a producer.
     pub fn key(&self, id: ProducerId) -> Option<Address> {
         self.keys.get(id.index()).copied()
+    }
+
+    /// What people call the producers, in the order of their ids.
+    pub fn names(&self) -> &[String] {
+        &self.names
     }
 
     /// The producer that has this public key, if any.

@@ -171,6 +171,13 @@ impl Params {
         Units(size.saturating_add(self.step_units.0))
     }
 
+    /// The final quorum among so many producers. Below four, two thirds would mean all of them, so
+    /// the default is a majority.
+    pub(crate) fn final_quorum_of(&self, producers: usize) -> usize {
+        let default = if producers < 4 { majority(producers) } else { two_thirds(producers) };
+        self.final_quorum.map_or(default, usize::from)
+    }
+
     fn check(&self) -> Result<(), BadGenesis> {
         let least_step = Self::default().step_units.0;
         for (name, value, least, most) in [
@@ -205,7 +212,7 @@ impl Genesis {
         let count = self.producers.len();
         in_range("producers", count as u128, 1, MAX_PRODUCERS as u64)?;
         let (least, most) = (majority(count) as u64, two_thirds(count) as u64);
-        in_range("final_quorum", self.final_quorum() as u128, least, most)?;
+        in_range("final_quorum", self.params.final_quorum_of(count) as u128, least, most)?;
         distinct("producers", self.producers.iter().map(|producer| producer.key))?;
         distinct("allocations", self.allocations.iter().map(|allocation| allocation.address))?;
         let mut balances = self.allocations.iter().map(|allocation| allocation.balance);
@@ -249,12 +256,5 @@ impl Genesis {
     /// Block 0, which is final without any votes. `state_root` is the root of the genesis state.
     pub fn reference(&self, state_root: Hash) -> BlockRef {
         BlockRef { round: Round::ZERO, height: Height::ZERO, hash: self.hash(), state_root }
-    }
-
-    /// Below four producers two thirds would mean all of them, so the default is a majority.
-    pub(crate) fn final_quorum(&self) -> usize {
-        let count = self.producers.len();
-        let default = if count < 4 { majority(count) } else { two_thirds(count) };
-        self.params.final_quorum.map_or(default, usize::from)
     }
 }
