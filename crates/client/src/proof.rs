@@ -4,7 +4,7 @@
 //! leads from that root to the balance. A node can still show an old balance, so look at the height.
 
 use marrowgate_api::BalanceProof;
-use marrowgate_types::{Address, Amount, Genesis, Height, Seats};
+use marrowgate_types::{Address, Amount, Epochs, Genesis, Height};
 
 use crate::{Client, Error, Result};
 
@@ -25,8 +25,8 @@ pub fn verify_balance(
 ) -> Result<VerifiedBalance> {
     let invalid = |cause: &dyn std::fmt::Display| Error::BadProof(cause.to_string());
     let block = claim.certificate.block;
-    let committee = Seats::new(trusted).of(&claim.certificate.block).clone();
-    claim.certificate.verify_final(&committee).map_err(|error| invalid(&error))?;
+    let epochs = Epochs::new(trusted);
+    claim.certificate.verify_final(epochs.voters(&block)).map_err(|error| invalid(&error))?;
     let proof: marrowgate_ledger::BalanceProof =
         borsh::from_slice(&claim.proof).map_err(|error| invalid(&error))?;
     let balance = proof.verify(block.state_root, address).map_err(|error| invalid(&error))?;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, ChainId, Committee, Params, Phase, ProducerId, Round,
-    SecretKey, Signature, Statement, Timestamp, Vote,
+    Block, BlockHash, BlockRef, Certificate, ChainId, Epochs, Phase, ProducerId, Round, SecretKey,
+    Signature, Statement, Timestamp, Vote,
 };
 
 use crate::{DoubleVote, Message, Record};
@@ -12,10 +12,8 @@ use crate::{DoubleVote, Message, Record};
 /// What a producer starts with.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// The producers.
-    pub committee: Arc<Committee>,
-    /// The chain's parameters, of which only the block time matters here.
-    pub params: Params,
+    /// The chain's epochs, which give the producers and the slots.
+    pub epochs: Epochs,
     /// Block 0, which is final without any votes.
     pub genesis: BlockRef,
     /// Which producer this is.

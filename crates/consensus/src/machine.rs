@@ -12,9 +12,8 @@ mod recovering;
 mod rounds;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use marrowgate_types::{BlockHash, BlockRef, Committee, Phase, ProducerId, Round, Timestamp, Vote};
+use marrowgate_types::{BlockHash, BlockRef, Epochs, Phase, ProducerId, Round, Timestamp, Vote};
 
 use self::leading::Turn;
 use crate::certified::Certified;
@@ -52,7 +51,7 @@ struct Due {
 /// One producer's part in consensus.
 #[derive(Debug, Clone)]
 pub struct Consensus {
-    committee: Arc<Committee>,
+    epochs: Epochs,
     me: ProducerId,
     signer: Signer,
     timing: Timing,
@@ -97,11 +96,10 @@ pub struct Consensus {
 impl Consensus {
     /// Starts a producer. It votes only after enough others have answered its challenge.
     pub fn new(config: Config, now: Timestamp) -> Self {
-        let Config { committee, params, genesis, me, signer, record, challenge, trust_disk } =
-            config;
+        let Config { epochs, genesis, me, signer, record, challenge, trust_disk } = config;
         let mut record = record.unwrap_or_else(Record::lost);
         record.unproven &= !trust_disk;
-        let timing = Timing::new(&params);
+        let (timing, committee) = (Timing::new(epochs.current().slots), epochs.committee());
         let mut machine = Self {
             me,
             signer,
@@ -110,7 +108,7 @@ impl Consensus {
             record: record.clone(),
             unsaved: None,
             saving: None,
-            restart: Restart::new(&committee, &record, challenge, trust_disk),
+            restart: Restart::new(committee, &record, challenge, trust_disk),
             tally: Tally::new(committee.size()),
             certified: Certified::new(genesis),
             proposals: BTreeMap::new(),
@@ -129,7 +127,7 @@ impl Consensus {
             status_changed: false,
             wake_at: 0,
             actions: Vec::new(),
-            committee,
+            epochs,
         };
         machine.add_votes(record.last_vote);
         machine.add_certificates(&record.soft_lock);
@@ -299,7 +297,7 @@ impl Consensus {
             };
             let Some(allowed) = rules.next_vote() else { return };
             let (phase, block) = allowed.subject();
-            let vote = self.signer.vote(self.committee.chain(), phase, block, self.me);
+            let vote = self.signer.vote(self.epochs.committee().chain(), phase, block, self.me);
             allowed.lock(&mut self.record);
             self.record.last_vote = Some(vote);
             let backs = self.backs(phase).then_some(block);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    BadCertificate, Block, BlockRef, Certificate, Claim, Committee, Phase, ProducerId, Round, Vote,
+    BadCertificate, Block, BlockRef, Certificate, Claim, Epochs, Phase, ProducerId, Round, Vote,
 };
 
 use crate::{Ask, DoubleVote, Entry};
@@ -165,8 +165,8 @@ pub enum BadMessage {
 
 impl Message {
     /// Checks everything that needs no state, and returns the signatures left to check.
-    pub fn claims(&self, committee: &Committee) -> Result<Vec<Claim>, BadMessage> {
-        let mut check = Check { committee, claims: Vec::new(), listed: Vec::new() };
+    pub fn claims(&self, epochs: &Epochs) -> Result<Vec<Claim>, BadMessage> {
+        let mut check = Check { epochs, claims: Vec::new(), listed: Vec::new() };
         match self {
             Self::Proposal(proposal) => {
                 check.anchor(proposal.anchor.as_deref())?;
@@ -194,7 +194,9 @@ impl Message {
                 check.votes([&proof.first, &proof.second])?;
             }
             Self::DoubleVote(_) => return Err(BadMessage::NotADoubleVote),
-            Self::Backing(_) if !committee.is_thin() => return Err(BadMessage::NeedlessBacking),
+            Self::Backing(_) if !epochs.committee().is_thin() => {
+                return Err(BadMessage::NeedlessBacking);
+            }
             Self::Anchor(anchor) => check.anchor(Some(anchor))?,
             Self::Pull(_) | Self::Challenge(_) | Self::Forgotten(_) | Self::Backing(_) => {}
         }
@@ -208,7 +210,7 @@ fn at_most(found: usize, most: usize) -> Result<(), BadMessage> {
 
 /// Gathers one message's claims. A certificate that appears twice is listed once.
 struct Check<'a> {
-    committee: &'a Committee,
+    epochs: &'a Epochs,
     claims: Vec<Claim>,
     listed: Vec<&'a Certificate>,
 }
@@ -216,7 +218,7 @@ struct Check<'a> {
 impl<'a> Check<'a> {
     fn votes(&mut self, votes: impl IntoIterator<Item = &'a Vote>) -> Result<(), BadMessage> {
         for vote in votes {
-            let claim = vote.claim(self.committee);
+            let claim = vote.claim(self.epochs.voters(&vote.block));
             self.claims.push(claim.ok_or(BadMessage::NoSuchProducer(vote.voter))?);
         }
         Ok(())
@@ -224,7 +226,7 @@ impl<'a> Check<'a> {
 
     fn asks(&mut self, asks: &[Ask]) -> Result<(), BadMessage> {
         for ask in asks {
-            self.claims.push(ask.claim(self.committee)?);
+            self.claims.push(ask.claim(self.epochs.committee())?);
         }
         Ok(())
     }
@@ -235,7 +237,11 @@ impl<'a> Check<'a> {
         phase: Phase,
         quorum: usize,
     ) -> Result<(), BadMessage> {
-        self.claims.extend(certificate.claims(self.committee, phase, quorum)?);
+        self.claims.extend(certificate.claims(
+            self.epochs.voters(&certificate.block),
+            phase,
+            quorum,
+        )?);
         self.listed.push(certificate);
         Ok(())
     }
@@ -243,7 +249,7 @@ impl<'a> Check<'a> {
     fn certificates(&mut self, certificates: &'a [Arc<Certificate>]) -> Result<(), BadMessage> {
         at_most(certificates.len(), MAX_CERTIFICATES)?;
         for certificate in certificates {
-            let quorum = self.committee.quorum(certificate.phase);
+            let quorum = self.epochs.voters(&certificate.block).quorum(certificate.phase);
             if !self.listed.contains(&&**certificate) {
                 self.certificate(certificate, certificate.phase, quorum)?;
             }
@@ -253,7 +259,8 @@ impl<'a> Check<'a> {
 
     fn anchor(&mut self, anchor: Option<&'a Certificate>) -> Result<(), BadMessage> {
         let Some(anchor) = anchor else { return Ok(()) };
-        self.certificate(anchor, anchor.phase.max(Phase::Confirm), self.committee.final_quorum())
+        let quorum = self.epochs.voters(&anchor.block).final_quorum();
+        self.certificate(anchor, anchor.phase.max(Phase::Confirm), quorum)
     }
 
     fn entry(&mut self, entry: Option<&'a Entry>) -> Result<(), BadMessage> {
@@ -262,7 +269,7 @@ impl<'a> Check<'a> {
             Some(Entry::Certified(proof)) => self.certificates(std::slice::from_ref(proof)),
             Some(Entry::Asked(asks)) => {
                 let in_order = asks.is_sorted_by(|a, b| a.asker < b.asker && a.from == b.from);
-                if !in_order || asks.len() < self.committee.majority() {
+                if !in_order || asks.len() < self.epochs.committee().majority() {
                     return Err(BadMessage::BadAsks);
                 }
                 self.asks(asks)

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_types::{Params, Phase, Round, Timestamp};
+use marrowgate_types::{Phase, Round, Slots, Timestamp};
 
 use crate::Entry;
 
@@ -42,6 +42,7 @@ const MAX_WAIT_DOUBLINGS: u32 = 4;
 /// The lengths of time that follow from the block time.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Timing {
+    slots: Slots,
     pub(crate) slot_ms: Ms,
     pub(crate) timeout_ms: Ms,
     /// How often a waiting producer repeats a request.
@@ -49,14 +50,14 @@ pub(crate) struct Timing {
 }
 
 impl Timing {
-    pub(crate) fn new(params: &Params) -> Self {
-        let slot_ms = params.block_time_ms;
+    pub(crate) fn new(slots: Slots) -> Self {
+        let slot_ms = slots.length_ms();
         let timeout_ms = (slot_ms / 4).clamp(*TIMEOUT_MS.start(), *TIMEOUT_MS.end());
-        Self { slot_ms, timeout_ms, beat_ms: timeout_ms / 3 }
+        Self { slots, slot_ms, timeout_ms, beat_ms: timeout_ms / 3 }
     }
 
     pub(crate) fn next_slot_start(&self, time: Timestamp) -> Timestamp {
-        Params { block_time_ms: self.slot_ms, ..Params::default() }.next_slot_start(time)
+        self.slots.next_start(time)
     }
 }
 

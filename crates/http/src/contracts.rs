@@ -17,8 +17,9 @@ use super::{App, describe};
 #[utoipa::path(get, path = "/v1/computations", params(At),
     responses((status = OK, body = Computations)))]
 pub(super) async fn computations(api: App, Query(At { at }): Query<At>) -> Reply {
-    api.read(move |api, snapshot| {
-        let (state, params) = (&snapshot.tip(at).state, &api.genesis.genesis.params);
+    api.read(move |_, snapshot| {
+        let state = &snapshot.tip(at).state;
+        let params = state.params();
         let live = state.computations()?;
         let guaranteed = live.len() as u64 * params.step_units.0 / params.step_gap_blocks;
         let describe = |live| describe::computation(live, params.block_time_ms);

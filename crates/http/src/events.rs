@@ -203,9 +203,10 @@ impl Position {
 
     /// After a fork switch it starts again above the final block.
     fn next_confirmed(&mut self, snapshot: &Snapshot) -> Option<BlockSummary> {
-        let freshness =
+        let still_confirmed =
             self.sent_confirmed.filter(|&sent| snapshot.recent(sent.height) == Some(sent));
-        let after = freshness.map_or(self.sent_final, |sent| sent.height.max(self.sent_final));
+        let after =
+            still_confirmed.map_or(self.sent_final, |sent| sent.height.max(self.sent_final));
         let block = snapshot.recent(Height(after.0.checked_add(1)?))?;
         self.sent_confirmed = Some(block);
         Some(block)

@@ -61,9 +61,9 @@ pub(super) struct Freshness {
 }
 
 impl Freshness {
-    pub(super) fn at_start(view: &View, params: &marrowgate_types::Params) -> Self {
+    pub(super) fn at_start(view: &View) -> Self {
         Self {
-            window_ms: window_ms(params),
+            window_ms: window_ms(&view.epoch().params),
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,
@@ -230,6 +230,7 @@ pub(super) async fn track<Never>(api: &Api) -> Never {
             freshness.confirmed_at = moment();
         }
         api.freshness.send_replace(Freshness {
+            window_ms: window_ms(&view.epoch().params),
             activity: view.activity,
             hindrance: view.hindrance,
             lacks_place: view.lacks_place,

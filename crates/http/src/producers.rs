@@ -2,7 +2,7 @@
 
 use marrowgate_api::{ProducerInfo, Producers};
 use marrowgate_replica::{Condition, ProducerView};
-use marrowgate_types::{Producer, ProducerId};
+use marrowgate_types::ProducerId;
 
 use super::App;
 use super::reply::{Reply, json};
@@ -12,9 +12,10 @@ use super::reply::{Reply, json};
 #[utoipa::path(get, path = "/v1/producers", responses((status = OK, body = Producers)))]
 pub(super) async fn producers(api: App) -> Reply {
     let view = api.node.view();
-    let describe = |(id, (named, seen)): (u16, (&Producer, &ProducerView))| ProducerInfo {
+    let committee = &view.epoch().committee;
+    let describe = |(id, (name, seen)): (u16, (&String, &ProducerView))| ProducerInfo {
         id: ProducerId(id),
-        name: named.name.clone(),
+        name: name.clone(),
         healthy: seen.condition == Condition::Healthy,
         condition: seen.condition.name().into(),
         height: seen.height,
@@ -28,13 +29,13 @@ pub(super) async fn producers(api: App) -> Reply {
         link_delay_ms: seen.vitals.map(|it| it.link_delay_ms),
         backlog_bytes: seen.vitals.map(|it| it.backlog_bytes),
     };
-    let producers = (0..).zip(api.node.genesis().producers.iter().zip(&view.producers));
+    let producers = (0..).zip(committee.names().iter().zip(&view.producers));
     Ok(json(&Producers {
         height: view.confirmed.block.height,
         seen_by: view.producer,
         stale: api.freshness().health().stale,
-        margin: view.margin(view.committee.final_quorum()),
-        block_margin: view.margin(view.committee.majority()),
+        margin: view.margin(committee.final_quorum()),
+        block_margin: view.margin(committee.majority()),
         producers: producers.map(describe).collect(),
     }))
 }

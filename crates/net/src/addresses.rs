@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Claim, Committee, SecretKey, Signature, Statement, Timestamp};
+use marrowgate_types::{Address, Claim, SecretKey, SharedEpochs, Signature, Statement, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Endpoint;
@@ -25,7 +25,7 @@ pub(super) struct Record {
 /// The records that a node knows.
 pub struct AddressBook {
     key: SecretKey,
-    committee: Committee,
+    epochs: SharedEpochs,
     own: Option<Endpoint>,
     records: BTreeMap<Address, Record>,
     /// Whose records have changed since they were last passed on.
@@ -36,19 +36,23 @@ impl AddressBook {
     /// A book with this node's record, if it is a producer that can be dialled at `own`.
     pub fn new(
         key: &SecretKey,
-        committee: Committee,
+        epochs: SharedEpochs,
         own: Option<Endpoint>,
         now: Timestamp,
     ) -> Self {
-        let own = own.filter(|_| committee.id_of(key.address()).is_some());
+        let own = own.filter(|_| epochs.current().committee.id_of(key.address()).is_some());
         let (records, news) = Default::default();
-        let mut book = Self { key: key.clone(), committee, own, records, news };
+        let mut book = Self { key: key.clone(), epochs, own, records, news };
         book.issue(now);
         book
     }
 
     fn statement(&self, issued: Timestamp, endpoint: &str) -> Statement {
-        Statement::new("marrowgate.address", self.committee.chain(), &(issued, endpoint))
+        Statement::new(
+            "marrowgate.address",
+            self.epochs.current().committee.chain(),
+            &(issued, endpoint),
+        )
     }
 
     fn issue(&mut self, issued: Timestamp) {
@@ -65,7 +69,8 @@ impl AddressBook {
 
     /// Keeps the records that are later than the book's. A forged one is an error.
     pub(super) fn learn(&mut self, records: Vec<Record>) -> io::Result<()> {
-        if records.len() > self.committee.size() {
+        let committee = &self.epochs.current().committee;
+        if records.len() > committee.size() {
             return Err(io::Error::other("it sent more addresses than there are producers"));
         }
         for record in records {
@@ -81,7 +86,7 @@ impl AddressBook {
             let claim =
                 Claim { signer: key, statement: self.statement(issued, endpoint), signature };
             let well_formed = endpoint.parse::<Endpoint>().is_ok();
-            if !(well_formed && self.committee.id_of(key).is_some() && claim.holds()) {
+            if !(well_formed && committee.id_of(key).is_some() && claim.holds()) {
                 return Err(io::Error::other("it sent an address that no producer signed"));
             }
             if is_own { self.issue(issued.after_ms(1)) } else { self.insert(record) }

@@ -247,7 +247,11 @@ impl Transport {
 
     /// The connections that the link to `peer` gains. They greet as the lanes after the last.
     pub(super) fn more_stripes(&self, peer: Address) -> usize {
-        wide_connections(if self.is_in_mesh(peer) { self.committee.size() } else { 1 }) - 1
+        wide_connections(if self.is_in_mesh(peer) {
+            self.epochs.current().committee.size()
+        } else {
+            1
+        }) - 1
     }
 
     /// At the end that dialled: waits until the lane is busy, and widens it.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use marrowgate_types::{Genesis, Params, Producer, Timestamp};
+use marrowgate_types::{Epochs, Genesis, Params, Producer, Timestamp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -62,16 +62,16 @@ fn key(number: u16) -> SecretKey {
 /// The keys with lower numbers are the producers'.
 const PRODUCERS: u16 = 4;
 
-fn committee(name: &str) -> Committee {
+fn epochs(name: &str) -> SharedEpochs {
     let producer = |number| Producer { name: String::new(), key: key(number).address() };
-    Committee::new(&Genesis {
+    SharedEpochs::new(Epochs::new(&Genesis {
         name: name.into(),
         time: Timestamp::ZERO,
         params: Params::default(),
         fee_account: key(0).address(),
         producers: (0..PRODUCERS).map(producer).collect(),
         allocations: Vec::new(),
-    })
+    }))
 }
 
 struct End {
@@ -99,15 +99,11 @@ impl End {
         let (handler, heard) = mpsc::unbounded_channel();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("localhost:{}", listener.local_addr().unwrap().port());
-        let book = AddressBook::new(
-            &key(number),
-            committee(chain),
-            endpoint.parse().ok(),
-            Timestamp::ZERO,
-        );
+        let book =
+            AddressBook::new(&key(number), epochs(chain), endpoint.parse().ok(), Timestamp::ZERO);
         let limits = ConnectionLimits::new(20_000);
         let transport =
-            Transport::new(&key(number), committee(chain), book, version, pools, limits, handler);
+            Transport::new(&key(number), epochs(chain), book, version, pools, limits, handler);
         let mut tasks = JoinSet::new();
         tasks.spawn(transport.clone().listen(listener));
         Self { transport, heard, endpoint, address: key(number).address(), tasks }
@@ -480,7 +476,7 @@ async fn a_producer_whose_seed_is_down_finds_the_others_at_their_saved_addresses
 #[test]
 fn an_address_that_its_producer_did_not_sign_is_refused() {
     let book = |number, chain| {
-        AddressBook::new(&key(number), committee(chain), "a:1".parse().ok(), Timestamp::ZERO)
+        AddressBook::new(&key(number), epochs(chain), "a:1".parse().ok(), Timestamp::ZERO)
     };
     let mut ours = book(0, "test");
     assert!(ours.learn(book(1, "other").all()).is_err());

@@ -17,7 +17,7 @@ use marrowgate_disk::{
 };
 use marrowgate_keyfile::KeyFileError;
 use marrowgate_replica::{Halt, StoreError, create_producer, create_unproven_producer};
-use marrowgate_types::{Address, BadGenesis, Genesis, Seats, SecretKey};
+use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 
 use crate::Settings;
 use crate::backup::UNFINISHED_MARK;
@@ -186,7 +186,7 @@ impl Home {
         if !exists(&self.settings_file())? {
             self.save_settings(settings)?;
         }
-        if Seats::new(genesis).latest().id_of(key).is_some() {
+        if Epochs::new(genesis).committee().id_of(key).is_some() {
             self.create_vote_record(genesis, key)?;
         }
         let mark = self.data().join(UNUSED_KEY_MARK);

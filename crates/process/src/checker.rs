@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_types::{Claim, Timestamp};
+use marrowgate_types::{Claim, SharedEpochs, Slots, Timestamp};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -28,23 +28,24 @@ const BATCH_GATHER_MS: u64 = 50;
 const NEAR_SLOT_MS: u64 = 120;
 
 /// When a list waits for others to join its group.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub enum Gather {
     /// No list waits.
     Never,
     /// For up to this long after a group that several callers shared. A lone caller never waits.
     InCompany(Duration),
     /// While no block can be waiting for it.
-    BetweenSlots {
-        /// The length of a slot.
-        slot_ms: u64,
-    },
+    BetweenSlots(SharedEpochs),
 }
 
 impl Gather {
-    fn patience(self, claims: usize, now: Timestamp) -> Duration {
-        let Self::BetweenSlots { slot_ms } = self else { return Duration::ZERO };
-        let into_ms = now.0 % slot_ms;
+    fn patience(&self, claims: usize, now: Timestamp) -> Duration {
+        let Self::BetweenSlots(epochs) = self else { return Duration::ZERO };
+        Self::patience_in(epochs.current().slots, claims, now)
+    }
+
+    fn patience_in(slots: Slots, claims: usize, now: Timestamp) -> Duration {
+        let (slot_ms, into_ms) = (slots.length_ms(), slots.elapsed_ms(now));
         let spare_ms = (slot_ms - into_ms).saturating_sub(NEAR_SLOT_MS).min(BATCH_GATHER_MS);
         Duration::from_millis(if into_ms >= NEAR_SLOT_MS && claims < LONG_LIST {
             spare_ms
@@ -239,7 +240,7 @@ mod tests {
     fn no_batch_waits_near_the_start_of_a_slot() {
         let waits_ms = |slot_ms, claims, at: [u64; 4]| {
             at.map(|ms| {
-                Gather::BetweenSlots { slot_ms }.patience(claims, Timestamp(ms)).as_millis()
+                Gather::patience_in(Slots::from_1970(slot_ms), claims, Timestamp(ms)).as_millis()
             })
         };
         assert_eq!(waits_ms(2_000, 100, [4_050, 5_000, 5_860, 5_930]), [0, 50, 20, 0]);

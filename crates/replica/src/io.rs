@@ -4,12 +4,14 @@
 
 use std::collections::VecDeque;
 
-use marrowgate_types::{Params, Timestamp};
+use marrowgate_types::{Params, Slots, Timestamp};
 
 use crate::{Action, Message, Peer};
 
 pub(crate) struct Io<'a> {
+    /// The parameters and the slots of the current epoch.
     pub(crate) params: &'a Params,
+    pub(crate) slots: Slots,
     pub(crate) me: Peer,
     /// How many producers there are.
     pub(crate) producers: usize,

@@ -43,6 +43,8 @@ mod recovery;
 mod replica;
 mod sample;
 mod stages;
+#[cfg(test)]
+mod testing;
 mod tree;
 mod verify;
 mod view;

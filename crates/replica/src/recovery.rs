@@ -16,7 +16,7 @@ use marrowgate_state::{Options, StateError, Store};
 use marrowgate_store::segments::Location;
 use marrowgate_store::{Checkpoint, CheckpointList};
 use marrowgate_store::{Entry, intact};
-use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params, Seats};
+use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params};
 
 use crate::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
@@ -127,11 +127,23 @@ fn new_manifest(disk: &dyn Disk, ledger: &Ledger) -> Result<CheckpointList, Halt
 /// or is older than the store, as in a copy of a running node's files.
 fn unlisted_checkpoint(ledger: &Ledger, log: &BlockLog) -> Result<Option<Checkpoint>, Halt> {
     let Some(entry) = log.final_with_root(&ledger.store().roots()) else { return Ok(None) };
-    let seats = Seats::new(ledger.genesis());
-    let certificate =
-        log.final_certificate(entry)?.filter(|it| it.verify_final(seats.of(&it.block)).is_ok());
+    let Some(state) = usable_state(ledger, &entry.block)? else { return Ok(None) };
+    let voters = state.epochs().voters(&entry.block);
+    let certificate = log.final_certificate(entry)?.filter(|it| it.verify_final(voters).is_ok());
     let (block, segment) = (entry.block, entry.body.segment);
     Ok(certificate.is_some().then_some(Checkpoint { block, certificate, segment }))
+}
+
+/// The stored state after `block`, unless it is damaged.
+fn usable_state(ledger: &Ledger, block: &BlockRef) -> Result<Option<State>, Fault> {
+    match ledger.open_state(block.state_root) {
+        Ok(state) => Ok(Some(state)),
+        Err(error @ Fault::Store(StateError::Disk(DiskError::Io { .. }))) => Err(error),
+        Err(error) => {
+            tracing::warn!(%error, "a checkpoint is unusable");
+            Ok(None)
+        }
+    }
 }
 
 /// The chain up to the latest state that can be used. Unusable states leave the manifest.
@@ -140,15 +152,9 @@ fn open_chain(
     ledger: &Ledger,
     log: &BlockLog,
 ) -> Result<Trunk, Halt> {
-    let open = |Checkpoint { block, certificate, .. }: &Checkpoint| match ledger
-        .open_state(block.state_root)
-    {
-        Ok(state) => Ok(Some(Tip { block: *block, state, certificate: certificate.clone() })),
-        Err(error @ Fault::Store(StateError::Disk(DiskError::Io { .. }))) => Err(error),
-        Err(error) => {
-            tracing::warn!(%error, "a checkpoint is unusable");
-            Ok(None)
-        }
+    let open = |Checkpoint { block, certificate, .. }: &Checkpoint| {
+        let tip = |state| Tip { block: *block, state, certificate: certificate.clone() };
+        usable_state(ledger, block).map(|state| state.map(tip))
     };
     for checkpoint in std::mem::take(&mut manifest.finals) {
         manifest.finals.extend(open(&checkpoint)?.map(|_| checkpoint));
@@ -205,7 +211,7 @@ fn replay(
         let logged = entry.map(|entry| load_child(log, entry.body, parent)).transpose()?.flatten();
         // A lone producer has no peer to give it a state, or a block that its log has lost.
         let archived = || {
-            let alone = ledger.genesis().producers.len() == 1;
+            let alone = state.epoch().committee.size() == 1;
             let found = (alone && parent.height < log.finalized())
                 .then(|| blocks.archived(parent.height.next()))?
                 .ok()?;
@@ -213,7 +219,7 @@ fn replay(
         };
         let found = entry.map(|entry| entry.block).zip(logged).or_else(archived);
         let Some((reference, (block, batches))) = found else { return Ok(bytes) };
-        bytes += replay_bytes(&batches, &ledger.genesis().params);
+        bytes += replay_bytes(&batches, state.params());
         let state = run(ledger, &state, &block, &batches, reference)?;
         // Only a start without a checkpoint replays enough to matter.
         if ledger.store().dirty_bytes() > 2 * settings.checkpoint_bytes {

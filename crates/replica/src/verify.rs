@@ -5,10 +5,8 @@
 //! certified block's batches, because the certificate shows that a majority did. Followers show only
 //! certified blocks, so they check no batch that they are fed.
 
-use std::sync::Arc;
-
 use marrowgate_ledger::check_chain;
-use marrowgate_types::{Block, Certificate, Claim, Committee, Params, Phase, Seats, Transaction};
+use marrowgate_types::{Block, Certificate, Claim, Epoch, Phase, SharedEpochs, Transaction};
 
 use crate::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
@@ -23,10 +21,7 @@ use crate::{
 /// Checks messages and transactions before they reach the replica, on any thread.
 #[derive(Debug, Clone)]
 pub struct Verifier {
-    pub(crate) seats: Seats,
-    /// The latest of their committees.
-    pub(crate) committee: Arc<Committee>,
-    pub(crate) params: Params,
+    pub(crate) epochs: SharedEpochs,
     pub(crate) is_producer: bool,
     /// Whether it may take blocks from followers, as a producer does only on `--trust-disk`.
     pub(crate) asks_followers: bool,
@@ -70,7 +65,7 @@ impl Verifier {
             Message::Consensus(message) => {
                 let allowed = self.is_producer && from.producer().is_some();
                 require(allowed, "only producers take part in consensus")?;
-                return Ok(message.claims(&self.committee)?);
+                return Ok(message.claims(&self.epochs.get())?);
             }
             Message::Status(status) => {
                 require(
@@ -109,14 +104,16 @@ impl Verifier {
             Message::Flush { .. } | Message::Flushed(_) => {
                 require(self.is_producer && from.producer().is_some(), "only producers flush")?;
             }
-            Message::Archive(talk) => return talk.claims(&self.committee, from, self.is_producer),
+            Message::Archive(talk) => {
+                return talk.claims(&self.epochs.current().committee, from, self.is_producer);
+            }
             Message::Join(_) | Message::Tending(Tending::Move) => {
                 require(from.producer().is_none(), "only followers join")?
             }
             Message::Tending(Tending::Proposed(block)) => {
                 require(!self.is_producer, "only followers are fed")?;
                 require(
-                    self.committee.key(block.producer).is_some(),
+                    self.epochs.get().at(block.height).committee.key(block.producer).is_some(),
                     "a block has no such leader",
                 )?;
             }
@@ -135,8 +132,9 @@ impl Verifier {
             }
             Message::Mempool(Exchange::Piece(piece)) => {
                 let sender = from.producer().filter(|_| self.is_producer);
-                let sound =
-                    sender.is_some_and(|it| piece.is_well_formed(it, self.committee.size()));
+                let sound = sender.is_some_and(|it| {
+                    piece.is_well_formed(it, self.epochs.current().committee.size())
+                });
                 require(sound, "a piece is malformed, or not from its author or its relay")?;
             }
             Message::Mempool(Exchange::Receipts(names)) => {
@@ -175,14 +173,16 @@ impl Verifier {
         let matches = block.is_none_or(|block| block.reference(subject.state_root) == subject);
         require(matches, "a certificate is for another block")?;
         let phase = certificate.phase.max(Phase::Confirm);
-        let committee = self.seats.of(&subject);
+        let epochs = self.epochs.get();
+        let committee = epochs.voters(&subject);
         Ok(certificate.claims(committee, phase, committee.quorum(phase))?)
     }
 
     fn batches(&self, batches: &[HeldBatch], check_signatures: bool) -> Claims {
+        let Epoch { committee, params, .. } = &*self.epochs.current();
         join(batches.iter().map(|batch| {
-            require(self.committee.key(batch.author()).is_some(), "a batch has no such author")?;
-            let light = batch.weight(&self.params) <= batch_weight(&self.params);
+            require(committee.key(batch.author()).is_some(), "a batch has no such author")?;
+            let light = batch.weight(params) <= batch_weight(params);
             match batch.transactions() {
                 [] => Err(BadMessage::Malformed("a batch is empty")),
                 [_, _, ..] if !light => Err(BadMessage::Malformed("a batch is too heavy")),
@@ -201,8 +201,9 @@ impl Verifier {
     }
 
     fn claims_of<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) -> Claims {
+        let chain = self.epochs.current().committee.chain();
         let claim = |transaction: &Transaction| {
-            let ours = check_chain(self.committee.chain(), transaction).is_ok();
+            let ours = check_chain(chain, transaction).is_ok();
             require(ours, "a transaction is for another chain").map(|()| transaction.claim())
         };
         transactions.map(claim).collect()
@@ -212,8 +213,9 @@ impl Verifier {
     pub fn check_transactions(&self, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
         let claims: Vec<_> = transactions.iter().map(Transaction::claim).collect();
         let all_hold = claims.len() > 1 && Claim::all_hold(&claims);
+        let chain = self.epochs.current().committee.chain();
         let check = |(transaction, claim): (&Transaction, &Claim)| {
-            check_chain(self.committee.chain(), transaction)?;
+            check_chain(chain, transaction)?;
             (all_hold || claim.holds()).then_some(()).ok_or(Refusal::BadSignature)
         };
         transactions.iter().zip(&claims).map(check).collect()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
-use marrowgate_types::{BlockRef, Certificate, Committee, Height, ProducerId, Round, Vote};
+use marrowgate_types::{BlockRef, Certificate, Epoch, Height, ProducerId, Round, Vote};
 
 use crate::{AsOf, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
 
@@ -57,9 +57,7 @@ pub struct View {
     pub finalized: Tip,
     /// What its followers may show already. It passes a block on before it has run and saved it.
     pub passed_on: PassedOn,
-    /// The producers who vote on the next block.
-    pub committee: Arc<Committee>,
-    /// How each of them is doing, by id.
+    /// How each producer of the current epoch is doing, by id.
     pub producers: Vec<ProducerView>,
     /// A producer's times for each [stage](WaitStage) of the wait.
     pub stages: Option<[StageTimes; WaitStage::ALL.len()]>,
@@ -72,6 +70,11 @@ pub struct View {
 }
 
 impl View {
+    /// The epoch of the next block.
+    pub fn epoch(&self) -> &Epoch {
+        self.confirmed.state.epoch()
+    }
+
     /// How many more producers are healthy than `quorum` needs.
     pub fn margin(&self, quorum: usize) -> i32 {
         let healthy = self.producers.iter().filter(|it| it.condition == Condition::Healthy);

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use marrowgate_types::{Batch, BatchHash, Committee, Params, ProducerId, Timestamp};
+use marrowgate_types::{Batch, BatchHash, ProducerId, SharedEpochs, Timestamp};
 
 use crate::Peer;
 use crate::limits::MAX_VOUCHED;
@@ -47,8 +47,7 @@ pub enum Duty {
 #[derive(Debug)]
 pub struct Vouchers {
     me: ProducerId,
-    params: Params,
-    needed: usize,
+    epochs: SharedEpochs,
     linked: BTreeSet<ProducerId>,
     by_batch: BTreeMap<BatchHash, BTreeSet<ProducerId>>,
     /// Each producer's latest, so that one who vouches without end displaces only its own.
@@ -57,18 +56,17 @@ pub struct Vouchers {
 
 impl Vouchers {
     /// For producer `me`, if its committee is large enough to share the checks.
-    pub fn new(committee: &Committee, params: Params, me: ProducerId) -> Option<Self> {
-        let (size, linked, by_batch) = (committee.size(), BTreeSet::new(), BTreeMap::new());
-        let needed = (2 * committee.final_quorum() - size).max(size / 3 + 1);
+    pub fn new(epochs: SharedEpochs, me: ProducerId) -> Option<Self> {
+        let (size, linked, by_batch) =
+            (epochs.current().committee.size(), BTreeSet::new(), BTreeMap::new());
         let by_producer = vec![VecDeque::new(); size];
-        (size >= LEAST_PRODUCERS).then_some(Self {
-            me,
-            params,
-            needed,
-            linked,
-            by_batch,
-            by_producer,
-        })
+        (size >= LEAST_PRODUCERS).then_some(Self { me, epochs, linked, by_batch, by_producer })
+    }
+
+    /// How many must vouch for a batch, so that one of them is honest.
+    fn needed(&self) -> usize {
+        let committee = &self.epochs.current().committee;
+        (2 * committee.final_quorum() - committee.size()).max(committee.size() / 3 + 1)
     }
 
     /// Notes whether there is a link to `producer`.
@@ -94,15 +92,16 @@ impl Vouchers {
 
     /// Whether some honest producer has checked the batch.
     pub fn are_enough(&self, batch: BatchHash) -> bool {
-        self.by_batch.get(&batch).is_some_and(|vouchers| vouchers.len() >= self.needed)
+        self.by_batch.get(&batch).is_some_and(|vouchers| vouchers.len() >= self.needed())
     }
 
     /// What to do about a batch that has come from its author at `now`.
     pub fn duty(&self, batch: &Batch, now: Timestamp) -> Duty {
-        let until_slot_ms = self.params.next_slot_start(now).ms_since(now);
+        let (slots, needed) = (self.epochs.current().slots, self.needed());
+        let until_slot_ms = slots.next_start(now).ms_since(now);
         let time_ms = until_slot_ms.saturating_sub(BEFORE_SLOT_MS);
         let is_between_slots =
-            time_ms >= LEAST_WAIT_MS && until_slot_ms + AFTER_SLOT_MS <= self.params.block_time_ms;
+            time_ms >= LEAST_WAIT_MS && until_slot_ms + AFTER_SLOT_MS <= slots.length_ms();
         if batch.transactions().len() < LEAST_TRANSACTIONS || !is_between_slots {
             return Duty::Check;
         }
@@ -116,7 +115,7 @@ impl Vouchers {
         };
         let ahead =
             self.linked.iter().filter(|&&id| id != batch.author() && rank(id) < rank(self.me));
-        let first = self.needed - 1 + self.needed / NEEDED_PER_SPARE;
+        let first = needed - 1 + needed / NEEDED_PER_SPARE;
         let behind = ahead.count().checked_sub(first);
         Duty::Vouch {
             after_ms: behind
@@ -129,8 +128,7 @@ impl Vouchers {
 #[cfg(test)]
 mod tests {
     use marrowgate_types::{
-        Action, Address, Amount, BatchKind, Body, ChainId, Genesis, Nonce, Producer, SecretKey,
-        Signature, Transaction,
+        Action, Address, Amount, BatchKind, Body, ChainId, Nonce, Params, Signature, Transaction,
     };
 
     use super::*;
@@ -140,17 +138,7 @@ mod tests {
     }
 
     fn vouchers_under(params: Params, producers: u8, me: u16) -> Option<Vouchers> {
-        let producer =
-            |at| Producer { name: format!("p{at}"), key: SecretKey::from_seed([at; 32]).address() };
-        let genesis = Genesis {
-            name: "vouching".into(),
-            time: Timestamp(0),
-            params,
-            fee_account: Address([1; 32]),
-            producers: (0..producers).map(producer).collect(),
-            allocations: Vec::new(),
-        };
-        Vouchers::new(&Committee::new(&genesis), genesis.params, ProducerId(me))
+        Vouchers::new(SharedEpochs::new(crate::testing::epochs(producers, params)), ProducerId(me))
     }
 
     fn batch(transfers: usize, nonce: u64) -> Batch {
@@ -179,7 +167,7 @@ mod tests {
     fn a_lowered_final_quorum_still_needs_the_word_of_over_a_third() {
         for (producers, quorum, needed) in [(17, 9, 6), (59, 30, 20), (60, 31, 21), (60, 50, 40)] {
             let params = Params { final_quorum: Some(quorum), ..Params::default() };
-            assert_eq!(vouchers_under(params, producers, 0).unwrap().needed, needed);
+            assert_eq!(vouchers_under(params, producers, 0).unwrap().needed(), needed);
         }
     }
 

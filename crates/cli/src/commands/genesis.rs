@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use marrowgate_node::{
     Endpoint, Home, Profile, Settings, assign, genesis_params, now, read_genesis, write_genesis,
 };
-use marrowgate_types::{Address, Allocation, Amount, BlockHash, Genesis, Producer, Seats};
+use marrowgate_types::{Address, Allocation, Amount, BlockHash, Epochs, Genesis, Producer};
 use serde_json::json;
 
 use super::init::Card;
@@ -154,7 +154,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
         args.hash
     );
     let home = Home::new(args.home);
-    let producer = Seats::new(&genesis).latest().id_of(home.key()?.address());
+    let producer = Epochs::new(&genesis).committee().id_of(home.key()?.address());
     let mut settings = Settings::default();
     settings.peers.seeds = args.seeds;
     let card = Card::file_in(&home);
@@ -178,7 +178,7 @@ fn join(args: Join, global: &Global) -> anyhow::Result<()> {
 
 /// Names are other people's text, so they are shown quoted and escaped.
 fn describe(genesis: &Genesis) -> anyhow::Result<String> {
-    let committee = Seats::new(genesis).latest().clone();
+    let committee = Epochs::new(genesis).committee().clone();
     let mut text = format!("name         {:?}\nhash         {}\n", genesis.name, genesis.hash());
     let (majority, quorum) = (committee.majority(), committee.final_quorum());
     let ahead_s = genesis.time.ms_since(now()) / 1_000;

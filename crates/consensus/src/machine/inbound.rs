@@ -84,7 +84,7 @@ impl Consensus {
     ) {
         for anchor in anchor {
             self.add_certificates([anchor]);
-            self.certified.add(&self.committee, anchor, true);
+            self.certified.add(self.epochs.voters(&anchor.block), anchor, true);
         }
     }
 
@@ -105,14 +105,14 @@ impl Consensus {
     }
 
     fn count(&mut self, phase: Phase, block: BlockRef) {
-        let quorum = self.certified.quorum_wanted(&self.committee, phase, &block);
+        let quorum = self.certified.quorum_wanted(self.epochs.voters(&block), phase, &block);
         if let Some(certificate) = quorum.and_then(|at| self.tally.certificate(phase, block, at)) {
             self.adopt(Arc::new(certificate));
         }
     }
 
     fn adopt(&mut self, certificate: Arc<Certificate>) {
-        self.certified.add(&self.committee, &certificate, false);
+        self.certified.add(self.epochs.voters(&certificate.block), &certificate, false);
         self.enter(Entry::Certified(certificate));
     }
 
@@ -148,7 +148,7 @@ impl Consensus {
 
         let anchor = self.certified.block(anchor);
         let parent = parent.as_ref().map_or(anchor, |parent| parent.block);
-        let well_formed = from == leader(&self.committee, block.round)
+        let well_formed = from == leader(self.epochs.committee(), block.round)
             && block.producer == from
             && (block.parent, block.height) == (parent.hash, parent.height.next())
             && (anchor.round..block.round).contains(&parent.round);
@@ -197,7 +197,7 @@ impl Consensus {
             self.reply(from, Reply::Proofs, |_| Message::Proofs { entry, certificates });
         }
         let anchor = self.certified.anchor.clone().filter(|it| it.block.round > summary.anchor);
-        if let Some(anchor) = anchor.filter(|_| self.committee.is_thin()) {
+        if let Some(anchor) = anchor.filter(|_| self.epochs.committee().is_thin()) {
             self.reply(from, Reply::Anchor, |_| Message::Anchor(anchor));
         }
     }
@@ -228,7 +228,7 @@ impl Consensus {
         self.add_certificates(answer.soft_lock.iter().chain(&answer.certificates));
         self.add_entry(&answer.entry);
         if answer.challenge == self.restart.challenge {
-            self.restart.answered(&self.committee, from, answer, &mut self.record);
+            self.restart.answered(self.epochs.committee(), from, answer, &mut self.record);
         }
     }
 

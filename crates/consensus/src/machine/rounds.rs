@@ -20,7 +20,7 @@ impl Consensus {
                 entry,
                 self.clock.ms,
                 self.majority_can_lead(),
-                self.committee.size(),
+                self.epochs.committee().size(),
             );
             (self.turn, self.asked) = (Turn::Waiting, Round::ZERO);
             self.due.status = self.clock.ms + self.pacing.beat_ms();
@@ -29,7 +29,7 @@ impl Consensus {
 
     pub(super) fn enter_if_asked(&mut self) {
         let asks = self.peers.asks(self.round()).collect();
-        if let Some(entry) = Entry::granted(&self.committee, asks) {
+        if let Some(entry) = Entry::granted(self.epochs.committee(), asks) {
             self.enter(entry);
         }
     }
@@ -54,7 +54,7 @@ impl Consensus {
         let round = self.round();
         let lacking = self.peers.asks(round).filter(|ask| self.last_voted(ask.asker) < round);
         self.pacing.waits_for == Awaited::Others
-            && lacking.count() + self.committee.majority() > self.committee.size()
+            && lacking.count() + self.epochs.committee().majority() > self.epochs.committee().size()
     }
 
     /// Works out what the round is waiting for. The leader's time begins only when this producer
@@ -126,22 +126,22 @@ impl Consensus {
         let Some(to) = self.round_wanted().filter(|&to| to > self.asked) else { return };
         self.asked = to;
         self.record.reach = self.record.reach.max(to);
-        let ask = Ask::sign(&self.committee, self.me, self.round(), to, &self.signer);
+        let ask = Ask::sign(self.epochs.committee(), self.me, self.round(), to, &self.signer);
         self.unsaved.get_or_insert_default().ask = Some(ask);
     }
 
     fn round_wanted(&self) -> Option<Round> {
         let round = self.round();
         let fit = LazyCell::new(|| self.fit_leaders());
-        let can_lead = |round: &Round| fit[leader(&self.committee, *round).index()];
+        let can_lead = |round: &Round| fit[leader(self.epochs.committee(), *round).index()];
         // A producer that hears no majority is itself cut off, and knows nothing of the others.
-        let informed = self.peers.count(|peer| !peer.silent) >= self.committee.majority();
+        let informed = self.peers.count(|peer| !peer.silent) >= self.epochs.committee().majority();
         let stride = match self.pacing.stage {
             _ if self.standing() == Standing::Halted => return None,
             // Without witnesses no round is of any use, and these asks may be forgotten in turn.
             _ if self.standing() == Standing::Challenging && self.record.behind => return None,
             Stage::TimedOut if !informed => return Some(round.next()),
-            Stage::TimedOut => self.pacing.stride(self.committee.size()),
+            Stage::TimedOut => self.pacing.stride(self.epochs.committee().size()),
             _ if self.own_round_for_recovery() > round && self.is_kept_waiting() => 1,
             _ if self.proposals.contains_key(&round) => return None,
             _ if !self.doubts_leader() || can_lead(&round) => return None,
@@ -149,7 +149,7 @@ impl Consensus {
             _ if !self.majority_can_lead() => return None,
             _ => 1,
         };
-        let last = furthest(&self.committee, round);
+        let last = furthest(self.epochs.committee(), round);
         let first = Round(round.0 + stride).max(self.round_for_recovery()).min(last);
         Some((first.0..=last.0).map(Round).find(can_lead).unwrap_or(first))
     }
@@ -177,7 +177,7 @@ impl Consensus {
     }
 
     pub(super) fn majority_can_lead(&self) -> bool {
-        self.peers.count(Peer::can_lead) >= self.committee.majority()
+        self.peers.count(Peer::can_lead) >= self.epochs.committee().majority()
     }
 
     pub(super) fn finality_is_possible(&self) -> bool {
@@ -193,7 +193,7 @@ impl Consensus {
             && confirmed.height.0.is_multiple_of(FINALITY_LAG_BLOCKS)
             && self.finality_is_possible()
             // Where a majority is a final quorum, nobody slower is needed.
-            && !self.committee.is_thin()
+            && !self.epochs.committee().is_thin()
         {
             self.pacing.await_finality(confirmed.round);
         }

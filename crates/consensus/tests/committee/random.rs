@@ -30,7 +30,7 @@ fn committee(seed: u64, sizes: &[usize]) -> Sim {
 
 /// Applies one fault that loses no synced data, and lets some time pass.
 fn disturb(sim: &mut Sim) {
-    let slot_ms = sim.setup.params.block_time_ms;
+    let slot_ms = sim.setup.epochs.current().params.block_time_ms;
     let index = sim.rng.random_range(0..sim.nodes.len());
     match sim.rng.random_range(0..10) {
         0 => sim.nodes.iter_mut().for_each(|node| node.side = sim.rng.random_range(0..2)),

@@ -248,7 +248,8 @@ impl Sim {
             }
         }
         let goal = Height(self.watch.confirmed.height.0 + 3);
-        let most_ms = 60_000 + 2 * producers as u64 * self.setup.params.block_time_ms;
+        let most_ms =
+            60_000 + 2 * producers as u64 * self.setup.epochs.current().params.block_time_ms;
         self.run_until(most_ms, |sim| {
             (0..producers).all(|index| {
                 let node = &sim.nodes[index];
@@ -369,8 +370,7 @@ impl Sim {
             let place = |vote: &Vote| (vote.block.round, vote.phase);
             assert!(saved.map(place) >= Some(place(vote)), "sent before it was saved: {vote:?}");
         }
-        let claims =
-            message.claims(&self.setup.committee).expect("honest messages are well formed");
+        let claims = message.claims(&self.setup.epochs).expect("honest messages are well formed");
         assert!(!self.signed || Claim::all_hold(&claims), "{message:?}");
         for index in 0..self.nodes.len() {
             let node = &self.nodes[index];

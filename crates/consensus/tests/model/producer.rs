@@ -77,7 +77,7 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn block(&mut self, round: Round, parent: BlockRef, content: u64) -> Arc<Block> {
-        let time = self.setup.params.next_slot_start(self.tree.0[&parent.hash].time);
+        let time = self.setup.epochs.current().slots.next_start(self.tree.0[&parent.hash].time);
         let block = self.setup.block(round, parent, time, content);
         self.tree.add(&block);
         Arc::new(block)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{Config, Record, Signer, leader};
 use marrowgate_types::{
-    Address, BatchHash, Block, BlockHash, BlockRef, Committee, Genesis, Hash, Height, Params,
-    Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
+    Address, BatchHash, Block, BlockHash, BlockRef, Committee, Epochs, Genesis, Hash, Height,
+    Params, Producer, ProducerId, Round, Rules, SecretKey, Timestamp,
 };
 
 pub(crate) fn key(id: ProducerId) -> SecretKey {
@@ -15,8 +15,8 @@ pub(crate) fn key(id: ProducerId) -> SecretKey {
 
 #[derive(Debug, Clone)]
 pub(crate) struct Setup {
+    pub(crate) epochs: Epochs,
     pub(crate) committee: Arc<Committee>,
-    pub(crate) params: Params,
     pub(crate) genesis: BlockRef,
 }
 
@@ -31,16 +31,17 @@ impl Setup {
             producers: (0..).map(ProducerId).take(producers).map(producer).collect(),
             allocations: Vec::new(),
         };
-        let committee = Arc::new(Committee::new(&genesis));
-        Self { committee, genesis: genesis.reference(Hash::ZERO), params: genesis.params }
+        let epochs = Epochs::new(&genesis);
+        let committee = Arc::new(epochs.committee().clone());
+        Self { epochs, committee, genesis: genesis.reference(Hash::ZERO) }
     }
 
     /// `start` must differ from one start of a producer to the next.
     pub(crate) fn config(&self, me: ProducerId, record: Option<Record>, start: u64) -> Config {
-        let Self { committee, params, genesis } = self.clone();
+        let (epochs, genesis) = (self.epochs.clone(), self.genesis);
         let challenge = Hash::of(&start.to_le_bytes()).0;
         let (signer, trust_disk) = (Signer::Blank, false);
-        Config { committee, params, genesis, me, signer, record, challenge, trust_disk }
+        Config { epochs, genesis, me, signer, record, challenge, trust_disk }
     }
 
     /// Blocks that differ only in `content` are different blocks.

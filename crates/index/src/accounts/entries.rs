@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use marrowgate_api::{AccountEntry, Change, Reason};
-use marrowgate_ledger::{CallReceipt, Kind, Landing, Ledger, Receipt, Status};
+use marrowgate_ledger::{CallReceipt, Kind, Landing, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::Tree;
-use marrowgate_types::{Action, Address, Amount, Genesis, Height, Transaction};
+use marrowgate_types::{Action, Address, Amount, Height, Transaction};
 
 use crate::index::{Hints, Key, Location};
 use crate::{BlockReader, IndexError};
@@ -46,10 +46,11 @@ fn income(block: &LoggedBlock, unit_price: Amount) -> Amount {
 }
 
 /// What the block itself shows: fees and transfers, each with the position of its receipt. The fee
-/// account's income follows the last receipt.
+/// account's income follows the last receipt. Its amount is right if `state` is no older than the
+/// block's parent.
 pub(super) fn changes(
     block: &LoggedBlock,
-    genesis: &Genesis,
+    state: &State,
 ) -> impl Iterator<Item = (usize, Address, Moved)> {
     let transfer = |it: &Transaction| match it.body().action {
         Action::Transfer { to, amount } => Some((it.id(), (to, amount))),
@@ -58,7 +59,9 @@ pub(super) fn changes(
     let transfers: HashMap<_, _> = block.transactions().filter_map(transfer).collect();
     let receipts = &block.outcome.receipts;
     let ended = || receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
-    let fees = (Reason::Fees, Change::In(income(block, genesis.params.unit_price)), None);
+    let unit_price = state.epochs().at(block.reference.height).params.unit_price;
+    let fee_account = state.ledger().genesis().fee_account;
+    let fees = (Reason::Fees, Change::In(income(block, unit_price)), None);
     let of_receipt = move |(ordinal, receipt): (usize, &Receipt)| {
         let Receipt { id, sender, fee, .. } = *receipt;
         let is_paid = receipt.kind == Kind::Transfer && receipt.status == Status::Succeeded;
@@ -72,7 +75,7 @@ pub(super) fn changes(
         let all = [(sender, (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
         all.map(move |(address, moved)| (ordinal, address, moved))
     };
-    let all = ended().flat_map(of_receipt).chain([(receipts.len(), genesis.fee_account, fees)]);
+    let all = ended().flat_map(of_receipt).chain([(receipts.len(), fee_account, fees)]);
     all.filter(|(_, _, moved)| moved.1.size() > Amount::ZERO)
 }
 
@@ -102,7 +105,7 @@ pub(super) fn landed(landing: &Landing, receipt: &Receipt) -> BTreeMap<Address, 
 pub struct Statements {
     /// The last block that it covers.
     pub height: Height,
-    pub(super) ledger: Ledger,
+    pub(super) state: State,
     pub(super) payments: Tree,
     pub(super) hints: Hints,
 }
@@ -138,7 +141,7 @@ impl Statements {
         for &height in heights.iter().take(PAGE_BLOCKS) {
             let block = reader.block(height)?.ok_or(IndexError::Fetching(height))?;
             let mut found = BTreeMap::<_, Vec<_>>::new();
-            for (ordinal, owner, moved) in changes(&block, self.ledger.genesis()) {
+            for (ordinal, owner, moved) in changes(&block, &self.state) {
                 if owner == address {
                     found.entry(ordinal).or_default().push(moved);
                 }
@@ -167,7 +170,7 @@ impl Statements {
     }
 
     fn allocations(&self, address: Address) -> Vec<AccountEntry> {
-        let genesis = self.ledger.genesis();
+        let genesis = self.state.ledger().genesis();
         let own = genesis.allocations.iter().filter(|it| it.address == address);
         own.map(|allocation| AccountEntry {
             height: Height::ZERO,

@@ -29,7 +29,7 @@ const CACHE_BYTES: u64 = 64 << 20;
 const DIRTY_BYTES: u64 = 96 << 20;
 const SAVE_BLOCKS: u64 = 1_024;
 /// How long one call works, so that the node can stop during a long rebuild.
-const READ_LOCK: Duration = Duration::from_millis(200);
+const MAX_ADVANCE_TIME: Duration = Duration::from_millis(200);
 /// Past this many blocks to run, another thread reads the next meanwhile.
 const FEW_BLOCKS: u64 = 4;
 
@@ -39,10 +39,10 @@ type Prepared = (LoggedBlock, Vec<(Key, usize)>);
 fn prepare(
     blocks: &BlockStore,
     height: Height,
-    genesis: &Genesis,
+    state: &State,
 ) -> Result<Option<Prepared>, IndexError> {
     let Lookup::Found(block) = blocks.block(height)? else { return Ok(None) };
-    let changed = changes(&block, genesis);
+    let changed = changes(&block, state);
     let mut keys: Vec<_> = changed.map(|(at, address, _)| (Key::Account(address), at)).collect();
     keys.dedup();
     Ok(Some((block, keys)))
@@ -104,11 +104,11 @@ impl Replayer {
     ) -> Result<bool, IndexError> {
         self.check(blocks, target)?;
         let (start, from) = (Instant::now(), self.tip);
-        let ledger = self.ledger.clone();
+        let state = self.state.clone();
         let heights =
-            (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < READ_LOCK);
-        let mut prepared = heights
-            .map_while(move |height| prepare(blocks, Height(height), ledger.genesis()).transpose());
+            (from.height.0 + 1..=target.0).take_while(move |_| start.elapsed() < MAX_ADVANCE_TIME);
+        let mut prepared =
+            heights.map_while(move |height| prepare(blocks, Height(height), &state).transpose());
         if target.0 <= from.height.0 + FEW_BLOCKS {
             prepared.try_for_each(|it| self.enter(it?))?;
         } else {
@@ -137,11 +137,11 @@ impl Replayer {
         Ok(())
     }
 
-    /// What clients may be told, once the books are known to be of the final chain.
+    /// What clients may be told, once the index is known to be of the final chain.
     pub(super) fn statements(&self) -> Option<Statements> {
         let (payments, hints) = (self.payments.clone(), self.index.snapshot());
-        let (height, ledger) = (self.tip.height, self.ledger.clone());
-        self.is_checked.then_some(Statements { height, ledger, payments, hints })
+        let (height, state) = (self.tip.height, self.state.clone());
+        self.is_checked.then_some(Statements { height, state, payments, hints })
     }
 
     fn enter(&mut self, (logged, keys): Prepared) -> Result<(), IndexError> {

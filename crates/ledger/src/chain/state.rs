@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Amount, Hash, Height, Nonce, Params, Rules, Timestamp, TxId};
+use marrowgate_types::{
+    Address, Amount, Epoch, Epochs, Hash, Height, Nonce, Params, Rules, Timestamp, TxId,
+};
 use marrowgate_vm::Module;
 
 use crate::chain::versions::bring_to;
@@ -64,7 +66,7 @@ pub struct Contract {
 impl Ledger {
     /// The state of block 0.
     pub fn genesis_state(&self) -> Result<State> {
-        State::seal(self, World::genesis(self.genesis(), self.store())?)
+        State::seal(self, World::genesis(self.genesis(), self.first_epoch(), self.store())?)
     }
 
     /// A state that was checkpointed or synced.
@@ -80,7 +82,8 @@ impl State {
 
     /// Every state is read back from its tree, so a node that restarts has nothing less.
     pub(crate) fn open(ledger: &Ledger, tree: Tree) -> Result<Self> {
-        let (root, world) = (tree.root(), World::open(ledger.genesis(), &tree)?);
+        let (root, world) =
+            (tree.root(), World::open(ledger.genesis(), ledger.first_epoch(), &tree)?);
         Ok(Self(Arc::new(Sealed {
             ledger: ledger.clone(),
             tree,
@@ -123,6 +126,21 @@ impl State {
     /// The parameters of the next block.
     pub fn params(&self) -> &Params {
         &self.0.world.charter.params
+    }
+
+    /// The epochs of the branch that leads to it.
+    pub fn epochs(&self) -> &Epochs {
+        &self.0.world.epochs
+    }
+
+    /// The epoch of the next block.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        self.epochs().current()
+    }
+
+    /// The earliest time that the next block may have.
+    pub fn next_slot_start(&self) -> Timestamp {
+        self.epoch().slots.next_start(self.time())
     }
 
     /// Who may make reservations.

@@ -73,7 +73,8 @@ impl Block {
         let (charter, parent_time) =
             (world.charter.clone(), (world.height.0 > 0).then_some(world.time));
         let (params, rates) = (&charter.params, &world.rulebook.rates);
-        (world.height, world.time) = (world.height.next(), params.next_slot_start(world.time));
+        (world.height, world.time) =
+            (world.height.next(), world.epochs.current().slots.next_start(world.time));
         // Twice what continuations can stage. Folding comes first, so a landing does not add to it.
         let twice_staged =
             2 * params.block_units.to_fuel().0 / world.rulebook.prices.transfer.base.0;

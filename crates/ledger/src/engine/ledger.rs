@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{Address, Amount, ChainId, Genesis, TxId};
+use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, TxId};
 
 use crate::runtime::modules::Modules;
 
@@ -14,6 +14,8 @@ pub struct Ledger(Arc<Shared>);
 struct Shared {
     genesis: Genesis,
     chain: ChainId,
+    /// The one epoch that the genesis starts. A state knows those of its own branch.
+    first_epoch: Epochs,
     store: Store,
     modules: Modules,
     step_watcher: OnceLock<StepWatcher>,
@@ -43,6 +45,7 @@ impl Ledger {
         let (modules, step_watcher) = (Modules::new(&genesis.params), OnceLock::new());
         let (genesis, chain) = (genesis.clone(), genesis.chain());
         Self(Arc::new(Shared {
+            first_epoch: Epochs::new(&genesis),
             genesis,
             chain,
             store,
@@ -80,6 +83,10 @@ impl Ledger {
     /// The store that holds its states.
     pub fn store(&self) -> &Store {
         &self.0.store
+    }
+
+    pub(crate) fn first_epoch(&self) -> &Epochs {
+        &self.0.first_epoch
     }
 
     pub(crate) fn chain(&self) -> ChainId {

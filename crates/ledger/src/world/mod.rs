@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_state::{Store, Tree, Value};
-use marrowgate_types::{Address, Genesis, Height, Nonce, Rules, Timestamp, TxId};
+use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timestamp, TxId};
 
 use crate::rules::{BAD_RULES, Rulebook};
 use crate::world::accounts::Accounts;
@@ -84,6 +84,8 @@ pub(crate) struct World {
     /// That of the charter's rules.
     pub(crate) rulebook: &'static Rulebook,
     pub(crate) charter: Arc<Charter>,
+    /// Those of this branch, up to that of the next block.
+    pub(crate) epochs: Epochs,
     pub(crate) facts: Facts,
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
@@ -96,7 +98,7 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn genesis(genesis: &Genesis, store: &Store) -> Result<Self> {
+    pub(crate) fn genesis(genesis: &Genesis, first_epoch: &Epochs, store: &Store) -> Result<Self> {
         let header = Header {
             height: Height::ZERO,
             time: genesis.time,
@@ -104,21 +106,27 @@ impl World {
             layers: LayersHeader::default(),
             lines: LinesHeader::default(),
         };
-        let mut world = Self::assemble(header, Charter::of(genesis), |_| Ok(store.tree()))?;
+        let mut world =
+            Self::assemble(
+                header,
+                Charter::of(genesis),
+                first_epoch.clone(),
+                |_| Ok(store.tree()),
+            )?;
         for allocation in &genesis.allocations {
             world.accounts.credit(allocation.address, allocation.balance)?;
         }
         Ok(world)
     }
 
-    pub(crate) fn open(genesis: &Genesis, root: &Tree) -> Result<Self> {
+    pub(crate) fn open(genesis: &Genesis, first_epoch: &Epochs, root: &Tree) -> Result<Self> {
         let entry = root.get(ROOT_KEY)?.ok_or(Fault::Corrupt("root"))?;
         let (header, charter): (_, Option<Charter>) = decode_grown(&entry.bytes)?;
         if charter.as_ref().is_some_and(|charter| charter.rules == Rules::FIRST) {
             return Err(BAD_RULES);
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
-        Self::assemble(header, charter, |link| match link {
+        Self::assemble(header, charter, first_epoch.clone(), |link| match link {
             Link::Facts | Link::Namesakes if entry.link_count() <= link as usize => {
                 Ok(root.store().tree())
             }
@@ -129,6 +137,7 @@ impl World {
     fn assemble(
         header: Header,
         charter: Charter,
+        epochs: Epochs,
         tree: impl Fn(Link) -> Result<Tree>,
     ) -> Result<Self> {
         let Header { height, time, group_sizes, layers, lines } = header;
@@ -137,6 +146,7 @@ impl World {
         Ok(Self {
             rulebook,
             charter: Arc::new(charter),
+            epochs,
             facts: Facts(tree(Link::Facts)?),
             height,
             time,

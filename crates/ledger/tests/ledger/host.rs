@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_ledger::{Cause, Event, Limit, Trap};
-use marrowgate_types::{Amount, Call, Hash, Params, Units, encode};
+use marrowgate_types::{Amount, Call, Hash, Units, encode};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -34,7 +34,7 @@ fn a_call_released_into_a_late_block_sees_the_start_of_the_slot_after_the_parent
     send(&mut chain, alice(), script().idle(5_000).on(contract));
     let released = send(&mut chain, bob(), script().context().on(contract));
     chain.block();
-    let earliest = Params::default().next_slot_start(chain.state().time());
+    let earliest = chain.state().next_slot_start();
     chain.advance_time(60_000);
     let new = send(&mut chain, bob(), script().context().on(contract));
     let times = [released, new].map(|id| Report::of(&chain.wait(id)).number(136, 8));

@@ -16,7 +16,7 @@ use marrowgate_replica::{
     Action, BadMessage, Event, Halt, JobKind, Message, Packet, Peer, Refusal, Replica, Update,
     Verifier, View,
 };
-use marrowgate_types::{Address, Claim, Committee};
+use marrowgate_types::{Address, Claim, SharedEpochs};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use super::jobs::Workers;
@@ -75,7 +75,7 @@ impl Input {
 
 /// Turns what happens on the links into inputs. Messages are checked before they become one.
 pub(super) struct Links {
-    pub(super) committee: Committee,
+    pub(super) epochs: SharedEpochs,
     pub(super) verifier: Verifier,
     /// For producers' batches, which all arrive at the same moments.
     pub(super) batch_checker: Checker,
@@ -119,7 +119,7 @@ impl Links {
     }
 
     fn link(&self, key: Address, is_up: bool) -> Peer {
-        let peer = Peer::of(&self.committee, key);
+        let peer = Peer::of(&self.epochs.current().committee, key);
         if let Some((vouching, producer)) = self.vouching.as_ref().zip(peer.producer()) {
             vouching.link(producer, is_up);
         }
@@ -147,7 +147,7 @@ impl Handler for Links {
 
     fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: FramePermit) -> Handling<'a> {
         Box::pin(async move {
-            let from = Peer::of(&self.committee, key);
+            let from = Peer::of(&self.epochs.current().committee, key);
             self.take(from, frame, room).await.map_err(io::Error::other)
         })
     }
@@ -155,7 +155,7 @@ impl Handler for Links {
 
 pub(super) struct Driver {
     pub(super) replica: Replica,
-    pub(super) committee: Committee,
+    pub(super) epochs: SharedEpochs,
     pub(super) inputs: mpsc::Receiver<Input>,
     /// What concerns followers, in order. Only a producer has this.
     pub(super) deferred: Option<VecDeque<Input>>,
@@ -230,7 +230,12 @@ impl Driver {
                     self.replica.handle(clocks(), Event::Submit { ticket, transactions });
                 }
                 Input::Broadcast(packet) => {
-                    let all = self.committee.ids().map(|id| (Peer::Producer(id), packet.clone()));
+                    let all = self
+                        .epochs
+                        .current()
+                        .committee
+                        .ids()
+                        .map(|id| (Peer::Producer(id), packet.clone()));
                     self.send(&mut all.collect());
                 }
                 Input::HandOver(reply) => {
@@ -299,7 +304,9 @@ impl Driver {
 
     fn key_of(&self, peer: Peer) -> Address {
         match peer {
-            Peer::Producer(id) => self.committee.key(id).expect("a peer was once a key"),
+            Peer::Producer(id) => {
+                self.epochs.current().committee.key(id).expect("a peer was once a key")
+            }
             Peer::Follower(key) => key,
         }
     }

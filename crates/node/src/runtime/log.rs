@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use marrowgate_http::{NO_PLACE, early_start};
 use marrowgate_replica::{Relation, Tip, Update, View};
-use marrowgate_types::{Genesis, Height};
+use marrowgate_types::Height;
 
 use crate::now;
 
@@ -15,7 +15,6 @@ const REMINDER_GAP: Duration = Duration::from_secs(30);
 
 /// Watches the views go by.
 pub(super) struct Narrator {
-    patience: Duration,
     confirmed: Progress,
     finalized: Progress,
     last_warning: Option<Instant>,
@@ -37,15 +36,9 @@ impl Progress {
 }
 
 impl Narrator {
-    pub(super) fn new(genesis: &Genesis) -> Self {
-        let slot = Duration::from_millis(genesis.params.block_time_ms);
+    pub(super) fn new() -> Self {
         let progress = || Progress { height: Height::ZERO, since: Instant::now() };
-        Self {
-            patience: LEAST_PATIENCE.max(slot * PATIENT_SLOTS),
-            confirmed: progress(),
-            finalized: progress(),
-            last_warning: None,
-        }
+        Self { confirmed: progress(), finalized: progress(), last_warning: None }
     }
 
     pub(super) fn observe(&mut self, view: &View, updates: &[Update]) {
@@ -68,10 +61,12 @@ impl Narrator {
     }
 
     fn warn_of_waits(&mut self, view: &View) {
+        let slot = Duration::from_millis(view.epoch().params.block_time_ms);
+        let patience = LEAST_PATIENCE.max(slot * PATIENT_SLOTS);
         let (confirmed, finalized) = (view.confirmed.block.height, view.finalized.block.height);
         let (block_wait, final_wait) =
             (self.confirmed.wait(confirmed), self.finalized.wait(finalized));
-        if final_wait < self.patience {
+        if final_wait < patience {
             if self.last_warning.take().is_some() {
                 tracing::info!(height = finalized.0, "blocks are becoming final");
             }
@@ -92,11 +87,11 @@ impl Narrator {
             tracing::warn!(confirmed, "{NO_PLACE}");
         } else if !view.ready {
             tracing::warn!(confirmed, peers, "not ready: {}", view.activity);
-        } else if block_wait >= self.patience {
-            let needed = view.committee.majority();
+        } else if block_wait >= patience {
+            let needed = view.epoch().committee.majority();
             tracing::warn!(confirmed, producers, needed, "no block is being confirmed");
         } else {
-            let (needed, finalized) = (view.committee.final_quorum(), finalized.0);
+            let (needed, finalized) = (view.epoch().committee.final_quorum(), finalized.0);
             tracing::warn!(confirmed, finalized, producers, needed, "no block is becoming final");
         }
     }

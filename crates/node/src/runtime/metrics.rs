@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use marrowgate_http::figures::{self, Figure};
 use marrowgate_replica::{Activity, Relation, StageTimes, View, WaitStage};
-use marrowgate_types::Genesis;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -15,7 +14,6 @@ use tokio::sync::watch;
 
 #[derive(Debug)]
 pub(super) struct Gauges {
-    pub(super) genesis: Arc<Genesis>,
     pub(super) data: PathBuf,
     pub(super) views: watch::Receiver<Arc<View>>,
 }
@@ -23,8 +21,8 @@ pub(super) struct Gauges {
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let view = self.views.borrow().clone();
-        figures::write_gauges(&mut encoder, [self.chain(&view), self.disk()].concat())?;
-        super::producers::write(&mut encoder, &self.genesis, &view)?;
+        figures::write_gauges(&mut encoder, [Self::chain(&view), self.disk()].concat())?;
+        super::producers::write(&mut encoder, &view)?;
         write_stages(&mut encoder, &view)?;
         totals(&view).into_iter().try_for_each(|(name, help, value)| {
             figures::write(&mut encoder, name, help, ConstCounter::new(value))
@@ -33,9 +31,9 @@ impl Collector for Gauges {
 }
 
 impl Gauges {
-    fn chain(&self, view: &View) -> Vec<Figure> {
+    fn chain(view: &View) -> Vec<Figure> {
         let linked = |kind| view.peers.iter().filter(|peer| peer.relation == kind).count() as u64;
-        let (committee, counters) = (&view.committee, view.counters);
+        let (committee, counters) = (&view.epoch().committee, view.counters);
         vec![
             (
                 "ready",
@@ -52,7 +50,7 @@ impl Gauges {
             (
                 "step_gap_blocks",
                 "The most blocks between steps",
-                self.genesis.params.step_gap_blocks,
+                view.epoch().params.step_gap_blocks,
             ),
             (
                 "mesh_peers",

@@ -42,7 +42,7 @@ use marrowgate_replica::{
     Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
 };
 use marrowgate_state::StateError;
-use marrowgate_types::{Committee, Seats};
+use marrowgate_types::Epochs;
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle as PoolHandle};
@@ -188,9 +188,9 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
         return Err(NodeError::NotADevnet);
     }
-    if Seats::new(&genesis).latest().id_of(key.address()).is_none()
-        && settings.peers.seeds.is_empty()
-    {
+    // A producer that joins after the genesis also begins as a follower.
+    let is_founder = Epochs::new(&genesis).committee().id_of(key.address()).is_some();
+    if !is_founder && settings.peers.seeds.is_empty() {
         return Err(NodeError::NoSeeds);
     }
     let entropy = marrowgate_keyfile::generate().seed();
@@ -292,13 +292,13 @@ impl Parts<'_> {
     /// Joins the replica to its workers and links, and to those who watch it.
     fn wire(&self, replica: Replica) -> io::Result<(Driver, Handle, mpsc::Sender<Input>)> {
         let Config { genesis, key, .. } = &self.config;
-        let committee = Committee::clone(&replica.view().committee);
+        let (epochs, me) = (replica.epochs(), replica.view().producer);
         let (input_sender, inputs) = mpsc::channel();
         let (view_sender, views) = watch::channel(Arc::new(replica.view()));
 
         // A producer's votes come first. A follower's block is awaited by a whole branch, which must
         // not wait while the follower runs it.
-        let is_producer = committee.id_of(key.address()).is_some();
+        let is_producer = me.is_some();
         let guests = if is_producer { Priority::Background } else { Priority::Chain };
         let pools = Pools {
             dials: PoolHandle::current(),
@@ -307,20 +307,19 @@ impl Parts<'_> {
             guests: pool("guests", 1, guests)?,
         };
         let advertise = self.settings.peers.advertise.clone();
-        let book = AddressBook::new(key, committee.clone(), advertise, now());
+        let book = AddressBook::new(key, epochs.clone(), advertise, now());
         let threads = self.settings.process.threads();
-        let gather = Gather::BetweenSlots { slot_ms: genesis.params.block_time_ms };
+        let gather = Gather::BetweenSlots(epochs.clone());
         let batch_checker = Checker::start("batch-checks", threads, Priority::Chain, gather)?;
-        let me =
-            committee.id_of(key.address()).filter(|_| !self.settings.process.check_every_signature);
-        let vouchers = me.and_then(|me| Vouchers::new(&committee, genesis.params.clone(), me));
+        let voucher = me.filter(|_| !self.settings.process.check_every_signature);
+        let vouchers = voucher.and_then(|me| Vouchers::new(epochs.clone(), me));
         let sender = input_sender.clone();
         let vouch = move |all| drop(sender.send(Input::Broadcast(Message::Vouched(all).packet())));
         let vouching = vouchers.map(|it| Vouching::new(it, batch_checker.clone(), vouch));
         let spared = vouching.as_ref().map(|it| it.spared.clone()).unwrap_or_default();
         let links = Links {
             vouching,
-            committee: committee.clone(),
+            epochs: epochs.clone(),
             verifier: replica.verifier(),
             batch_checker: batch_checker.clone(),
             follower_checker: Checker::start(
@@ -334,7 +333,7 @@ impl Parts<'_> {
         let limits =
             ConnectionLimits::new(marrowgate_http::files_left(self.settings.api.max_connections));
         let transport =
-            Transport::new(key, committee.clone(), book, PROTOCOL_VERSION, pools, limits, links);
+            Transport::new(key, epochs.clone(), book, PROTOCOL_VERSION, pools, limits, links);
 
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
@@ -344,11 +343,7 @@ impl Parts<'_> {
             "Signatures that enough other producers had checked",
             spared,
         );
-        ours.register_collector(Box::new(Gauges {
-            genesis: genesis.clone(),
-            data: self.home.data(),
-            views: views.clone(),
-        }));
+        ours.register_collector(Box::new(Gauges { data: self.home.data(), views: views.clone() }));
         let trap = self
             .options
             .crash_at
@@ -364,14 +359,14 @@ impl Parts<'_> {
         let send = move |input: marrowgate_http::Input| drop(sender.send(input.into()));
         let handle = Handle::new(genesis.clone(), &replica, views, registry, send);
         let driver = Driver {
-            deferred: committee.id_of(key.address()).map(|_| Default::default()),
+            deferred: is_producer.then(Default::default),
             replica,
-            committee,
+            epochs,
             inputs,
             transport,
             workers,
             views: view_sender,
-            narrator: Narrator::new(genesis),
+            narrator: Narrator::new(),
             tickets: Tickets::default(),
         };
         Ok((driver, handle, input_sender))

@@ -5,7 +5,6 @@ use std::fmt;
 use marrowgate_api::distinct_names;
 use marrowgate_http::figures;
 use marrowgate_replica::{Condition, ProducerView, Strain, View};
-use marrowgate_types::Genesis;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -19,21 +18,17 @@ fn is_known(producer: &ProducerView) -> bool {
     producer.condition != Condition::Unknown
 }
 
-pub(super) fn write(
-    out: &mut DescriptorEncoder<'_>,
-    genesis: &Genesis,
-    view: &View,
-) -> fmt::Result {
+pub(super) fn write(out: &mut DescriptorEncoder<'_>, view: &View) -> fmt::Result {
     for (name, help, quorum) in [
         (
             "final_margin",
             "Producers that may yet fail before finality stops",
-            view.committee.final_quorum(),
+            view.epoch().committee.final_quorum(),
         ),
         (
             "block_margin",
             "Producers that may yet fail before blocks stop",
-            view.committee.majority(),
+            view.epoch().committee.majority(),
         ),
     ] {
         if view.producers.iter().all(is_known) {
@@ -44,7 +39,7 @@ pub(super) fn write(
         let help = "How far this node's clock is ahead of the time that the producers keep";
         figures::write(out, "clock_error_seconds", help, seconds(error_ms))?;
     }
-    let names = distinct_names(genesis.producers.iter().map(|producer| &producer.name));
+    let names = distinct_names(view.epoch().committee.names().iter());
     let mut each = Each { out, names, view };
     each.write("producer_healthy", "1 if it votes in good time", |it| {
         is_known(it).then(|| ConstGauge::new(i64::from(it.condition == Condition::Healthy)))

@@ -156,8 +156,8 @@ mod tests {
     use marrowgate_process::{Gather, Priority, clocks};
     use marrowgate_replica::{Config, Message, Replica};
     use marrowgate_types::{
-        Action, Address, Amount, Batch, BatchKind, Body, ChainId, Committee, Genesis, Nonce,
-        Params, Producer, SecretKey, Signature, Transaction,
+        Action, Address, Amount, Batch, BatchKind, Body, ChainId, Epochs, Genesis, Nonce, Params,
+        Producer, SecretKey, SharedEpochs, Signature, Transaction,
     };
     use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -191,8 +191,8 @@ mod tests {
             let (producers, allocations) = ((0..60).map(producer).collect(), Vec::new());
             let genesis =
                 Genesis { name: "test".into(), time, params, fee_account, producers, allocations };
-            let (committee, params) = (Committee::new(&genesis), genesis.params.clone());
-            let vouchers = Vouchers::new(&committee, params, ProducerId(59));
+            let epochs = SharedEpochs::new(Epochs::new(&genesis));
+            let vouchers = Vouchers::new(epochs, ProducerId(59));
             let checker = Checker::start("test", 1, Priority::Chain, Gather::Never).unwrap();
             let (tell, seen) = unbounded_channel();
             let told = tell.clone();
@@ -255,7 +255,7 @@ mod tests {
         let replica = Replica::open(config, Arc::new(MemDisk::default()), clocks()).unwrap();
         let ((inputs, delivered), checker) = (std::sync::mpsc::channel(), &bench.vouching.checker);
         let links = Links {
-            committee: Committee::new(&bench.genesis),
+            epochs: replica.epochs(),
             verifier: replica.verifier(),
             batch_checker: checker.clone(),
             follower_checker: checker.clone(),
@@ -263,7 +263,7 @@ mod tests {
             inputs,
         };
         let (batch, flushed) = (bench.receive(200, false), Message::Flushed(0).packet());
-        let author = links.committee.key(AUTHOR).unwrap();
+        let author = links.epochs.current().committee.key(AUTHOR).unwrap();
         links.received(author, &flushed.bytes, FramePermit::detached()).await.unwrap();
         assert!(delivered.try_recv().is_err());
         (1..22).for_each(|id| bench.vouching.hear(ProducerId(id), &[batch]));

@@ -9,9 +9,10 @@ mod checked;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::sync::Arc;
 
 use marrowgate_types::{
-    BYTES_PER_UNIT, BatchHash, BatchKind, Height, Params, ProducerId, Transaction, Units,
+    BYTES_PER_UNIT, BatchHash, BatchKind, Epoch, Height, Params, ProducerId, Transaction, Units,
 };
 
 use self::cancels::{Cancels, named};
@@ -68,10 +69,9 @@ struct Backlog {
 
 #[derive(Debug)]
 pub(crate) struct Batches {
-    params: Params,
+    epoch: Arc<Epoch>,
     /// The heaviest block that the producers can run in time.
     capacity: Units,
-    producers: u64,
     me: Option<ProducerId>,
     entries: BTreeMap<BatchHash, Entry>,
     backlogs: BTreeMap<(BatchKind, ProducerId), Backlog>,
@@ -87,16 +87,10 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub(crate) fn new(
-        params: Params,
-        producers: usize,
-        me: Option<ProducerId>,
-        height: Height,
-    ) -> Self {
+    pub(crate) fn new(epoch: Arc<Epoch>, me: Option<ProducerId>, height: Height) -> Self {
         Self {
-            capacity: params.ordinary_units,
-            params,
-            producers: producers as u64,
+            capacity: epoch.params.ordinary_units,
+            epoch,
             me,
             entries: BTreeMap::new(),
             backlogs: BTreeMap::new(),
@@ -108,6 +102,14 @@ impl Batches {
             held_back: BTreeSet::new(),
             checked: Checked::default(),
         }
+    }
+
+    pub(crate) fn set_epoch(&mut self, epoch: Arc<Epoch>) {
+        self.epoch = epoch;
+    }
+
+    fn producers(&self) -> u64 {
+        self.epoch.committee.size() as u64
     }
 
     pub(crate) fn get(&self, hash: BatchHash) -> Option<HeldBatch> {
@@ -173,11 +175,11 @@ impl Batches {
 
     /// What a block will take of this node's calls to locked contracts, beside the crowded authors'.
     pub(crate) fn own_waiting_bytes_per_block(&self) -> u64 {
-        let is_crowded = |backlog: &Backlog| backlog.bulk.0 >= self.capacity.0 / self.producers;
+        let is_crowded = |backlog: &Backlog| backlog.bulk.0 >= self.capacity.0 / self.producers();
         let others = self.backlogs_of(BatchKind::Waiting);
         let others = others.filter(|&(author, it)| Some(author) != self.me && is_crowded(it));
         let authors = others.count() + usize::from(self.me.is_some());
-        waiting_bytes_per_block(&self.params) / authors.max(1) as u64
+        waiting_bytes_per_block(&self.epoch.params) / authors.max(1) as u64
     }
 
     /// Whether this producer may send another batch of `kind`.
@@ -186,12 +188,12 @@ impl Batches {
             // One that is kept back may lose to its target, so only admission bounds them.
             BatchKind::Cancels => return true,
             BatchKind::Reserved | BatchKind::Urgent => {
-                HOLD_BLOCKS * self.params.ordinary_units.0 / 2
+                HOLD_BLOCKS * self.epoch.params.ordinary_units.0 / 2
             }
             BatchKind::Ordinary | BatchKind::Waiting => send_weight(self.capacity).0,
         };
         let own = self.me.and_then(|me| self.backlogs.get(&(kind, me)));
-        own.is_none_or(|own| self.fill(own) < limit / self.producers)
+        own.is_none_or(|own| self.fill(own) < limit / self.producers())
             || self.total_fill(kind) < limit
     }
 
@@ -210,8 +212,8 @@ impl Batches {
         let others = self.backlogs_of(batch.kind()).filter(|&(author, _)| Some(author) != self.me);
         let held: u64 = others.map(|(_, backlog)| self.fill(backlog)).sum();
         Some(batch.author()) != self.me
-            && held + batch.weight(&self.params).0
-                <= PASSED_ON_BLOCKS * self.params.ordinary_units.0
+            && held + batch.weight(&self.epoch.params).0
+                <= PASSED_ON_BLOCKS * self.epoch.params.ordinary_units.0
     }
 
     /// Adds a batch, and says whether it is new. This node's own batches are never dropped.
@@ -231,11 +233,11 @@ impl Batches {
             backlog.latest.remove(&std::mem::replace(&mut entry.latest, arrival));
             return false;
         }
-        let weight = batch.weight(&self.params);
+        let weight = batch.weight(&self.epoch.params);
         let bulk = match kind {
             BatchKind::Waiting => {
                 let size: Units = batch.transactions().iter().map(Transaction::size_units).sum();
-                weight.max(Units(WAITING_SHARE * size.0)).min(self.params.ordinary_units)
+                weight.max(Units(WAITING_SHARE * size.0)).min(self.epoch.params.ordinary_units)
             }
             _ => weight,
         };
@@ -253,7 +255,7 @@ impl Batches {
 
     /// The batch to drop, if too much of `kind` is held now that `author` has sent more.
     fn surplus(&self, kind: BatchKind, author: ProducerId) -> Option<BatchHash> {
-        let most = HOLD_BLOCKS * self.params.ordinary_units.0;
+        let most = HOLD_BLOCKS * self.epoch.params.ordinary_units.0;
         let mut others = self.backlogs_of(kind).filter(|&(author, _)| Some(author) != self.me);
         match kind {
             // An honest author has fewer than that. The rest are from before a restart, after which
@@ -288,7 +290,7 @@ impl Batches {
         self.checked.add(hashes);
         self.confirmed.push_back(hashes.iter().copied().collect());
         self.confirmed.drain(..self.confirmed.len().saturating_sub(REMEMBERED_BLOCKS));
-        self.advance(height, blocks_in(&self.params, 60_000, 30));
+        self.advance(height, blocks_in(&self.epoch.params, 60_000, 30));
     }
 
     /// Drops other authors' batches, since the blocks that a state sync skipped may hold them.
@@ -326,7 +328,7 @@ impl Batches {
     /// leader has must then be small, and fetching it cannot fail a round.
     pub(crate) fn suspect(&mut self, author: ProducerId) {
         if Some(author) != self.me {
-            self.withholding.insert(author, Height(self.height.0 + self.producers.max(8)));
+            self.withholding.insert(author, Height(self.height.0 + self.producers().max(8)));
         }
     }
 
@@ -341,7 +343,7 @@ impl Batches {
     ) -> (Vec<BatchHash>, Vec<Transaction>) {
         let (chosen, weight, waiting_bulk) = Default::default();
         let untaken = self.entries.values().filter(|it| !taken.contains(&it.batch.hash()));
-        let cancels = Cancels::among(untaken, &self.params);
+        let cancels = Cancels::among(untaken, &self.epoch.params);
         let mut choice =
             Choice { batches: self, taken, cancels, turn, chosen, weight, waiting_bulk };
         for (kind, share) in [
@@ -377,7 +379,8 @@ impl<'a> Choice<'a> {
     /// Adds batches of `kind` up to `limit`, always from the author who has been given least. The
     /// cancels that are copied for a batch count as given to its author.
     fn fill(&mut self, kind: BatchKind, limit: Units, most: usize) {
-        let Batches { entries, producers, withholding, held_back, .. } = self.batches;
+        let Batches { entries, withholding, held_back, .. } = self.batches;
+        let producers = self.batches.producers();
         let mut backlogs: Vec<_> =
             self.batches.backlogs_of(kind).map(|(_, backlog)| backlog.hashes.values()).collect();
         let count = backlogs.len().max(1);
@@ -407,7 +410,7 @@ impl<'a> Choice<'a> {
     /// Adds a batch and its cancels if they fit `limit`, and says what they weigh. A batch that is larger
     /// than the limit must not wait for ever, so the `first` may exceed it, though its cancels may not.
     fn add(&mut self, entry: &'a Entry, limit: Units, first: bool) -> Option<Units> {
-        let (params, kind) = (&self.batches.params, entry.batch.kind());
+        let (params, kind) = (&self.batches.epoch.params, entry.batch.kind());
         let most = if first { params.ordinary_units } else { limit };
         let is_waiting = kind == BatchKind::Waiting;
         let waiting_bulk = self.waiting_bulk + if is_waiting { entry.bulk } else { Units::ZERO };

@@ -18,7 +18,8 @@ impl Leader {
     /// Producer 0 of 4.
     fn new() -> Self {
         let params = Params { ordinary_units: BLOCK, ..Params::default() };
-        Self { batches: Batches::new(params, 4, Some(ProducerId(0)), Height(0)), made: 0 }
+        let epoch = crate::testing::epochs(4, params).current().clone();
+        Self { batches: Batches::new(epoch, Some(ProducerId(0)), Height(0)), made: 0 }
     }
 
     /// Receives a batch of `weight`, rounded down to a multiple of 4. Below 160 it is one transfer.

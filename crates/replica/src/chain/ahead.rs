@@ -145,7 +145,7 @@ impl Chain {
         let state = self.state_after(around, parent.hash)?;
         self.execution.ahead = Some(Ahead {
             parent: parent.hash,
-            slot_start: state.params().next_slot_start(state.time()),
+            slot_start: state.next_slot_start(),
             state,
             beginnings: Arc::default(),
             started_ms: around.io.uptime_ms,

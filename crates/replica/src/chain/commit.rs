@@ -139,7 +139,8 @@ impl Chain {
                 self.tree.certify(&certificate)?;
             }
             around.batches.confirm(block.height, &logged.block.batches);
-            self.checkpoints.count(&logged, &self.ledger.genesis().params);
+            let epoch = self.epochs().at(logged.reference.height).clone();
+            self.checkpoints.count(&logged, &epoch.params);
             confirmed.push(logged);
         }
         let finalized = commit.finalized.map(|(certificate, state)| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use marrowgate_ledger::{Ledger, State};
 use marrowgate_store::intact;
-use marrowgate_types::{Block, BlockHash, BlockRef, Height, Rules, Units};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
 use super::{Around, Chain, job};
@@ -41,14 +41,14 @@ fn execute(
     if block.height != parent.height().next() {
         return Ok(Stage::Invalid("its height does not follow its parent's"));
     }
-    if block.time < ledger.genesis().params.next_slot_start(parent.time()) {
+    if block.time < parent.next_slot_start() {
         return Ok(Stage::Invalid("its time is not in a later slot than its parent's"));
     }
     if block.rules < parent.rules() {
         return Ok(Stage::Invalid("it names earlier rules than its parent"));
     }
-    // What ran ahead of the slot ran under the current rules.
-    let begun = if block.rules == Rules::CURRENT {
+    // What ran ahead of the slot ran under its epoch's rules.
+    let begun = if block.rules == parent.epoch().rules {
         beginnings.advance(parent, 0)?;
         beginnings.get(block.extensions).expect("the extensions have been run")
     } else {

@@ -18,7 +18,7 @@ mod execute;
 
 use marrowgate_ledger::Ledger;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::Height;
+use marrowgate_types::{Epochs, Height};
 
 pub(crate) use self::capacity::shared_capacity;
 use self::capacity::{Capacity, Timed};
@@ -83,7 +83,7 @@ impl Chain {
     ) -> Self {
         let log_start = *log.heights().start();
         let checkpoints = Checkpoints::new(manifest, log_final, log_start, replayed_bytes);
-        let capacity = Capacity::new(&ledger.genesis().params);
+        let capacity = Capacity::new(tree.trunk.confirmed().state.params());
         Self {
             capacity,
             timed: None,
@@ -98,6 +98,11 @@ impl Chain {
 
     pub(crate) fn confirmed(&self) -> &Tip {
         self.tree.trunk.confirmed()
+    }
+
+    /// The epochs of the confirmed branch.
+    pub(crate) fn epochs(&self) -> &Epochs {
+        self.confirmed().state.epochs()
     }
 
     pub(crate) fn finalized(&self) -> &Tip {

@@ -144,8 +144,7 @@ impl Outbox {
     /// Notes that `blocks` have been confirmed.
     pub(super) fn review(&mut self, around: &mut Around<'_>, blocks: &[Arc<LoggedBlock>]) {
         for LoggedBlock { block, .. } in blocks.iter().map(|it| &**it) {
-            let slot_start =
-                Timestamp(block.time.0 - block.time.0 % around.io.params.block_time_ms);
+            let slot_start = around.io.slots.start(block.time);
             let own = block.batches.iter().filter_map(|hash| self.admitted.remove(hash));
             around.timed.extend(own.map(|at| (WaitStage::Slot, slot_start.ms_since(at))));
         }

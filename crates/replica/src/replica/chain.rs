@@ -18,6 +18,16 @@ impl Replica {
         work(&mut self.chain, &mut around)
     }
 
+    /// Lends the chain's epoch to the other parts and threads, if it has changed.
+    pub(super) fn follow_epoch(&mut self) {
+        let epochs = self.chain.epochs();
+        if *epochs.current() != self.epoch {
+            self.epoch = epochs.current().clone();
+            self.batches.set_epoch(self.epoch.clone());
+            self.verifier.epochs.replace(epochs.clone());
+        }
+    }
+
     pub(super) fn certify(&mut self, certificate: &Arc<Certificate>) {
         self.compare_final(certificate);
         let result = self.chain.tree.certify(certificate);
@@ -71,9 +81,9 @@ impl Replica {
                 .map(|(_, link)| Units(link.status.vitals.capacity_units))
                 .chain([self.chain.capacity()]);
             let capacity = shared_capacity(
-                &self.params,
+                &self.epoch.params,
                 claims.collect(),
-                self.verifier.committee.final_quorum(),
+                self.epoch.committee.final_quorum(),
             );
             self.batches.set_capacity(capacity);
             self.counters.capacity_units = capacity.0;

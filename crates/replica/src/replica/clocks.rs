@@ -210,7 +210,7 @@ impl Replica {
         let confirmed = (confirmed.block.height > Height::ZERO).then(|| confirmed.state.time());
         let clocks = &mut producer.clocks;
         prepared.max(confirmed).into_iter().for_each(|it| clocks.see_block(it, self.uptime_ms));
-        clocks.agree(self.clocks.wall, self.params.block_time_ms, self.uptime_ms);
+        clocks.agree(self.clocks.wall, self.epoch.params.block_time_ms, self.uptime_ms);
         if clocks.is_behind && clocks.reminder_ms <= self.uptime_ms {
             clocks.reminder_ms = self.uptime_ms + REMINDER_GAP_MS;
             tracing::warn!(
@@ -246,7 +246,7 @@ impl Replica {
             );
         }
         if let Some(error) = clocks.report(peer, self.uptime_ms).map(describe) {
-            let name = &self.config.genesis.producers[peer.index()].name;
+            let name = &self.epoch.committee.names()[peer.index()];
             tracing::warn!("the clock of producer {name:?} is {error}: tell its operator");
         }
     }

@@ -146,7 +146,7 @@ impl Replica {
                 // The last batches before a slot race its proposal, and asking for what is about to
                 // arrive would double the checks when they are scarcest.
                 let grace_ms =
-                    if certified { 0 } else { (self.params.block_time_ms / 16).min(100) };
+                    if certified { 0 } else { (self.epoch.params.block_time_ms / 16).min(100) };
                 let due_ms = gathering.progress_ms + grace_ms;
                 if due_ms > self.uptime_ms {
                     self.reached(due_ms);
@@ -246,12 +246,12 @@ impl Replica {
     fn take_batches(&mut self, batches: &[HeldBatch], unchecked: bool) -> bool {
         let before = self.counters.fetched_batches;
         // An author that was linked throughout the slot has no excuse for a missing batch.
-        let linked_by_ms = self.uptime_ms.saturating_sub(2 * self.params.block_time_ms);
+        let linked_by_ms = self.uptime_ms.saturating_sub(2 * self.epoch.params.block_time_ms);
         for &hash in &self.fetcher.gathering {
             let candidate = self.chain.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
             let Some(candidate) = candidate else { continue };
             for batch in batches {
-                if candidate.offer(batch, &self.params) {
+                if candidate.offer(batch, &self.epoch.params) {
                     // Its author's own copy may still be on its way.
                     self.verifier.checked.add(&[batch.hash()]);
                     self.counters.fetched_batches += 1;

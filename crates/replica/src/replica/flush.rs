@@ -55,11 +55,11 @@ impl Replica {
             return;
         }
         for &peer in &due {
-            let again_ms = now_ms + heartbeat_ms(&self.params);
+            let again_ms = now_ms + heartbeat_ms(&self.epoch.params);
             self.peers.links.entry(peer).and_modify(|link| link.flushes.ask_ms = again_ms);
         }
         let link = |id| self.peers.links.get(&Peer::Producer(id));
-        let all = self.verifier.committee.ids();
+        let all = self.epoch.committee.ids();
         let unheard = all.filter(|&id| !link(id).is_some_and(|it| self.is_heard(it))).collect();
         self.send(due, &Message::Flush { asked_ms: now_ms, unheard });
     }
@@ -74,7 +74,7 @@ impl Replica {
         if flushes.answer_ms > self.uptime_ms {
             return;
         }
-        flushes.answer_ms = self.uptime_ms + heartbeat_ms(&self.params) / 2;
+        flushes.answer_ms = self.uptime_ms + heartbeat_ms(&self.epoch.params) / 2;
         // A cancel may still wait in the outbox.
         self.seal_for_block();
         let urgent: Vec<_> = self.batches.own(0).filter(|it| it.kind().is_pressing()).collect();
@@ -88,7 +88,7 @@ impl Replica {
         let is_wanted =
             |author| to.producer().is_some_and(|it| it != author) && unheard.contains(&author);
         let batches = self.batches.others_cancels().filter(|it| is_wanted(it.author()));
-        let most_bytes = PASSED_ON_BYTES / self.verifier.committee.size();
+        let most_bytes = PASSED_ON_BYTES / self.epoch.committee.size();
         fill(most_bytes, batches.cloned(), |batch| batch.size_bytes())
     }
 
@@ -127,7 +127,7 @@ impl Replica {
             heard.iter().filter_map(|it| it.producer()).filter(|&it| self.has_flushed(it));
         let flushed = flushed.count();
         let still_ms = time.ms_since(self.chain.confirmed().state.time());
-        flushed + 1 >= self.verifier.committee.majority()
-            && (flushed == heard.len() || still_ms <= HALT_SLOTS * self.params.block_time_ms)
+        flushed + 1 >= self.epoch.committee.majority()
+            && (flushed == heard.len() || still_ms <= HALT_SLOTS * self.epoch.params.block_time_ms)
     }
 }

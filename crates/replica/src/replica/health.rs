@@ -111,11 +111,11 @@ impl Health {
 impl Replica {
     pub(super) fn producer_views(&self) -> Vec<ProducerView> {
         let slow_ms = self.health.slow_ms();
-        let ids = self.verifier.committee.ids();
+        let ids = self.epoch.committee.ids();
         let mut views: Vec<_> = ids.map(|id| self.producer_view(id, slow_ms)).collect();
         if !self.role.is_producer() {
             // A chain that stands still shows nothing, though producers with hung disks give word.
-            let is_still = self.uptime_ms > self.health.last_ms + window_ms(&self.params);
+            let is_still = self.uptime_ms > self.health.last_ms + window_ms(&self.epoch.params);
             if is_still || self.activity() != Activity::Current {
                 views.iter_mut().for_each(|view| view.condition = Condition::Unknown);
             }
@@ -133,7 +133,7 @@ impl Replica {
             views.get(id.index()).is_some_and(|view| view.condition == Condition::Healthy)
         };
         let mut cuts = BTreeSet::new();
-        for id in self.verifier.committee.ids().filter(is_healthy) {
+        for id in self.epoch.committee.ids().filter(is_healthy) {
             let Some(link) = self.peers.links.get(&Peer::Producer(id)) else { continue };
             let unheard = link.status.unheard.iter().take(views.len());
             let others = unheard.filter(|&other| *other != id && is_healthy(other));
@@ -144,12 +144,12 @@ impl Replica {
 
     /// The producers that this one does not hear.
     pub(super) fn unheard(&self) -> Vec<ProducerId> {
-        let ids = self.verifier.committee.ids();
+        let ids = self.epoch.committee.ids();
         ids.filter(|&id| self.role.is_producer() && !self.hears(id)).collect()
     }
 
     fn hears(&self, id: ProducerId) -> bool {
-        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.params);
+        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.epoch.params);
         let link = self.peers.links.get(&Peer::Producer(id));
         self.me == Peer::Producer(id)
             || link.is_some_and(|it| it.heard_ms + silent_ms > self.uptime_ms)

@@ -101,10 +101,10 @@ impl Replica {
         for (&peer, link) in self.peers.links.range_mut(Peer::Follower(Address([0; _]))..) {
             let pace = match (link.gets, link.gives) {
                 (Place::Fed, _) => None,
-                (Place::Spare | Place::Visit, _) => Some(Pace::spare(&self.params)),
-                _ if self.role.is_asking(peer) => Some(Pace::spare(&self.params)),
+                (Place::Spare | Place::Visit, _) => Some(Pace::spare(&self.epoch.params)),
+                _ if self.role.is_asking(peer) => Some(Pace::spare(&self.epoch.params)),
                 (_, Place::Spare | Place::Fed | Place::Visit) => {
-                    Some(Pace::downstream(&self.params))
+                    Some(Pace::downstream(&self.epoch.params))
                 }
                 (_, Place::None) => Some(Pace::STRANGER),
             };
@@ -118,7 +118,7 @@ impl Replica {
     /// Brings the heartbeat and the pulse forward if they are half due, so that they share the packets
     /// of a message that is going to every producer now.
     pub(super) fn beat_along(&mut self) {
-        if self.heartbeat.next_ms <= self.uptime_ms + heartbeat_ms(&self.params) / 2 {
+        if self.heartbeat.next_ms <= self.uptime_ms + heartbeat_ms(&self.epoch.params) / 2 {
             self.heartbeat.next_ms = self.uptime_ms;
             self.pulses.hurry_peers();
         }
@@ -137,7 +137,7 @@ impl Replica {
         if !new.is_empty() {
             self.send(self.peers.downstream(), &Message::Tending(Tending::Leads(new)));
         }
-        let next_ms = self.uptime_ms + heartbeat_ms(&self.params);
+        let next_ms = self.uptime_ms + heartbeat_ms(&self.epoch.params);
         self.heartbeat = Heartbeat { next_ms, path, leads };
         let now_ms = self.uptime_ms;
         self.peers.links.values_mut().for_each(|link| link.joins = 0);

@@ -88,7 +88,7 @@ impl Replica {
         for hash in self.fetcher.gathering.clone() {
             let changed = self.chain.tree.changed;
             let Some(candidate) = self.chain.tree.get_mut(hash) else { continue };
-            let taken = candidate.offer(batch, &self.params);
+            let taken = candidate.offer(batch, &self.epoch.params);
             if let Stage::Gathering(gathering) = &mut candidate.stage {
                 gathering.progress_ms = if taken { self.uptime_ms } else { gathering.progress_ms };
                 self.chain.tree.changed = changed;

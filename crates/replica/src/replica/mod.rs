@@ -8,9 +8,10 @@
 macro_rules! io {
     ($replica:ident) => {
         $crate::io::Io {
-            params: &$replica.params,
+            params: &$replica.epoch.params,
+            slots: $replica.epoch.slots,
             me: $replica.me,
-            producers: $replica.verifier.committee.size(),
+            producers: $replica.epoch.committee.size(),
             now: $replica.now,
             uptime_ms: $replica.uptime_ms,
             wake_ms: &mut $replica.wake_ms,
@@ -42,7 +43,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_types::{Params, Seats, Timestamp};
+use marrowgate_types::{Epoch, SharedEpochs, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -65,7 +66,8 @@ use crate::{
 /// One node.
 pub struct Replica {
     config: Config,
-    params: Params,
+    /// The epoch of the next block, which the chain lends. See [`Self::follow_epoch`].
+    epoch: Arc<Epoch>,
     me: Peer,
     verifier: Verifier,
     disk: Arc<dyn Disk>,
@@ -107,21 +109,21 @@ impl Replica {
     /// Starts from `disk`, which may be empty, old or damaged. This blocks while it replays the
     /// blocks since the last checkpoint.
     pub fn open(config: Config, disk: Arc<dyn Disk>, clocks: Now) -> Result<Self, Halt> {
-        let (params, now) = (config.genesis.params.clone(), clocks.wall);
-        let seats = Seats::new(&config.genesis);
-        let committee = seats.latest().clone();
-        let me = Peer::of(&committee, config.key.address());
+        let now = clocks.wall;
         let reads = Reads::watch(&disk, &config);
         let Recovered { ledger, blocks, manifest, tree, log_final, replayed_bytes } =
             recover(&disk, &config, &reads)?;
+        let epochs = SharedEpochs::new(tree.trunk.confirmed().state.epochs().clone());
+        let epoch = epochs.current();
+        let me = Peer::of(&epoch.committee, config.key.address());
         let log = blocks.log().clone();
-        let producer = me.producer().map(|id| {
-            produce::Producer::open(&config, &committee, id, &disk, manifest.genesis, &tree, now)
-        });
+        let producer = me
+            .producer()
+            .map(|id| produce::Producer::open(&config, id, &disk, manifest.genesis, &tree, now));
         reads.check()?;
         let height = tree.trunk.confirmed().block.height;
-        let mempool = mempool::open(&config, &committee, &disk, &log, height.max(log_final))?;
-        let batches = Batches::new(params.clone(), committee.size(), me.producer(), height);
+        let mempool = mempool::open(&config, &epoch.committee, &disk, &log, height.max(log_final))?;
+        let batches = Batches::new(epoch.clone(), me.producer(), height);
         let mut replica = Self {
             role: match producer.transpose()? {
                 Some(producer) => Role::Producer(Box::new(producer)),
@@ -129,11 +131,9 @@ impl Replica {
             },
             readiness: readiness::Readiness::open(&*disk, &config, me)?,
             conflict: conflict::Conflict::default(),
-            health: health::Health::new(&committee, tree.trunk.confirmed().block, now),
+            health: health::Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {
-                seats,
-                committee,
-                params: params.clone(),
+                epochs,
                 is_producer: me.producer().is_some(),
                 asks_followers: me.producer().is_none() || config.trust_disk,
                 pool: mempool.pool(),
@@ -145,7 +145,7 @@ impl Replica {
             chain: Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes),
             random: ChaCha8Rng::from_seed(config.entropy),
             config,
-            params,
+            epoch,
             me,
             disk,
             clocks,
@@ -175,7 +175,7 @@ impl Replica {
             return;
         }
         let (passed_ms, beat_ms) =
-            (now.steady.ms_since(self.clocks.steady), heartbeat_ms(&self.params));
+            (now.steady.ms_since(self.clocks.steady), heartbeat_ms(&self.epoch.params));
         self.uptime_ms += passed_ms.min(beat_ms);
         if passed_ms > 2 * beat_ms {
             // Its peers may have noticed the pause.
@@ -208,6 +208,7 @@ impl Replica {
                 self.check(result);
             }
         }
+        self.follow_epoch();
     }
 
     /// The next thing to do. Call it after handling events, until it gives `None`.
@@ -240,7 +241,6 @@ impl Replica {
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
             producer: self.me.producer(),
             voting: self.is_voting(),
-            committee: self.verifier.committee.clone(),
             producers: self.producer_views(),
             stages: self.role.producer().map(|producer| producer.stages.times),
             hindrance: consensus.and_then(|consensus| consensus.hindrance()),
@@ -276,13 +276,18 @@ impl Replica {
         self.mempool.pool()
     }
 
+    /// The chain's epochs, for other threads to ask.
+    pub fn epochs(&self) -> SharedEpochs {
+        self.verifier.epochs.clone()
+    }
+
     /// The checks that a message or a transaction must pass before it is handed in.
     pub fn verifier(&self) -> Verifier {
         self.verifier.clone()
     }
 
     fn pass(&mut self) -> Result<(), Halt> {
-        self.wake_ms = self.uptime_ms + heartbeat_ms(&self.params);
+        self.wake_ms = self.uptime_ms + heartbeat_ms(&self.epoch.params);
         if self.is_lingering() {
             return Ok(());
         }
@@ -316,7 +321,7 @@ impl Replica {
 
     fn receive(&mut self, from: Peer, message: Message) {
         let Some(link) = self.peers.links.get_mut(&from) else { return };
-        link.hear(&self.params, self.uptime_ms);
+        link.hear(&self.epoch.params, self.uptime_ms);
         let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
             Message::Consensus(message) => {
@@ -404,7 +409,7 @@ impl Replica {
     fn publish(&mut self, update: Update) {
         match (&update, self.role.producer_mut()) {
             (Update::Confirmed(logged), _) => self.health.confirmed(
-                self.verifier.seats.of(&logged.reference),
+                self.chain.epochs().voters(&logged.reference),
                 logged,
                 self.uptime_ms,
             ),

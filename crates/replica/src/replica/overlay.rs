@@ -42,9 +42,9 @@ impl Replica {
     }
 
     pub(super) fn position(&self) -> Position<'_> {
-        let Self { peers, params, me, uptime_ms, .. } = self;
-        let (producers, ready) = (self.verifier.committee.size(), self.readiness.ready);
-        let relays = self.is_relaying();
+        let Self { peers, epoch, me, uptime_ms, .. } = self;
+        let (producers, ready) = (self.epoch.committee.size(), self.readiness.ready);
+        let (params, relays) = (&epoch.params, self.is_relaying());
         Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready, relays }
     }
 
@@ -58,7 +58,7 @@ impl Replica {
     }
 
     pub(super) fn fan_out(&self) -> usize {
-        places::fan_out(&self.config.settings, self.me, self.verifier.committee.size())
+        places::fan_out(&self.config.settings, self.me, self.epoch.committee.size())
     }
 
     pub(super) fn vacancies(&self) -> i16 {

@@ -6,8 +6,8 @@ use marrowgate_consensus::{self as consensus, Chain, Consensus, Hindrance, Holdi
 use marrowgate_disk::Disk;
 use marrowgate_store::{VoteFile, VoteOptions, load_proofs, save_proofs};
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Committee, Genesis, Hash, Phase, ProducerId, Round, Rules,
-    Timestamp, Units, Vote, encode,
+    Block, BlockHash, BlockRef, Committee, Hash, Phase, ProducerId, Round, Timestamp, Units, Vote,
+    encode,
 };
 use parking_lot::Mutex;
 
@@ -57,13 +57,14 @@ struct Turn {
 impl Producer {
     pub(super) fn open(
         config: &Config,
-        committee: &Arc<Committee>,
         id: ProducerId,
         disk: &Arc<dyn Disk>,
         genesis: BlockRef,
         tree: &Tree,
         now: Timestamp,
     ) -> Result<Self, Halt> {
+        let epochs = tree.trunk.confirmed().state.epochs();
+        let committee = epochs.committee();
         let options = VoteOptions {
             has_started: config.has_started,
             trust_disk: config.trust_disk,
@@ -79,8 +80,7 @@ impl Producer {
             if config.sign_votes { Signer::Key(config.key.clone()) } else { Signer::Blank };
         let mut consensus = Consensus::new(
             consensus::Config {
-                committee: committee.clone(),
-                params: config.genesis.params.clone(),
+                epochs: epochs.clone(),
                 genesis,
                 me: id,
                 signer,
@@ -119,14 +119,14 @@ impl Producer {
     }
 
     /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
-    fn report_hindrance(&mut self, genesis: &Genesis, uptime_ms: u64, patience_ms: u64) {
+    fn report_hindrance(&mut self, committee: &Committee, uptime_ms: u64, patience_ms: u64) {
         let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
         self.hindered = self.consensus.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
             if due_ms <= uptime_ms || is_stranded(hindrance) && !before.is_some_and(is_stranded) {
-                let name = |id: ProducerId| genesis.producers.get(usize::from(id.0));
-                let awaited = self.consensus.awaited().filter_map(name).map(|it| &it.name);
+                let name = |id: ProducerId| committee.names().get(id.index());
+                let awaited = self.consensus.awaited().filter_map(name);
                 let awaited = Some(awaited.collect::<Vec<_>>()).filter(|it| !it.is_empty());
                 tracing::error!(waiting_for = awaited.map(tracing::field::debug), "{hindrance}");
                 return (hindrance, uptime_ms + REMINDER_GAP_MS);
@@ -173,7 +173,7 @@ impl Replica {
             Phase::Finalize => WaitStage::Confirm,
         };
         producer.stages.end(vote.block.round, stage, self.uptime_ms);
-        let few = self.verifier.committee.size() / FEW_TO_SPARE;
+        let few = self.epoch.committee.size() / FEW_TO_SPARE;
         let is_needed = producer.consensus.spare_voters().is_some_and(|spare| spare <= few);
         let (to, message) = (self.peers.producers(), consensus::Message::Vote(vote));
         let packet = Message::Consensus(message).packet();
@@ -187,9 +187,9 @@ impl Replica {
     pub(super) fn is_voting(&self) -> bool {
         let Some(Producer { consensus, .. }) = self.role.producer() else { return false };
         let latest = self.target().map_or(0, |target| target.height.0);
-        let lag_blocks = blocks_in(&self.params, VOTE_LAG_MS, 1);
+        let lag_blocks = blocks_in(&self.epoch.params, VOTE_LAG_MS, 1);
         let recent = |vote: Vote| vote.block.height.0 + lag_blocks >= latest;
-        let is_fresh = |age_ms| age_ms <= self.params.block_time_ms + VOTE_LAG_MS;
+        let is_fresh = |age_ms| age_ms <= self.epoch.params.block_time_ms + VOTE_LAG_MS;
         consensus.is_sure()
             && self.activity() == Activity::Current
             && self.pulses.as_of.age_ms(self.clocks.steady).is_some_and(is_fresh)
@@ -204,8 +204,9 @@ impl Replica {
             producer.time_execution(&self.chain.tree, self.uptime_ms);
             producer.consensus.set_running_ahead(self.chain.is_running_ahead());
             let actions = producer.consensus.poll(now, &self.chain.tree);
-            let patience_ms = LEAST_PATIENCE_MS.max(PATIENT_SLOTS * self.params.block_time_ms);
-            producer.report_hindrance(&self.config.genesis, self.uptime_ms, patience_ms);
+            let patience_ms =
+                LEAST_PATIENCE_MS.max(PATIENT_SLOTS * self.epoch.params.block_time_ms);
+            producer.report_hindrance(&self.epoch.committee, self.uptime_ms, patience_ms);
             let wait_ms = producer.consensus.deadline().ms_since(now).max(1);
             self.reached(self.uptime_ms.saturating_add(wait_ms));
             actions.into_iter().try_for_each(|action| self.carry_out(action))?;
@@ -242,7 +243,7 @@ impl Replica {
                 producer.turn = Some(Turn { round, parent, time, came_ms: self.uptime_ms })
             }
             Action::Validate(block) => {
-                let slot_start = Timestamp(block.time.0 - block.time.0 % self.params.block_time_ms);
+                let slot_start = self.epoch.slots.start(block.time);
                 let late_ms = self.now.ms_since(slot_start);
                 producer.stages.proposed(block.round, late_ms, self.uptime_ms);
                 producer.unexecuted = Some((block.round, block.hash()));
@@ -302,7 +303,7 @@ impl Replica {
         batches.extend(self.with_mempool(|mempool, around| mempool.seal_copies(around, &cancels)));
         let (height, parent) = (parent.height.next(), parent.hash);
         let block = Block {
-            rules: Rules::CURRENT,
+            rules: self.epoch.rules,
             round,
             height,
             parent,

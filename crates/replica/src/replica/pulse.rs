@@ -26,7 +26,7 @@ impl Replica {
             io: io!(self),
             now: self.clocks,
             peers: &self.peers,
-            majority: self.verifier.committee.majority(),
+            majority: self.epoch.committee.majority(),
             ours,
             known,
             voted,

@@ -68,7 +68,7 @@ impl Replica {
         let ready = if self.sync.is_under_way() {
             false
         } else if self.readiness.ready {
-            behind <= blocks_in(&self.params, 10_000, 8)
+            behind <= blocks_in(&self.epoch.params, 10_000, 8)
         } else {
             if self.readiness.goal.is_none() && self.is_informed() {
                 let finalized = self.chain.tree.best_final.as_ref().map(|best| best.block);
@@ -81,7 +81,7 @@ impl Replica {
             };
             self.readiness.goal.is_some_and(|goal| {
                 reached(confirmed.block, goal.confirmed) && reached(finalized.block, goal.finalized)
-            }) && behind <= blocks_in(&self.params, 500, 1)
+            }) && behind <= blocks_in(&self.epoch.params, 500, 1)
                 && self.mempool.knows_its_inbox()
         };
         if self.readiness.may_be_rolled_back && (ready || self.is_level()) {
@@ -124,7 +124,7 @@ impl Replica {
     /// ready. It is not if the disk is empty or may be old, or a peer shows it to be.
     fn has_something_to_show(&self) -> bool {
         let height = self.chain.confirmed().block.height;
-        let far = height.0 + blocks_in(&self.params, 10_000, 8);
+        let far = height.0 + blocks_in(&self.epoch.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
         let Readiness { lacks_mark, may_be_rolled_back, .. } = self.readiness;
         let is_restored = self.has_old_disk() || lacks_mark || may_be_rolled_back;
@@ -137,7 +137,7 @@ impl Replica {
     }
 
     pub(super) fn activity(&self) -> Activity {
-        let (pulses, params) = (&self.pulses, &self.params);
+        let (pulses, params) = (&self.pulses, &self.epoch.params);
         let is_fresh = pulses.is_fresh(params, self.clocks.steady);
         let is_cut_off = !is_fresh && pulses.hears_nothing(params, self.uptime_ms);
         match self.sync.download() {

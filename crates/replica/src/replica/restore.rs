@@ -25,7 +25,7 @@ impl Replica {
         if !self.config.trust_disk || !self.role.is_producer() {
             return;
         }
-        let patience_ms = 2 * u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(&self.params);
+        let patience_ms = 2 * u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(&self.epoch.params);
         let may_come = self.seeks_chain() && !self.reached(patience_ms);
         if !self.seeks_chain() {
             self.peers.links.values_mut().for_each(|link| link.gets = Place::None);

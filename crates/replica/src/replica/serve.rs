@@ -156,7 +156,7 @@ impl Replica {
     }
 
     fn served_follower(&mut self, matter: Matter, bytes: usize) {
-        let feeds = chain_bytes_per_s(&self.params).saturating_mul(self.fan_out() as u64);
+        let feeds = chain_bytes_per_s(&self.epoch.params).saturating_mul(self.fan_out() as u64);
         self.service.replies.spend(self.uptime_ms, bytes as u64, feeds.max(LEAST_BYTES_PER_S));
         self.service.turns[matter as usize].reading = false;
     }

@@ -26,7 +26,7 @@ fn forge(net: &Net, phase: Phase, block: BlockRef) -> Arc<Certificate> {
 /// An empty child of the follower's confirmed block, with the root that it leads to.
 fn empty_child(net: &Net, follower: usize, round: Round) -> (Arc<Block>, BlockRef) {
     let (tip, ledger) = (net.view(follower).confirmed, net.replica(follower).ledger());
-    let time = net.genesis.params.next_slot_start(tip.state.time()).after_ms(1);
+    let time = tip.state.next_slot_start().after_ms(1);
     let (height, parent, producer) = (tip.block.height.next(), tip.block.hash, ProducerId(0));
     let block = Block {
         rules: Rules::CURRENT,

@@ -13,7 +13,7 @@ use marrowgate_ledger::{Ledger, Outcome, State};
 use marrowgate_node::describe_changes;
 use marrowgate_state::Store;
 use marrowgate_types::{
-    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Genesis, Seats, Transaction, TxId, Units,
+    Amount, Batch, BlockRef, Certificate, ChainId, Claim, Genesis, Transaction, TxId, Units,
 };
 use rayon::prelude::*;
 
@@ -28,7 +28,6 @@ const SIGNATURES_AT_ONCE: usize = 2_048;
 /// An audit in progress.
 #[derive(Debug)]
 pub struct Replay {
-    seats: Seats,
     max_dirty_bytes: u64,
     state: State,
     last: BlockRef,
@@ -69,7 +68,6 @@ impl Replay {
         let state = Ledger::new(genesis, store).genesis_state()?;
         let supply: Amount = genesis.allocations.iter().map(|given| given.balance).sum();
         Ok(Self {
-            seats: Seats::new(genesis),
             last: genesis.reference(state.root()),
             steps: Steps::new(&genesis.params),
             promises: Promises::new(supply),
@@ -105,9 +103,9 @@ impl Replay {
         let mut found = Findings::at(self.last.height);
         if self.report.complete && self.last.height.0 > 0 {
             let certificate = certificate.filter(|certificate| certificate.block == self.last);
-            match certificate
-                .map(|certificate| certificate.verify_final(self.seats.of(&certificate.block)))
-            {
+            match certificate.map(|certificate| {
+                certificate.verify_final(self.state.epochs().voters(&certificate.block))
+            }) {
                 Some(Ok(())) => {}
                 Some(Err(bad)) => found.add(Check::Certificate, bad),
                 None => found.add(Check::Certificate, "no certificate makes this block final"),
@@ -123,10 +121,10 @@ impl Replay {
 
     /// Whether the block is the next one, and comes with the batches that it names.
     fn follows(&self, RawBlock { block, batches, .. }: &RawBlock, found: &mut Findings) -> bool {
-        let params = &self.state.ledger().genesis().params;
+        let params = self.state.params();
         let linked = (block.height, block.parent) == (self.last.height.next(), self.last.hash);
         let named = batches.iter().map(Batch::hash).eq(block.batches.iter().copied());
-        let later = block.time >= params.next_slot_start(self.state.time());
+        let later = block.time >= self.state.next_slot_start();
         let weight: Units = batches.iter().map(|batch| batch.weight(params)).sum();
         found.require(later, Check::Block, "its time is not in a later slot than its parent's");
         found.require(linked, Check::Block, "it is not the child of the block before it")
@@ -153,9 +151,10 @@ impl Replay {
         let (block, reference) = (&raw.block, raw.block.reference(raw.state_root));
         let transactions: Vec<_> = raw.batches.iter().flat_map(Batch::transactions).collect();
         let (mut unsigned, mut earlier) = (Vec::new(), None);
+        let chain = self.state.epoch().committee.chain();
         let ran = rayon::in_place_scope(|scope| -> Result<_, Error> {
             scope.spawn(|_| earlier = self.unchecked.take().map(|it| it.check(&mut self.promises)));
-            scope.spawn(|_| unsigned = not_signed(&transactions, self.seats.latest().chain()));
+            scope.spawn(|_| unsigned = not_signed(&transactions, chain));
             let ledger = self.state.ledger();
             let begun = ledger.begin_as(block, &self.state)?;
             let made = ledger.finish_block(&begun, block.time, transactions.iter().copied())?;
@@ -200,7 +199,8 @@ impl Replay {
 
     fn check_certificate(&self, certificate: &Certificate, block: BlockRef, found: &mut Findings) {
         found.require(certificate.block == block, Check::Certificate, "it is for another block");
-        let (committee, phase) = (self.seats.of(&certificate.block), certificate.phase);
+        let (committee, phase) =
+            (self.state.epochs().voters(&certificate.block), certificate.phase);
         let verdict = certificate.verify(committee, phase, committee.quorum(phase));
         verdict.unwrap_or_else(|bad| found.add(Check::Certificate, bad));
     }

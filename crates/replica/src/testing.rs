@@ -1,0 +1,17 @@
+//! What the unit tests of several parts share.
+
+use marrowgate_types::{Address, Epochs, Genesis, Params, Producer, SecretKey, Timestamp};
+
+/// The epochs of a new chain with so many `producers`.
+pub(crate) fn epochs(producers: u8, params: Params) -> Epochs {
+    let producer =
+        |at| Producer { name: format!("p{at}"), key: SecretKey::from_seed([at; 32]).address() };
+    Epochs::new(&Genesis {
+        name: "test".into(),
+        time: Timestamp(0),
+        params,
+        fee_account: Address([1; 32]),
+        producers: (0..producers).map(producer).collect(),
+        allocations: Vec::new(),
+    })
+}
