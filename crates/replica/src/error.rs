@@ -70,6 +70,11 @@ pub enum Refusal {
     )]
     Contested { nonce: Nonce, retry_after_ms: u64 },
     #[error(
+        "too many pending cancels name one another, and a block may not hold them all together: \
+         try again in {retry_after_ms} ms, when a block will have decided"
+    )]
+    LongChain { retry_after_ms: u64 },
+    #[error(
         "this node holds the call, but no second node does yet, so it may or may not run: send the \
          same bytes again in {retry_after_ms} ms, or to another node"
     )]

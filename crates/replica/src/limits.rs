@@ -25,8 +25,8 @@ pub(crate) const MAX_REFERRALS: usize = 16;
 /// The most nodes between a producer and a follower, both included.
 pub(crate) const MAX_DEPTH: usize = 16;
 
-/// How many transactions of one nonce a node takes.
-/// Enough for a sender who races themselves, or changes their mind, within one slot.
+/// How many transactions of one nonce a node takes, and how many cancels a block takes along with one
+/// transaction. Enough for a sender who races themselves, or changes their mind, within one slot.
 pub(crate) const MAX_RIVALS: u32 = 4;
 
 /// The heaviest batch of more than one transaction. An eighth of a block lets batches pack well,
@@ -66,6 +66,23 @@ pub(crate) fn send_weight(capacity: Units) -> Units {
 /// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
 /// Honest authors stay below it. For cancels it is each author's own bound, since every one was promised a place.
 pub(crate) const HOLD_BLOCKS: u64 = 6;
+
+/// How many more whole blocks of cancels a node takes that other nodes have acknowledged. It holds `own`
+/// of them, and `others` are in the other producers' batches.
+///
+/// Its own clients can fill half of its room. Leaders hold two blocks more of each author, since they
+/// may be a block behind it.
+pub(crate) fn relayed_cancel_blocks_left(
+    params: &Params,
+    producers: u64,
+    own: Units,
+    others: Units,
+) -> u64 {
+    let (most, block) = (HOLD_BLOCKS - 2, params.ordinary_units.0);
+    let in_mesh = (most + producers).saturating_sub((own + others).0 / block);
+    most.saturating_sub(own.0 / block).min(in_mesh)
+}
+
 /// Waiting calls keep one part in this many of a block by weight, and get no more than that by size.
 /// A block's ordinary transactions wait while its calls are parked, logged and indexed, so a crowd
 /// is spread over many blocks.

@@ -119,6 +119,9 @@ pub struct Status {
     /// While it has no path, the nodes through which its transactions still reach a producer, in the
     /// same order.
     pub outlet: Vec<Peer>,
+    /// Whether it, or a node on its way to the producers, is nearly full of cancels. The followers
+    /// below it then take none from their clients.
+    pub refuses_cancels: bool,
     /// Whether it is an archive or feeds one, however indirectly.
     pub leads_to_archive: bool,
     /// Whether it is a producer that has yet to get its share of history back.

@@ -2,7 +2,8 @@
 
 In a halt a producer accepts a payment, more of a stranger's transfers and cancels than a block holds, and
 then five cancels, each of the one before. An odd number of them cancels the payment. But a leader takes
-only four along with it, and the fifth waits behind the crowd. With --control the chain has three cancels.
+only four along with it, and the fifth waits behind the crowd. The node may refuse the fifth, but the last
+cancel that it accepts must win. With --control the chain has three cancels.
 """
 
 import time
@@ -10,7 +11,7 @@ import time
 from harness.addresses import someone
 from harness.case import CONTROL, say, verdict
 from harness.net import Net
-from harness.signing import Account, cancel, transfer
+from harness.signing import Account, cancel, submit, transfer
 
 UNITS, LIST = 1_000_000, 500
 net = Net(4, block_time="1s", sets=[f"ordinary_units={UNITS}"])
@@ -26,15 +27,15 @@ halted = net.get("/v1/status")["confirmed_height"]
 payer.post(chain[:1])
 for first in range(0, len(crowd), LIST):
     stranger.post(crowd[first : first + LIST])
-payer.post(chain[1:])
+payer.post(chain[1:5])
+if not CONTROL and not submit(net, 0, chain[5:]):
+    say("the fifth cancel is refused")
+    chain.pop()
 time.sleep(5)
 assert net.get("/v1/status")["confirmed_height"] == halted
 net.start(2)
 net.start(3)
 ended = [net.ended(id) for id, _ in chain]
 say("the payment and its cancels:", [(it["status"], it["ended_height"]) for it in ended])
-verdict(
-    ended[0]["status"] == "succeeded",
-    "the last cancel lost, and the payment was made",
-    "the last cancel won, and the payment was not made",
-)
+expected = ["failed" if at % 2 else "succeeded" for at in reversed(range(len(chain)))]
+verdict([it["status"] for it in ended] != expected, "the last cancel lost", "the last cancel won")

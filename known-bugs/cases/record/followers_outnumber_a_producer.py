@@ -2,7 +2,8 @@
 
 One producer and 23 followers, with 10 s blocks. Just after a block a stranger gives most followers
 as many cancels as they take. A payer sends a transfer to the producer, and cancels it through another one.
-The producer holds 4 blocks of cancels by then (`would_be_late` in crates/replica/src/inbox/admit.rs).
+The producer holds all the cancels that it can by then. The follower may refuse the cancel as `busy`, but
+if it accepts it, the cancel must win. Every cancel of the stranger that was accepted must end too.
 
 With --control the stranger sends one cancel to each.
 """
@@ -11,7 +12,7 @@ import time
 
 from harness.addresses import someone
 from harness.case import CONTROL, broken, say, verdict, wait_for
-from harness.net import Net
+from harness.net import Net, http
 from harness.signing import Account, cancel, submit, transfer
 
 UNITS, FOLLOWERS, FILLED = 100_000, 23, 19
@@ -23,14 +24,18 @@ payment = payer.sign(transfer(someone("payee"), 1000))
 undo = payer.sign(cancel(payment[1]["nonce"]))
 before = net.height()
 wait_for(lambda: net.height() > before)
-say(sum(len(submit(net, node, crowd)) for node, crowd in enumerate(crowds, 1)), "other cancels are accepted")
-wait_for(lambda: CONTROL or net.get("/v1/status")["pending"] >= 4 * UNITS / 233)
+others = [id for node, crowd in enumerate(crowds, 1) for id in submit(net, node, crowd)]
+say(len(others), "other cancels are accepted")
+wait_for(lambda: net.get("/v1/status")["pending"] >= min(len(others), 4 * UNITS / 233))
 # A follower that relays the others' cancels would refuse it.
 idle = min(range(FILLED + 1, FOLLOWERS + 1), key=lambda it: net.get("/v1/status", it)["pending"])
-assert submit(net, 0, [payment]) and submit(net, idle, [undo])
+assert submit(net, 0, [payment])
+(answer,) = http(net.api(idle) + "/v1/transactions", [undo[1]])[1]["transactions"]
+is_refused = (answer["verdict"], answer.get("code")) == ("refused", "busy")
+assert answer["verdict"] == "accepted" or is_refused and not CONTROL, answer
 time.sleep(1)
 if net.height() != before + 1:
     broken("the cancel was not in time")
-verdict(
-    net.ended(payment[0], 40)["status"] == "succeeded", "the cancelled transfer was paid", "the cancel won"
-)
+is_lost = net.ended(payment[0], 40)["status"] == "succeeded" and not is_refused
+assert is_lost or all(net.ended(id, 120)["status"] == "succeeded" for id in others)
+verdict(is_lost, "the cancelled transfer was paid", "the cancel was refused" if is_refused else "it won")

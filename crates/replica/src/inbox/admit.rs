@@ -11,7 +11,7 @@ use marrowgate_types::{
 use super::journal::Held;
 use super::pool::{Contents, Share, Standing};
 use super::{BULKY_BYTES, Class, Inbox, Pending, Report, may_stand_by};
-use crate::limits::{HOLD_BLOCKS, MAX_RIVALS, pool_weight, urgent_pool_weight};
+use crate::limits::{MAX_RIVALS, pool_weight, relayed_cancel_blocks_left, urgent_pool_weight};
 use crate::{Halt, Peer, Refusal};
 
 /// A keeper gives the asker at most this many blocks more than it gives anyone.
@@ -27,9 +27,6 @@ const SMALL_LINE_SHARE: u64 = 256;
 const SMALL_LINES_SHARE: u64 = 8;
 /// A pressing class that is full still takes from a share that has less than one part in this many.
 const SURE_SHARE: u64 = 8;
-/// A node takes the cancels that other nodes have accepted until it holds so many blocks of cancels. Its own
-/// clients can fill half of that. Leaders hold more of each author, since they may be a block behind it.
-const RELAYED_CANCEL_BLOCKS: u64 = HOLD_BLOCKS - 2;
 
 /// How much more the outbox can take.
 #[derive(Debug, Clone, Copy)]
@@ -45,6 +42,8 @@ pub(crate) struct Room {
     pub(crate) own_cancels: Units,
     /// The same in the other producers' batches.
     pub(crate) other_cancels: Units,
+    /// Whether a node between this follower and the producers may soon have to drop a forwarded cancel.
+    pub(crate) upstream_refuses_cancels: bool,
     /// Whether blocks are not taking what it has sent.
     pub(crate) congested: bool,
     /// The heaviest block that the producers can run in time.
@@ -232,16 +231,16 @@ impl Inbox {
             // Every leader gets and keeps each cancel that is taken, so this is all that bounds them.
             Action::Cancel { nonce } if pending.class == Class::Cancels => {
                 let own = room.own_cancels.max(pool.load.weight(BatchKind::Cancels));
-                let blocks = |weight: Units| weight.0 / self.params.ordinary_units.0;
-                let all = blocks(own + room.other_cancels);
+                let (params, others) = (&self.params, room.other_cancels);
                 if !is_client {
                     // Its sender has been answered, so it gets room that no producer's clients can fill.
-                    let most = RELAYED_CANCEL_BLOCKS;
-                    return blocks(own) >= most || all >= most + self.producers;
+                    return relayed_cancel_blocks_left(params, self.producers, own, others) == 0;
                 }
                 let claims = pool.claims(body.sender, nonce);
                 let holds_target = claims.targets > 0 && claims.naming == 0;
-                own >= urgent_pool_weight(&self.params) && all > u64::from(holds_target)
+                let blocks = (own + others).0 / params.ordinary_units.0;
+                room.upstream_refuses_cancels
+                    || own >= urgent_pool_weight(params) && blocks > u64::from(holds_target)
             }
             _ => {
                 is_client
@@ -291,6 +290,9 @@ impl Inbox {
             return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
         }
         let (nonce, retry_after_ms) = (transaction.body().nonce, self.params.block_time_ms);
+        if is_client && self.pool.lock().makes_long_chain(transaction) {
+            return Ok(Err(Refusal::LongChain { retry_after_ms }));
+        }
         let price = match self.price(transaction, &mut sitting.admission, sitting.now)? {
             // Its rival may have reserved the money that it lacks.
             Ok(_) | Err(Refusal::Ledger(ledger::Refusal::CannotPay { .. }))

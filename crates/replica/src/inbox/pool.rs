@@ -13,6 +13,8 @@ use marrowgate_types::{
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
+use crate::limits::MAX_RIVALS;
+
 /// A transaction on its way to a block.
 #[derive(Debug, Clone)]
 pub(crate) struct Pending {
@@ -157,7 +159,7 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub(super) fn weight(&self, kind: BatchKind) -> Units {
+    pub(crate) fn weight(&self, kind: BatchKind) -> Units {
         self.weights[kind as usize]
     }
 }
@@ -197,6 +199,9 @@ pub(super) struct Contents {
     by_id: HashMap<TxId, Pending>,
     senders: HashMap<Address, Sender>,
     claims: HashMap<(Address, Nonce), Claims>,
+    /// How many pending cancels of a sender have the one nonce and name the other. Each is counted
+    /// in both directions.
+    cancel_links: BTreeMap<(Address, Nonce, Nonce), u32>,
     /// The size of the calls to each locked contract.
     awaiting: HashMap<Address, u64>,
     /// By contract and sender.
@@ -227,6 +232,31 @@ impl Contents {
 
     pub(super) fn claims(&self, sender: Address, nonce: Nonce) -> Claims {
         self.claims.get(&(sender, nonce)).copied().unwrap_or_default()
+    }
+
+    /// Whether a new cancel names a pending cancel or is named by one, and that joins more cancels
+    /// than a leader takes along with their target. The last of those could miss the target's block.
+    pub(super) fn makes_long_chain(&self, cancel: &Transaction) -> bool {
+        let (sender, own) = (cancel.body().sender, cancel.body().nonce);
+        let Action::Cancel { nonce: named } = cancel.body().action else { return false };
+        let is_link = self.claims(sender, named).cancels > 0 || self.claims(sender, own).naming > 0;
+        if named == own || !is_link {
+            return false;
+        }
+        let (mut joined, mut visited, mut ends) = (vec![own, named], 0, 0);
+        while let Some(&nonce) = joined.get(visited) {
+            let all = (sender, nonce, Nonce::ZERO)..=(sender, nonce, Nonce(u64::MAX));
+            for (&(.., other), count) in self.cancel_links.range(all) {
+                // Each pending cancel is met from both of its ends.
+                ends += count;
+                if ends > 2 * (MAX_RIVALS - 1) {
+                    return true;
+                }
+                joined.extend((!joined.contains(&other)).then_some(other));
+            }
+            visited += 1;
+        }
+        false
     }
 
     pub(super) fn bytes_awaiting(&self, contract: Address) -> u64 {
@@ -316,6 +346,13 @@ impl Contents {
         if let Action::Cancel { nonce } = body.action {
             claim(body.nonce, |it| &mut it.cancels);
             claim(nonce, |it| &mut it.naming);
+            for link in [(body.sender, body.nonce, nonce), (body.sender, nonce, body.nonce)] {
+                let count = self.cancel_links.entry(link).or_default();
+                *count = count.strict_add_signed(sign);
+                if *count == 0 {
+                    self.cancel_links.remove(&link);
+                }
+            }
         } else {
             claim(body.nonce, |it| &mut it.targets);
         }

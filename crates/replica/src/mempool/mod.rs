@@ -21,7 +21,7 @@ mod window;
 mod wire;
 
 use marrowgate_store::segments::Location;
-use marrowgate_types::{BatchHash, Transaction};
+use marrowgate_types::{BatchHash, BatchKind, Params, Transaction};
 
 use self::custody::Custody;
 use self::intake::Intake;
@@ -34,7 +34,7 @@ pub use self::wire::Exchange;
 use crate::batches::Batches;
 use crate::inbox::{BULKY_BYTES, Inbox, Load, Source};
 use crate::io::Io;
-use crate::limits::blocks_in;
+use crate::limits::{blocks_in, relayed_cancel_blocks_left};
 use crate::peers::{Link, Peers};
 use crate::tree::Trunk;
 use crate::{Action, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool, Verifier};
@@ -265,6 +265,19 @@ impl Mempool {
                 mempool.outbox.extend(left, around.io.uptime_ms);
             });
         }
+    }
+
+    /// Whether it has room for less than a block of forwarded cancels. That last block is for those
+    /// that followers acknowledge before they hear of this.
+    pub(crate) fn is_nearly_full_of_cancels(
+        &self,
+        batches: &Batches,
+        params: &Params,
+        producers: usize,
+    ) -> bool {
+        let (sent, others) = self.outbox.cancels_weight(batches);
+        let own = sent.max(self.load().weight(BatchKind::Cancels));
+        relayed_cancel_blocks_left(params, producers as u64, own, others) <= 1
     }
 
     /// The size of what this node has admitted and has yet to send on.

@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction};
+use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
 
 use super::Around;
 use super::queue::Queue;
 use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
-use crate::batches::waiting_batch_bytes;
+use crate::batches::{Batches, waiting_batch_bytes};
 use crate::inbox::{Class, Pending, Room};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in, fill};
@@ -110,6 +110,12 @@ impl Outbox {
         self.queues.iter().any(|queue| queue.waited_ms(io.uptime_ms) > batch_interval_ms(io.params))
     }
 
+    /// The weight of the cancels in this node's queue and batches, and in the other authors' batches.
+    pub(super) fn cancels_weight(&self, batches: &Batches) -> (Units, Units) {
+        let (own, others) = batches.cancels_weight();
+        (own + self.queues[Class::Cancels as usize].weight, others)
+    }
+
     /// How much more the node may take.
     pub(super) fn room(&mut self, around: &Around<'_>) -> Room {
         let (now_ms, is_producer) = (around.io.uptime_ms, around.io.me.producer().is_some());
@@ -128,11 +134,13 @@ impl Outbox {
         let patience_ms = CONGESTED_SLOTS * around.io.params.block_time_ms.max(500);
         let waited_ms = self.queues[Class::Ordinary as usize].waited_ms(now_ms);
         let line_blocks = blocks_in(around.io.params, LINE_MS, 4);
-        let (own_cancels, other_cancels) = around.batches.cancels_weight();
+        let (own_cancels, other_cancels) = self.cancels_weight(around.batches);
+        let above = around.upstream.and_then(|peer| around.peers.links.get(&peer));
         Room {
             line_bytes: line_blocks * around.batches.own_waiting_bytes_per_block(),
-            own_cancels: own_cancels + self.queues[Class::Cancels as usize].weight,
+            own_cancels,
             other_cancels,
+            upstream_refuses_cancels: above.is_some_and(|link| link.status.refuses_cancels),
             capacity: around.batches.capacity(),
             ordinary_bytes,
             bulky_bytes,

@@ -24,6 +24,8 @@ pub(super) struct Heartbeat {
     next_ms: u64,
     /// The path that was last sent.
     path: Vec<Peer>,
+    /// [`Status::refuses_cancels`] as it was last sent.
+    refuses_cancels: bool,
     /// Where the nodes that this one gets blocks from could be dialled then.
     leads: Vec<Endpoint>,
 }
@@ -77,6 +79,7 @@ impl Replica {
             checkpoint: self.chain.manifest().final_height(),
             path: self.position().path(),
             outlet: self.position().outlet(),
+            refuses_cancels: self.refuses_cancels(),
             leads_to_archive: self.archive.store.is_archive()
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
@@ -126,8 +129,11 @@ impl Replica {
 
     pub(super) fn beat(&mut self) {
         // Followers hear of a new path at once, so that a cut-off branch never takes on others.
-        let path = self.position().path();
-        if !self.reached(self.heartbeat.next_ms) && path == self.heartbeat.path {
+        // They also hear at once when to refuse cancels.
+        let (path, refuses_cancels) = (self.position().path(), self.refuses_cancels());
+        let is_same =
+            path == self.heartbeat.path && refuses_cancels == self.heartbeat.refuses_cancels;
+        if !self.reached(self.heartbeat.next_ms) && is_same {
             return;
         }
         let leads =
@@ -138,7 +144,7 @@ impl Replica {
             self.send(self.peers.downstream(), &Message::Tending(Tending::Leads(new)));
         }
         let next_ms = self.uptime_ms + heartbeat_ms(&self.epoch.params);
-        self.heartbeat = Heartbeat { next_ms, path, leads };
+        self.heartbeat = Heartbeat { next_ms, path, refuses_cancels, leads };
         let now_ms = self.uptime_ms;
         self.peers.links.values_mut().for_each(|link| link.joins = 0);
         self.peers.shunned.retain(|_, until_ms| *until_ms > now_ms);

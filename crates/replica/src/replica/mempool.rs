@@ -113,6 +113,14 @@ impl Replica {
         self.with_mempool(Mempool::sift_outbox);
     }
 
+    /// Whether this node, or one on its way to the producers, is nearly full of cancels.
+    pub(super) fn refuses_cancels(&self) -> bool {
+        let above = self.position().way_up().and_then(|peer| self.peers.links.get(&peer));
+        let producers = self.epoch.committee.size();
+        above.is_some_and(|link| link.status.refuses_cancels)
+            || self.mempool.is_nearly_full_of_cancels(&self.batches, &self.epoch.params, producers)
+    }
+
     /// Seals what this producer holds, as it builds a block.
     pub(super) fn seal_for_block(&mut self) {
         self.with_mempool(Mempool::seal_for_block);

@@ -435,3 +435,57 @@ fn a_strangers_cancels_hold_up_no_transaction_in_the_batch_of_their_targets_or_a
     }
     assert_eq!(honest.map(|it| net.replica(0).pool().contains(it.id())), [false; 2]);
 }
+
+#[test]
+fn followers_refuse_cancels_before_their_producer_must_drop_any() {
+    let mut net = between_slow_blocks(1, 23);
+    net.run_ms(12_000);
+    fund(&mut net, other(), 1);
+    let mut taken = Vec::new();
+    for at in 1..20 {
+        let crowd = spare_cancels(&mut net, 70);
+        let verdicts = net.submit(at, crowd.clone());
+        taken.extend(crowd.iter().zip(verdicts).filter(|it| it.1.is_ok()).map(|it| it.0.id()));
+        net.run_ms(150);
+    }
+    let dropped = taken.iter().filter(|&&id| !net.replica(0).pool().contains(id)).count();
+    assert!(dropped == 0 && taken.len() * 233 >= 3 * 70_000, "{dropped} of {}", taken.len());
+    let late = signed(&net, "fees", 1, cancel(0));
+    for at in 20..24 {
+        assert!(matches!(net.submit(at, vec![late.clone()])[0], Err(Refusal::Full { .. })));
+    }
+    net.run_ms(12_000);
+    pay_and_cancel(&mut net, 0, 23);
+    assert_cancel_wins(&mut net);
+}
+
+#[test]
+fn cancels_that_followers_take_all_at_once_are_sent_until_they_have_ended() {
+    let mut net = between_slow_blocks(1, 23);
+    net.run_ms(12_000);
+    net.partition([0]);
+    let mut taken = Vec::new();
+    for at in 1..24 {
+        let crowd = spare_cancels(&mut net, 70);
+        let verdicts = net.submit(at, crowd.clone());
+        taken.extend(crowd.iter().zip(verdicts).filter(|it| it.1.is_ok()).map(|it| it.0.id()));
+    }
+    assert!(taken.len() * 233 > 4 * 70_000, "more than a producer holds: {}", taken.len());
+    net.partition([]);
+    net.until("all have ended", 200_000, |net| taken.iter().all(|&id| net.audit.is_final(id)));
+}
+
+#[test]
+fn a_node_refuses_the_cancel_that_makes_a_chain_longer_than_a_block_takes_along() {
+    for order in [[1, 2, 3, 4, 5], [5, 4, 3, 2, 1], [1, 2, 4, 5, 3]] {
+        let mut net = Net::new(4, 0);
+        net.mid_slot();
+        let chain = order.map(|nonce| signed(&net, "client", nonce, cancel(nonce - 1)));
+        let mut expected = vec![Ok(()); 4];
+        expected.push(Err(Refusal::LongChain { retry_after_ms: SLOT_MS }));
+        assert_eq!(net.submit(0, chain.to_vec()), expected);
+        net.run_slots(3);
+        let later = (11..15).map(|nonce| signed(&net, "client", nonce, cancel(nonce - 1)));
+        assert_eq!(net.submit(0, later.collect()), vec![Ok(()); 4]);
+    }
+}
