@@ -163,7 +163,10 @@ export class Client {
     return this.#delivery.watch(id, options, transaction);
   }
 
-  /** Waits until a transaction that was sent to any node has succeeded or failed. */
+  /**
+   * Waits until a transaction that was sent to any node has succeeded or failed. One that this client
+   * has submitted is sent again whenever the node does not know it.
+   */
   wait(id: api.Hex, options: WaitOptions = {}): Promise<api.TransactionInfo> {
     return this.#delivery.watch(id, options);
   }

@@ -33,8 +33,8 @@ export function transactionPath(id: Hex): string {
 export class Delivery {
   readonly #http: Transport;
   readonly #funds: Funds;
-  /** The signatures of the latest transactions that a node may have, until they are seen to end. */
-  readonly #abroad: Map<Hex, Hex>;
+  /** The latest transactions that a node may have, until they are seen to end. */
+  readonly #abroad: Map<Hex, { transaction: Transaction; isAcknowledged: boolean }>;
 
   constructor(http: Transport, like?: Delivery) {
     // Sending decides things, so it takes no stale answer.
@@ -45,7 +45,8 @@ export class Delivery {
 
   async submit(transaction: Transaction, signal?: AbortSignal): Promise<Hex> {
     const id = transactionId(transaction);
-    const doubts = { count: Number(this.#abroad.get(id) === transaction.signature) };
+    const earlier = this.#abroad.get(id)?.transaction;
+    const doubts = { count: Number(earlier?.signature === transaction.signature) };
     let shortage: Refused | null = null;
     let hasLeft = false;
     try {
@@ -67,12 +68,17 @@ export class Delivery {
       if (code !== "nonce_used") throw new OutcomeUnknown(id, error);
       if ((await this.#winner(id, transaction, signal)) !== id) throw error;
     }
-    this.#remember(id, transaction);
+    this.#remember(id, transaction, true);
     return id;
   }
 
-  /** Follows `id`, and submits `resend` whenever the node that answers does not know it. */
-  async watch(id: Hex, options: WaitOptions, resend?: Transaction): Promise<TransactionInfo> {
+  /**
+   * Follows `id`, and sends it again whenever the node that answers does not know it. That takes its
+   * signed bytes: `sent`, or those that a node has acknowledged to this client.
+   */
+  async watch(id: Hex, options: WaitOptions, sent?: Transaction): Promise<TransactionInfo> {
+    const known = this.#abroad.get(id);
+    const resend = sent ?? (known?.isAcknowledged ? known.transaction : undefined);
     const { level = "final", signal, onProgress } = options;
     const path = transactionPath(id);
     let lastKnown = performance.now();
@@ -138,8 +144,9 @@ export class Delivery {
     }
   }
 
-  #remember(id: Hex, { signature }: Transaction): void {
-    this.#abroad.set(id, signature);
+  #remember(id: Hex, transaction: Transaction, isAcknowledged = false): void {
+    if (!this.#abroad.get(id)?.isAcknowledged)
+      this.#abroad.set(id, { transaction, isAcknowledged });
     const [oldest = id] = this.#abroad.keys();
     if (this.#abroad.size > MAX_REMEMBERED) this.#abroad.delete(oldest);
   }

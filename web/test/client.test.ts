@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import * as mg from "../client/index.ts";
-import { crowd, Devnet, endless, ROOT, until } from "./devnet.ts";
+import { crowd, Devnet, endless, PATIENCE_MS, ROOT, until } from "./devnet.ts";
 
 const net = await Devnet.start(1);
 const { client, signer } = net;
@@ -143,6 +143,21 @@ test("a node that falls silent leaves the outcome unknown, and resending settles
   );
   await client.send(transfer);
   assert.equal((await client.account(to)).balance, "5");
+});
+
+test("a wait sends again what a node has acknowledged and lost", async (t) => {
+  const transfer = signer.sign({ type: "transfer", to: mg.Key.generate().address, amount: "1" });
+  const id = mg.transactionId(transfer);
+  const real = globalThis.fetch;
+  let posts = 0;
+  t.mock.method(globalThis, "fetch", (url: string, init?: RequestInit) =>
+    init?.method === "POST" && ++posts === 1
+      ? Response.json({ transactions: [{ id, verdict: "accepted", holders: 1 }] })
+      : real(url, init),
+  );
+  assert.equal(await client.submit(transfer), id);
+  const { status } = await client.wait(id, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  assert.deepEqual([status, posts], ["succeeded", 2]);
 });
 
 test("a member's proven balance is nothing or the whole share, all through a payout", async () => {

@@ -4,7 +4,7 @@ use marrowgate_types::Height;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// The names of the headers that every reply has.
+/// The names of a node's own headers.
 pub mod header {
     /// The id of the node's chain.
     pub const CHAIN: &str = "marrowgate-chain";
@@ -16,6 +16,8 @@ pub mod header {
     pub const AGE_MS: &str = "marrowgate-age-ms";
     /// `true` if that is more than a few slots, and otherwise absent.
     pub const STALE: &str = "marrowgate-stale";
+    /// In the reply to a submission, the fewest nodes that hold one of the accepted transactions.
+    pub const HOLDERS: &str = "marrowgate-holders";
 }
 
 /// What a reply must rest on. A node waits a moment to meet this, and then refuses as `not_ready`.

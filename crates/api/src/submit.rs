@@ -211,6 +211,10 @@ pub struct SubmittedTransaction {
     /// What the node did with it.
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// If it is accepted, how many nodes are known to have it on disk. It is lost if they all lose
+    /// their disks before it has spread, so keep it until it is final.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holders: Option<u8>,
 }
 
 /// The JSON reply to sending transactions.

@@ -12,6 +12,7 @@
 //! # Ok(()) }
 //! ```
 
+mod acknowledged;
 mod client;
 mod endpoint;
 mod error;

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::acknowledged::Acknowledged;
 use crate::endpoint::Endpoint;
 use crate::seen::{Seen, number};
 use crate::submit::{Abroad, Uplink};
@@ -73,6 +74,7 @@ pub(crate) struct Nodes {
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) seen: Seen,
     pub(crate) abroad: Mutex<Abroad>,
+    pub(crate) acknowledged: Mutex<Acknowledged>,
     pub(crate) uplink: Mutex<Uplink>,
     crowd_http: reqwest::Client,
     /// Places for submissions and for other requests. Streams and questions of health need none.
@@ -97,6 +99,7 @@ impl Nodes {
             endpoints,
             seen: Seen::new(),
             abroad: Mutex::default(),
+            acknowledged: Mutex::default(),
             uplink: Mutex::default(),
             crowd_http,
             submissions: Semaphore::new(MAX_REQUESTS),

@@ -113,6 +113,7 @@ impl Client {
     pub async fn submit(&self, transactions: &[Transaction]) -> Result<()> {
         for chunk in chunks(transactions) {
             self.submit_chunk(transactions, chunk.clone().collect(), chunk.start > 0).await?;
+            self.nodes.acknowledged.lock().remember(&transactions[chunk]);
         }
         Ok(())
     }

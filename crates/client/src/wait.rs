@@ -126,16 +126,18 @@ impl Client {
     }
 
     /// Waits until the transaction `id`, which was sent to any node, has ended. If it may have
-    /// ended in blocks that this node lacks, its outcome is unknown.
+    /// ended in blocks that this node lacks, its outcome is unknown. One that this client has
+    /// lately [submitted](Self::submit) is sent again whenever the node does not know it.
     pub async fn wait(
         &self,
         id: TxId,
         wait: Wait,
         progress: impl FnMut(&TransactionInfo),
     ) -> Result<TransactionInfo> {
+        let submitted = self.nodes.acknowledged.lock().get(id);
         let ended = wait
             .deadline(self)
-            .run(id, self.waiting(wait).watch(id, &[], wait.level, progress))
+            .run(id, self.waiting(wait).watch(id, submitted.as_slice(), wait.level, progress))
             .await;
         ended.map_err(|error| error.leaves_unknown(id))
     }

@@ -22,12 +22,15 @@ pub enum Input {
     Submit(Submission),
 }
 
+/// How many nodes have a transaction on disk, or why this node did not take it.
+pub(crate) type Holders = Result<u8, Refusal>;
+
 /// Transactions whose signatures have been checked, on their way to the replica.
 pub struct Submission {
     /// In the order in which they are to be judged.
     pub transactions: Vec<Transaction>,
     /// Takes one verdict for each transaction.
-    pub reply: oneshot::Sender<Vec<Result<(), Refusal>>>,
+    pub reply: oneshot::Sender<Vec<Holders>>,
     /// Counts this submission against the limit. Keep it until the reply has been sent.
     pub permit: OwnedSemaphorePermit,
 }
@@ -110,9 +113,8 @@ impl Handle {
         (self.send)(Input::Event(Event::Timed(lap)));
     }
 
-    /// Hands over transactions that have passed the verifier, and gives a verdict for each. `Ok`
-    /// means that it is on disk.
-    pub(crate) async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), Refusal>> {
+    /// Hands over transactions that have passed the verifier, and gives a verdict for each.
+    pub(crate) async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Holders> {
         let Ok(permit) = self.submissions.clone().try_acquire_owned() else {
             return vec![Err(Refusal::Full { retry_after_ms: RETRY_AFTER_MS }); transactions.len()];
         };

@@ -1,7 +1,7 @@
 //! Taking transactions from clients.
 //!
-//! Each gets its own verdict, and `accepted` means that it is on this node's disk. Sending one
-//! again gives `accepted` or `known`, so a client that lost a reply simply repeats its request.
+//! Each gets its own verdict, and `accepted` means that it is on this node's disk. It comes
+//! with the number of nodes that are known to have it there. Sending one again gives `accepted` or `known`, so a client that lost a reply simply repeats its request.
 //! A request is refused whole only if it has stored nothing.
 //!
 //! A node that is not current refuses nothing for good that a block it lacks could make wrong. It
@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use axum::response::IntoResponse;
 use borsh::BorshDeserialize;
+use marrowgate_api::header::HOLDERS;
 use marrowgate_api::limits::SUBMIT_TRANSACTIONS;
 use marrowgate_api::{
     Demand, ErrorCode, JsonTransaction, Problem, Submitted, SubmittedTransaction, Verdict,
@@ -123,7 +124,8 @@ pub(super) async fn submit(
     let doubt = doubt.or(unmet);
     let answers = hand_over(&api, valid, doubt.clone()).await;
     let provisional = verdicts.iter_mut().filter(|one| one.verdict == Verdict::Accepted);
-    provisional.zip(answers).for_each(|(one, answer)| one.verdict = answer);
+    provisional.zip(answers).for_each(|(one, answer)| (one.verdict, one.holders) = answer);
+    let least_holders = verdicts.iter().filter_map(|one| one.holders).min();
     verdicts.iter().for_each(|one| api.metrics.count_verdict(&one.verdict));
     // A balancer, or a client with other nodes, goes by the status.
     let fits_all = |problem: &Problem| {
@@ -138,13 +140,16 @@ pub(super) async fn submit(
         }
         _ => doubt.into_iter().chain(full).find(fits_all),
     };
-    let response = match (whole, encoding) {
+    let mut response = match (whole, encoding) {
         (Some(problem), _) => Refused::from(problem).into_response(),
         (None, Encoding::Json) => {
             json(&Submitted { height: api.freshness().health().height, transactions: verdicts })
         }
         _ => binary(&verdicts.iter().map(|one| &one.verdict).collect::<Vec<_>>()),
     };
+    if let Some(holders) = least_holders {
+        response.headers_mut().insert(HOLDERS, u16::from(holders).into());
+    }
     Ok(room.fill(response).await)
 }
 
@@ -202,7 +207,7 @@ fn gather_valid(
             Ok(()) => Verdict::Accepted,
             Err(oversized) => Verdict::Refused(Problem::new(ErrorCode::TooLarge, oversized)),
         };
-        verdicts.push(SubmittedTransaction { id: None, verdict });
+        verdicts.push(SubmittedTransaction { id: None, verdict, holders: None });
     }
     let valid = valid.finish();
     let accepted = verdicts.iter_mut().filter(|it| it.verdict == Verdict::Accepted);
@@ -210,19 +215,20 @@ fn gather_valid(
     Ok(Checked { verdicts, valid })
 }
 
-/// Gives transactions to the replica, and returns once those that it takes are on disk. With a
-/// `doubt`, the state that they are judged on may be older than their sender's last receipt.
+/// Gives transactions to the replica, and returns once those that it takes are on disk. Each
+/// accepted one comes with the number of its holders. With a `doubt`, the state that they are judged on may be older than their sender's last receipt.
 async fn hand_over(
     api: &Arc<Api>,
     transactions: Vec<Transaction>,
     doubt: Option<Problem>,
-) -> Vec<Verdict> {
+) -> Vec<(Verdict, Option<u8>)> {
     let summaries: Vec<_> = transactions.iter().map(|it| TxSummary::of(api, it)).collect();
     let before = funds::Before::now(api);
     let mut answers = gather::take(api, transactions).await;
     if doubt.is_none() {
         before.reconsider(api, summaries.iter().map(|summary| summary.sender), &mut answers).await;
     }
+    let holders: Vec<_> = answers.iter().map(|answer| answer.as_ref().ok().copied()).collect();
     let answers = summaries.into_iter().zip(answers);
     let verdicts: Vec<_> =
         answers.map(|(summary, answer)| (summary.verdict(answer), summary)).collect();
@@ -232,5 +238,10 @@ async fn hand_over(
         _ => None,
     });
     full.inspect(|problem| api.gate.shut(problem));
-    verdict::review(api, verdicts, doubt).await
+    let reviewed = verdict::review(api, verdicts, doubt).await.into_iter().zip(holders);
+    let acknowledge = |(verdict, holders): (Verdict, Option<u8>)| {
+        let holders = holders.filter(|_| verdict == Verdict::Accepted);
+        (verdict, holders)
+    };
+    reviewed.map(acknowledge).collect()
 }

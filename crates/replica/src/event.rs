@@ -132,6 +132,8 @@ pub enum Action {
         /// One for each transaction. `Ok` means that it is on this node's disk, and for a call to a
         /// locked contract on a second node's too.
         verdicts: Vec<Result<(), Refusal>>,
+        /// The positions of those that a second node has on disk, if their verdict is `Ok`.
+        kept: Vec<usize>,
     },
     /// The view has changed.
     Publish(Update),

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Api;
+use crate::handle::Holders;
 use crate::reply::Reply;
 
 /// A current node has newer word well within this.
@@ -46,7 +47,7 @@ impl Before {
         self,
         api: &Arc<Api>,
         senders: impl Iterator<Item = Address>,
-        answers: &mut [Result<(), Refusal>],
+        answers: &mut [Holders],
     ) {
         let short =
             senders.zip(&*answers).enumerate().filter_map(|(at, (sender, answer))| match *answer {

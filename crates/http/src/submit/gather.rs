@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::Api;
+use crate::handle::Holders;
 
 /// A request with this many transactions needs no company.
 const MANY: usize = 128;
@@ -27,7 +28,7 @@ const LONGEST_GATHER: Duration = Duration::from_millis(20);
 const SUSPECTS: usize = 32;
 const RETRY_AFTER_MS: u64 = 100;
 
-type Answers = Vec<Result<(), Refusal>>;
+type Answers = Vec<Holders>;
 
 struct Request {
     transactions: Vec<Transaction>,
@@ -122,7 +123,8 @@ async fn check_and_hand_over(api: &Api, transactions: Vec<Transaction>) -> Answe
     let (count, verifier) = (transactions.len(), api.node.verifier().clone());
     let find_the_bad = move || {
         let suspects = transactions.chunks(SUSPECTS);
-        let checks: Answers = suspects.flat_map(|it| verifier.check_transactions(it)).collect();
+        let checks = suspects.flat_map(|it| verifier.check_transactions(it));
+        let checks: Answers = checks.map(|check| check.map(|()| 0)).collect();
         let valid = transactions.into_iter().zip(&checks).filter(|(_, check)| check.is_ok());
         Ok((valid.map(|(transaction, _)| transaction).collect::<Vec<_>>(), checks))
     };

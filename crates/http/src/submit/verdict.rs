@@ -13,6 +13,7 @@ use marrowgate_types::{Address, Body, Nonce, Timestamp, Transaction, TxId};
 
 use crate::Api;
 use crate::freshness::not_ready;
+use crate::handle::Holders;
 use crate::reply::{Refused, Reply};
 use crate::transactions::look_up_each;
 
@@ -56,7 +57,7 @@ impl TxSummary {
     }
 
     /// The verdict before any [`review`].
-    pub(super) fn verdict(self, answer: Result<(), Refusal>) -> Verdict {
+    pub(super) fn verdict(self, answer: Holders) -> Verdict {
         let Err(refusal) = answer else { return Verdict::Accepted };
         let mut message = refusal.to_string();
         message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
@@ -68,7 +69,9 @@ impl TxSummary {
             Refusal::NotReady { retry_after_ms } => {
                 self.put_off(problem(ErrorCode::NotReady).retry_after_ms(retry_after_ms))
             }
-            Refusal::Full { retry_after_ms } | Refusal::Contested { retry_after_ms, .. } => {
+            Refusal::Full { retry_after_ms }
+            | Refusal::LongChain { retry_after_ms }
+            | Refusal::Contested { retry_after_ms, .. } => {
                 self.put_off(problem(ErrorCode::Busy).retry_after_ms(retry_after_ms))
             }
             Refusal::BadSignature => Verdict::Refused(problem(ErrorCode::BadSignature)),

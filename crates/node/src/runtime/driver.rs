@@ -31,7 +31,7 @@ const MAX_BURST: usize = 64;
 /// Deferred inputs that follow each burst.
 const MAX_DEFERRED_BURST: usize = 16;
 
-type Reply = oneshot::Sender<Vec<Result<(), Refusal>>>;
+type Reply = oneshot::Sender<Vec<Result<u8, Refusal>>>;
 
 /// What other threads send to the replica's.
 pub(crate) enum Input {
@@ -59,7 +59,7 @@ impl From<marrowgate_http::Input> for Input {
 pub(super) async fn hand_over(inputs: &mpsc::Sender<Input>) -> bool {
     let (reply, verdicts) = oneshot::channel();
     let _ = inputs.send(Input::HandOver(reply));
-    verdicts.await.is_ok_and(|verdicts| verdicts == [Ok(())])
+    verdicts.await.is_ok_and(|verdicts| matches!(verdicts[..], [Ok(_)]))
 }
 
 impl Input {
@@ -273,10 +273,12 @@ impl Driver {
                     }
                     self.workers.run(job);
                 }
-                Action::Answer { ticket, verdicts } => {
+                Action::Answer { ticket, verdicts, kept } => {
                     let (reply, _) = self.tickets.open.remove(&ticket).expect("one answer each");
+                    let mut holders = Vec::from_iter(verdicts.into_iter().map(|it| it.map(|()| 1)));
+                    kept.into_iter().for_each(|at| holders[at].iter_mut().for_each(|it| *it += 1));
                     // The client may have hung up.
-                    let _ = reply.send(verdicts);
+                    let _ = reply.send(holders);
                 }
                 Action::Publish(Update::PassingOn) => self.publish(&std::mem::take(&mut updates)),
                 Action::Publish(update) => updates.push(update),

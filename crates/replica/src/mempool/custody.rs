@@ -57,6 +57,8 @@ pub(super) struct Withheld {
     pub(super) verdicts: Vec<Verdict>,
     /// The positions of the verdicts that stand only if a keeper is found.
     pub(super) provisional: Vec<usize>,
+    /// Those, and the positions of the calls that were asked about before.
+    pub(super) kept: Vec<usize>,
 }
 
 /// Transactions that need a keeper, and the answers that wait for all of them.
@@ -157,7 +159,12 @@ impl Custody {
     pub(super) fn hand_over(&mut self, ticket: Option<u64>, mut pending: Vec<Pending>) {
         pending.sort_by_key(|pending| pending.waits);
         let transactions = pending.into_iter().map(|pending| pending.transaction).collect();
-        let answer = |ticket| Withheld { ticket, verdicts: vec![Ok(())], provisional: vec![0] };
+        let answer = |ticket| Withheld {
+            ticket,
+            verdicts: vec![Ok(())],
+            provisional: vec![0],
+            kept: vec![0],
+        };
         let terms = Terms { blocks: 0, until_ms: u64::MAX, forwards: false };
         self.consign(transactions, FORWARD_BYTES, ticket.map(answer).into_iter().collect(), terms);
     }
@@ -255,11 +262,11 @@ impl Custody {
             if answers.is_empty() {
                 self.visit_ended = Some(requests.is_empty());
             }
-            for Withheld { ticket, mut verdicts, provisional } in answers.drain(..) {
+            for Withheld { ticket, mut verdicts, provisional, kept } in answers.drain(..) {
                 for at in provisional.into_iter().filter(|_| !requests.is_empty()) {
                     verdicts[at] = Err(unshared(&around.io));
                 }
-                around.io.act(Action::Answer { ticket, verdicts });
+                around.io.act(Action::Answer { ticket, verdicts, kept });
             }
             *failed |= !terms.forwards;
             *is_late = !*failed && !requests.is_empty();

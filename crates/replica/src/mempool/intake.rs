@@ -79,9 +79,9 @@ impl Intake {
     }
 }
 
-fn answer(io: &mut Io<'_>, source: Source, verdicts: Vec<Verdict>) {
+fn answer(io: &mut Io<'_>, source: Source, verdicts: Vec<Verdict>, kept: Vec<usize>) {
     match source {
-        Source::Client(ticket) => io.act(Action::Answer { ticket, verdicts }),
+        Source::Client(ticket) => io.act(Action::Answer { ticket, verdicts, kept }),
         // The follower that acknowledged a forwarded transaction sends it again.
         Source::Follower => {}
         Source::Keep { peer, id, .. } => {
@@ -109,7 +109,7 @@ impl Mempool {
                 transactions.iter().map(Transaction::size_bytes).sum::<usize>();
             return self.intake.queued.push(Submission { source, transactions });
         };
-        answer(&mut around.io, source, vec![Err(refusal); transactions.len()]);
+        answer(&mut around.io, source, vec![Err(refusal); transactions.len()], Vec::new());
     }
 
     pub(super) fn admit(&mut self, around: &mut Around<'_>) {
@@ -234,6 +234,8 @@ impl Mempool {
         let (mut calls, mut withheld) = (Vec::new(), Vec::new());
         for Answer { source, mut verdicts, mut waiting } in answers {
             self.intake.visit.note_arrival();
+            // The verdict on a call that will wait is `Ok` only once a keeper has it.
+            let kept = waiting.iter().map(|(at, _)| *at).filter(|_| !alone).collect();
             if matches!(source, Source::Client(_)) {
                 waiting.retain(|(at, call)| {
                     let standing = self.custody.standing(&around.io, call.id());
@@ -244,9 +246,9 @@ impl Mempool {
                 Source::Client(ticket) if !waiting.is_empty() && !alone => {
                     let provisional = waiting.iter().map(|(at, _)| *at).collect();
                     calls.extend(waiting.into_iter().map(|(_, call)| call));
-                    withheld.push(Withheld { ticket, verdicts, provisional });
+                    withheld.push(Withheld { ticket, verdicts, provisional, kept });
                 }
-                _ => answer(&mut around.io, source, verdicts),
+                _ => answer(&mut around.io, source, verdicts, kept),
             }
         }
         if !calls.is_empty() && around.io.me.producer().is_none() {

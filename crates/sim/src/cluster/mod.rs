@@ -299,7 +299,7 @@ impl Cluster {
             Action::Disconnect { peer, .. } => self.unlink(at, self.identity(peer)),
             Action::Pace { peer, pace } => self.pace(at, self.identity(peer), pace),
             Action::Run(job) => self.enqueue(at, job),
-            Action::Answer { ticket, verdicts } => {
+            Action::Answer { ticket, verdicts, .. } => {
                 let ids = self.asked.remove(&ticket).expect("a ticket is answered once");
                 let taken = ids.into_iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
                 taken.for_each(|(id, _)| self.audit.acknowledged(at, id));

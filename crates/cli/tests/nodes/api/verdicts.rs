@@ -69,6 +69,41 @@ async fn a_call_that_no_second_node_keeps_is_not_called_refused() {
 }
 
 #[tokio::test]
+async fn an_acknowledgement_says_how_many_nodes_hold_the_transaction() {
+    for (producers, holders_of_call) in [(1, 1), (3, 2)] {
+        let net = Network::start(&plan(producers, 0));
+        let contract = net.deploy_load().await;
+        net.begin(endless(contract), TxStatus::Running).await;
+        let sent = [pay(user(1).address(), 1), call(contract, "count", vec![], 1_000)];
+        let sent = sent.map(|action| net.sign(action));
+        let reply = post(&net, 0, &sent).await.1;
+        let holders =
+            |reply: &Value| [0, 1].map(|at| reply["transactions"][at]["holders"].as_u64());
+        assert_eq!(holders(&reply), [Some(1), Some(holders_of_call)], "{reply}");
+
+        let more = [net.sign(call(contract, "count", vec![], 1_000))];
+        let request = reqwest::Client::new().post(format!("{}/v1/transactions", net.api(0)));
+        let request = request.header("content-type", "application/octet-stream");
+        let reply = request.body(marrowgate_types::encode(&more.to_vec())).send().await.unwrap();
+        assert_eq!(reply.headers()["marrowgate-holders"], holders_of_call.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_waits_sends_again_what_was_lost_with_its_only_holder() {
+    let net = Network::start(&plan(1, 1));
+    let (client, sent) = (net.client(1), transfers(&net, 2));
+    client.send(&sent[0], FINAL, |_| {}).await.unwrap();
+    net.devnet.node(0).kill().unwrap();
+    client.submit(&sent[1..]).await.unwrap();
+    net.devnet.node(1).kill().unwrap();
+    net.devnet.node(1).wipe().unwrap();
+    net.devnet.start_all().unwrap();
+    let ended = client.wait(sent[1].id(), FINAL, |_| {}).await.unwrap();
+    assert_eq!(ended.status, TxStatus::Succeeded);
+}
+
+#[tokio::test]
 async fn a_full_node_takes_a_cancel_and_refuses_nothing_that_it_holds() {
     let mut plan = plan(3, 0);
     (plan.params.block_time_ms, plan.settings.chain.pool_bytes) = (5_000, 1 << 20);
