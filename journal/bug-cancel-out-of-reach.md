@@ -14,3 +14,5 @@ The sender is not misled: `cancel` says that it has succeeded only once a block 
 **Test.** `known-bugs/run F280`.
 
 **A second reading**, model-run and of the code alone, adds this. The argument holds where only the cut-off node has the cancel. It does not show that the limits on passing cancels on (F346) cannot be lifted.
+
+**What is left is now part of the fault model**, and no page promises that a cancel wins. [What an acknowledgement promises](what-an-acknowledgement-promises.md) has the argument.

@@ -18,3 +18,5 @@ With the default genesis that is under a third of a block. Nothing is copied whi
 
 **Limit.** Worked out, and not run: where blocks are under about 3 million units, a batch that is full of a stranger's transactions, each with several cancels, may not fit. It alone then waits, for up to 16 blocks.
 A batch of calls to locked contracts also holds up its author's later ones.
+
+**Since then** a node refuses the fifth cancel of a chain, and the wait in small blocks is listed among the limits. See [What an acknowledgement promises](what-an-acknowledgement-promises.md).

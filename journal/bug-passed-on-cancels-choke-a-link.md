@@ -14,3 +14,5 @@
 An author that is heard, and dies before it has flushed, is not asked for again from those who have.
 
 **A second reading**, model-run and of the code alone, adds this. If an author is heard but its lane of batches lags, nobody passes its cancels on, which brings back part of F410. A live author that is the last to link can still have a thin link choked.
+
+**What is left is now part of the fault model**, and no page promises that a cancel wins. [What an acknowledgement promises](what-an-acknowledgement-promises.md) has the argument.

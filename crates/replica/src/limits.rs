@@ -64,7 +64,7 @@ pub(crate) fn send_weight(capacity: Units) -> Units {
 }
 
 /// Beyond this many blocks' worth, or blocks' number of batches, of one kind, batches are dropped.
-/// Honest authors stay below it. For cancels it is each author's own bound, since every one was promised a place.
+/// Honest authors stay below it. For cancels it is each author's own bound, since one that is dropped may lose to its target.
 pub(crate) const HOLD_BLOCKS: u64 = 6;
 
 /// How many more whole blocks of cancels a node takes that other nodes have acknowledged. It holds `own`
