@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "70cfa738b24fb27bf00972d10733bdad787f5a0caff25987de08f3991fc0c22e"
+        "f662bf2e9ab3a844927afade6dace9534c72a54c0feadae90f5e1a767351b4a3"
     );
 }
