@@ -32,7 +32,7 @@ idle = min(range(FILLED + 1, FOLLOWERS + 1), key=lambda it: net.get("/v1/status"
 assert submit(net, 0, [payment])
 (answer,) = http(net.api(idle) + "/v1/transactions", [undo[1]])[1]["transactions"]
 is_refused = (answer["verdict"], answer.get("code")) == ("refused", "busy")
-assert answer["verdict"] == "accepted" or is_refused and not CONTROL, answer
+assert answer["verdict"] == "accepted" or (is_refused and not CONTROL), answer
 time.sleep(1)
 if net.height() != before + 1:
     broken("the cancel was not in time")
