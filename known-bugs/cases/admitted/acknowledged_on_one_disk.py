@@ -8,7 +8,8 @@ import shutil
 
 from harness.addresses import someone
 from harness.case import CONTROL, until, verdict, wait_for
-from harness.net import Net, http
+from harness.loopback import http
+from harness.net import Net
 from harness.signing import COIN, Account, transfer
 
 net, payee = Net(1, 1), someone("payee")

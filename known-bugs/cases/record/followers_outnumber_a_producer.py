@@ -12,7 +12,8 @@ import time
 
 from harness.addresses import someone
 from harness.case import CONTROL, broken, say, verdict, wait_for
-from harness.net import Net, http
+from harness.loopback import http
+from harness.net import Net
 from harness.signing import Account, cancel, submit, transfer
 
 UNITS, FOLLOWERS, FILLED = 100_000, 23, 19
