@@ -11,3 +11,5 @@
 **Test.** `three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row` in `crates/treasury/tests/sheet.rs`, and `known-bugs/run F269`.
 
 **Cost, and what is left.** `1.200` beside `35` is refused between tabs, or as text in a workbook. A German `12,500` beside a typed `10` still loads as thousands, since those are the bytes of that English sheet.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

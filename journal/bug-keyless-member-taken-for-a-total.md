@@ -17,3 +17,5 @@ such as `Suma` or `Total Fitness`, and whose shares equal the sum above, is stil
 (`known-bugs/cases/treasury/id_that_reads_as_a_total.py`).
 
 **A second reading**, model-run and of the code alone, adds this. A member with such a word in their name also passes as a total if their id is the number of members above, as it is where ids count from 0.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

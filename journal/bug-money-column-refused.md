@@ -11,3 +11,5 @@
 **Test.** `a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read`, and `known-bugs/run F158`.
 
 **Cost.** None.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

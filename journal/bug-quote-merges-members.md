@@ -17,3 +17,5 @@ failed without the fix.
 
 **Cost, and what is left.** A note of several lines that names an address is refused. Two stray marks that
 form a proper pair around a row with no address cannot be told from a note.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -11,3 +11,5 @@
 **Test.** `a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read`, `a_saved_sheet_with_rows_added_by_hand_is_read_right_or_refused`, and `known-bugs/run F166`.
 
 **Cost.** A file of commas is refused if the column after the shares has whole numbers of three digits outside the range of its others. It loads with semicolons or as .xlsx.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -13,3 +13,5 @@ would refuse an ordinary `"1,000"` beside `500`.
 
 **Cost.** Such columns are refused between tabs. Three places with a point between semicolons, as in Switzerland, still read as a German
 sheet once a bare row is added, since the bytes are the same.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -11,3 +11,5 @@
 **Test.** `a_total_is_checked_wherever_its_row_states_it`, and `known-bugs/run F134`.
 
 **Cost.** A label such as `Total 2027` is refused, with its line.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -11,3 +11,5 @@
 **Test.** `a_formula_counts_only_if_it_was_computed`, and `known-bugs/run F164`.
 
 **Cost.** None.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

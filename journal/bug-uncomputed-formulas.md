@@ -15,3 +15,5 @@ fix.
 
 **Cost, and what is left.** The worksheet is parsed twice. A program that copies the placeholder and drops the
 mark leaves no sign.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -16,3 +16,5 @@ with a delimiter.
 **Cost, and what is left.** A file with rows of several widths, a column between the address and the shares,
 and numbers after the shares is refused though it may be right. If every row both leaves out its last cell and
 has a cut name, nothing shows it.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -11,3 +11,5 @@
 **Test.** `known-bugs/run F383`.
 
 **Cost.** That of F428.
+
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.

@@ -55,3 +55,5 @@ A generator of ways to save a file made 112 variants of one CSV sheet and one wo
 misread. It found one needless refusal, `1.0E+01`, which is now read when every digit is spelt out.
 Reading 400,000 rows takes 1.6 to 1.8 s of CPU against 1.4 to 1.9 s before (three runs each,
 alternately, on a busy machine, and the new one in the test profile).
+
+The rules above that choose between two readings were later replaced by [control totals](sheet-control-totals.md).

@@ -1,11 +1,13 @@
 //! A dividend's rows, checked and written as CSV.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
 
 use marrowgate_types::Amount;
 
+use crate::table::escape;
 use crate::{Error, Row, share_of};
+
+const HEADINGS: [&str; 4] = ["member", "address", "shares", "amount"];
 
 /// A dividend, past or planned, in which every row has been worked out again from the shares.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,26 +40,40 @@ impl Dividend {
     /// Writes the columns `member`, `address`, `shares` and `amount`, the last in coins.
     pub fn write_csv(&self, decimals: u8, out: impl Write) -> io::Result<()> {
         let mut out = io::BufWriter::new(out);
-        writeln!(out, "member,address,shares,amount")?;
+        writeln!(out, "{}", HEADINGS.join(","))?;
         for Row { member, amount } in &self.rows {
-            let (id, amount) = (text_cell(&member.id), amount.to_coins(decimals));
+            let (id, amount) = (escape(&member.id), amount.to_coins(decimals));
             writeln!(out, "{id},{},{},{amount}", member.address, member.shares)?;
         }
         out.flush()
     }
 }
 
-/// A cell that no spreadsheet runs as a formula.
-///
-/// Whatever does not begin with a letter or digit gets an apostrophe in front. A CSV library would
-/// quote only for commas, but some spreadsheets split at semicolons and tabs as well.
-fn text_cell(text: &str) -> Cow<'_, str> {
-    let begins_plainly = text.starts_with(char::is_alphanumeric);
-    if begins_plainly && text.chars().all(|c| c.is_alphanumeric() || "-_. /".contains(c)) {
-        return text.into();
+/// Tells whether a table is one that [`Dividend::write_csv`] wrote: it has those headings, and each
+/// amount is its row's shares at one price. There `5,125.00` is surely two cells.
+pub(crate) struct Recogniser {
+    /// The least and the most that a share can have been paid, in base units, by the rows so far.
+    price: Option<(f64, f64)>,
+}
+
+impl Recogniser {
+    pub(crate) fn new<'a>(headings: impl Iterator<Item = &'a str>) -> Self {
+        Self { price: headings.eq(HEADINGS).then_some((0.0, f64::INFINITY)) }
     }
-    let mark = if begins_plainly { "" } else { "'" };
-    format!("\"{mark}{}\"", text.replace('"', "\"\"")).into()
+
+    pub(crate) fn add(&mut self, shares: u64, amount: &str) {
+        self.price = self.price.and_then(|(least, most)| {
+            let (units, shares) = (amount.replace('.', "").parse::<u128>().ok()?, shares as f64);
+            // Amounts are rounded down to a base unit.
+            let least = least.max(units as f64 / shares);
+            let most = most.min((units as f64 + 1.0) / shares);
+            (least <= most * (1.0 + 1e-12)).then_some((least, most))
+        });
+    }
+
+    pub(crate) fn is_export(&self) -> bool {
+        self.price.is_some()
+    }
 }
 
 #[cfg(test)]
@@ -103,7 +119,7 @@ mod tests {
             ("a;=1", "\"a;=1\""),
             ("a\",=1\n", "\"a\"\",=1\n\""),
         ] {
-            assert_eq!(text_cell(id), cell);
+            assert_eq!(escape(id), cell);
         }
     }
 }

@@ -21,6 +21,7 @@ mod retirement;
 mod review;
 pub mod sheet;
 mod stranding;
+mod table;
 pub mod units;
 
 pub use ahead::{Ahead, date_to_pass, only_approves, sent};

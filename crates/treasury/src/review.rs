@@ -91,7 +91,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    fn of(members: &[Member]) -> Self {
+    pub(crate) fn of(members: &[Member]) -> Self {
         let shares = members.iter().map(|member| u128::from(member.shares)).sum();
         Self { members: members.len() as u64, shares }
     }

@@ -1,83 +1,109 @@
-//! Reads the member sheet as a spreadsheet saves it: as CSV or as an .xlsx workbook.
+//! Reads the member sheet, as CSV or as an .xlsx workbook.
 //!
-//! A sheet is read whole or not at all: every bad row is reported with its line, and no value is
-//! ever guessed. Only the columns for the member, the address and the shares are looked at.
+//! A sheet is read whole or not at all, and nothing is guessed. A row that cannot be right is a
+//! [`Mistake`]. A row whose bytes have two meanings is a [`Doubt`]. A sheet with doubts loads only if
+//! its importer has [`Stated`] both control totals, and exactly one reading has them.
 
+mod doubt;
 mod error;
-mod header;
 mod members;
-mod neighbour;
-mod row;
-mod shares;
-mod split;
-mod text;
-mod workbook;
 
+use std::fmt;
+
+pub use self::doubt::{Doubt, Doubts};
 pub use self::error::{BadRow, Mistake, SheetErrors};
-use self::header::Header;
-use self::members::Members;
-pub use self::row::Flaw;
-use self::row::Row;
-pub use self::shares::BadShares;
-use self::workbook::{Places, Workbook};
-use crate::{Former, Member};
+use self::members::{Outcome, Reading};
+pub use crate::table::number::BadNumber;
+use crate::table::{Column, Table};
+pub use crate::table::{Flaw, TableError};
+use crate::{Former, Member, Totals};
 
-/// How many rows of title and notes may stand above the header.
-const MAX_TITLE_ROWS: usize = 100;
+/// The usual headings of the three columns, and others that can only mean the same. A bare "id" or
+/// "number" is not among them, since it is as often the number of the row.
+const COLUMNS: [(&str, &[&str]); 3] = [
+    (
+        "member",
+        &["memberid", "memberno", "membernr", "membernumber", "membershipno", "membershipnumber"],
+    ),
+    ("address", &["wallet", "walletaddress", "accountaddress", "payoutaddress"]),
+    ("shares", &["sharesheld", "sharecount", "noofshares", "numberofshares"]),
+];
 
-/// Where the members are, for a sheet that does not use the usual names.
+/// What the importer says about a sheet.
 #[derive(Debug, Clone, Default)]
-pub struct Layout {
-    /// The headings of the columns for the member, the address and the shares.
+pub struct Options {
+    /// The headings of the columns for the member, the address and the shares, if not the usual.
     pub columns: [Option<String>; 3],
-    /// The worksheet, if several of a workbook's hold members.
+    /// The one worksheet of a workbook to read.
     pub worksheet: Option<String>,
+    /// The control totals.
+    pub stated: Stated,
+}
+
+/// A sheet's control totals, from the importer's own records. Each is checked if it is given.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stated {
+    /// How many members there are.
+    pub members: Option<u64>,
+    /// The sum of their shares.
+    pub total_shares: Option<u128>,
+}
+
+impl Stated {
+    /// Whether both are given, as they must be to settle a doubt.
+    pub fn is_complete(self) -> bool {
+        self.members.is_some() && self.total_shares.is_some()
+    }
+
+    fn matches(self, found: Totals) -> bool {
+        self.members.is_none_or(|it| it == found.members)
+            && self.total_shares.is_none_or(|it| it == found.shares)
+    }
+}
+
+impl fmt::Display for Stated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let members = self.members.map(|it| format!("{it} members"));
+        let shares = self.total_shares.map(|it| format!("{it} shares"));
+        f.write_str(&Vec::from_iter(members.into_iter().chain(shares)).join(" with "))
+    }
 }
 
 /// The members of a sheet, in its order.
 pub fn read(bytes: &[u8]) -> Result<Vec<Member>, SheetErrors> {
-    read_with(bytes, &Layout::default(), &[])
+    read_with(bytes, &Options::default(), &[])
 }
 
 /// The same, where a row with one of the `retired` addresses is a bad one.
 pub fn read_with(
     bytes: &[u8],
-    layout: &Layout,
+    options: &Options,
     retired: &[Former],
 ) -> Result<Vec<Member>, SheetErrors> {
-    // The signatures of .xlsx and .ods, and of .xls and a workbook with a password.
-    if bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xD0\xCF\x11\xE0") {
-        read_workbook(Workbook::open(bytes)?, layout, retired)
-    } else {
-        read_text(&text::decode(bytes), layout, retired)
+    let columns = std::array::from_fn(|at| {
+        let (name, also) = COLUMNS[at];
+        Column { name, also, chosen: options.columns[at].as_deref() }
+    });
+    let mut table = Table::open(bytes, &columns, options.worksheet.as_deref())?;
+    let mut read = |reading| members::read(&mut table, reading, options, retired);
+    let Outcome { members, doubts } = read(Reading::AsWritten)?;
+    let stated = options.stated;
+    if !(doubts.is_empty() || stated.is_complete()) {
+        return Err(members.err().unwrap_or(SheetErrors::Doubtful(doubts)));
     }
-}
-
-fn read_text(text: &str, layout: &Layout, retired: &[Former]) -> Result<Vec<Member>, SheetErrors> {
-    let top = |delimiter| text::rows(text, delimiter).take(MAX_TITLE_ROWS).collect();
-    let tops = text::DELIMITERS.map(|delimiter| (delimiter, top(delimiter)));
-    let (delimiter, header) = Header::find_all(tops, layout)?.swap_remove(0);
-    let mut members = Members::new(header, Some(delimiter.into()), retired);
-    text::rows(text, delimiter).for_each(|row| members.add(&row));
-    members.finish()
-}
-
-fn read_workbook(
-    mut workbook: Workbook<'_>,
-    layout: &Layout,
-    retired: &[Former],
-) -> Result<Vec<Member>, SheetErrors> {
-    let mut tops = Vec::new();
-    for name in workbook.worksheets(layout.worksheet.as_deref())? {
-        let mut top: Vec<Row> = Vec::new();
-        workbook.visit_rows(&name, &Places::new(), MAX_TITLE_ROWS, |row| top.push(row))?;
-        tops.push((name, top));
+    let has_totals = |members: &Vec<Member>| stated.matches(Totals::of(members));
+    let found = members.as_deref().map(Totals::of).map_err(Clone::clone);
+    let mut chosen = members.ok().filter(has_totals);
+    for reading in Reading::others_for(&doubts) {
+        if let Some(other) = read(reading)?.members.ok().filter(has_totals) {
+            if chosen.is_some_and(|chosen| chosen != other) {
+                return Err(SheetErrors::Undecided(doubts));
+            }
+            chosen = Some(other);
+        }
     }
-    let [(name, header)] = Header::find_all(tops, layout)?.try_into().map_err(|all: Vec<_>| {
-        SheetErrors::SeveralWorksheets(all.into_iter().map(|(name, _)| name).collect())
-    })?;
-    let mut members = Members::new(header, None, retired);
-    let uncomputed = workbook.uncomputed(&name)?;
-    workbook.visit_rows(&name, &uncomputed, usize::MAX, |row| members.add(&row))?;
-    members.finish()
+    match chosen {
+        Some(members) => Ok(members),
+        None => Err(SheetErrors::WrongTotals { stated, found: found?, doubts }),
+    }
 }

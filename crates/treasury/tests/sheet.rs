@@ -1,12 +1,14 @@
 //! Sheets as spreadsheets save them give the clean sheet's members, or a message with the cause.
 
+use std::collections::BTreeSet;
 use std::io::{self, Cursor, Write};
 
-use marrowgate_treasury::Member;
 use marrowgate_treasury::sheet::{
-    BadRow, BadShares, Flaw, Layout, Mistake, SheetErrors, read, read_with,
+    BadNumber, BadRow, Doubt, Flaw, Mistake, Options, SheetErrors, Stated, TableError, read,
+    read_with,
 };
-use marrowgate_types::{Address, ParseAddressError};
+use marrowgate_treasury::{Dividend, Member, Row, Totals, check_name, share_of};
+use marrowgate_types::{Address, Amount, ParseAddressError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
@@ -34,6 +36,24 @@ fn mistakes(bytes: &[u8]) -> Vec<(usize, Mistake)> {
     }
 }
 
+fn doubts(bytes: &[u8]) -> Vec<(usize, Doubt)> {
+    match read(bytes) {
+        Err(SheetErrors::Doubtful(doubts)) => doubts.iter().cloned().collect(),
+        other => panic!("expected doubts, got {other:?}"),
+    }
+}
+
+fn read_stating(bytes: &[u8], members: u64, shares: u128) -> Result<Vec<Member>, SheetErrors> {
+    let stated = Stated { members: Some(members), total_shares: Some(shares) };
+    read_with(bytes, &Options { stated, ..Options::default() }, &[])
+}
+
+/// The shares that are loaded with these totals.
+fn shares_stating(template: &str, members: u64, shares: u128) -> Option<Vec<u64>> {
+    let members = read_stating(sheet(template).as_bytes(), members, shares).ok()?;
+    Some(members.iter().map(|member| member.shares).collect())
+}
+
 #[test]
 fn every_way_of_saving_a_sheet_gives_the_same_members() {
     for template in [
@@ -47,8 +67,8 @@ fn every_way_of_saving_a_sheet_gives_the_same_members() {
         "member,address,shares\n007,@1,12\nmember,address,shares\nZo\u{eb},@2,1'234'567\n",
         "Treasury,@3\nMember No.,Wallet,Shares held,Shares %\n=\"007\",@1,12,0\nZo\u{eb},@2,1234567,100\n",
         "member,name,address,shares\n007,\"Al\" B,@1,\"12\" \nZo\u{eb},\"\"\"Z\"\"\",@2,1234567\n",
-        "member,address,shares\n007,@1,12\nZo\u{eb},@2,1234567\nTotal,,1234579\nPrinted in May\n",
-        "member;address;shares\n007;@1;12\nSubtotal;1;12\nZo\u{eb};@2;1.234.567\n;;1.234.579\n",
+        "member,address,shares\n---,---,---\n007,@1,\u{ff11}\u{ff12}\nZo\u{eb},@2,1234567\n\u{1a}",
+        "member,address,shares\n007,@1,12\n,,\n \n\"\",\"\"\nZo\u{eb},@2,1234567\n\nPrinted on 3 May 2027\n",
         "member,address,shares\n007,@1,12\nZo\u{eb},@2,1234567\n\nEnd of report\n",
     ] {
         assert_eq!(read(sheet(template).as_bytes()), Ok(clean()), "{template:?}");
@@ -67,7 +87,7 @@ fn a_legacy_encoding_matters_only_in_an_id() {
     assert_eq!(read(&grouped).unwrap()[0].shares, 1_200);
     for cell in ["1\u{96}100", "3\u{d7}100", "1\u{bd}200"] {
         let sheet = latin1(&format!("member,address,shares\n007,@1,{cell}\n"));
-        assert!(matches!(mistakes(&sheet)[..], [(2, Mistake::Shares(_, BadShares::NotANumber))]));
+        assert!(matches!(mistakes(&sheet)[..], [(2, Mistake::Shares(_, BadNumber::NotANumber))]));
     }
     let ids = latin1("member,address,shares\nZo\u{eb},@1,12\n");
     assert_eq!(mistakes(&ids), [(2, Mistake::IdNotUtf8("Zo\u{fffd}".into()))]);
@@ -78,35 +98,36 @@ fn every_bad_row_is_named_with_its_line() {
     let mistyped = sheet("@3").replacen("qv", "vq", 1);
     let text = sheet(&format!(
         "Title\r\n\r\nmember,address,shares\r\na,@1,1\r\n\r\n\r\na,@2,2\r\nb,@1,-3\r\n\
-         c,{mistyped},4\r\nd,@3,1,234\r\ne,,10\r\nf,@3,1,x\r\ng\r\n"
+         c,{mistyped},4\r\n"
     ));
     let expected = [
         (7, Mistake::RepeatedId { id: "a".into(), first_line: 4 }),
         (8, Mistake::RepeatedAddress { address: Address([1; 32]), first_line: 4 }),
-        (8, Mistake::Shares("-3".into(), BadShares::Negative)),
+        (8, Mistake::Shares("-3".into(), BadNumber::Negative)),
         (9, Mistake::Address(mistyped, ParseAddressError::Mistyped)),
-        (10, Mistake::SplitNumber("1,234".into())),
-        (11, Mistake::NoAddress),
-        (12, Mistake::TooManyCells(',')),
-        (13, Mistake::NoMember),
     ];
     assert_eq!(mistakes(text.as_bytes()), expected);
+    let text = sheet("member,address,shares\nd,@1,1,234\ne,,10\nf,@3,1,x\ng\n");
+    let expected = [
+        (2, Doubt::SplitNumber("1,234".into())),
+        (3, Doubt::MayBeTotal),
+        (5, Doubt::MayBeTotal),
+        (4, Doubt::ExtraCells(',')),
+    ];
+    assert_eq!(doubts(text.as_bytes()), expected);
 }
 
 #[test]
 fn a_number_with_a_doubtful_meaning_is_never_guessed() {
     for (cell, why) in [
-        ("1,234", BadShares::Ambiguous),
-        ("1.000", BadShares::Ambiguous),
-        ("0.125", BadShares::Fractional),
-        ("2,5", BadShares::Fractional),
-        ("1.234,5", BadShares::Fractional),
-        ("(4)", BadShares::Negative),
-        ("1,23E+11", BadShares::Scientific),
-        ("18446744073709551616", BadShares::TooLarge),
-        ("12 34", BadShares::NotANumber),
-        ("5%", BadShares::NotANumber),
-        ("#REF!", BadShares::NotANumber),
+        ("0.125", BadNumber::Fractional),
+        ("2,5", BadNumber::Fractional),
+        ("1.234,5", BadNumber::Fractional),
+        ("(4)", BadNumber::Negative),
+        ("1,23E+11", BadNumber::Scientific),
+        ("18446744073709551616", BadNumber::TooLarge),
+        ("12 34", BadNumber::NotANumber),
+        ("5%", BadNumber::NotANumber),
     ] {
         let text = sheet(&format!("member;address;shares\na;@1;{cell}\n"));
         assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::Shares(cell.into(), why))]);
@@ -117,8 +138,8 @@ fn a_number_with_a_doubtful_meaning_is_never_guessed() {
 fn a_comma_does_not_group_in_a_column_that_groups_by_spaces_or_apostrophes() {
     for grouped in ["1 200", "1\u{a0}200", "1\u{202f}200", "1'200", "1\u{2019}200"] {
         let text = sheet(&format!("member;address;shares\na;@1;{grouped}\nb;@2;35\nc;@3;12,500\n"));
-        let ambiguous = Mistake::Shares("12,500".into(), BadShares::Ambiguous);
-        assert_eq!(mistakes(text.as_bytes()), [(4, ambiguous)], "{grouped}");
+        let ambiguous = Doubt::Mark { cell: "12,500".into(), mark: ',' };
+        assert_eq!(doubts(text.as_bytes()), [(4, ambiguous)], "{grouped}");
     }
 }
 
@@ -131,10 +152,14 @@ fn an_open_quote_cannot_hide_members() {
         "a,\",@1,1\nb,\",@2,2\n",
         "a,\",,1\nb,\",@2,2\n",
         "a,\"Al,@1,1\nb,Bo\",@2,2\n",
+        "a,\"Al,,1\nb,Bo\",@2,2\n",
     ] {
-        let text = sheet(&format!("member,name,address,shares\n{rows}"));
-        assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::OpenQuote)], "{text}");
+        let text = format!("member,name,address,shares\n{rows}");
+        assert_eq!(shares_of(&text), Err(vec![2]), "{text}");
+        assert_eq!(shares_stating(&text, 2, 3), None, "{text}");
     }
+    let note = "member,note,address,shares\na,\"Moved from\n@2\",@1,1\n";
+    assert_eq!(shares_stating(note, 1, 1), Some(vec![1]));
     let postal = "member,post,address,shares\na,\"1 Mill Lane,\nLeeds, Yorks,\nUK\",@1,1\n";
     assert_eq!(shares_of(postal), Ok(vec![1]));
 }
@@ -158,11 +183,13 @@ fn ditto_marks_are_refused_and_cells_that_only_look_like_them_are_read() {
 #[test]
 fn a_delimiter_in_a_name_cannot_move_another_number_into_the_shares() {
     for (cells, expected) in [
-        (["Al,2019,50,", "Smith, Bo,2021,10,", "Cy,2020,40,chair"], Err(vec![3])),
-        (["Al,2019,50", "Smith, Bo,2021,10", "Cy,2020,40,chair"], Err(vec![3])),
+        (["Al,2019,50,", "Smith, Bo,2021,10,", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
+        (["Al,2019,50", "Smith, Bo,2021,10", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
         (["Li, Al,2019,50,", "Smith, Bo,2021,10,", "Wu, Cy,2020,40,"], Err(vec![2, 3, 4])),
-        (["Al,2019,50,,", "Bo,2021,10,,", "Cy,2020,40,chair,"], Ok(vec![50, 10, 40])),
-        (["Al,2019,50", "Bo,2021,10", "Cy,2020,40,chair"], Ok(vec![50, 10, 40])),
+        (["Al,2019,50,", "Bo,2021,10,", "Cy,2020,40,chair"], Ok(vec![50, 10, 40])),
+        (["Al,May,50,,", "Bo,May,10,,", "Cy,June,40,chair,"], Ok(vec![50, 10, 40])),
+        (["Al,May,50", "Bo,May,10", "Cy,June,40,chair"], Ok(vec![50, 10, 40])),
+        (["Al,2019,50,", "2021,10,7", "Cy,2020,40,chair"], Err(vec![2, 3, 4])),
     ] {
         let [a, b, c] = cells;
         let text =
@@ -170,16 +197,19 @@ fn a_delimiter_in_a_name_cannot_move_another_number_into_the_shares() {
         assert_eq!(shares_of(&text), expected, "{text}");
         assert_eq!(shares_of(&text.replace(',', ";")), expected, "{text}");
     }
+    let ragged = "member,address,joined,shares,notes\na,@1,2019,50\nb,@2,2020,40,chair\n";
+    assert_eq!(shares_stating(ragged, 2, 90), Some(vec![50, 40]));
     assert_eq!(shares_of("address,shares,name,member,notes\n@1,5,Smith, Bo,7,\n"), Err(vec![2]));
 }
 
 #[test]
 fn of_two_headings_for_one_column_only_the_user_chooses() {
     let text = sheet("Member,Wallet,Shares,Shares held\n007,@1,500,12\n");
-    let repeated = SheetErrors::RepeatedColumn { line: 1, column: "shares" };
-    assert_eq!(read(text.as_bytes()), Err(repeated));
-    let layout = Layout { columns: [None, None, Some("shares held".into())], worksheet: None };
-    assert_eq!(read_with(text.as_bytes(), &layout, &[]).unwrap(), clean()[..1]);
+    let repeated = TableError::RepeatedColumn { line: 1, column: "shares" };
+    assert_eq!(read(text.as_bytes()), Err(repeated.into()));
+    let options =
+        Options { columns: [None, None, Some("shares held".into())], ..Options::default() };
+    assert_eq!(read_with(text.as_bytes(), &options, &[]).unwrap(), clean()[..1]);
 }
 
 #[test]
@@ -192,30 +222,47 @@ fn a_rounded_id_is_refused_however_it_is_spelt() {
 }
 
 #[test]
+fn an_id_loses_only_what_a_format_for_numbers_has_surely_added() {
+    for (cell, id) in
+        [("1.005E+03", "1005"), ("1\u{a0}005", "1005"), ("1 005", "1 005"), ("1.005", "1.005")]
+    {
+        let text = sheet(&format!("member;address;shares\n{cell};@1;2\n"));
+        assert_eq!(read(text.as_bytes()).unwrap()[0].id, id);
+    }
+}
+
+#[test]
 fn a_file_that_is_no_member_sheet_is_refused_with_the_cause() {
-    assert!(matches!(read(b"PK\x03\x04rest"), Err(SheetErrors::Workbook(_))));
+    assert!(matches!(read(b"PK\x03\x04rest"), Err(SheetErrors::Table(TableError::Workbook(_)))));
     let message = read(b"member;konto;shares\n").unwrap_err().to_string();
     assert!(message.contains("\"konto\"") && message.ends_with("--address-column"), "{message}");
-    assert_eq!(read(b"\n \n"), Err(SheetErrors::Empty));
+    assert_eq!(read(b"\n \n"), Err(TableError::Empty.into()));
     assert_eq!(read(b"member,address,shares\n"), Err(SheetErrors::NoMembers));
-    let repeated = SheetErrors::RepeatedColumn { line: 1, column: "shares" };
-    assert_eq!(read(b"member,address,shares,Shares\n"), Err(repeated));
+    let repeated = TableError::RepeatedColumn { line: 1, column: "shares" };
+    assert_eq!(read(b"member,address,shares,Shares\n"), Err(repeated.into()));
 }
 
 fn shares_of(template: &str) -> Result<Vec<u64>, Vec<usize>> {
     match read(sheet(template).as_bytes()) {
         Ok(members) => Ok(members.iter().map(|member| member.shares).collect()),
-        Err(_) => Err(mistakes(sheet(template).as_bytes()).iter().map(|bad| bad.0).collect()),
+        Err(SheetErrors::Doubtful(doubts)) => {
+            Err(Vec::from_iter(BTreeSet::from_iter(doubts.iter().map(|doubt| doubt.0))))
+        }
+        Err(_) => {
+            let lines = mistakes(sheet(template).as_bytes()).into_iter().map(|bad| bad.0);
+            Err(Vec::from_iter(BTreeSet::from_iter(lines)))
+        }
     }
 }
 
 #[test]
 fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
     for (cells, expected) in [
-        (["1,200", "35", "2,534"], Ok(vec![1_200, 35, 2_534])),
+        (["1,200", "35", "2,534"], Err(vec![2, 4])),
         (["1.234", "1.234.567", "5"], Ok(vec![1_234, 1_234_567, 5])),
         (["1,234", "1,000.00", "5"], Ok(vec![1_234, 1_000, 5])),
         (["1,000", "35,000", "2,000"], Err(vec![2, 3, 4])),
+        (["1,200", "1,234,567", "2500"], Err(vec![2])),
         (["1.234", "35", "2"], Err(vec![2])),
         (["1,200", "35", "2500"], Err(vec![2])),
         (["1,200", "35", "2,00"], Err(vec![2])),
@@ -230,48 +277,83 @@ fn a_mark_groups_thousands_only_if_the_rest_of_the_column_shows_it() {
 }
 
 #[test]
-fn three_decimal_places_are_not_taken_for_thousands_because_of_one_bare_row() {
-    let read = |delimiter: &str, cell| {
-        let text = format!("member|address|shares\na|@1|\"{cell}\"\nb|@2|10\n");
-        shares_of(&text.replace('|', delimiter))
+fn only_the_stated_totals_tell_a_decimal_mark_from_one_that_groups() {
+    for delimiter in [",", ";", "\t"] {
+        for mark in [",", "."] {
+            let with = |cell: &str| {
+                let text = format!("member|address|shares\na|@1|\"{cell}\"\nb|@2|10\n");
+                text.replace('_', mark).replace('|', delimiter)
+            };
+            let (whole, fraction) = (with("12_000"), with("12_500"));
+            assert_eq!([shares_of(&whole), shares_of(&fraction)], [Err(vec![2]), Err(vec![2])]);
+            assert_eq!(shares_stating(&whole, 2, 22), Some(vec![12, 10]));
+            assert_eq!(shares_stating(&whole, 2, 12_010), Some(vec![12_000, 10]));
+            assert_eq!(shares_stating(&whole, 3, 22), None);
+            assert_eq!(shares_stating(&fraction, 2, 12_510), Some(vec![12_500, 10]));
+            assert_eq!([22, 23].map(|sum| shares_stating(&fraction, 2, sum)), [None, None]);
+        }
+    }
+    let either = sheet("member;address;shares\na;@1;1,000\nb;@2;1.000\n");
+    assert!(matches!(read_stating(either.as_bytes(), 2, 1_001), Err(SheetErrors::Undecided(_))));
+}
+
+#[test]
+fn a_number_that_its_comma_may_have_cut_in_two_loads_only_as_the_totals_say() {
+    for (headings, cells, lines, meant) in [
+        ("shares,joined", ["1,200", "35", "2,500"], vec![2, 4], [1_200, 35, 2_500]),
+        ("shares,joined", ["1,200", "35,2019", "7"], vec![2], [1_200, 35, 7]),
+        ("shares,note", ["1,000,", "35,", "7,"], vec![2], [1_000, 35, 7]),
+        ("shares,note", ["1,000", "35,", "7,new"], vec![2], [1_000, 35, 7]),
+        ("shares,", ["1,200", "3,500", "7,000"], vec![2, 3, 4], [1_200, 3_500, 7_000]),
+        ("shares", ["1,234,567", "35", "7"], vec![2], [1_234_567, 35, 7]),
+        ("shares,branch", ["1,200", "35,104", "7,000"], vec![2, 3, 4], [1, 35, 7]),
+        ("shares,phone,note", ["500,,", "1,20,000,,", "20,,"], vec![3], [500, 120_000, 20]),
+        ("shares,phone,note", ["500", "1,20,000", "20"], vec![3], [500, 120_000, 20]),
+        ("shares,branch", ["1,200", "35,", "7,12"], vec![2], [1, 35, 7]),
+        ("shares,locker", ["1,200", "40,7", "25,1450"], vec![2], [1_200, 40, 25]),
+        ("shares,locker", ["1,200", "40,7", "25,1450"], vec![2], [1, 40, 25]),
+        ("shares,joined", ["500,2019", "300,2021", "1,200"], vec![4], [500, 300, 1_200]),
+        ("shares,capital", ["1,100", "20,2000", "30,3000"], vec![2], [1_100, 20, 30]),
+        ("shares,capital", ["5,125.00", "2,50.00", "100,2500.00"], vec![2], [5, 2, 100]),
+        ("shares,paid", ["1,200", "2,50.10", "100,2500.00"], vec![2], [1_200, 2, 100]),
+        ("shares,amount", ["1,200", "2,50.00", "100,2500.00"], vec![2], [1_200, 2, 100]),
+    ] {
+        let [a, b, c] = cells;
+        let text = format!("member,address,{headings}\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
+        assert_eq!(shares_of(&text), Err(lines), "{text}");
+        let sum = meant.iter().sum::<u64>().into();
+        assert_eq!(shares_stating(&text, 3, sum), Some(meant.into()), "{text}");
+        assert_eq!(shares_stating(&text, 3, sum + 1), None, "{text}");
+    }
+    for beside in ["\"200\"", "125.37", "2019", "50"] {
+        let text = format!("member,address,shares,paid\na,@1,5,{beside}\n");
+        assert_eq!(shares_of(&text), Ok(vec![5]), "{text}");
+    }
+    assert_eq!(shares_of("address,shares,member\n@1,5,101\n"), Ok(vec![5]));
+    assert_eq!(shares_of("member,address,paid,shares,note\na,@1,1,200,5,\n"), Err(vec![2]));
+}
+
+#[test]
+fn totals_are_checked_whenever_they_are_given() {
+    // Each row has a cut name and lacks its last cell, so no rule can fault this file.
+    let text = sheet("member,address,name,joined,shares,note\na,@1,Li, Al,2019,50\n");
+    let read = |members, total_shares| {
+        let options = Options { stated: Stated { members, total_shares }, ..Options::default() };
+        read_with(text.as_bytes(), &options, &[])
     };
-    for (delimiter, cell) in [(",", "12.000"), (";", "12,000"), ("\t", "12.000"), ("\t", "12,000")]
-    {
-        assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
-    }
-    for (delimiter, cell) in [(",", "12.500"), ("\t", "12.500")] {
-        assert_eq!(read(delimiter, cell), Err(vec![2]), "{delimiter:?} {cell}");
-    }
-    for (delimiter, cell) in [(",", "12,000"), (";", "12.000")] {
-        assert_eq!(read(delimiter, cell), Ok(vec![12_000, 10]));
+    assert!(read(Some(1), Some(2_019)).is_ok());
+    for (members, shares) in [(Some(1), Some(50)), (None, Some(50)), (Some(2), None)] {
+        let Err(SheetErrors::WrongTotals { found, .. }) = read(members, shares) else { panic!() };
+        assert_eq!(found, Totals { members: 1, shares: 2_019 });
     }
 }
 
 #[test]
-fn a_number_that_its_comma_cut_in_two_is_named_and_two_true_columns_are_read() {
-    for (headings, cells, expected) in [
-        ("shares,joined", ["1,200", "35", "2,500"], Err(vec![2, 4])),
-        ("shares,joined", ["1,200", "35,2019", "7"], Err(vec![2])),
-        ("shares,note", ["1,000,", "35,", "7,"], Err(vec![2])),
-        ("shares,note", ["1,000", "35,", "7,new"], Err(vec![2])),
-        ("shares,", ["1,200", "3,500", "7,000"], Err(vec![2, 3, 4])),
-        ("paid,shares,note", ["1,200,5,", "35,6,", "7,7,"], Err(vec![2])),
-        ("shares,branch", ["1,200", "35,104", "7,000"], Err(vec![2, 3, 4])),
-        ("shares,branch", ["1,\"200\"", "35,\"104\"", "7,\"000\""], Ok(vec![1, 35, 7])),
-        ("shares,phone,note", ["500,,", "1,20,000,,", "20,,"], Err(vec![3])),
-        ("shares,phone,note", ["500", "1,20,000", "20"], Err(vec![3])),
-        ("shares,branch", ["1,200", "35,", "7,12"], Err(vec![2])),
-        ("shares,branch", ["1,200", "3500,310", "7,12"], Ok(vec![1, 3500, 7])),
-        ("shares,joined", ["500,2019", "300,2021", "1,200"], Err(vec![4])),
-        ("shares,capital", ["5,125", "2,50", "3,75"], Ok(vec![5, 2, 3])),
-        ("shares,capital", ["1,200", "2,50", "100,2500"], Err(vec![2])),
-        ("shares,capital", ["5,125.00", "2,50.00", "100,2500.00"], Ok(vec![5, 2, 100])),
-        ("shares,paid", ["5,125.37", "2,150.01", "9,300.00"], Ok(vec![5, 2, 9])),
-        ("shares,paid", ["1,200", "2,50.10", "100,2500.00"], Err(vec![2])),
-    ] {
-        let [a, b, c] = cells;
-        let text = format!("member,address,{headings}\na,@1,{a}\nb,@2,{b}\nc,@3,{c}\n");
-        assert_eq!(shares_of(&text), expected, "{text}");
+fn one_total_alone_settles_no_doubt() {
+    let text = sheet("member;address;shares\na;@1;1,200\n");
+    for (members, total_shares) in [(Some(1), None), (None, Some(1_200))] {
+        let options = Options { stated: Stated { members, total_shares }, ..Options::default() };
+        assert!(matches!(read_with(text.as_bytes(), &options, &[]), Err(SheetErrors::Doubtful(_))));
     }
 }
 
@@ -285,9 +367,17 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
         ("", "a,@1,\"12", (2, broken("shares"))),
         ("", "\"a\"b,@1,2\n", (2, broken("member"))),
         ("", "1.23457E+11,@1,2\n", (2, Mistake::IdRounded("1.23457E+11".into()))),
-        ("", "a,@1,2\nb,,2\n", (3, Mistake::NoAddress)),
-        ("", "a,@1,2\n\nb\nc,@2,2\n", (4, Mistake::NoMember)),
-        ("", "a,@1,2\nTotal,,5\n", (3, Mistake::WrongTotal { written: 5, sum: 2 })),
+        (
+            "",
+            "a,@1,2\nb,1 Mill Lane,2\n",
+            (
+                3,
+                Mistake::Address(
+                    "1 Mill Lane".into(),
+                    "1 Mill Lane".parse::<Address>().unwrap_err(),
+                ),
+            ),
+        ),
     ] {
         let text = sheet(&format!("{above}member,address,shares\n{rows}"));
         assert_eq!(mistakes(text.as_bytes()), [expected], "{text}");
@@ -296,53 +386,128 @@ fn nothing_that_may_be_a_member_is_dropped_or_mended_in_silence() {
 }
 
 #[test]
-fn a_member_with_no_address_is_not_taken_for_a_subtotal() {
-    let with = |row: &str| {
-        sheet(&format!("name,member,address,shares\nAnn,1,@1,10\n{row},,10\nBob,3,@2,10\n"))
-    };
-    for member in ["Suma,2", "Suma Rao,2", "Total Fitness,m2", ",Suma Rao", ",Kim Sum"] {
-        assert_eq!(mistakes(with(member).as_bytes()), [(3, Mistake::NoAddress)], "{member}");
+fn a_row_with_no_address_is_skipped_only_if_the_stated_totals_leave_it_out() {
+    for row in [
+        "Suma,2,,10",
+        "Suma Rao,1,,10",
+        "Total Fitness,m2,,10",
+        ",Suma,,10",
+        ",Kim Sum,,10",
+        "Bea,2,,10",
+        "Grand total,-,,10",
+        ",Subtotal,1,10",
+        ",,Total,10",
+        ",,,10",
+        ",bea,,",
+    ] {
+        let text = format!("name,member,address,shares\nAnn,1,@1,10\n{row}\nBob,3,@2,10\n");
+        assert_eq!(doubts(sheet(&text).as_bytes()), [(3, Doubt::MayBeTotal)], "{row}");
+        assert_eq!(shares_stating(&text, 3, 30), None, "{row}");
+        assert_eq!(shares_stating(&text, 2, 20), Some(vec![10, 10]), "{row}");
     }
-    for total in ["Suma,", "Suma,1", "Grand total,-", ",Suma", ",Sum of shares", ",North Total"] {
-        assert_eq!(read(with(total).as_bytes()).map(|it| it.len()), Ok(2), "{total}");
+    let keyless = b"member,address,shares\na,,1\nb,,2\n";
+    assert_eq!(read(keyless), Err(SheetErrors::NoAddresses));
+}
+
+#[test]
+fn a_total_below_the_members_is_never_passed_over_wherever_its_row_states_it() {
+    for total in [
+        "Total,1245",
+        "Total,,1245,",
+        "Total,,,,,1245",
+        ",Total,1245,,17",
+        "Total shares: 1245",
+        "Total 1245 shares",
+        "\"Total: 3 members, 1245 shares\"",
+        "Summe Mitglieder,3,,",
+        "Yhteens\u{e4},,,1245",
+        // It equals the last part, and not the whole.
+        "Total,,,40",
+    ] {
+        let text =
+            format!("member,name,address,shares,paid\na,Al,@1,1200,9\nb,Bo,@2,40,8\n\n{total}\n");
+        assert_eq!(shares_of(&text), Err(vec![5]), "{total}");
+        assert_eq!(shares_stating(&text, 3, 1_245), None, "{total}");
+        assert_eq!(shares_stating(&text, 2, 1_240), Some(vec![1_200, 40]), "{total}");
     }
 }
 
 #[test]
-fn a_total_is_checked_wherever_its_row_states_it() {
-    let with = |total: &str| {
-        shares_of(&format!(
-            "member,name,address,shares,paid\na,Al,@1,1200,9\nb,Bo,@2,40,8\n{total}\n"
-        ))
-    };
-    for total in [
-        "Total,#",
-        "Total,,#,",
-        "Total,,,,,#",
-        ",Total,#,,17",
-        "Total shares: #",
-        "Total # shares",
-        "\"Total: 2 members, # shares\"",
-    ] {
-        assert_eq!(with(&total.replace('#', "1240")), Ok(vec![1_200, 40]), "{total}");
-        assert_eq!(with(&total.replace('#', "1245")), Err(vec![4]), "{total}");
+fn a_spreadsheets_error_is_no_id() {
+    for id in ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV", "#BEZUG!", "Err:502", "####"] {
+        let text = sheet(&format!("member,address,shares\n{id},@1,2\n"));
+        assert_eq!(mistakes(text.as_bytes()), [(2, Mistake::Flawed("member", Flaw::Error))]);
     }
-    for other in ["Total,,,,17", "Total members: 2", "Total at 31 March 2027", "Total"] {
-        assert_eq!(with(other), Ok(vec![1_200, 40]), "{other}");
+    for id in ["#1001", "#ABC", "'t Hart"] {
+        let text = sheet(&format!("member,address,shares\n{id},@1,2\n"));
+        assert_eq!(read(text.as_bytes()).unwrap()[0].id, id);
     }
-    assert_eq!(with("Total members: 3"), Err(vec![4]));
-    assert_eq!(shares_of("shares,address,member\n5,@1,a\n5,,Total\n"), Ok(vec![5]));
+}
+
+#[test]
+fn what_export_writes_is_read_back_unchanged() {
+    const PARTS: [&str; 21] = [
+        "+1555",
+        "1\u{a0}005",
+        "'",
+        "\"",
+        "=",
+        "@",
+        "-",
+        "#N/A",
+        ",",
+        ";",
+        "|",
+        " ",
+        "007",
+        "a",
+        "\u{eb}",
+        "Total",
+        "member",
+        "1.2E+11",
+        "Err:502",
+        "!",
+        "\u{200b}",
+    ];
+    for seed in 0..5_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut id = || {
+            String::from_iter(
+                (0..random.random_range(1..4)).map(|_| PARTS[random.random_range(0..PARTS.len())]),
+            )
+        };
+        let ids = BTreeSet::from_iter((0..4).map(|_| id()).filter(|id| check_name(id).is_ok()));
+        let member = |(n, id)| Member {
+            id,
+            address: Address([n; 32]),
+            shares: [1, 1, 5, 100, 1_200][random.random_range(0..5)],
+        };
+        let members = Vec::from_iter((0..).zip(ids).map(member));
+        let total: u128 = members.iter().map(|it| u128::from(it.shares)).sum();
+        let decimals = [0, 2, 3, 6, 18][random.random_range(0..5)];
+        let price = random.random_range(1..300) * 10u128.pow(decimals.into());
+        let amount = Amount(total * price + random.random_range(0..3));
+        let row =
+            |it: &Member| Row { member: it.clone(), amount: share_of(amount, it.shares, total) };
+        let Ok(dividend) = Dividend::of_rows(amount, members.iter().map(row).collect()) else {
+            continue;
+        };
+        let mut csv = Vec::new();
+        dividend.write_csv(decimals, &mut csv).unwrap();
+        assert_eq!(read(&csv), Ok(members), "{}", String::from_utf8_lossy(&csv));
+    }
 }
 
 #[test]
 fn the_users_own_headings_come_before_the_usual_ones() {
     let text = sheet("Nr.;Member;Address;Konto;Anteile\n007;Al;1 Mill Lane;@1;12\n");
     let named = |names: [&str; 3]| {
-        let layout = Layout { columns: names.map(|name| Some(name.into())), worksheet: None };
-        read_with(text.as_bytes(), &layout, &[])
+        let options =
+            Options { columns: names.map(|name| Some(name.into())), ..Options::default() };
+        read_with(text.as_bytes(), &options, &[])
     };
     assert_eq!(named(["nr", "Konto", "ANTEILE"]).unwrap(), clean()[..1]);
-    assert_eq!(named(["nr", "Konto", "nr"]), Err(SheetErrors::SharedColumn("shares")));
+    assert_eq!(named(["nr", "Konto", "nr"]), Err(TableError::SharedColumn("shares").into()));
 }
 
 #[test]
@@ -377,9 +542,59 @@ fn workbook(worksheets: impl IntoIterator<Item = Worksheet>) -> Vec<u8> {
 fn a_workbook_gives_the_members_that_its_owner_sees() {
     assert_eq!(read(&workbook([Worksheet::new(), worksheet("Now")])), Ok(clean()));
     let both = workbook([worksheet("Then"), worksheet("Now")]);
-    assert_eq!(read(&both), Err(SheetErrors::SeveralWorksheets(vec!["Then".into(), "Now".into()])));
-    let layout = Layout { worksheet: Some("now".into()), ..Layout::default() };
-    assert_eq!(read_with(&both, &layout, &[]), Ok(clean()));
+    assert_eq!(
+        read(&both),
+        Err(TableError::SeveralWorksheets(vec!["Then".into(), "Now".into()]).into())
+    );
+    let options = Options { worksheet: Some("now".into()), ..Options::default() };
+    assert_eq!(read_with(&both, &options, &[]), Ok(clean()));
+}
+
+#[test]
+fn members_outside_the_list_are_not_left_out_in_silence() {
+    let third = ["1003".into(), sheet("@3"), "5".into()];
+    let other = |hidden, row: &[String]| {
+        let mut other = Worksheet::new();
+        other.set_name("South").unwrap().set_hidden(hidden).write_row(0, 0, row).unwrap();
+        workbook([worksheet("North"), other])
+    };
+    let mut beside = worksheet("North");
+    beside.write_row(3, 5, &third).unwrap();
+    let unread = Doubt::UnreadWorksheet("South".into());
+    for (book, doubt) in [
+        (other(false, &third), (1, unread.clone())),
+        (other(true, &third), (1, unread)),
+        (workbook([beside]), (4, Doubt::UnreadAddress)),
+    ] {
+        assert_eq!(doubts(&book), [doubt]);
+        assert!(matches!(read_stating(&book, 3, 1_234_584), Err(SheetErrors::WrongTotals { .. })));
+        assert_eq!(read_stating(&book, 2, 1_234_579), Ok(clean()));
+    }
+    let named = Options { worksheet: Some("North".into()), ..Options::default() };
+    assert_eq!(read_with(&other(false, &third), &named, &[]), Ok(clean()));
+    assert_eq!(read(&other(false, &["Chair".into(), sheet("@1"), "2027".into()])), Ok(clean()));
+    assert_eq!(read(&other(false, &["Treasury".into(), sheet("@3")])), Ok(clean()));
+    assert_eq!(shares_of("member,address,shares,,,\na,@1,5,b,@2,6\n"), Err(vec![2]));
+    assert_eq!(shares_of("member,address,shares,proxy\na,@1,5,@2\nb,@2,6,\n"), Ok(vec![5, 6]));
+}
+
+#[test]
+fn an_id_in_a_format_that_shows_just_its_digits_is_read() {
+    let id = |format| {
+        let mut worksheet = worksheet("Now");
+        worksheet.write_with_format(3, 1, 1_001, &Format::new().set_num_format(format)).unwrap();
+        read(&workbook([worksheet])).ok().map(|members| members[0].id.clone())
+    };
+    for plain in ["0_ ", r"0_);[Red]\(0\)", "0;[Red]0", "###0", "[$-409]General", r"0\ ", "[Blue]#"]
+    {
+        assert_eq!(id(plain).as_deref(), Some("1001"), "{plain}");
+    }
+    assert_eq!(id("000000_ ").as_deref(), Some("001001"));
+    for other in
+        ["#,##0", "0.00", "00-00", r"\M0", "[$\u{20ac}-407]0", "[>9]00000;0", "0%", "00 00", ";;;"]
+    {
+        assert_eq!(id(other), None, "{other}");
+    }
 }
 
 #[test]
@@ -411,11 +626,11 @@ fn a_formula_counts_only_if_it_was_computed() {
     assert_eq!(mistakes(&with(&[(3, 3, "0")])), [uncomputed(4, "shares")]);
     let linked = with(&[(7, 1, ""), (7, 2, ""), (7, 3, "")]);
     assert_eq!(mistakes(&linked), ["member", "address", "shares"].map(|it| uncomputed(8, it)));
-    assert_eq!(read(&with(&[(3, 3, "12"), (3, 4, "0"), (5, 4, "0"), (6, 3, "0")])), Ok(clean()));
+    assert_eq!(read(&with(&[(3, 3, "12"), (3, 4, "0"), (5, 4, "0")])), Ok(clean()));
     let mut counted = worksheet("Now");
     counted.write(5, 1, "Total").unwrap().write(5, 2, Formula::new("=COUNTA(C4:C5)")).unwrap();
     counted.write(5, 3, Formula::new("=SUM(D4:D5)")).unwrap();
-    assert_eq!(read(&workbook([counted])), Ok(clean()));
+    assert_eq!(read_stating(&workbook([counted]), 2, 1_234_579), Ok(clean()));
 }
 
 /// The workbook as `program` saves it if it computes nothing.
@@ -433,7 +648,7 @@ fn saved_by(program: &str, workbook: &[u8]) -> Vec<u8> {
 }
 
 #[test]
-fn the_zeros_that_libreoffice_kept_are_refused_and_those_that_were_computed_are_read() {
+fn a_formula_whose_saved_result_is_zero_needs_the_totals_whichever_program_saved_it() {
     let shares = |program, results: [&str; 2]| {
         let mut worksheet = worksheet("Now");
         for (row, result) in (3..).zip(results) {
@@ -441,9 +656,13 @@ fn the_zeros_that_libreoffice_kept_are_refused_and_those_that_were_computed_are_
         }
         saved_by(program, &workbook([worksheet]))
     };
-    let uncomputed = [4, 5].map(|line| (line, Mistake::Flawed("shares", Flaw::Uncomputed)));
-    assert_eq!(mistakes(&shares("Calc", ["0", "0"])), uncomputed);
-    assert_eq!(read(&shares("Calc", ["0", "5"])).unwrap()[0].shares, 0);
+    for program in ["Calc", "xl"] {
+        assert_eq!(doubts(&shares(program, ["0", "0"])), [4, 5].map(|at| (at, Doubt::ZeroFormula)));
+        let stale = shares(program, ["0", "5"]);
+        assert_eq!(doubts(&stale), [(4, Doubt::ZeroFormula)]);
+        assert!(read_stating(&stale, 2, 17).is_err());
+        assert_eq!(read_stating(&stale, 2, 5).unwrap()[0].shares, 0);
+    }
 }
 
 #[test]
@@ -456,6 +675,16 @@ fn a_workbook_with_any_bit_flipped_is_read_right_or_refused() {
             assert_eq!(members, clean(), "byte {at}");
         }
     }
+}
+
+/// Whether the sheet loads with no totals stated. With the true ones it must be as right.
+fn is_read_right_or_refused(text: &str, members: &[Member]) -> bool {
+    let sum = members.iter().map(|it| u128::from(it.shares)).sum();
+    let (plain, stated) =
+        (read(text.as_bytes()), read_stating(text.as_bytes(), members.len() as u64, sum));
+    [&plain, &stated].into_iter().flatten().for_each(|found| assert_eq!(found, members, "{text}"));
+    assert!(stated.is_ok() || plain.is_err(), "{text}");
+    plain.is_ok()
 }
 
 /// The rows that were typed by hand have ditto marks or a bare `1,200`, and end at their last value.
@@ -486,10 +715,7 @@ fn a_saved_sheet_with_rows_added_by_hand_is_read_right_or_refused() {
             let row = cells.join(",");
             text = text + if index >= 3 { row.trim_end_matches(',') } else { &row } + "\n";
         }
-        if let Ok(found) = read(text.as_bytes()) {
-            assert_eq!(found, members, "{text}");
-            read_right += 1;
-        }
+        read_right += usize::from(is_read_right_or_refused(&text, &members));
     }
     assert!(read_right > 1_000, "{read_right}");
 }
@@ -523,10 +749,7 @@ fn a_sheet_with_slips_in_any_order_of_columns_is_read_right_or_refused() {
             };
             text += &(columns.iter().map(cell).collect::<Vec<_>>().join(",") + end + "\n");
         }
-        if let Ok(found) = read(text.as_bytes()) {
-            assert_eq!(found, members, "{text}");
-            read_right += 1;
-        }
+        read_right += usize::from(is_read_right_or_refused(&text, &members));
     }
     assert!(read_right > 1_000, "{read_right}");
 }

@@ -5,6 +5,7 @@ some number that could not end another". Here all of that holds, by 50.00 and 25
 digits counts as such a number, so a column with decimals never does, and any member with under 1,000 shares
 and an amount from 100.00 to 999.99 stops the sheet. The message advises writing `5,125.00` without its comma.
 --control divides the amounts by 100, so that none has three digits before its point.
+`5,125.00` may be one number, so the totals are stated for the sheet that is not an export.
 """
 
 from harness.addresses import sheet, someone
@@ -24,6 +25,7 @@ texts = {
 refused = []
 for name, text in texts.items():
     (WORK / name).write_text(text)
-    if net.run("treasury", "import", treasury, WORK / name, "--dry-run").returncode:
+    totals = ("--members", "3", "--total-shares", "107") if name == "capital.csv" else ()
+    if net.run("treasury", "import", treasury, WORK / name, "--dry-run", *totals).returncode:
         refused.append(name)
 verdict(refused, f"well-formed sheets were refused: {refused}", "both were read")

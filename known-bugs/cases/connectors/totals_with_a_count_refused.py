@@ -3,6 +3,7 @@
 docs/sheets.md: "A row of totals with no result is skipped." That holds only if the formula is under the
 shares. With `Total | =COUNTA(...) | =SUM(...)`, the row is taken for a member whose address has no result,
 before its label is looked at. Release 96606b1 reads the file. --control leaves the count out.
+A row of totals may be a member, so the totals are stated.
 """
 
 import openpyxl
@@ -21,5 +22,5 @@ for row in (
 ):
     book.worksheets[0].append(row)
 book.save(file := WORK / "members.xlsx")
-done = net.run("treasury", "import", treasury, file, "--dry-run")
+done = net.run("treasury", "import", treasury, file, "--dry-run", "--members", 2, "--total-shares", 12)
 verdict(done.returncode, "the row of totals stopped the sheet", "it was read")

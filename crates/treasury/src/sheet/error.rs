@@ -5,46 +5,43 @@ use std::mem::discriminant;
 
 use marrowgate_types::{Address, ParseAddressError};
 
-use super::{BadShares, Flaw, MAX_TITLE_ROWS};
-use crate::{BadName, Cause, Former};
+use super::{BadNumber, Doubts, Flaw, Stated, TableError};
+use crate::table::quoted;
+use crate::{BadName, Cause, Former, Totals};
 
 /// How many rows with one kind of mistake are spelt out, and how many stretches of further lines.
-const ROWS_SHOWN: usize = 5;
+pub(super) const ROWS_SHOWN: usize = 5;
 const STRETCHES_SHOWN: usize = 20;
+
+pub(super) const NO_KEY_YET: &str = "For a member who has no key yet, make one to hold for them with \
+    `marrowgate key new FILE`, and put its address here";
 
 /// Why a sheet cannot be used.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum SheetErrors {
-    #[error("this workbook cannot be read ({0}): save it as .xlsx with no password, or as CSV")]
-    Workbook(String),
-    #[error("this workbook is damaged ({0}): use another copy of it")]
-    Damaged(String),
-    #[error("name one of the workbook's worksheets with --worksheet: it has {0:?}")]
-    NoWorksheet(Vec<String>),
-    #[error("the worksheets {0:?} each list members: name the whole list with --worksheet")]
-    SeveralWorksheets(Vec<String>),
-    #[error(
-        "no row among the first {MAX_TITLE_ROWS} names the columns member, address and shares: \
-         the closest lacks {}, and has [{}]. Rename the columns, or name yours with {}",
-        .missing.join(" and "),
-        .headings.iter().take(20).map(|it| quoted(it)).collect::<Vec<_>>().join(", "),
-        .missing.iter().map(|it| format!("--{it}-column")).collect::<Vec<_>>().join(" and "),
-    )]
-    NoHeader { missing: Vec<&'static str>, headings: Vec<String> },
-    #[error(
-        "line {line}: two columns could be {column}: rename or remove one, or name one with \
-         --{column}-column"
-    )]
-    RepeatedColumn { line: usize, column: &'static str },
-    #[error("the column for {0} is also that of something else: give each its own")]
-    SharedColumn(&'static str),
-    #[error("the sheet is empty")]
-    Empty,
+    #[error(transparent)]
+    Table(#[from] TableError),
     #[error("the sheet has a header but no members")]
     NoMembers,
+    #[error("no row below the header has an address. {NO_KEY_YET}")]
+    NoAddresses,
     #[error("the sheet has mistakes:{}", summary(.0))]
     BadRows(Vec<BadRow>),
+    #[error(
+        "the sheet can be read in two ways:{0}\nCorrect these rows, or state the totals from your own \
+         records with --members N --total-shares S. The reading that matches both is then loaded"
+    )]
+    Doubtful(Doubts),
+    #[error(
+        "you stated {stated}, but the sheet gives {} members with {} shares: look for missing or \
+         changed rows{}{doubts}",
+        .found.members, .found.shares,
+        if .doubts.is_empty() { "" } else { ". No other reading of these rows matches either:" },
+    )]
+    WrongTotals { stated: Stated, found: Totals, doubts: Doubts },
+    #[error("two readings of the sheet have the stated totals, so correct these rows:{0}")]
+    Undecided(Doubts),
 }
 
 /// One mistake in one row.
@@ -68,13 +65,8 @@ impl fmt::Display for BadRow {
 pub enum Mistake {
     #[error("the {0} cell is empty")]
     Empty(&'static str),
-    #[error(
-        "the address cell is empty. For a member who has no key yet, make one to hold for them with \
-         `marrowgate key new FILE`, and put its address here. A row of totals begins with \"Total\""
-    )]
+    #[error("the address cell is empty. {NO_KEY_YET}")]
     NoAddress,
-    #[error("the row has neither an address nor shares: complete it or delete it")]
-    NoMember,
     #[error("the {0} cell {1}")]
     Flawed(&'static str, Flaw),
     #[error("member {} is not UTF-8: save the sheet as \"CSV UTF-8\" or .xlsx", quoted(.0))]
@@ -95,23 +87,10 @@ pub enum Mistake {
     )]
     RetiredAddress(Former),
     #[error("shares {}: {}", quoted(.0), .1)]
-    Shares(String, BadShares),
-    #[error(
-        "{0} may be two cells, or one number that its comma cut in two. If it is two cells, save the \
-         sheet as .xlsx or with semicolons. If it is one number, write it without the comma"
-    )]
-    SplitNumber(String),
+    Shares(String, BadNumber),
     #[error("the row has more cells than the header: put quotes around cells that hold a {0:?}")]
     TooManyCells(char),
-    #[error(
-        "the row has more cells than line {other_line}, so its shares may be the number further right: \
-         put quotes around cells that hold a {delimiter:?}, and give every row as many cells"
-    )]
-    ShiftedShares { delimiter: char, other_line: usize },
-    #[error(
-        "a quotation mark swallows the cells or rows that follow it: close it or remove it. A cell of \
-         several lines cannot hold an address"
-    )]
+    #[error("a quotation mark swallows the cells or rows that follow it: close it or remove it")]
     OpenQuote,
     #[error(
         "a quoted cell begins and ends with {0:?}, so its quotes may be ditto marks: spell the cells \
@@ -120,11 +99,6 @@ pub enum Mistake {
     Dittos(char),
     #[error("this member stands above the header: move the header from line {0} to the top")]
     AboveHeader(usize),
-    #[error(
-        "this row of totals has {written} shares, but the members hold {sum}: look for missing or \
-         changed rows, then correct or delete it"
-    )]
-    WrongTotal { written: u64, sum: u128 },
 }
 
 impl Mistake {
@@ -144,12 +118,6 @@ fn undoing(cause: Cause) -> &'static str {
     } else {
         "undo a mistaken import with --restore"
     }
-}
-
-/// The start of a cell, with escapes so that it cannot drive a terminal.
-fn quoted(cell: &str) -> String {
-    let start = &cell[..cell.floor_char_boundary(100)];
-    format!("{start:?}{}", if start == cell { "" } else { "…" })
 }
 
 /// The first rows with each kind of mistake, and the lines of the others.

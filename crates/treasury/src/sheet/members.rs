@@ -1,213 +1,209 @@
-//! Sorts a table's rows into members, totals and notes, and checks each.
+//! One reading of a table's rows as members, with its mistakes and its doubts.
 
 use std::collections::HashMap;
 
 use marrowgate_types::Address;
 use unicode_normalization::UnicodeNormalization;
 
-use super::header::{COLUMNS, Header};
-use super::row::{Flaw, Row, resembles_address};
-use super::shares::{self, BadShares, Marks};
-use super::split::Splits;
-use super::text::DELIMITERS;
-use super::{BadRow, Mistake, SheetErrors};
+use super::{BadRow, COLUMNS, Doubt, Doubts, Mistake, Options, SheetErrors, TableError};
+use crate::export::Recogniser;
+use crate::table::number::{self, DECIMAL_MARKS, Marks};
+use crate::table::{DELIMITERS, Flaw, Header, Row, Table, shape, unescape};
 use crate::{Former, Member, check_name};
 
-/// The words that mark a row of totals.
+/// Words that label a row of totals. They only ever raise a doubt, since they are also names.
 const TOTALS: [&str; 12] = [
     "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale", "totalt", "suma",
     "summa", "somme",
 ];
-/// Those that are also people's names.
-const NAMES: [&str; 3] = ["sum", "suma", "summa"];
 
-pub(super) struct Members<'a> {
-    header: Header,
+/// One way to read a whole sheet. None mixes two ways, since among the many mixtures some wrong
+/// one might have the right sum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reading {
+    /// Each cell stands under its heading, and the mark of `1,200` or `1.200` groups thousands.
+    AsWritten,
+    /// This mark is a decimal one, so `12.000` is twelve.
+    DecimalMark(char),
+    /// Wherever shares could have been cut in two by their comma, they were.
+    Joined,
+}
+
+impl Reading {
+    /// The further readings that could be loaded. The other doubts have none: their second reading
+    /// has a member or a value that the sheet does not give.
+    pub(super) fn others_for(doubts: &Doubts) -> Vec<Self> {
+        let others = doubts.iter().filter_map(|(_, doubt)| match doubt {
+            Doubt::Mark { mark, .. } => Some(Self::DecimalMark(*mark)),
+            Doubt::SplitNumber(_) => Some(Self::Joined),
+            _ => None,
+        });
+        let mut others: Vec<_> = others.collect();
+        others.dedup();
+        others
+    }
+}
+
+pub(super) struct Outcome {
+    pub(super) members: Result<Vec<Member>, SheetErrors>,
+    pub(super) doubts: Doubts,
+}
+
+pub(super) fn read(
+    table: &mut Table<'_, 3>,
+    reading: Reading,
+    options: &Options,
+    retired: &[Former],
+) -> Result<Outcome, TableError> {
+    let header = table.header.clone();
+    let mut members = Members {
+        reading,
+        delimiter: table.delimiter(),
+        retired: retired.iter().map(|it| (it.address, it)).collect(),
+        good: Vec::new(),
+        bad_rows: Vec::new(),
+        doubts: Doubts::default(),
+        id_lines: HashMap::new(),
+        address_lines: HashMap::new(),
+        marks: Marks::default(),
+        export: Recogniser::new(header.row.filled()),
+        has_unlike_lengths: false,
+        unread_addresses: Vec::new(),
+        notes: Vec::new(),
+        last_member_line: header.row.line,
+        header,
+    };
+    table.visit_rows(|row| members.add(&row))?;
+    if options.worksheet.is_none() {
+        table.visit_other_worksheets(|name, row| members.add_unread(name, &row))?;
+    }
+    Ok(members.finish())
+}
+
+struct Members<'a> {
+    reading: Reading,
+    header: Header<3>,
+    /// Only a CSV file has one.
+    delimiter: Option<char>,
     retired: HashMap<Address, &'a Former>,
     good: Vec<Member>,
     bad_rows: Vec<BadRow>,
+    doubts: Doubts,
     id_lines: HashMap<String, usize>,
     address_lines: HashMap<Address, usize>,
-    /// Only a CSV file has any.
-    splits: Option<Splits>,
     marks: Marks,
-    /// Shares such as `1,200`, which only the whole column can explain: the line and the cell.
-    doubtful: Vec<(usize, String)>,
-    totals: Vec<Total>,
-    /// The lines since the last member that hold neither an address nor shares.
+    export: Recogniser,
+    /// Whether some member's row has more or fewer cells than the header.
+    has_unlike_lengths: bool,
+    /// The addresses in other columns, with their lines. A mistyped one is `None`.
+    unread_addresses: Vec<(usize, Option<Address>)>,
+    /// The lines since the last member that hold only text.
     notes: Vec<usize>,
     last_member_line: usize,
-    /// The other columns in which the first member has a number, and which may have their own totals.
-    numeric_columns: Option<Vec<usize>>,
 }
 
-struct Total {
-    line: usize,
-    members_above: usize,
-    /// What may be the sum of the shares. There is at least one.
-    numbers: Vec<u64>,
-    /// Whether it may be the number of members instead.
-    may_count: bool,
-}
-
-impl<'a> Members<'a> {
-    pub(super) fn new(header: Header, delimiter: Option<char>, retired: &'a [Former]) -> Self {
-        Self {
-            last_member_line: header.row.line,
-            header,
-            retired: retired.iter().map(|it| (it.address, it)).collect(),
-            good: Vec::new(),
-            bad_rows: Vec::new(),
-            id_lines: HashMap::new(),
-            address_lines: HashMap::new(),
-            splits: delimiter.map(Splits::new),
-            marks: Marks::new(delimiter),
-            doubtful: Vec::new(),
-            totals: Vec::new(),
-            notes: Vec::new(),
-            numeric_columns: None,
-        }
-    }
-
+impl Members<'_> {
     /// Takes each row in turn, the titles and the header too.
-    pub(super) fn add(&mut self, row: &Row) {
+    fn add(&mut self, row: &Row) {
         let [id, address, shares] = self.header.positions.map(|at| row.value(at));
-        let [lacks_id, lacks_address, lacks_shares] =
-            self.header.positions.map(|at| row.flaw(at) == Some(Flaw::Uncomputed));
+        let is_uncomputed = |at| row.flaw(at) == Some(Flaw::Uncomputed);
+        let [lacks_id, lacks_address, lacks_shares] = self.header.positions.map(is_uncomputed);
+        let is_labelled_total = || row.filled().any(|cell| has_word(cell, &TOTALS));
+        let is_blank = || !row.filled().any(|cell| cell.contains(char::is_alphanumeric));
         if row.line < self.header.row.line {
             if resembles_member(row) {
                 self.refuse(row.line, Mistake::AboveHeader(self.header.row.line));
             }
-        } else if row.swallows_cells
-            || self.splits.as_ref().is_some_and(|it| it.joins_rows(&self.header, row))
-        {
+        } else if row.swallows_cells {
             self.refuse(row.line, Mistake::OpenQuote);
-        } else if (lacks_id || lacks_address) && !self.is_labelled_total(row) {
-            self.add_member(row);
-        } else if row.filled().next().is_none() || self.header.is_repeated_by(row) {
-        } else if resembles_address(address) {
-            self.add_member(row);
-        } else if self.is_labelled_total(row) || (id.is_empty() && address.is_empty()) {
-            self.add_total(row);
-        } else if address.is_empty() && shares.is_empty() && !lacks_shares && !resembles_member(row)
+        } else if resembles_address(address)
+            || resembles_member(row)
+            || ((lacks_id || lacks_address) && !is_labelled_total())
         {
-            self.notes.push(row.line);
-        } else {
             self.add_member(row);
+        } else if is_blank() || self.header.is_repeated_by(row) {
+        } else if address.contains(char::is_alphabetic) && !id.is_empty() && !is_labelled_total() {
+            self.add_member(row);
+        } else if !shares.is_empty()
+            || lacks_shares
+            || lacks_address
+            || row.filled().any(|cell| number::parse(cell, None).is_ok())
+            || (is_labelled_total() && row.filled().any(|cell| cell.contains(char::is_numeric)))
+        {
+            self.doubts.add(row.line, Doubt::MayBeTotal);
+        } else {
+            self.notes.push(row.line);
         }
     }
 
-    pub(super) fn finish(mut self) -> Result<Vec<Member>, SheetErrors> {
+    /// Takes a row of another worksheet, once all members are known.
+    fn add_unread(&mut self, worksheet: &str, row: &Row) {
+        let is_unlisted = |address: &str| !self.is_listed(address.parse().ok());
+        if resembles_member(row) && row.filled().flat_map(addresses_in).any(is_unlisted) {
+            self.doubts.add(row.line, Doubt::UnreadWorksheet(worksheet.into()));
+        }
+    }
+
+    fn is_listed(&self, address: Option<Address>) -> bool {
+        address.is_some_and(|address| self.address_lines.contains_key(&address))
+    }
+
+    fn finish(mut self) -> Outcome {
         // What stands straight below the last member may be a member whose row was cut short.
         self.notes.retain(|&line| line == self.last_member_line + 1);
-        self.refuse_notes();
-        for (line, cell) in std::mem::take(&mut self.doubtful) {
-            if !self.marks.group_thousands_in(&cell) {
-                self.refuse(line, Mistake::Shares(cell, BadShares::Ambiguous));
+        self.doubt_notes();
+        for (line, address) in std::mem::take(&mut self.unread_addresses) {
+            if !self.is_listed(address) {
+                self.doubts.add(line, Doubt::UnreadAddress);
             }
         }
-        let splits = self.splits.take().map(|it| it.finish(&self.header)).unwrap_or_default();
-        // A split cell explains whatever else seems wrong with its row.
-        self.bad_rows.retain(|bad| splits.binary_search_by_key(&bad.line, |it| it.line).is_err());
-        self.bad_rows.extend(splits);
-        if self.bad_rows.is_empty() {
-            self.bad_rows = self.wrong_totals();
-        }
-        if !self.bad_rows.is_empty() {
-            self.bad_rows.sort_by_key(|bad| bad.line);
-            return Err(SheetErrors::BadRows(self.bad_rows));
-        }
-        if self.good.is_empty() { Err(SheetErrors::NoMembers) } else { Ok(self.good) }
+        let grouping = DECIMAL_MARKS.map(|it| self.marks.prove_grouping_by(it).then_some(it));
+        self.doubts.dismiss(|doubt| match doubt {
+            Doubt::Mark { mark, .. } => grouping.contains(&Some(*mark)),
+            Doubt::SplitNumber(_) => self.export.is_export() && !self.has_unlike_lengths,
+            Doubt::ShiftedShares(_) => !self.has_unlike_lengths,
+            _ => false,
+        });
+        let members = match (self.bad_rows.is_empty(), self.good.is_empty()) {
+            (false, _) => Err(SheetErrors::BadRows(self.bad_rows)),
+            (true, true) if self.doubts.is_empty() => Err(SheetErrors::NoMembers),
+            (true, true) => Err(SheetErrors::NoAddresses),
+            (true, false) => Ok(self.good),
+        };
+        Outcome { members, doubts: self.doubts }
     }
 
     fn refuse(&mut self, line: usize, mistake: Mistake) {
         self.bad_rows.push(BadRow { line, mistake });
     }
 
-    fn refuse_notes(&mut self) {
-        let bad = self.notes.drain(..).map(|line| BadRow { line, mistake: Mistake::NoMember });
-        self.bad_rows.extend(bad);
-    }
-
-    /// The label is the first cell that is filled, or the one after shares that come first.
-    fn is_labelled_total(&self, row: &Row) -> bool {
-        let others = (0..row.cells.len()).filter(|&at| at != self.header.positions[2]);
-        let label = others.map(|at| row.value(at)).find(|cell| !cell.is_empty());
-        label.into_iter().chain(row.filled().next()).any(|cell| has_word(cell, &TOTALS))
-            && !self.has_members_id(row)
-    }
-
-    /// Whether a row has shares, and an id that is neither a total's label nor its count of members.
-    /// Checking its sum would not do: a member's shares may equal those above.
-    fn has_members_id(&self, row: &Row) -> bool {
-        let [id, _, shares] = self.header.positions.map(|at| row.value(at));
-        if shares.is_empty() || !id.contains(char::is_alphanumeric) {
-            return false;
-        }
-        if has_word(id, &TOTALS) {
-            let capitalised = id.split_whitespace().filter(|it| it.starts_with(char::is_uppercase));
-            return has_word(id, &NAMES) && capitalised.count() > 1;
-        }
-        let since = self.totals.last().map_or(0, |it| it.members_above);
-        !id.parse().is_ok_and(|count| [self.good.len(), self.good.len() - since].contains(&count))
-    }
-
-    fn add_total(&mut self, row: &Row) {
-        let (line, members_above) = (row.line, self.good.len());
-        if row.value(self.header.positions[2]).is_empty() && !resembles_member(row) {
-            if !self.is_labelled_total(row) {
-                return self.notes.push(line);
-            }
-            let is_other_total = |at| self.numeric_columns.iter().flatten().any(|&it| it == at);
-            let cells = (0..row.cells.len()).filter(|&at| !is_other_total(at));
-            let numbers: Vec<_> = cells.flat_map(|at| figures(row.value(at))).collect();
-            let (is_stated, may_count) = (!numbers.is_empty(), numbers.len() == 1);
-            let total = Total { line, members_above, numbers, may_count };
-            return self.totals.extend(is_stated.then_some(total));
-        }
-        match self.cell(row, 2).and_then(|cell| self.shares(line, cell)) {
-            Ok(shares) => {
-                let numbers = vec![shares];
-                self.totals.push(Total { line, members_above, numbers, may_count: false });
-            }
-            Err(mistake) => self.refuse(line, mistake),
-        }
-    }
-
-    /// A total is that of all the members, or of those since the last total.
-    fn wrong_totals(&self) -> Vec<BadRow> {
-        let sum = |members: &[Member]| members.iter().map(|it| u128::from(it.shares)).sum();
-        let (all, mut from): (u128, _) = (sum(&self.good), 0);
-        let wrong = self.totals.iter().filter(|total| {
-            let part = &self.good[std::mem::replace(&mut from, total.members_above)..from];
-            let counts = [self.good.len(), part.len()].map(|count| count as u128);
-            let is_right = |number: u128| {
-                [all, sum(part)].contains(&number) || (total.may_count && counts.contains(&number))
-            };
-            !total.numbers.iter().any(|&number| is_right(number.into()))
-        });
-        let mistake = |total: &Total| {
-            let written = total.numbers.iter().copied().max().unwrap_or_default();
-            Mistake::WrongTotal { written, sum: all }
-        };
-        wrong.map(|total| BadRow { line: total.line, mistake: mistake(total) }).collect()
+    fn doubt_notes(&mut self) {
+        self.notes.drain(..).for_each(|line| self.doubts.add(line, Doubt::MayBeTotal));
     }
 
     fn add_member(&mut self, row: &Row) {
-        let line = row.line;
-        self.refuse_notes();
+        let (line, [_, address, shares]) = (row.line, self.header.positions);
+        self.doubt_notes();
         self.last_member_line = line;
-        self.numeric_columns.get_or_insert_with(|| {
+        // A cut to the left of the address would have moved the address.
+        let may_be_cut = self.delimiter == Some(',') && shares > address;
+        let joined = may_be_cut.then(|| shape::with_number_joined(row, shares)).flatten();
+        let joined = joined.filter(|joined| !joined.value(self.header.positions[0]).is_empty());
+        if let Some(joined) = &joined {
+            self.doubts.add(line, Doubt::SplitNumber(joined.value(shares).into()));
+        }
+        let row = joined.as_ref().filter(|_| self.reading == Reading::Joined).unwrap_or(row);
+        if let Some(delimiter) = self.delimiter {
+            self.check_shape(row, delimiter, joined.is_some());
+        }
+        if resembles_address(row.value(address)) {
             let others = (0..row.cells.len()).filter(|at| !self.header.positions.contains(at));
-            others.filter(|&at| is_figure(row.value(at))).collect()
-        });
-        if let Some(splits) = &mut self.splits {
-            splits.add(&self.header, row);
+            let others = others.flat_map(|at| addresses_in(row.value(at)));
+            self.unread_addresses.extend(others.map(|it| (line, it.parse().ok())));
         }
         let id = self.cell(row, 0).and_then(|cell| self.new_id(line, cell));
         let address = self.cell(row, 1).and_then(|cell| self.new_address(line, cell));
-        let shares = self.cell(row, 2).and_then(|cell| self.shares(line, cell));
-        match (id, address, shares) {
+        match (id, address, self.cell(row, 2).and_then(|cell| self.shares(row, cell))) {
             (Ok(id), Ok(address), Ok(shares)) => self.good.push(Member { id, address, shares }),
             (id, address, shares) => {
                 let mistakes = [id.err(), address.err(), shares.err()].into_iter().flatten();
@@ -216,28 +212,70 @@ impl<'a> Members<'a> {
         }
     }
 
+    /// Looks for cells of a CSV file that may have moved. The address is in its place, so only those
+    /// to its right can have. Totals cannot show a wrong id, so an id that may have moved is refused.
+    fn check_shape(&mut self, row: &Row, delimiter: char, may_be_cut: bool) {
+        let (line, width, named) = (row.line, row.cells.len(), self.header.row.cells.len());
+        let [id, address, shares] = self.header.positions;
+        let (last, is_filled) = (id.max(address).max(shares), |at| !row.value(at).is_empty());
+        self.has_unlike_lengths |= width != named;
+        if id > address && (id + 1..=id + width.saturating_sub(named)).any(is_filled) {
+            self.refuse(line, Mistake::TooManyCells(delimiter));
+        } else if (named..width).any(is_filled) && !may_be_cut {
+            self.doubts.add(line, Doubt::ExtraCells(delimiter));
+        }
+        if shape::first_dittos(row, delimiter).is_some_and(|at| at <= last) {
+            self.refuse(line, Mistake::Dittos(delimiter));
+        }
+        let hides_address = |cell: &str| cell.contains('\n') && addresses_in(cell).next().is_some();
+        if shape::may_join_rows(row, delimiter, last + 1) || row.filled().any(hides_address) {
+            self.doubts.add(line, Doubt::JoinedRows);
+        }
+        let is_other_number = |at| at != shares && number::parse(row.value(at), None).is_ok();
+        if shares > address + 1 && (address + 1..width).any(is_other_number) {
+            self.doubts.add(line, Doubt::ShiftedShares(delimiter));
+        }
+    }
+
     /// The value of one of [`COLUMNS`].
     fn cell<'r>(&self, row: &'r Row, column: usize) -> Result<&'r str, Mistake> {
-        let (at, name) = (self.header.positions[column], COLUMNS[column]);
+        let (at, (name, _)) = (self.header.positions[column], COLUMNS[column]);
         match (row.flaw(at), row.value(at)) {
             (Some(Flaw::Formatted), value) if name == "shares" => Ok(value),
             (Some(flaw), _) => Err(Mistake::Flawed(name, flaw)),
+            (None, _) if name == "member" && row.zero_formulas.contains(&at) => {
+                Err(Mistake::Flawed(name, Flaw::Uncomputed))
+            }
             (None, "") if name == "address" => Err(Mistake::NoAddress),
             (None, "") => Err(Mistake::Empty(name)),
             (None, value) => Ok(value),
         }
     }
 
-    fn shares(&mut self, line: usize, cell: &str) -> Result<u64, Mistake> {
-        let reading = shares::parse(cell).map_err(|why| Mistake::Shares(cell.into(), why))?;
-        self.marks.add(cell, reading);
-        if reading.is_doubtful {
-            self.doubtful.push((line, cell.into()));
+    fn shares(&mut self, row: &Row, cell: &str) -> Result<u64, Mistake> {
+        let at = self.header.positions[2];
+        let mark = if let Reading::DecimalMark(mark) = self.reading { Some(mark) } else { None };
+        let number = number::parse(cell, mark).map_err(|why| Mistake::Shares(cell.into(), why))?;
+        self.marks.add(cell, number);
+        self.export.add(number.value, row.value(at + 1));
+        if let Some(mark) = number.doubtful_mark {
+            self.doubts.add(row.line, Doubt::Mark { cell: cell.into(), mark });
         }
-        Ok(reading.shares)
+        if row.zero_formulas.contains(&at) {
+            self.doubts.add(row.line, Doubt::ZeroFormula);
+        }
+        Ok(number.value)
     }
 
     fn new_id(&mut self, line: usize, cell: &str) -> Result<String, Mistake> {
+        let digits;
+        let cell = if number::is_formatted(cell) {
+            let number = number::parse(cell, None).map_err(|_| Mistake::IdRounded(cell.into()))?;
+            digits = number.value.to_string();
+            &digits
+        } else {
+            unescape(cell)
+        };
         // Programs differ in how they store an accent, and the same id must stay the same member.
         let id: String = if cell.is_ascii() { cell.into() } else { cell.nfc().collect() };
         if id.contains(char::REPLACEMENT_CHARACTER) {
@@ -245,10 +283,6 @@ impl<'a> Members<'a> {
         }
         if let Err(why) = check_name(&id) {
             return Err(Mistake::Id(id, why));
-        }
-        // An id such as 12E4 is no rounded number: every program writes those with a mark or a sign.
-        if id.contains(['.', ',', '+']) && shares::is_scientific(&id) {
-            return Err(Mistake::IdRounded(id));
         }
         let first_line = *self.id_lines.entry(id.clone()).or_insert(line);
         if first_line == line { Ok(id) } else { Err(Mistake::RepeatedId { id, first_line }) }
@@ -268,6 +302,15 @@ impl<'a> Members<'a> {
     }
 }
 
+/// Whether the text is meant as an address, even a mistyped one.
+fn resembles_address(text: &str) -> bool {
+    text.len() > 40 && text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("mg1"))
+}
+
+fn addresses_in(cell: &str) -> impl Iterator<Item = &str> {
+    cell.split(|c: char| !c.is_alphanumeric()).filter(|word| resembles_address(word))
+}
+
 /// Whether the row has an address and two more values, in any order and with any delimiter. A title
 /// may name the treasury's address, but then has less.
 fn resembles_member(row: &Row) -> bool {
@@ -279,19 +322,4 @@ fn resembles_member(row: &Row) -> bool {
 
 fn has_word(cell: &str, words: &[&str]) -> bool {
     cell.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|it| words.contains(&it))
-}
-
-fn is_figure(cell: &str) -> bool {
-    cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
-}
-
-/// The whole numbers that a cell of a total states, as in `Total: 5 members, 3,746 shares`. Without a
-/// colon it states at most one, since `Total at 31 March 2027` states none.
-fn figures(cell: &str) -> Vec<u64> {
-    let parts = match cell.split_once([':', '=']) {
-        Some((_, rest)) => rest.split(char::is_alphabetic).collect(),
-        None => vec![cell],
-    };
-    let digits = parts.into_iter().map(|part| part.trim_matches(|c: char| !c.is_ascii_digit()));
-    digits.filter_map(|part| shares::parse(part).ok()).map(|reading| reading.shares).collect()
 }

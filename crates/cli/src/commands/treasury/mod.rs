@@ -13,6 +13,7 @@ mod reserve;
 mod review;
 mod rows;
 mod sheet;
+mod sheet_file;
 mod trial;
 
 use anyhow::Context;

@@ -1,13 +1,8 @@
 //! `create` and `import`: from a member sheet to the register.
 
-use std::path::PathBuf;
-
 use anyhow::Context;
 use marrowgate_client::api::Level;
-use marrowgate_treasury::sheet::Layout;
-use marrowgate_treasury::{
-    self as treasury, BadMembers, Decision, Difference, Former, ImportPlan, Member,
-};
+use marrowgate_treasury::{self as treasury, BadMembers, Decision, Difference, ImportPlan};
 use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
@@ -17,28 +12,10 @@ use super::govern::{Wish, check_own_approvals};
 use super::notes::Notes;
 use super::reserve::Reservation;
 use super::review::{self, Consent};
+use super::sheet_file::{Ask, Sheet};
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs};
-
-#[derive(clap::Args)]
-struct Sheet {
-    /// ALL the members, as CSV or .xlsx with the columns member, address and shares
-    #[arg(value_name = "SHEET")]
-    path: PathBuf,
-    /// The heading of the column of ids, if it is not "member"
-    #[arg(long, value_name = "HEADING")]
-    member_column: Option<String>,
-    /// The heading of the column of addresses, if it is not "address"
-    #[arg(long, value_name = "HEADING")]
-    address_column: Option<String>,
-    /// The heading of the column of shares, if it is not "shares"
-    #[arg(long, value_name = "HEADING")]
-    shares_column: Option<String>,
-    /// The worksheet to read, if several list members
-    #[arg(long, value_name = "NAME")]
-    worksheet: Option<String>,
-}
 
 #[derive(clap::Args)]
 pub(super) struct Create {
@@ -63,8 +40,11 @@ pub(super) struct Import {
     wait: WaitArgs,
 }
 
-pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> anyhow::Result<()> {
-    let members = read(&sheet, &[])?;
+pub(super) async fn create(
+    Create { mut sheet, wait }: Create,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let members = sheet.read(Ask::Always)?;
     let plan = ImportPlan::first(&members)?;
     let session = Session::open(global, &wait).await?;
     treasury::check_payable(&session.client, &members).await.context("nothing was sent")?;
@@ -88,8 +68,8 @@ pub(super) async fn create(Create { sheet, wait }: Create, global: &Global) -> a
     notes.print(global)
 }
 
-pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> {
-    let members = read(&args.sheet, &[])?;
+pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<()> {
+    let members = args.sheet.read(Ask::InDoubt)?;
     let client = args.wait.connect(global).await?.at(Level::Confirmed);
     let reader = Reader::open(&client, args.treasury).await?;
     let replaced = if args.restore { Replaced::Restore } else { Replaced::Refuse };
@@ -105,7 +85,7 @@ pub(super) async fn import(args: Import, global: &Global) -> anyhow::Result<()> 
     }
     if let Err(treasury::Error::BadMembers(BadMembers::Retired(retired))) = &plan {
         // Only the sheet knows the lines.
-        read(&args.sheet, retired)?;
+        args.sheet.check_retired(retired)?;
     }
     let mut notes = Notes::default();
     notes.add("treasury", args.treasury.to_string());
@@ -148,36 +128,12 @@ pub(super) async fn approve(desk: &Desk<'_>, call: Call, plan: &ImportPlan) -> a
     })
 }
 
-fn read(sheet: &Sheet, retired: &[Former]) -> anyhow::Result<Vec<Member>> {
-    let name = sheet.path.display();
-    let bytes = std::fs::read(&sheet.path).with_context(|| format!("cannot read {name}"))?;
-    let columns = [&sheet.member_column, &sheet.address_column, &sheet.shares_column];
-    let layout = Layout { columns: columns.map(Clone::clone), worksheet: sheet.worksheet.clone() };
-    treasury::sheet::read_with(&bytes, &layout, retired)
-        .with_context(|| format!("nothing was sent, because of {name}"))
-}
-
 fn sender<'a>(session: &'a Session) -> Sender<'a> {
     Sender { client: &session.client, signer: &session.signer, wait: session.wait() }
 }
 
 fn remedy(treasury: Treasury, sheet: &Sheet) -> String {
-    let mut words = vec![quoted(&sheet.path.to_string_lossy())];
-    for (option, value) in [
-        ("member-column", &sheet.member_column),
-        ("address-column", &sheet.address_column),
-        ("shares-column", &sheet.shares_column),
-        ("worksheet", &sheet.worksheet),
-    ] {
-        words.extend(value.as_deref().map(|value| format!("--{option}={}", quoted(value))));
-    }
-    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, words.join(" "))
-}
-
-/// `word` as a shell takes it whole.
-fn quoted(word: &str) -> String {
-    let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./".contains(c));
-    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+    format!("resume with `marrowgate treasury import {} {}`", treasury.fund, sheet.arguments())
 }
 
 fn stopped(treasury: Treasury, sheet: &Sheet) -> String {
@@ -229,25 +185,5 @@ pub(super) fn describe(summary: Summary, notes: &mut Notes) {
         let (loaded, chunks) = (import.loaded, import.chunks);
         let remedy = "an officer must run `marrowgate treasury import` with the sheet";
         notes.text.add("half loaded", format_args!("{loaded} of {chunks} chunks: {remedy}"));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_command_that_resumes_an_import_reads_the_sheet_as_the_first_did() {
-        let sheet = Sheet {
-            path: "Ann's list.xlsx".into(),
-            member_column: Some("No.".into()),
-            address_column: Some("Wallet".into()),
-            shares_column: Some("Shares 2027".into()),
-            worksheet: Some("B".into()),
-        };
-        let fund = Address([1; 32]);
-        let remedy = remedy(Treasury { fund, register: fund, ballots: fund }, &sheet);
-        let words = r"'Ann'\''s list.xlsx' --member-column=No. --address-column=Wallet --shares-column='Shares 2027' --worksheet=B`";
-        assert!(remedy.ends_with(words), "{remedy}");
     }
 }

@@ -3,17 +3,20 @@
 use csv::StringRecord;
 
 /// A row that is not blank, or that may not be.
-#[derive(Debug, Default)]
-pub(super) struct Row {
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Row {
     /// The line on which it begins, or its number in a worksheet, from 1.
-    pub(super) line: usize,
-    pub(super) cells: StringRecord,
+    pub(crate) line: usize,
+    pub(crate) cells: StringRecord,
     /// The cells whose text may not be what was meant, by column. That matters only if they are read.
-    pub(super) flaws: Vec<(usize, Flaw)>,
+    pub(crate) flaws: Vec<(usize, Flaw)>,
+    /// The columns of a workbook's row that hold a formula whose saved result is 0. A program that
+    /// computes nothing saves that too.
+    pub(crate) zero_formulas: Vec<usize>,
     /// The columns of a CSV file's row that are in quotes.
-    pub(super) quoted: Vec<usize>,
-    /// Whether a quotation mark has made one cell of what may be several, or of several rows.
-    pub(super) swallows_cells: bool,
+    pub(crate) quoted: Vec<usize>,
+    /// Whether a quotation mark that is left open has made one cell of several, or of several rows.
+    pub(crate) swallows_cells: bool,
 }
 
 /// Why a cell's text cannot be trusted.
@@ -28,7 +31,7 @@ pub enum Flaw {
     Rounded,
     #[error("holds a date or a truth value: enter what was meant as text")]
     OtherType,
-    #[error("holds a formula's error")]
+    #[error("holds a spreadsheet's error, such as #N/A: enter what was meant")]
     Error,
     #[error(
         "holds a formula with no result: recalculate the workbook in a spreadsheet, and save it, \
@@ -41,23 +44,31 @@ pub enum Flaw {
 
 impl Row {
     /// The value in a column, which is empty past the row's end.
-    pub(super) fn value(&self, column: usize) -> &str {
+    pub(crate) fn value(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", value)
     }
 
     /// The values that are not empty.
-    pub(super) fn filled(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn filled(&self) -> impl Iterator<Item = &str> {
         self.cells.iter().map(value).filter(|value| !value.is_empty())
     }
 
-    pub(super) fn flaw(&self, column: usize) -> Option<Flaw> {
-        self.flaws.iter().find(|(at, _)| *at == column).map(|(_, flaw)| *flaw)
+    pub(crate) fn flaw(&self, column: usize) -> Option<Flaw> {
+        let noted = self.flaws.iter().find(|(at, _)| *at == column).map(|(_, flaw)| *flaw);
+        noted.or_else(|| is_error(self.value(column)).then_some(Flaw::Error))
     }
 }
 
-/// Whether the text is meant as an address, even a mistyped one.
-pub(super) fn resembles_address(text: &str) -> bool {
-    text.len() > 40 && text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("mg1"))
+/// Whether the text is what a spreadsheet shows for a formula that fails, in any language, or for a
+/// number that is too wide for its column.
+pub(super) fn is_error(text: &str) -> bool {
+    /// `#N/A` and its translations. Every other error ends in a mark.
+    const NOT_AVAILABLE: [&str; 10] =
+        ["N/A", "N/B", "N/D", "NV", "I/T", "YOK", "Н/Д", "Δ/Υ", "HIÁNYZIK", "NENÍ_K_DISPOZICI"];
+    match text.strip_prefix('#') {
+        Some(name) => name.ends_with(['!', '?', '#']) || NOT_AVAILABLE.contains(&name),
+        None => text.strip_prefix("Err:").is_some_and(super::number::is_digits),
+    }
 }
 
 /// Removes spaces, also the invisible ones that come with pasting from a web page.

@@ -1,15 +1,23 @@
-//! The rows of a CSV file.
+//! The rows of a CSV file, and how text is kept from running as a formula in one.
 
-use super::row::{Flaw, Row, resembles_address};
+use std::borrow::Cow;
 
-pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
+use super::number::is_formatted;
+use super::row::is_error;
+use super::{Flaw, Row};
 
-pub(super) fn decode(bytes: &[u8]) -> String {
+pub(crate) const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// The text, with every line ending in `\n`.
+pub(super) fn decode(bytes: &[u8]) -> Cow<'_, str> {
     let text = match encoding_rs::UTF_8.decode(bytes) {
-        (_, encoding, true) if encoding == encoding_rs::UTF_8 => decode_legacy(bytes),
-        (text, ..) => text.into_owned(),
+        (_, encoding, true) if encoding == encoding_rs::UTF_8 => decode_legacy(bytes).into(),
+        (text, ..) => text,
     };
-    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+    if !(text.starts_with('\u{feff}') || text.contains('\r')) {
+        return text;
+    }
+    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n").into()
 }
 
 /// Bytes that are not UTF-8 are unknown, but for the two with which Windows groups digits.
@@ -63,7 +71,8 @@ fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
         if is_quoted {
             let is_broken = !(is_closed && unquoted.trim_ascii().is_empty());
             let cell = row.cells.get(column).unwrap_or_default();
-            row.swallows_cells |= swallows_cells(cell, is_broken, delimiter.into());
+            row.swallows_cells |=
+                is_broken && cell.trim_end_matches('\n').contains([delimiter.into(), '\n']);
             row.flaws.extend(is_broken.then_some((column, Flaw::BrokenQuote)));
             row.quoted.push(column);
         }
@@ -74,11 +83,26 @@ fn examine_quotes(row: &mut Row, mut rest: &[u8], delimiter: u8) {
     }
 }
 
-/// Whether the quotes around `cell` may be two stray marks with other cells between them. Two that
-/// look like a pair give themselves away by a member's address, or [as ditto marks](super::split).
-fn swallows_cells(cell: &str, is_broken: bool, delimiter: char) -> bool {
-    let ends = [delimiter, '\n'];
-    let has_address = || cell.split(|c: char| !c.is_alphanumeric()).any(resembles_address);
-    (is_broken && cell.trim_end_matches('\n').contains(ends))
-        || (cell.contains('\n') && has_address())
+/// A cell that no spreadsheet runs as a formula.
+///
+/// A CSV library would quote only for commas, but some spreadsheets split at semicolons and tabs too.
+pub(crate) fn escape(text: &str) -> Cow<'_, str> {
+    let mark = if needs_apostrophe(text) { "'" } else { "" };
+    if mark.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_. /".contains(c)) {
+        return text.into();
+    }
+    format!("\"{mark}{}\"", text.replace('"', "\"\"")).into()
+}
+
+/// The text without the apostrophe that [`escape`] put before it. That of `'t Hart` stays.
+pub(crate) fn unescape(value: &str) -> &str {
+    value
+        .strip_prefix('\'')
+        .filter(|text| !text.is_empty() && needs_apostrophe(text))
+        .unwrap_or(value)
+}
+
+/// Whether the text could be taken for a formula, or for what a spreadsheet has made of a value.
+fn needs_apostrophe(text: &str) -> bool {
+    !text.starts_with(char::is_alphanumeric) || is_error(text) || is_formatted(text)
 }

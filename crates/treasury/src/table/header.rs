@@ -1,0 +1,99 @@
+//! Finds the row that names the columns.
+
+use super::{Row, TableError};
+
+/// A column to look for.
+pub(crate) struct Column<'a> {
+    /// Its usual heading, which also names it in messages and options.
+    pub(crate) name: &'static str,
+    /// Other headings that can only mean it, as [`plain`] writes them.
+    pub(crate) also: &'static [&'static str],
+    /// The heading that the user has named instead of all those.
+    pub(crate) chosen: Option<&'a str>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Header<const N: usize> {
+    pub(crate) row: Row,
+    /// Where each column is.
+    pub(crate) positions: [usize; N],
+}
+
+impl<const N: usize> Header<N> {
+    /// The header of each table that has one, given the first rows of each. At least one has.
+    pub(super) fn find_all<T>(
+        tables: impl IntoIterator<Item = (T, Vec<Row>)>,
+        columns: &[Column<'_>; N],
+    ) -> Result<Vec<(T, Self)>, TableError> {
+        let names = columns.each_ref().map(|column| column.name);
+        let (mut found, mut closest) = (Vec::new(), (names.to_vec(), Vec::new()));
+        for (table, rows) in tables {
+            for row in rows {
+                let matches = columns.each_ref().map(|column| candidates(&row, column));
+                let lacks = names.into_iter().zip(&matches).filter(|(_, at)| at.is_empty());
+                let missing: Vec<_> = lacks.map(|(name, _)| name).collect();
+                if missing.is_empty() {
+                    found.push((table, Self::new(row, names, &matches)?));
+                    break;
+                }
+                let headings: Vec<_> = row.filled().map(str::to_owned).collect();
+                if (missing.len(), closest.1.len()) < (closest.0.len(), headings.len()) {
+                    closest = (missing, headings);
+                }
+            }
+        }
+        match closest {
+            _ if !found.is_empty() => Ok(found),
+            (_, headings) if headings.is_empty() => Err(TableError::Empty),
+            (missing, headings) => {
+                Err(TableError::NoHeader { wanted: names.to_vec(), missing, headings })
+            }
+        }
+    }
+
+    fn new(
+        row: Row,
+        names: [&'static str; N],
+        matches: &[Vec<usize>; N],
+    ) -> Result<Self, TableError> {
+        let positions = matches.each_ref().map(|at| at[0]);
+        for (index, column) in names.into_iter().enumerate() {
+            if matches[index].len() > 1 {
+                return Err(TableError::RepeatedColumn { line: row.line, column });
+            }
+            if positions[..index].contains(&positions[index]) {
+                return Err(TableError::SharedColumn(column));
+            }
+        }
+        Ok(Self { row, positions })
+    }
+
+    /// Whether `row` is the header again, as at the top of each page of a report.
+    pub(crate) fn is_repeated_by(&self, row: &Row) -> bool {
+        self.positions.iter().all(|&at| row.value(at).eq_ignore_ascii_case(self.row.value(at)))
+    }
+}
+
+/// The cells of `row` that could name the column. Only the user can choose among them.
+fn candidates(row: &Row, column: &Column<'_>) -> Vec<usize> {
+    let cells = |is_match: &dyn Fn(&str) -> bool| -> Vec<usize> {
+        (0..row.cells.len()).filter(|&at| is_match(row.value(at))).collect()
+    };
+    let chosen = column.chosen;
+    let name = chosen.unwrap_or(column.name).trim().to_lowercase();
+    let exact = cells(&|heading| heading.to_lowercase() == name);
+    if chosen.is_some() && !exact.is_empty() {
+        return exact;
+    }
+    let (name, also) = (plain(&name), if chosen.is_some() { &[] } else { column.also });
+    cells(&|heading| {
+        let heading = plain(heading);
+        !heading.is_empty() && (heading == name || also.contains(&&*heading))
+    })
+}
+
+/// A heading without capitals, spaces or punctuation. "Shares %" stays apart from "Shares".
+fn plain(heading: &str) -> String {
+    let kept = heading.chars().filter(|&c| c.is_alphanumeric() || c == '%');
+    kept.flat_map(char::to_lowercase).collect()
+}

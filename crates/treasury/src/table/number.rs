@@ -1,0 +1,153 @@
+//! Reads a whole number as any locale's spreadsheet writes it.
+//!
+//! `1,200` has two meanings by itself. Only another cell of its column that can be written in just
+//! one way, such as `1,234,567`, leaves it one.
+
+use unicode_normalization::UnicodeNormalization;
+
+/// Why a cell is not a whole number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadNumber {
+    #[error("it cannot be negative")]
+    Negative,
+    #[error("it must be a whole number, and this has a fraction")]
+    Fractional,
+    #[error("scientific notation may have lost digits: format the column as a plain number")]
+    Scientific,
+    #[error("the number is too large")]
+    TooLarge,
+    #[error("this is not a number")]
+    NotANumber,
+}
+
+pub(crate) const DECIMAL_MARKS: [char; 2] = ['.', ','];
+
+/// What a cell says.
+#[derive(Clone, Copy)]
+pub(crate) struct Number {
+    pub(crate) value: u64,
+    /// The mark of a cell like `1,200`, whose `value` holds only if that groups thousands.
+    pub(crate) doubtful_mark: Option<char>,
+}
+
+/// What the cells that have one meaning show of each of [`DECIMAL_MARKS`] in their column.
+#[derive(Default)]
+pub(crate) struct Marks {
+    groups: [bool; 2],
+    divides: [bool; 2],
+    /// Some cell of a thousand or more is not grouped by either mark.
+    has_ungrouped: bool,
+}
+
+impl Marks {
+    pub(crate) fn add(&mut self, cell: &str, number: Number) {
+        if is_digits(cell) {
+            self.has_ungrouped |= number.value >= 1_000;
+        } else if number.doubtful_mark.is_none() {
+            self.has_ungrouped |= cell.contains(is_plain_separator);
+            for (at, mark) in DECIMAL_MARKS.into_iter().enumerate() {
+                let divides = read_with(cell, mark).is_some() || is_scientific(cell);
+                self.divides[at] |= cell.contains(mark) && divides;
+                self.groups[at] |= cell.contains(mark) && !divides;
+            }
+        }
+    }
+
+    /// Whether some cell shows that `mark` groups thousands, and none speaks against it.
+    pub(crate) fn prove_grouping_by(&self, mark: char) -> bool {
+        let own = usize::from(mark == DECIMAL_MARKS[1]);
+        self.groups[own] && !(self.divides[own] || self.groups[1 - own] || self.has_ungrouped)
+    }
+}
+
+/// In a cell like `1,200` the mark is taken to group thousands, unless it is `decimal_mark`.
+pub(crate) fn parse(cell: &str, decimal_mark: Option<char>) -> Result<Number, BadNumber> {
+    let sure = |value| Number { value, doubtful_mark: None };
+    if is_digits(cell) {
+        return cell.parse().map(sure).map_err(|_| BadNumber::TooLarge);
+    }
+    // An East Asian keyboard types full-width digits and marks.
+    if cell.chars().all(|c| ('\u{ff01}'..='\u{ff19}').contains(&c)) && !cell.is_empty() {
+        return parse(&String::from_iter(cell.nfkc()), decimal_mark);
+    }
+    if cell.starts_with(['-', '\u{2212}', '(']) || cell.ends_with('-') {
+        return Err(BadNumber::Negative);
+    }
+    let cell = cell.strip_prefix('+').unwrap_or(cell);
+    if is_scientific(cell) {
+        return parse(&without_exponent(cell).ok_or(BadNumber::Scientific)?, None);
+    }
+    match DECIMAL_MARKS.map(|mark| read_with(cell, mark)) {
+        [Some(by_point), Some(by_comma)] if by_point != by_comma => {
+            let (mark, divided, grouped) = if cell.contains('.') {
+                ('.', by_point, by_comma)
+            } else {
+                (',', by_comma, by_point)
+            };
+            let value = if decimal_mark == Some(mark) { divided? } else { grouped? };
+            Ok(Number { value, doubtful_mark: Some(mark) })
+        }
+        [by_point, by_comma] => by_point.or(by_comma).ok_or(BadNumber::NotANumber)?.map(sure),
+    }
+}
+
+/// Whether only a spreadsheet's format for numbers writes such text: `1.2E+11`, or `1 005` with a
+/// no-break space. `12E4` is none, since every program writes those with a mark or a sign.
+pub(crate) fn is_formatted(text: &str) -> bool {
+    (text.contains(['.', ',', '+']) && is_scientific(text))
+        || (text.contains(['\u{a0}', '\u{202f}']) && ungrouped(text).is_some())
+}
+
+fn is_scientific(cell: &str) -> bool {
+    cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
+}
+
+/// The whole number, if the cell spells out every digit of it, as `1.20E+02` does.
+fn without_exponent(cell: &str) -> Option<String> {
+    let (digits, exponent) = cell.split_once(['e', 'E'])?;
+    let (whole, fraction) = digits.split_once(DECIMAL_MARKS).unwrap_or((digits, ""));
+    let (moved, rest) = fraction.split_at_checked(exponent.parse().ok()?)?;
+    rest.bytes().all(|digit| digit == b'0').then(|| format!("{whole}{moved}"))
+}
+
+/// The cell's meaning if `mark` is the decimal mark, or `None` if it is then no number.
+fn read_with(cell: &str, mark: char) -> Option<Result<u64, BadNumber>> {
+    let (whole, fraction) = cell.split_once(mark).unwrap_or((cell, "0"));
+    let digits = ungrouped(whole).filter(|_| is_digits(fraction))?;
+    if fraction.bytes().any(|digit| digit != b'0') {
+        return Some(Err(BadNumber::Fractional));
+    }
+    Some(digits.parse().map_err(|_| BadNumber::TooLarge))
+}
+
+/// Whether the text is a whole number if its commas group thousands.
+pub(crate) fn is_grouped(text: &str) -> bool {
+    read_with(text, '.').is_some_and(|number| number != Err(BadNumber::Fractional))
+}
+
+/// The digits of a whole number that is plain, or grouped in threes or in the Indian way.
+fn ungrouped(whole: &str) -> Option<String> {
+    let Some(separator) = whole.chars().find(|c| !c.is_ascii_digit()) else {
+        return is_digits(whole).then(|| whole.to_owned());
+    };
+    let groups: Vec<&str> = whole.split(separator).collect();
+    let [first, middle @ .., last] = &groups[..] else { return None };
+    let all_of = |length| middle.iter().all(|group| group.len() == length);
+    let grouped = (is_plain_separator(separator) || DECIMAL_MARKS.contains(&separator))
+        && groups.iter().all(|group| is_digits(group))
+        && first.len() <= 3
+        && !first.starts_with('0')
+        && (all_of(3) || all_of(2))
+        && last.len() == 3;
+    grouped.then(|| groups.concat())
+}
+
+/// Whether it can group thousands, and is a decimal mark nowhere.
+fn is_plain_separator(c: char) -> bool {
+    c.is_whitespace() || "'\u{2019}".contains(c)
+}
+
+pub(crate) fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
