@@ -73,7 +73,7 @@ impl Certified {
         if certificate.phase >= Phase::Confirm {
             raise(&mut self.confirmed, certificate);
             let counts = backed || !committee.is_thin() || certificate.phase == Phase::Finalize;
-            if counts && certificate.signatures.len() >= committee.final_quorum() {
+            if counts && certificate.vote_count() >= committee.final_quorum() {
                 raise(&mut self.anchor, certificate);
                 // Rule 5: a final quorum of finalize votes makes the block final.
                 if certificate.phase == Phase::Finalize {

@@ -90,10 +90,7 @@ impl Tally {
     ) -> Option<Certificate> {
         let votes = self.votes.iter().filter_map(|votes| votes.get(&(block.round, phase)));
         let votes = votes.filter(|vote| vote.block == block);
-        (votes.clone().count() >= quorum).then(|| Certificate {
-            phase,
-            block,
-            signatures: votes.map(|vote| (vote.voter, vote.signature)).collect(),
-        })
+        (votes.clone().count() >= quorum)
+            .then(|| Certificate::new(phase, block, votes.map(|vote| (vote.voter, vote.signature))))
     }
 }

@@ -41,7 +41,7 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
         batches,
     });
     let (subject, signatures) = (block.reference(Hash::ZERO), vec![(producer, Signature::ZERO)]);
-    let certificate = Arc::new(Certificate { phase: Phase::Finalize, block: subject, signatures });
+    let certificate = Arc::new(Certificate::new(Phase::Finalize, subject, signatures));
     let (proof, vote) = (Some(certificate.clone()), certificate.votes().next().unwrap());
     let entry = Some(consensus::Entry::Certified(certificate.clone()));
     let proposal =

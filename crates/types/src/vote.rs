@@ -83,6 +83,9 @@ fn statement(chain: ChainId, phase: Phase, block: &BlockRef) -> Statement {
 }
 
 /// Votes of one phase on one block, by distinct producers.
+///
+/// How it holds their signatures is private, so that a more compact form changes only this file
+/// and the clients in other languages.
 #[derive(
     Debug,
     Clone,
@@ -102,7 +105,7 @@ pub struct Certificate {
     /// The subject of every vote.
     pub block: BlockRef,
     /// The voters in ascending order, each with its signature.
-    pub signatures: Vec<(ProducerId, Signature)>,
+    signatures: Vec<(ProducerId, Signature)>,
 }
 
 /// Why a certificate proves nothing.
@@ -120,7 +123,28 @@ pub enum BadCertificate {
 }
 
 impl Certificate {
-    /// The votes that it is made of.
+    /// Joins the signatures of voters, which must come in ascending order. Nothing is checked
+    /// until the certificate is [verified](Self::verify).
+    pub fn new(
+        phase: Phase,
+        block: BlockRef,
+        signatures: impl IntoIterator<Item = (ProducerId, Signature)>,
+    ) -> Self {
+        Self { phase, block, signatures: signatures.into_iter().collect() }
+    }
+
+    /// Who voted.
+    pub fn voters(&self) -> impl Iterator<Item = ProducerId> + Clone + '_ {
+        self.signatures.iter().map(|&(voter, _)| voter)
+    }
+
+    /// How many voted.
+    pub fn vote_count(&self) -> usize {
+        self.signatures.len()
+    }
+
+    /// The votes that it is made of, each of which could stand as proof of a double vote. Where
+    /// [`Self::voters`] is enough, use that: a more compact form may not keep single votes.
     pub fn votes(&self) -> impl Iterator<Item = Vote> + '_ {
         let (phase, block) = (self.phase, self.block);
         self.signatures.iter().map(move |&(voter, signature)| Vote {

@@ -34,7 +34,7 @@ fn certificate(committee: &Committee, voters: &[u8]) -> Certificate {
         let voter = ProducerId(seed.into());
         (voter, Vote::sign(committee.chain(), phase, block, voter, &key(seed)).signature)
     };
-    Certificate { phase, block, signatures: voters.iter().map(sign).collect() }
+    Certificate::new(phase, block, voters.iter().map(sign))
 }
 
 #[test]

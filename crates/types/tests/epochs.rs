@@ -41,8 +41,7 @@ fn a_certificate_counts_only_with_the_votes_of_its_blocks_epoch() {
         let signatures = (0..).map(ProducerId).zip(keys).map(|(id, it)| {
             (id, Vote::sign(genesis.chain(), Phase::Finalize, block, id, &key(it)).signature)
         });
-        let certificate =
-            Certificate { phase: Phase::Finalize, block, signatures: signatures.collect() };
+        let certificate = Certificate::new(Phase::Finalize, block, signatures);
         certificate.verify_final(both.voters(&block))
     };
     assert_eq!([verdict(10, old), verdict(11, new)], [Ok(()), Ok(())]);

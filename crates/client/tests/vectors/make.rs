@@ -208,14 +208,16 @@ fn certify(
 ) -> Certificate {
     let block = BlockRef { round: Round(99), height, hash: BlockHash([5; 32]), state_root };
     let vote = |&index: &u8| Vote::sign(chain, phase, block, ProducerId(index.into()), &key(index));
-    let signatures = voters.iter().map(vote).map(|vote| (vote.voter, vote.signature)).collect();
-    Certificate { phase, block, signatures }
+    let signatures = voters.iter().map(vote).map(|vote| (vote.voter, vote.signature));
+    Certificate::new(phase, block, signatures)
 }
 
 fn certificates(chain: ChainId) -> Vec<(String, Certificate, bool)> {
     let of = |chain, phase, voters: &[u8]| certify(chain, phase, Height(7), Hash([6; 32]), voters);
     let by = |voters: &[u8]| of(chain, Phase::Finalize, voters);
     let confirms = of(chain, Phase::Confirm, &[0, 1, 2]);
+    let mut renamed = confirms.clone();
+    renamed.phase = Phase::Finalize;
     let mut moved = by(&[0, 1, 2]);
     moved.block.state_root = Hash::ZERO;
     let cases = [
@@ -225,12 +227,8 @@ fn certificates(chain: ChainId) -> Vec<(String, Certificate, bool)> {
         ("a voter twice", by(&[0, 1, 1]), false),
         ("out of order", by(&[1, 0, 2]), false),
         ("a stranger", by(&[0, 1, 4]), false),
-        ("confirm votes", confirms.clone(), false),
-        (
-            "confirm votes called finalize",
-            Certificate { phase: Phase::Finalize, ..confirms },
-            false,
-        ),
+        ("confirm votes", confirms, false),
+        ("confirm votes called finalize", renamed, false),
         ("another chain", of(ChainId::ZERO, Phase::Finalize, &[0, 1, 2]), false),
         ("another root", moved, false),
     ];

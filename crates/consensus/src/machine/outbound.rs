@@ -102,7 +102,7 @@ impl Consensus {
         for proof in missing {
             if !self.fetching.contains(&proof.block.hash) {
                 self.fetching.push(proof.block.hash);
-                let voters = proof.signatures.iter().map(|(voter, _)| *voter);
+                let voters = proof.voters();
                 let holders = voters.filter(|&voter| voter != self.me).collect();
                 self.actions.push(Action::Fetch { block: proof.block, holders });
             }

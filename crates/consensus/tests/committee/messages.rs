@@ -86,8 +86,8 @@ impl One {
 
     fn certificate(&self, phase: Phase, block: BlockRef, votes: u16) -> Arc<Certificate> {
         let votes = (1..=votes).map(|voter| self.vote(phase, block, voter));
-        let signatures = votes.map(|vote| (vote.voter, vote.signature)).collect();
-        Arc::new(Certificate { phase, block, signatures })
+        let signatures = votes.map(|vote| (vote.voter, vote.signature));
+        Arc::new(Certificate::new(phase, block, signatures))
     }
 
     /// The votes that it casts on receiving `message`.

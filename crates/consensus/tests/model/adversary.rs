@@ -53,15 +53,15 @@ impl Adversary {
                 Phase::Finalize => BTreeSet::from([committee.final_quorum()]),
             };
             for signers in quorums.into_iter().filter_map(|quorum| signers(voters, quorum)) {
-                let signatures = signers.into_iter().map(|id| (id, Signature::ZERO)).collect();
-                certificates.push(Arc::new(Certificate { phase, block, signatures }));
+                let signatures = signers.into_iter().map(|id| (id, Signature::ZERO));
+                certificates.push(Arc::new(Certificate::new(phase, block, signatures)));
             }
         }
 
         let backed = |block| backers.get(block).is_some_and(|&it| it >= committee.final_quorum());
         let anchors = (certificates.iter())
             .filter(|it| it.phase == Phase::Confirm)
-            .filter(|it| it.signatures.len() >= committee.final_quorum())
+            .filter(|it| it.vote_count() >= committee.final_quorum())
             .filter(|it| !committee.is_thin() || backed(&it.block))
             .map(|it| it.block)
             .collect();
@@ -136,7 +136,7 @@ impl Adversary {
     fn anchors(&self, world: &World) -> impl Iterator<Item = Arc<Certificate>> + use<'_> {
         let quorum = world.setup.committee.final_quorum();
         (self.certificates.iter())
-            .filter(move |it| it.phase == Phase::Confirm && it.signatures.len() >= quorum)
+            .filter(move |it| it.phase == Phase::Confirm && it.vote_count() >= quorum)
             .filter(|it| self.anchors.contains(&it.block))
             .cloned()
     }

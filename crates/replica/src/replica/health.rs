@@ -65,7 +65,7 @@ impl Health {
             seen.missed_turns += u64::from(block.time >= self.since);
             seen.absent = true;
         }
-        let voters = logged.certificate.iter().flat_map(|it| &it.signatures).map(|(id, _)| *id);
+        let voters = logged.certificate.iter().flat_map(|it| it.voters());
         for id in voters.chain([block.producer]) {
             if let Some(seen) = self.seen.get_mut(id.index()) {
                 (seen.absent, seen.height) = (false, Some(block.height));

@@ -72,8 +72,7 @@ impl Forest {
     }
 
     fn finalize(&mut self, at: usize) {
-        let certificate =
-            Certificate { phase: Phase::Finalize, block: self.reference(at), signatures: vec![] };
+        let certificate = Certificate::new(Phase::Finalize, self.reference(at), []);
         self.tree.trunk.finalize(Arc::new(certificate), self.state.clone());
     }
 

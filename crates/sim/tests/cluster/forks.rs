@@ -19,8 +19,8 @@ use crate::net::{Net, SLOT_MS, key};
 fn forge(net: &Net, phase: Phase, block: BlockRef) -> Arc<Certificate> {
     let sign =
         |id| Vote::sign(net.genesis.chain(), phase, block, ProducerId(id), &key("node", id.into()));
-    let signatures = (0..3).map(sign).map(|vote| (vote.voter, vote.signature)).collect();
-    Arc::new(Certificate { phase, block, signatures })
+    let signatures = (0..3).map(sign).map(|vote| (vote.voter, vote.signature));
+    Arc::new(Certificate::new(phase, block, signatures))
 }
 
 /// An empty child of the follower's confirmed block, with the root that it leads to.

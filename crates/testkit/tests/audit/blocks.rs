@@ -26,12 +26,19 @@ fn genesis() -> Genesis {
     }
 }
 
+/// Changes the signatures of a certificate.
+fn alter(certificate: &mut Certificate, change: impl FnOnce(&mut Vec<(ProducerId, Signature)>)) {
+    let mut signatures = certificate.votes().map(|it| (it.voter, it.signature)).collect();
+    change(&mut signatures);
+    *certificate = Certificate::new(certificate.phase, certificate.block, signatures);
+}
+
 fn certify(phase: Phase, block: BlockRef, voters: u8) -> Certificate {
     let vote = |voter: u8| {
         let id = ProducerId(voter.into());
         (id, Vote::sign(genesis().chain(), phase, block, id, &key(voter)).signature)
     };
-    Certificate { phase, block, signatures: (0..voters).map(vote).collect() }
+    Certificate::new(phase, block, (0..voters).map(vote))
 }
 
 fn body(nonce: u64, action: Action) -> Body {
@@ -166,8 +173,11 @@ fn a_forged_signature_or_another_chains_transaction_is_caught() {
 #[test]
 fn a_short_forged_or_misplaced_certificate_is_caught() {
     let caught = [(Check::Certificate, 3)];
-    assert_eq!(lie(|raw, _| raw.certificates[0].signatures.truncate(2)), caught);
-    assert_eq!(lie(|raw, _| raw.certificates[0].signatures[0].1 = Signature::ZERO), caught);
+    assert_eq!(lie(|raw, _| alter(&mut raw.certificates[0], |it| it.truncate(2))), caught);
+    assert_eq!(
+        lie(|raw, _| alter(&mut raw.certificates[0], |it| it[0].1 = Signature::ZERO)),
+        caught
+    );
     let other = certify(Phase::Confirm, genesis().reference(Hash::ZERO), 3);
     assert_eq!(lie(|raw, _| raw.certificates = vec![other]), caught);
 }

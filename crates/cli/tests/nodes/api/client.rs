@@ -199,7 +199,11 @@ async fn no_part_of_a_balance_proof_can_be_changed() {
     forged[0].balance = Amount(8);
     forged[1].height = forged[1].height.next();
     forged[2].certificate.block.state_root = Hash::ZERO;
-    forged[3].certificate.signatures.clear();
+    forged[3].certificate = marrowgate_types::Certificate::new(
+        forged[3].certificate.phase,
+        forged[3].certificate.block,
+        [],
+    );
     forged[4].certificate.phase = Phase::Confirm;
     *forged[5].proof.0.last_mut().unwrap() ^= 1;
     assert!(forged.iter().all(|proof| verify_balance(proof, address, genesis).is_err()));
