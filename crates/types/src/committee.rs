@@ -1,4 +1,4 @@
-//! The producers of one chain, and how many of them make each quorum.
+//! The producers of one epoch, and how many of them make each quorum.
 
 use std::sync::Arc;
 
@@ -43,8 +43,8 @@ pub(crate) fn two_thirds(producers: usize) -> usize {
 }
 
 impl Committee {
-    /// The producers that `genesis` names. Outside tests, ask [`Seats`] instead.
-    pub fn new(genesis: &Genesis) -> Self {
+    /// The producers that `genesis` names. Everyone else asks an [`Epoch`](crate::Epoch).
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         Self::of(genesis.chain(), &genesis.producers, &genesis.params)
     }
 

@@ -145,16 +145,6 @@ fn distinct(list: &'static str, mut keys: impl Iterator<Item = Address>) -> Resu
 }
 
 impl Params {
-    /// The number of the slot that `time` lies in.
-    pub fn slot(&self, time: Timestamp) -> u64 {
-        time.0 / self.block_time_ms
-    }
-
-    /// The earliest time that the child of a block made at `time` may have.
-    pub fn next_slot_start(&self, time: Timestamp) -> Timestamp {
-        Timestamp(self.slot(time) * self.block_time_ms).after_ms(self.block_time_ms)
-    }
-
     /// The most computations in one scheduling group: the most steps that a block must hold.
     pub fn group_size(&self) -> u64 {
         self.max_live.div_ceil(self.step_gap_blocks)

@@ -104,13 +104,13 @@ fn an_oversized_module_is_refused_when_signed_and_when_decoded() {
 
 #[test]
 fn a_certificate_needs_a_quorum_of_distinct_producers_of_its_own_chain() {
-    let committee = Committee::new(&genesis(4));
+    let committee = Epochs::new(&genesis(4)).committee().clone();
     let verdict = |voters: &[u8]| certificate(&committee, voters).verify_final(&committee);
     assert_eq!(verdict(&[0, 1, 3]), Ok(()));
     assert_eq!(verdict(&[0, 1]), Err(BadCertificate::TooFewVotes { found: 2, quorum: 3 }));
     assert_eq!(verdict(&[0, 1, 1]), Err(BadCertificate::BadVoters));
     assert_eq!(verdict(&[0, 1, 4]), Err(BadCertificate::BadVoters));
-    let other = Committee::new(&Genesis { name: "other".into(), ..genesis(4) });
+    let other = Epochs::new(&Genesis { name: "other".into(), ..genesis(4) }).committee().clone();
     let foreign = certificate(&other, &[0, 1, 2]);
     assert_eq!(foreign.verify_final(&committee), Err(BadCertificate::BadSignature));
 }
@@ -140,7 +140,7 @@ fn transactions_made_together_equal_those_made_one_by_one() {
 #[test]
 fn quorums_follow_the_number_of_producers() {
     let quorums = [1, 3, 4, 60].map(|producers| {
-        let committee = Committee::new(&genesis(producers));
+        let committee = Epochs::new(&genesis(producers)).committee().clone();
         (committee.majority(), committee.final_quorum())
     });
     assert_eq!(quorums, [(1, 1), (2, 2), (3, 3), (31, 41)]);

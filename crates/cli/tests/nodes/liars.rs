@@ -3,7 +3,7 @@
 use marrowgate_client::Wait;
 use marrowgate_node::{BareLink, Home};
 use marrowgate_replica::Message;
-use marrowgate_types::{BlockHash, BlockRef, Committee, Hash, Phase, ProducerId, Round, Vote};
+use marrowgate_types::{BlockHash, BlockRef, Epochs, Hash, Phase, ProducerId, Round, Vote};
 
 use crate::support::{Network, block_on, until};
 
@@ -39,7 +39,7 @@ fn a_double_vote_sent_to_one_producer_is_shown_by_all_and_outlasts_their_restart
     for node in 0..3 {
         let shown: Vec<_> = proofs(&network, node).iter().map(|it| [it.first, it.second]).collect();
         assert_eq!(shown, [[first, second]], "node {node}");
-        let committee = Committee::new(&genesis);
+        let committee = Epochs::new(&genesis).committee().clone();
         assert!(shown[0].iter().all(|vote| vote.claim(&committee).unwrap().holds()));
         let metrics = block_on(network.client(node).metrics()).unwrap();
         assert!(metrics.contains("\nmarrowgate_double_voters 1\n"));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use marrowgate_client::Wait;
 use marrowgate_client::api::TxStatus;
 use marrowgate_testkit::devnet::Plan;
-use marrowgate_types::{Action, Address, Amount, Params};
+use marrowgate_types::{Action, Address, Amount, Epochs, Params};
 
 use crate::support::{Network, block_on, until};
 
@@ -17,7 +17,7 @@ fn pay_through_each(network: &Network, nodes: usize) {
     let transfer = |_| network.sign(Action::Transfer { to: Address([7; 32]), amount: Amount(1) });
     let sent: Vec<_> = (0..nodes * BATCH).map(transfer).collect();
     let now = marrowgate_node::now();
-    let slot = network.devnet.genesis().params.next_slot_start(now);
+    let slot = Epochs::new(network.devnet.genesis()).current().slots.next_start(now);
     std::thread::sleep(Duration::from_millis((slot.ms_since(now) + 500) % 2_000));
     std::thread::scope(|scope| {
         for (node, some) in sent.chunks(BATCH).enumerate() {

@@ -9,8 +9,7 @@ use marrowgate_abi::Type;
 use marrowgate_client::api::{BalanceProof, Bytes, JsonTransaction};
 use marrowgate_client::verify_balance;
 use marrowgate_types::{
-    Address, Amount, BlockHash, Certificate, Committee, Genesis, SecretKey, Transaction, TxId,
-    encode,
+    Address, Amount, BlockHash, Certificate, Epochs, Genesis, SecretKey, Transaction, TxId, encode,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -116,11 +115,18 @@ fn the_manuals_vector_is_a_listed_one() {
 fn only_the_listed_certificates_and_proofs_hold() {
     let Vectors { geneses, certificates, proofs, .. } = vectors();
     for (genesis, hash, quorum) in &geneses {
-        assert_eq!((genesis.hash(), Committee::new(genesis).final_quorum()), (*hash, *quorum));
+        assert_eq!(
+            (genesis.hash(), Epochs::new(genesis).committee().final_quorum()),
+            (*hash, *quorum)
+        );
     }
     let genesis = &geneses[0].0;
     for (name, certificate, valid) in certificates {
-        assert_eq!(certificate.verify_final(&Committee::new(genesis)).is_ok(), valid, "{name}");
+        assert_eq!(
+            certificate.verify_final(Epochs::new(genesis).committee()).is_ok(),
+            valid,
+            "{name}"
+        );
     }
     for (name, claim, valid) in proofs {
         assert_eq!(verify_balance(&claim, claim.address, genesis).is_ok(), valid, "{name}");

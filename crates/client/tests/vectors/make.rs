@@ -8,7 +8,7 @@ use marrowgate_client::api::{BalanceProof, Bytes};
 use marrowgate_ledger::sandbox::{self, Sandbox};
 use marrowgate_types::{
     Action, Address, Allocation, Amount, BlockHash, BlockRef, Body, Call, Certificate, ChainId,
-    Committee, Genesis, Hash, Height, Nonce, Params, Phase, Producer, ProducerId, Round, SecretKey,
+    Epochs, Genesis, Hash, Height, Nonce, Params, Phase, Producer, ProducerId, Round, SecretKey,
     Signature, Timestamp, Transaction, Units, Vote, encode,
 };
 use serde_json::{Value, json};
@@ -67,7 +67,7 @@ pub(crate) fn vectors() -> Vectors {
         .into_iter()
         .flat_map(|coins| [0, 6].map(|decimals| (coins.into(), decimals, amount(coins, decimals))));
     let described = |genesis: Genesis| {
-        let (hash, quorum) = (genesis.hash(), Committee::new(&genesis).final_quorum());
+        let (hash, quorum) = (genesis.hash(), Epochs::new(&genesis).committee().final_quorum());
         (genesis, hash, quorum)
     };
     Vectors {

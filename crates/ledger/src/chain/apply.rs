@@ -84,7 +84,7 @@ impl Ledger {
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
     /// Its time is not known yet, so those calls see the earliest that it may have.
     pub fn begin_block(&self, parent: &State) -> Result<Begun> {
-        self.begin_under(Rules::CURRENT, parent)
+        self.begin_under(parent.epoch().rules, parent)
     }
 
     /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.

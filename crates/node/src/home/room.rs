@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use marrowgate_disk::{Disk, FsDisk, if_found};
 use marrowgate_replica::{Config, has_pieces};
-use marrowgate_types::Seats;
+use marrowgate_types::Epochs;
 
 use super::{Home, HomeError, at, exists};
 
@@ -73,8 +73,9 @@ impl Home {
             return Ok(());
         }
         let config = Config::new(self.genesis()?.into(), self.key()?, [0; 32]);
+        // The older formats know only the first epoch.
         let (committee, chain) =
-            (Seats::new(&config.genesis).latest().clone(), self.settings()?.chain);
+            (Epochs::new(&config.genesis).committee().clone(), self.settings()?.chain);
         let is_producer = committee.id_of(config.key.address()).is_some();
         let is_archive = chain.archive.unwrap_or(chain.keep_blocks.is_none());
         let sizes = || log.values().map(|&(_, bytes)| bytes);

@@ -231,10 +231,15 @@ impl Inbox {
             // Every leader gets and keeps each cancel that is taken, so this is all that bounds them.
             Action::Cancel { nonce } if pending.class == Class::Cancels => {
                 let own = room.own_cancels.max(pool.load.weight(BatchKind::Cancels));
-                let (params, others) = (&self.params, room.other_cancels);
+                let (params, others) = (&self.epoch.params, room.other_cancels);
                 if !is_client {
                     // Its sender has been answered, so it gets room that no producer's clients can fill.
-                    return relayed_cancel_blocks_left(params, self.producers, own, others) == 0;
+                    return relayed_cancel_blocks_left(
+                        params,
+                        self.epoch.committee.size() as u64,
+                        own,
+                        others,
+                    ) == 0;
                 }
                 let claims = pool.claims(body.sender, nonce);
                 let holds_target = claims.targets > 0 && claims.naming == 0;
@@ -255,7 +260,7 @@ impl Inbox {
         let is_board = matches!(share, Share::Board(_));
         let taken =
             pool.load.weight(if is_board { BatchKind::Reserved } else { BatchKind::Urgent });
-        let most = urgent_pool_weight(&self.params);
+        let most = urgent_pool_weight(&self.epoch.params);
         taken < most || pool.weight_of(share).0 < most.0 / SURE_SHARE
     }
 
@@ -283,13 +288,13 @@ impl Inbox {
         if self.is_full(&pending, kind, sitting.room)
             || self.would_be_late(&pending, is_client, sitting.room)
         {
-            return Ok(Err(Refusal::Full { retry_after_ms: self.params.block_time_ms }));
+            return Ok(Err(Refusal::Full { retry_after_ms: self.epoch.params.block_time_ms }));
         }
         let room_bytes = sitting.room.bytes_for(pending.class).filter(|_| is_client);
         if room_bytes.as_deref() == Some(&0) {
             return Ok(Err(Refusal::Full { retry_after_ms: LINKS_RETRY_MS }));
         }
-        let (nonce, retry_after_ms) = (transaction.body().nonce, self.params.block_time_ms);
+        let (nonce, retry_after_ms) = (transaction.body().nonce, self.epoch.params.block_time_ms);
         if is_client && self.pool.lock().makes_long_chain(transaction) {
             return Ok(Err(Refusal::LongChain { retry_after_ms }));
         }
@@ -355,7 +360,7 @@ impl Inbox {
         Ok(Pending {
             transaction: transaction.clone(),
             class,
-            weight: transaction.weight(&self.params),
+            weight: transaction.weight(&self.epoch.params),
             waits,
             is_light: awaited.is_some_and(|contract| pool.is_light(contract, transaction)),
             share,

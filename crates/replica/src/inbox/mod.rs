@@ -24,9 +24,7 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{self as ledger, Admission, State};
 use marrowgate_store::segments::Location;
-use marrowgate_types::{
-    Action, Amount, BlockRef, Committee, Height, Params, Transaction, TxId, Units,
-};
+use marrowgate_types::{Action, Amount, BlockRef, Epoch, Height, Transaction, TxId, Units};
 
 pub(crate) use self::admit::{Answer, Room, Source, Submission, Verdict};
 pub use self::journal::has_unreadable_inbox;
@@ -51,8 +49,8 @@ pub(crate) struct Report {
 }
 
 pub(crate) struct Inbox {
-    params: Params,
-    producers: u64,
+    /// That of the confirmed state, as of the last [`Self::tidy`].
+    epoch: Arc<Epoch>,
     pool_bytes: u64,
     pool: Pool,
     journal: Journal,
@@ -85,15 +83,13 @@ fn may_stand_by(transaction: &Transaction) -> bool {
 impl Inbox {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
-        committee: &Committee,
+        epoch: Arc<Epoch>,
         me: Peer,
-        params: Params,
         pool_bytes: u64,
         confirmed: impl Fn(&BlockRef) -> bool,
     ) -> Result<Self, Halt> {
+        let committee = &epoch.committee;
         Ok(Self {
-            params,
-            producers: committee.size() as u64,
             pool_bytes,
             pool: Pool::default(),
             journal: Journal::open(disk, committee.chain(), confirmed)?,
@@ -104,6 +100,7 @@ impl Inbox {
             unpaid_left: Units::ZERO,
             is_complete: false,
             repeats_taken: 0,
+            epoch,
         })
     }
 
@@ -119,19 +116,20 @@ impl Inbox {
 
     /// Leaves a transaction to others for `blocks` more than it takes them when all is well.
     fn stand_by(&mut self, id: TxId, height: Height, blocks: u64) {
-        let due = Height(height.0 + blocks_in(&self.params, 4_000, 3) + blocks);
+        let due = Height(height.0 + blocks_in(&self.epoch.params, 4_000, 3) + blocks);
         self.standby.entry(due).or_default().push(id);
     }
 
     fn remind(&mut self, pending: &Pending, height: Height) {
         // A relay forgets a block sooner, so that it does not take the next attempt for a repeat.
-        let blocks = blocks_in(&self.params, 1_000, 3) - u64::from(pending.record.is_none());
+        let blocks = blocks_in(&self.epoch.params, 1_000, 3) - u64::from(pending.record.is_none());
         if let Some(overdue) = &mut self.overdue {
             // Blocks park only so many calls, so one in a crowd is not lost because it is late.
             let is_crowd = pending.waits && pending.record.is_some();
             let ahead_bytes = if is_crowd { self.pool.lock().load.bytes } else { 0 };
-            let due =
-                Height(height.0 + blocks + ahead_bytes / waiting_bytes_per_block(&self.params));
+            let due = Height(
+                height.0 + blocks + ahead_bytes / waiting_bytes_per_block(&self.epoch.params),
+            );
             overdue.entry(due).or_default().push(pending.transaction.id());
         }
     }
@@ -191,7 +189,8 @@ impl Inbox {
         finalized: Height,
         resend: Units,
     ) -> Result<Report, Halt> {
-        self.unpaid_left = unpaid_weight(&self.params);
+        self.epoch = state.epoch().clone();
+        self.unpaid_left = unpaid_weight(&self.epoch.params);
         // It holds a state that is no longer the confirmed one.
         self.admission = None;
         self.journal.trim(finalized)?;

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use marrowgate_types::{Batch, BatchHash, BatchKind, Params, Timestamp, Transaction, Units};
+use marrowgate_types::{Batch, BatchHash, BatchKind, Slots, Timestamp, Transaction, Units};
 
 use super::Around;
 use super::queue::Queue;
@@ -66,13 +66,13 @@ pub(super) struct Outbox {
 
 /// The first time after `now` at which a batch is sealed, on a grid of steps of `interval`. The gaps
 /// double back from the slot, up to `most_steps`.
-fn next_seal(params: &Params, now: Timestamp, interval: u64, most_steps: u64) -> Timestamp {
-    let lead = LEAD_MS.min(params.block_time_ms / 3);
-    let last = params.next_slot_start(now.after_ms(lead)).0 - lead;
+fn next_seal(slots: Slots, now: Timestamp, interval: u64, most_steps: u64) -> Timestamp {
+    let lead = LEAD_MS.min(slots.length_ms() / 3);
+    let last = slots.next_start(now.after_ms(lead)).0 - lead;
     let steps = (last - now.0 - 1) / interval;
     // Whoever lets steps pass leaves the start of the slot to the block that is being run.
-    let opening = if most_steps > 1 { params.block_time_ms / 5 } else { 0 };
-    let steps = steps.min((params.block_time_ms - opening - lead) / interval);
+    let opening = if most_steps > 1 { slots.length_ms() / 5 } else { 0 };
+    let steps = steps.min((slots.length_ms() - opening - lead) / interval);
     let earlier = |&back: &u64| Some(back + (back + 1).min(most_steps)).filter(|&it| it <= steps);
     let steps = std::iter::successors(Some(0), earlier).last().unwrap_or(0);
     Timestamp(last - steps * interval)
@@ -181,7 +181,7 @@ impl Outbox {
             true => STEPS_AMONG_MANY,
             false => u64::MAX,
         };
-        let next = next_seal(around.io.params, around.io.now, interval, most_steps);
+        let next = next_seal(around.io.slots, around.io.now, interval, most_steps);
         self.seal_at = Some(next).filter(|_| self.bytes() > 0);
         around.io.reached(around.io.uptime_ms + next.ms_since(around.io.now));
     }
@@ -291,11 +291,19 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use marrowgate_types::Params;
+
     use super::*;
 
     fn seals_in_a_slot(params: &Params, most_steps: u64) -> Vec<u64> {
-        let next =
-            |&now: &Timestamp| Some(next_seal(params, now, batch_interval_ms(params), most_steps));
+        let next = |&now: &Timestamp| {
+            Some(next_seal(
+                Slots::from_1970(params.block_time_ms),
+                now,
+                batch_interval_ms(params),
+                most_steps,
+            ))
+        };
         let times = std::iter::successors(next(&Timestamp(0)), next).map(|time| time.0);
         times.take_while(|&time| time < params.block_time_ms).collect()
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use marrowgate_disk::Disk;
-use marrowgate_types::{BatchHash, BlockRef, Committee, Height};
+use marrowgate_types::{BatchHash, BlockRef, Epoch, Height};
 
 use super::Replica;
 use crate::inbox::Inbox;
@@ -15,18 +15,17 @@ use crate::{BlockLog, Config, Halt, HeldBatch, LoggedBlock, Peer};
 /// The mempool of a node whose log is confirmed up to `confirmed`.
 pub(super) fn open(
     config: &Config,
-    committee: &Committee,
+    epoch: &Arc<Epoch>,
     disk: &Arc<dyn Disk>,
     log: &BlockLog,
     confirmed: Height,
 ) -> Result<Mempool, Halt> {
-    let (params, pool_bytes) = (config.genesis.params.clone(), config.settings.pool_bytes);
     let logged = |block: &BlockRef| {
         block.height <= confirmed
             && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
     };
-    let me = Peer::of(committee, config.key.address());
-    let inbox = Inbox::open(disk.clone(), committee, me, params, pool_bytes, logged)?;
+    let me = Peer::of(&epoch.committee, config.key.address());
+    let inbox = Inbox::open(disk.clone(), epoch.clone(), me, config.settings.pool_bytes, logged)?;
     Ok(Mempool::new(inbox, config.entropy))
 }
 

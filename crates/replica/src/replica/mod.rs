@@ -122,7 +122,7 @@ impl Replica {
             .map(|id| produce::Producer::open(&config, id, &disk, manifest.genesis, &tree, now));
         reads.check()?;
         let height = tree.trunk.confirmed().block.height;
-        let mempool = mempool::open(&config, &epoch.committee, &disk, &log, height.max(log_final))?;
+        let mempool = mempool::open(&config, &epoch, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
         let mut replica = Self {
             role: match producer.transpose()? {

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use marrowgate_replica::{
     Action, Endpoint, Event, Job, JobKind, Message, Moment, Now, Peer, Refusal, Replica, View,
 };
-use marrowgate_types::{Committee, Genesis, Timestamp, Transaction, TxId};
+use marrowgate_types::{Committee, Epochs, Genesis, Timestamp, Transaction, TxId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -88,7 +88,7 @@ impl Cluster {
         let size = setup.producers + setup.followers;
         let keys: Vec<_> = (0..size).map(|at| key("node", at)).collect();
         let genesis = std::sync::Arc::new(setup.genesis(&keys));
-        let committee = Committee::new(&genesis);
+        let committee = Epochs::new(&genesis).committee().clone();
         let node = |(at, key)| Node::new(at, key, &setup, &genesis, &committee);
         let nodes: Vec<_> = keys.into_iter().enumerate().map(node).collect();
         let mut cluster = Self {

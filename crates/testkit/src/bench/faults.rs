@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::run::{RETRY_PAUSE, Run};
 use super::scenario::{Fault, Harm};
 use crate::devnet::{CrashPoint, Devnet, DevnetError, Node};
+use marrowgate_types::Epochs;
 
 /// How long a node may take to reach a crash point, or to come back.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -120,7 +121,9 @@ async fn next_leader(run: &Run) -> usize {
     let height = *entered.borrow();
     let (_, block) =
         run.ask(run.next_node(), async |client| client.block_outcomes(height).await).await;
-    let slot = Duration::from_millis(run.genesis.params.next_slot_start(block.block.time).0);
+    let slot = Duration::from_millis(
+        Epochs::new(&run.genesis).current().slots.next_start(block.block.time).0,
+    );
     let wait = (SystemTime::UNIX_EPOCH + slot - BEFORE_SLOT).duration_since(SystemTime::now());
     sleep(wait.unwrap_or_default()).await;
     (block.producer.index() + 1) % run.genesis.producers.len()

@@ -6,9 +6,7 @@ use marrowgate_client::api::{ErrorCode, Event, TxStatus, Verdict, limits};
 use marrowgate_client::{Error, NonceUse, verify_balance};
 use marrowgate_ledger::Ledger;
 use marrowgate_state::Store;
-use marrowgate_types::{
-    Action, Address, Amount, Committee, Hash, Height, Phase, Transaction, encode,
-};
+use marrowgate_types::{Action, Address, Amount, Epochs, Hash, Height, Phase, Transaction, encode};
 
 use super::harness::{FINAL, call, endless, pay, plan, until, user};
 use crate::support::Network;
@@ -215,7 +213,8 @@ async fn raw_blocks_replay_to_the_certified_roots() {
     net.begin(endless(net.deploy_load().await), TxStatus::Running).await;
     let last = net.send(pay(member(0), 1)).await.ended_height.unwrap();
     let genesis = net.client.genesis().await.unwrap();
-    let (ledger, committee) = (Ledger::new(genesis, Store::in_memory()), Committee::new(genesis));
+    let (ledger, committee) =
+        (Ledger::new(genesis, Store::in_memory()), Epochs::new(genesis).committee().clone());
     let mut state = ledger.genesis_state().unwrap();
     assert_eq!(net.client.block(Height::ZERO).await.unwrap().state_root, state.root());
     while state.height() < last {
