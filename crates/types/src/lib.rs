@@ -3,6 +3,7 @@
 //! Nodes exchange and hash these types in borsh, which gives each value one encoding. People and
 //! JSON see hashes as hexadecimal, addresses as bech32m and amounts as decimal strings.
 
+mod action_tag;
 mod address;
 mod amount;
 mod batch;

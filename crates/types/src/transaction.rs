@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::action_tag::Tag;
 use crate::{
     Address, Amount, ChainId, Claim, Hash, Nonce, Params, SecretKey, Signature, Statement,
     Timestamp, TxId, Units, encode, hash_each,
@@ -59,6 +60,8 @@ pub struct Call {
 
 /// What a transaction does.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Action {
     /// Moves money.
     Transfer {
@@ -66,21 +69,21 @@ pub enum Action {
         to: Address,
         /// How much.
         amount: Amount,
-    },
+    } = Tag::Transfer as u8,
     /// Creates a contract at [`Address::of_contract`]. No code runs.
     Deploy {
         /// The WebAssembly module.
         code: Vec<u8>,
         /// The contracts whose storage it may read.
         reads: Vec<Address>,
-    },
+    } = Tag::Deploy as u8,
     /// Runs a contract's method.
-    Call(Call),
+    Call(Call) = Tag::Call as u8,
     /// Ends the sender's computation or waiting call with this nonce, or uses the nonce up.
     Cancel {
         /// The nonce of the transaction to cancel.
         nonce: Nonce,
-    },
+    } = Tag::Cancel as u8,
     /// Raises what the sender's waiting or running call has prepaid. It lowers nothing.
     TopUp {
         /// The call's nonce.
@@ -89,31 +92,31 @@ pub enum Action {
         max_units: Units,
         /// The tip that it is to pay for each of its units, those already used included.
         tip: Amount,
-    },
+    } = Tag::TopUp as u8,
     /// Ends a computation by its contract's authority. A board's members each send one.
     Stop {
         /// The contract that it locks.
         contract: Address,
         /// The id of its call.
         computation: TxId,
-    },
+    } = Tag::Stop as u8,
     /// Keeps a place, and a share of each block, for a group of contracts. Only the steward may.
     Reserve {
         /// The contracts.
         contracts: Vec<Address>,
-    },
+    } = Tag::Reserve as u8,
     /// Ends a reservation. Only the steward may.
     Unreserve {
         /// Any of its contracts.
         contract: Address,
-    },
+    } = Tag::Unreserve as u8,
     /// Hands on a contract's authority. Only an account that holds it may.
     SetAuthority {
         /// The contract.
         contract: Address,
         /// An account, a contract whose board then decides, or nobody.
         authority: Option<Address>,
-    },
+    } = Tag::SetAuthority as u8,
 }
 
 /// A transaction without its signature.

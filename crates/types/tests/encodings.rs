@@ -92,6 +92,49 @@ fn changing_any_byte_of_a_transaction_invalidates_it_singly_and_in_a_batch() {
     }
 }
 
+/// Where the byte that says whether it expires lies in a transaction. The tag follows.
+const EXPIRES_AT: usize = 16 + 32 + 8;
+
+#[test]
+fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
+    let (contract, nonce, max_units, tip) = (key(2).address(), Nonce(0), Units(0), Amount(0));
+    let (method, input, value) = (String::new(), Vec::new(), Amount(0));
+    let by_tag = [
+        Action::Transfer { to: contract, amount: value },
+        Action::Deploy { code: Vec::new(), reads: Vec::new() },
+        Action::Call(Call { contract, method, input, value, max_units, tip }),
+        Action::Cancel { nonce },
+        Action::TopUp { nonce, max_units, tip },
+        Action::Stop { contract, computation: TxId::ZERO },
+        Action::Reserve { contracts: Vec::new() },
+        Action::Unreserve { contract },
+        Action::SetAuthority { contract, authority: None },
+    ];
+    for tag in 0..=u8::MAX {
+        if let Some(action) = by_tag.get(usize::from(tag)) {
+            let bytes = encode(&body(action.clone()));
+            assert_eq!(bytes[EXPIRES_AT + 1], tag);
+            assert_eq!(borsh::from_slice::<Body>(&bytes).unwrap().action, *action);
+        } else {
+            // Zeros are a valid start of any field, so only the tag can be at fault.
+            let bytes = [&[tag][..], &[0; 1024]].concat();
+            let error = <Action as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]);
+            assert!(error.unwrap_err().to_string().contains(&format!("tag: {tag}")));
+        }
+    }
+}
+
+#[test]
+fn the_reserved_values_of_the_expiry_byte_are_refused() {
+    let expiring = Body { expires: Some(Timestamp(5)), ..transfer().body().clone() };
+    for mut bytes in [encode(transfer().body()), encode(&expiring)] {
+        for flags in 2..=u8::MAX {
+            bytes[EXPIRES_AT] = flags;
+            assert!(<Body as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).is_err());
+        }
+    }
+}
+
 #[test]
 fn an_oversized_module_is_refused_when_signed_and_when_decoded() {
     let deploy = |size| body(Action::Deploy { code: vec![0; size], reads: vec![] });

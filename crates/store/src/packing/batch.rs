@@ -14,6 +14,8 @@ const TRANSFER: u8 = 1;
 const EXPIRES: u8 = 2;
 const OTHER_CHAIN: u8 = 4;
 const CALL: u8 = 8;
+/// The other bits are refused. They are kept for a key or a payer other than the sender.
+const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL;
 
 /// What a transfer takes beside its addresses, with some to spare.
 const TRANSFER_BYTES: usize = 84;
@@ -86,8 +88,8 @@ fn read_batch(
     let count: usize = section.number()?;
     let mut transactions = Transactions::with_capacity(count.min(most));
     for _ in 0..count {
-        let flags = Some(section.plain()?).filter(|&it| is_allowed(it)).ok_or(InvalidData)?;
-        let body = read_body(&mut section, ours, flags)?;
+        let flags = Some(section.plain()?).filter(|&it| it & !KNOWN_FLAGS == 0 && is_allowed(it));
+        let body = read_body(&mut section, ours, flags.ok_or(InvalidData)?)?;
         transactions
             .push(body, section.plain()?)
             .map_err(|error| io::Error::new(InvalidData, error))?;

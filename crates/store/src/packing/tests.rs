@@ -1,11 +1,11 @@
 //! A block comes back exactly, whatever it holds.
 
 use marrowgate_ledger::Outcome;
-use marrowgate_types::{Action, Amount};
+use marrowgate_types::{Action, Amount, Batch, BatchKind, ChainId, ProducerId};
 use proptest::prelude::*;
 
 use super::samples::{CHAIN, address, block, receipt, transaction, varied};
-use super::{Named, pack, pack_outcome, unpack, unpack_receipt};
+use super::{Named, pack, pack_batch, pack_outcome, unpack, unpack_batch, unpack_receipt};
 
 proptest! {
     #[test]
@@ -30,4 +30,20 @@ fn a_transfer_between_strangers_takes_137_bytes_with_its_receipt() {
     let receipts = transactions.iter().map(|it| receipt(it, 43)).collect();
     let block = block(&transactions, Outcome { receipts, repeats: Vec::new() });
     assert_eq!(pack(CHAIN, &block).len().div_ceil(4_000), 137);
+}
+
+#[test]
+fn a_transaction_with_a_reserved_flag_is_refused() {
+    let transfer = transaction(1, 200, Action::Transfer { to: address(2), amount: Amount(1) });
+    let batch = Batch::new(ProducerId(0), BatchKind::Ordinary, vec![transfer]);
+    // Packed for another chain, a transaction has its own chain's id right after its flags.
+    let (other, mut bytes) = (ChainId([0xab; 16]), Vec::new());
+    pack_batch(other, &batch, &mut bytes);
+    let flags_at = bytes.windows(16).position(|it| it == CHAIN.0).unwrap() - 1;
+    assert!(unpack_batch(other, &mut &bytes[..]).is_ok());
+    for bit in 4..8 {
+        let mut flagged = bytes.clone();
+        flagged[flags_at] |= 1 << bit;
+        assert!(unpack_batch(other, &mut &flagged[..]).is_err());
+    }
 }
