@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, ChainId, Epochs, Phase, ProducerId, Round, SecretKey,
-    Signature, Statement, Timestamp, Vote,
+    Block, BlockHash, BlockRef, Certificate, ChainId, Epochs, Height, Phase, ProducerId, Round,
+    SecretKey, Signature, Statement, Timestamp, Vote,
 };
 
 use crate::{DoubleVote, Message, Record};
@@ -213,6 +213,12 @@ pub enum Hindrance {
          are then lost, even final ones"
     )]
     Unproven { missing: usize },
+    #[error(
+        "this producer's log has lost block {height}, which it is locked on, and no other producer \
+         has given it back. Start the others, or restore a backup that has the block. If it is gone \
+         for good, restart this one with --trust-disk. The block is then lost, even if it was final"
+    )]
+    LostBlock { height: Height },
 }
 
 /// Evidence that another process votes with this producer's key.

@@ -26,5 +26,5 @@ pub use interface::{
 };
 pub use machine::Consensus;
 pub use message::{Answer, BadMessage, Message, Proposal, Readiness, Status, Summary};
-pub use record::Record;
+pub use record::{Progress, Record};
 pub use tally::DoubleVote;

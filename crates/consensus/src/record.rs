@@ -33,6 +33,13 @@ pub(crate) fn raise(proof: &mut Proof, candidate: &Arc<Certificate>) -> bool {
     higher
 }
 
+/// How far a producer has voted and asked. Any later record of that producer has come as far.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    voted: Option<Position>,
+    asked: Round,
+}
+
 /// A producer's vote record. Each one saved replaces the last.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -73,6 +80,32 @@ impl Record {
         self.last_vote.as_ref()
     }
 
+    /// Whether it is known to lack votes, and has yet to recover.
+    pub fn is_behind(&self) -> bool {
+        self.behind
+    }
+
+    /// Whether it holds a vote, or has recovered from forgetting any.
+    pub fn may_have_voted(&self) -> bool {
+        self.last_vote.is_some() || self.floor > Round::ZERO
+    }
+
+    /// The blocks that it is locked on.
+    pub fn locks(&self) -> impl Iterator<Item = BlockRef> {
+        self.soft_lock.iter().chain(&self.hard_lock).map(|lock| lock.block)
+    }
+
+    /// How far it has come, unless it is behind and so cannot say.
+    pub fn progress(&self) -> Option<Progress> {
+        let voted = self.last_vote.as_ref().map(position);
+        (!self.behind).then_some(Progress { voted, asked: self.reach })
+    }
+
+    /// Whether its producer has come further than this record accounts for.
+    pub fn lacks(&self, progress: Progress) -> bool {
+        progress.voted.is_some_and(|place| self.precedes(place)) || progress.asked > self.reach
+    }
+
     /// The same record on a disk that is known to be a copy, so that later votes may be missing.
     #[must_use]
     pub fn copied(self) -> Self {
@@ -94,12 +127,11 @@ impl Record {
     /// taken file by file can be locked on a block that nobody holds, and would wait for ever.
     /// This breaks promises, so it is only for a disk that the operator vouches for.
     ///
-    /// A producer that `is_alone` can get such a block only from a follower, so its disk then counts as
-    /// an old one. Among others that would cost a bare majority its vote.
+    /// A record that loses a lock counts as a copy, so its producer first asks who has a later block.
     #[must_use]
-    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool, is_alone: bool) -> Self {
+    pub fn without(mut self, lost: impl Fn(&BlockRef) -> bool) -> Self {
         for lock in [&mut self.soft_lock, &mut self.hard_lock] {
-            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some() && is_alone;
+            self.behind |= lock.take_if(|lock| lost(&lock.block)).is_some();
         }
         if let Some(vote) = self.last_vote.take_if(|vote| lost(&vote.block)) {
             self.floor = self.floor.max(vote.block.round);

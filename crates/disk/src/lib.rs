@@ -21,14 +21,15 @@ pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use number::{push_number, take_number};
 pub use path::{
-    create_folder, if_found, is_folder, is_vacant, replace_file, sync_name, sync_path, sync_tree,
+    create_folder, identity_of, if_found, is_folder, is_vacant, replace_file, sync_name, sync_path,
+    sync_tree,
 };
 pub use record::{
     Format, Position, RecordReader, RecordWriter, Scanned, is_of_format_1, load_record,
     save_record, save_record_with,
 };
 
-/// The name of an empty file that `backup` leaves in its copy of a folder.
+/// The name of an empty file that says that its folder is a copy. Operators make it by hand too.
 pub const COPY_MARK: &str = "COPY";
 
 /// How much a writer that nobody waits for puts between its syncs. A vote's sync queues behind

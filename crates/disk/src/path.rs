@@ -81,6 +81,11 @@ pub(crate) fn birth(metadata: &fs::Metadata) -> Option<SystemTime> {
     metadata.created().ok().filter(|&time| time > UNIX_EPOCH)
 }
 
+/// The identity of the file or folder at `path`.
+pub fn identity_of(path: &Path) -> io::Result<Identity> {
+    identity(&fs::File::open(path)?)
+}
+
 pub(crate) fn identity(file: &fs::File) -> io::Result<Identity> {
     let metadata = file.metadata()?;
     let born = birth(&metadata).and_then(|time| time.duration_since(UNIX_EPOCH).ok());

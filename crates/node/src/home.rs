@@ -4,6 +4,7 @@
 //! may be deleted or replaced by an older copy while the node is stopped.
 
 mod format;
+mod marks;
 mod room;
 
 use std::fs::{self, File, TryLockError};
@@ -12,21 +13,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{
-    Disk, FsDisk, Identity, create_folder, if_found, replace_file, sync_name, sync_path, sync_tree,
-};
+use marrowgate_disk::{Disk, FsDisk, create_folder, replace_file, sync_path, sync_tree};
 use marrowgate_keyfile::KeyFileError;
-use marrowgate_replica::{Halt, StoreError, create_producer, create_unproven_producer};
+use marrowgate_replica::{Halt, StoreError, trust};
 use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 
+pub(crate) use self::marks::keep_marks_synced;
 use crate::Settings;
 use crate::backup::UNFINISHED_MARK;
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
 pub const DISK_FORMAT: u32 = 4;
-/// Lies in `data` from the making of the key until the home joins a chain. It names the key and
-/// its own file, so it vouches neither for another key nor from a copy of the home.
-const UNUSED_KEY_MARK: &str = "UNUSED-KEY";
 /// How deep the folders in `data` go.
 const DATA_DEPTH: u32 = 2;
 /// How long a node that was just killed is given to let go of its home and ports.
@@ -64,6 +61,12 @@ pub enum HomeError {
     Halt(Halt),
     #[error("cannot use {path}")]
     Io { path: PathBuf, source: io::Error },
+}
+
+impl From<StoreError> for HomeError {
+    fn from(error: StoreError) -> Self {
+        Self::Halt(error.into())
+    }
 }
 
 /// The folder of one node.
@@ -129,23 +132,9 @@ impl Home {
         self.0.join("genesis.json")
     }
 
-    /// Exists from the first start on. It is outside `data`, so that putting back a copy of that
-    /// from before the first start, or from format 1, does not remove it.
-    fn start_mark(&self) -> PathBuf {
-        self.0.join("STARTED")
-    }
-
+    /// Whether a release of disk format 2 or 3 has started here. Those left this file beside `data`.
     pub(crate) fn has_started(&self) -> Result<bool, HomeError> {
-        exists(&self.start_mark())
-    }
-
-    /// A node runs without the mark if it must, since only `data` need be writable.
-    pub(crate) fn note_start(&self) {
-        if !matches!(self.has_started(), Ok(true))
-            && let Err(error) = save(&self.start_mark(), "")
-        {
-            tracing::debug!(%error, "cannot mark the home as started");
-        }
+        exists(&self.0.join("STARTED"))
     }
 
     /// Makes the folder and a new key in it.
@@ -160,15 +149,12 @@ impl Home {
         prepare: impl FnOnce(Address) -> Result<(), E>,
     ) -> Result<SecretKey, E> {
         create_folder(&self.0).map_err(at(&self.0))?;
-        let (data, key) = (self.data(), marrowgate_keyfile::generate());
+        let key = marrowgate_keyfile::generate();
         let _lock = self.lock()?;
         if exists(&self.key_file())? {
             return Err(HomeError::Key(KeyFileError::Exists(self.key_file())).into());
         }
-        self.prepare_data()?;
-        let mark = |file| unused_key_mark(key.address(), file);
-        let marked = FsDisk::new(&data).and_then(|disk| disk.replace_with(UNUSED_KEY_MARK, &mark));
-        marked.map_err(at(&data))?;
+        trust::note_new_key(&*self.open_disk()?, key.address()).map_err(HomeError::from)?;
         prepare(key.address())?;
         marrowgate_keyfile::write(&self.key_file(), &key).map_err(HomeError::Key)?;
         Ok(key)
@@ -186,36 +172,9 @@ impl Home {
         if !exists(&self.settings_file())? {
             self.save_settings(settings)?;
         }
-        if Epochs::new(genesis).committee().id_of(key).is_some() {
-            self.create_vote_record(genesis, key)?;
-        }
-        let mark = self.data().join(UNUSED_KEY_MARK);
-        if_found(fs::remove_file(&mark)).and_then(|_| sync_name(&mark)).map_err(at(&mark))?;
+        let is_producer = Epochs::new(genesis).committee().id_of(key).is_some();
+        trust::join(&*self.open_disk()?, genesis, is_producer.then_some(key))?;
         write_genesis(&self.genesis_file(), genesis)
-    }
-
-    /// A key that was brought from elsewhere may have voted, so it gets no record.
-    fn create_vote_record(&self, genesis: &Genesis, key: Address) -> Result<(), HomeError> {
-        let path = self.data().join(UNUSED_KEY_MARK);
-        let read = || {
-            let disk = FsDisk::new(self.data())?;
-            let file = disk.find(UNUSED_KEY_MARK)?.map(|file| file.identity()).transpose()?;
-            Ok(disk.read(UNUSED_KEY_MARK)?.zip(file))
-        };
-        let created = match read().map_err(at(&path))? {
-            Some((mark, file)) if mark == unused_key_mark(key, file) => {
-                create_producer(&self.open_disk()?, genesis)
-            }
-            // Earlier formats name no key.
-            Some((mark, _)) if mark.is_empty() || mark.starts_with(key.to_string().as_bytes()) => {
-                create_unproven_producer(&self.open_disk()?, genesis)
-            }
-            _ => Ok(()),
-        };
-        match created {
-            Err(StoreError::AlreadyCreated) => Ok(()),
-            created => created.map_err(|error| HomeError::Halt(error.into())),
-        }
     }
 
     /// Takes the home for this process. The lock is on the folder itself, so it outlasts `data`.
@@ -286,7 +245,7 @@ impl Home {
     fn sync(&self) -> Result<(), HomeError> {
         sync_tree(&self.data(), DATA_DEPTH).map_err(at(&self.data()))?;
         let mut paths = vec![self.chain_data(), self.key_file(), self.genesis_file()];
-        paths.extend([self.settings_file(), self.start_mark()]);
+        paths.push(self.settings_file());
         paths.iter().try_for_each(|path| sync_path(path).map_err(at(path)))
     }
 }
@@ -307,10 +266,6 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), HomeError> {
 /// Replaces a file, so that a crash leaves the old one or the new one.
 pub(crate) fn save(path: &Path, text: &str) -> Result<(), HomeError> {
     replace_file(path, text.as_bytes()).map_err(at(path))
-}
-
-fn unused_key_mark(key: Address, file: Identity) -> Vec<u8> {
-    format!("{key} {} {}\n", file.inode, file.born_ns).into_bytes()
 }
 
 fn exists(path: &Path) -> Result<bool, HomeError> {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use marrowgate_state::Options;
-use marrowgate_types::{Genesis, SecretKey};
+use marrowgate_store::trust::{MarkPlace, Start};
+use marrowgate_types::{Genesis, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Endpoint;
@@ -33,8 +34,10 @@ pub struct Config {
     /// contradicted. Turn it on for one start, when the node says that it waits for witnesses who
     /// will not come. See `journal/old-disks.md`. A follower then shows its disk without a peer's word.
     pub trust_disk: bool,
-    /// Whether this node is known, from outside its disk, to have started before. A vote record
-    /// that has never been started on is then a copy.
+    /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
+    pub marks: Vec<MarkPlace>,
+    /// Whether a release that kept no such marks has started in this home. A vote record that has
+    /// never been started on is then a copy.
     pub has_started: bool,
     /// Whether votes carry real signatures. Only a simulator that checks none turns this off.
     pub sign_votes: bool,
@@ -50,6 +53,19 @@ impl Config {
         matches!(&self.genesis.producers[..], [only] if only.key == self.key.address())
     }
 
+    /// What the verdict on the disk rests on, beside the disk itself.
+    pub(crate) fn start(&self, now: Timestamp) -> Start<'_> {
+        Start {
+            genesis: &self.genesis,
+            key: self.key.address(),
+            now,
+            marks: &self.marks,
+            has_started: self.has_started,
+            trust_disk: self.trust_disk,
+            recognise_copies: self.settings.recognise_copies,
+        }
+    }
+
     /// A node with the default settings that knows of no other.
     pub fn new(genesis: Arc<Genesis>, key: SecretKey, entropy: [u8; 32]) -> Self {
         let (settings, pack_bytes) = (Settings::default(), Options::default().pack_bytes);
@@ -61,6 +77,7 @@ impl Config {
             advertise: None,
             settings,
             trust_disk: false,
+            marks: vec![],
             has_started: false,
             sign_votes: true,
             pack_bytes,

@@ -91,13 +91,14 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let mut stop = Box::pin(stop_signal()?);
     let program = std::env::current_exe()?;
-    let devnet = if Devnet::exists(&args.dir)? {
+    let mut devnet = if Devnet::exists(&args.dir)? {
         let devnet = Devnet::open(&program, &args.dir, args.base_port)?;
         args.check_against(&devnet)?;
         devnet
     } else {
         Devnet::create(&program, &args.dir, &args.plan()?)?
     };
+    devnet.use_machines_marks();
     devnet.start_all()?;
     tokio::select! {
         () = &mut stop => {}

@@ -33,6 +33,10 @@ pub(crate) struct Args {
     // to turn it on, and `journal/old-disks.md` why nothing safer will do.
     #[arg(long)]
     trust_disk: bool,
+    /// Where a producer marks its votes, to notice when its home is rolled back. Choose another
+    /// volume than the home's [default: ~/.local/state/marrowgate-marks]
+    #[arg(long, env = "MARROWGATE_MARKS", value_name = "DIR")]
+    marks: Option<PathBuf>,
     /// Stop when standard input ends
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -68,8 +72,9 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         std::process::exit(PANICKED);
     }));
     crate::memory::keep_while_busy()?;
-    let Args { trust_disk, stop_with_stdin, crash_at, .. } = args;
-    let options = Options { trust_disk, stop_with_stdin, crash_at, finish_log: Some(log::finish) };
+    let Args { trust_disk, marks, stop_with_stdin, crash_at, .. } = args;
+    let options =
+        Options { trust_disk, marks, stop_with_stdin, crash_at, finish_log: Some(log::finish) };
     let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else {
         log::finish();
         return Ok(());

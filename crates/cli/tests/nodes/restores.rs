@@ -125,7 +125,7 @@ fn a_join_that_was_cut_short_can_be_run_again() {
     let mut genesis = read_genesis(format!("{OLD_DATA}/format-1/genesis.json").as_ref()).unwrap();
     genesis.producers[0].key = home.init().unwrap().address();
     // A second name keeps the very file, as a cut before its removal would.
-    let (mark, kept) = (home.data().join("UNUSED-KEY"), dir.path().join("kept"));
+    let (mark, kept) = (home.data().join("chain/trust"), dir.path().join("kept"));
     std::fs::hard_link(&mark, &kept).unwrap();
     home.join(&genesis, &Settings::default()).unwrap();
     std::fs::rename(kept, mark).unwrap();

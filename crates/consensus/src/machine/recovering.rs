@@ -41,9 +41,14 @@ impl Consensus {
         stranded.or_else(|| self.restart.hindrance(&self.record))
     }
 
+    /// Whether too few producers can lead for any block to be made.
+    pub fn is_stalled(&self) -> bool {
+        !self.majority_can_lead()
+    }
+
     /// Whether the chain stands still, and this producer is about to go on without witnesses.
     pub fn is_about_to_trust(&self) -> bool {
-        self.restart.may_overrule() && !self.majority_can_lead()
+        self.restart.may_overrule() && self.is_stalled()
     }
 
     /// Reports whether a follower may yet show a later block than any producer has. The operator's

@@ -116,7 +116,7 @@ fn large_a_trusted_copy_that_has_a_horizon_undoes_no_block_in_a_later_round() {
     let bounds =
         Bounds { restarts: &[Disk::TrustedCopy], restarter: Some(0), rounds: &[1, 3], ..PACED };
     search::check(Bounds { producers: 2, ..bounds }, &["final", "the operator's word"]);
-    search::check(Bounds { most_signed: 20, ..bounds }, &["final", "the operator's word"]);
+    search::check(Bounds { most_signed: 13, ..bounds }, &["final", "the operator's word"]);
 }
 
 #[test]

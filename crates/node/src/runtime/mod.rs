@@ -9,6 +9,7 @@
 //! | `bulk-lanes` | the other lanes of those links | normal |
 //! | `batch-checks` | the signatures in batches | normal, but they leave a core to a block that is being run |
 //! | `vitals` | on a producer, measuring its machine | normal |
+//! | `marks` | on a producer, syncing the marks of its votes | normal |
 //! | `handshakes` | connections that come in, until they are part of a link | low |
 //! | `guests` | every lane of every guest | low on a producer, normal on a follower |
 //! | `follower-checks` | the signatures from every follower but the upstream | low |
@@ -30,6 +31,7 @@ mod vouching;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -56,7 +58,7 @@ use self::log::Narrator;
 use self::metrics::Gauges;
 use self::vouching::Vouching;
 use crate::crash::Trap;
-use crate::home::{HANDOVER_POLL, HANDOVER_TIME};
+use crate::home::{HANDOVER_POLL, HANDOVER_TIME, keep_marks_synced};
 use crate::{
     CrashPoint, DEVNET_NAME, Endpoint, Home, HomeError, Settings, now, raise_open_file_limit,
     stop_signal,
@@ -78,10 +80,12 @@ const NOT_HANDED_OVER: &str =
     "no other node took this one's pending transactions: some may wait for its return";
 
 /// What the command line can ask of a node besides its settings.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Options {
     /// Go on from this disk where too few other producers can vouch for the chain.
     pub trust_disk: bool,
+    /// The folder in which a producer marks its votes, in place of the default one.
+    pub marks: Option<PathBuf>,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.
     pub stop_with_stdin: bool,
     /// Crash at this moment. Only a node of a devnet agrees to.
@@ -133,14 +137,13 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
     std::mem::forget(home.lock()?);
     let main = Builder::new_current_thread().enable_all().build()?;
     let result = main.block_on(async {
-        let stop = stop_token(options)?;
-        let opening = home.clone();
+        let stop = stop_token(&options)?;
+        let (opening, given) = (home.clone(), options.clone());
         // Nothing on this thread waits for the disk, which would hold up the stop.
         let opened = spawn_blocking(move || {
-            let (config, settings) = configure(&opening, options)?;
+            let (config, settings) = configure(&opening, &given)?;
             let replica = Replica::open(config.clone(), opening.open_disk()?, clocks());
             let replica = replica.map_err(NodeError::Halt)?;
-            opening.note_start();
             Ok::<_, NodeError>((config, settings, replica))
         });
         let life = async {
@@ -164,7 +167,7 @@ pub fn run(home: &Home, options: Options) -> Result<(), NodeError> {
     result
 }
 
-fn stop_token(options: Options) -> io::Result<CancellationToken> {
+fn stop_token(options: &Options) -> io::Result<CancellationToken> {
     ignore_hangups()?;
     let stop = CancellationToken::new();
     let (signal, on_signal) = (stop_signal()?, stop.clone());
@@ -182,7 +185,7 @@ fn stop_token(options: Options) -> io::Result<CancellationToken> {
     Ok(stop)
 }
 
-fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeError> {
+fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeError> {
     let (key, genesis, settings) = (home.key()?, home.genesis()?, home.settings()?);
     home.guard_key();
     if options.crash_at.is_some() && genesis.name != DEVNET_NAME {
@@ -201,6 +204,11 @@ fn configure(home: &Home, options: Options) -> Result<(Config, Settings), NodeEr
     let kept_all = config.genesis.name == DEVNET_NAME || home.is_upgraded()?;
     config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
     (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started()?);
+    if is_founder {
+        let folder = options.marks.as_deref();
+        config.marks = home.mark_places(folder, &config.genesis, config.key.address())?;
+        keep_marks_synced(config.marks.clone())?;
+    }
     Ok((config, settings))
 }
 

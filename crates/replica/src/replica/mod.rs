@@ -129,7 +129,7 @@ impl Replica {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
-            readiness: readiness::Readiness::open(&*disk, &config, me)?,
+            readiness: readiness::Readiness::open(&*disk, &config, me, now)?,
             conflict: conflict::Conflict::default(),
             health: health::Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {
@@ -243,7 +243,7 @@ impl Replica {
             voting: self.is_voting(),
             producers: self.producer_views(),
             stages: self.role.producer().map(|producer| producer.stages.times),
-            hindrance: consensus.and_then(|consensus| consensus.hindrance()),
+            hindrance: self.role.producer().and_then(produce::Producer::hindrance),
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
             finalized: self.chain.finalized().clone(),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Chain, Consensus, Hindrance, Holding, Signer};
 use marrowgate_disk::Disk;
-use marrowgate_store::{VoteFile, VoteOptions, load_proofs, save_proofs};
+use marrowgate_store::trust::{ProducerDisk, Sign, Trust, Votes, judge_producer};
+use marrowgate_store::{load_proofs, save_proof};
 use marrowgate_types::{
     Block, BlockHash, BlockRef, Committee, Hash, Phase, ProducerId, Round, Timestamp, Units, Vote,
     encode,
@@ -38,7 +39,9 @@ pub(super) struct Producer {
     /// The latest proposal, until it has been executed.
     unexecuted: Option<(Round, BlockHash)>,
     id: ProducerId,
-    votes: Arc<Mutex<VoteFile>>,
+    votes: Arc<Mutex<Votes>>,
+    /// The verdict on the disk at the start, until its doubt has been settled.
+    trust: Trust,
     /// The block that is to be built as soon as its continuations have run.
     turn: Option<Turn>,
     /// The hindrance at the last pass, and the uptime at which to report it if it lasts.
@@ -65,16 +68,13 @@ impl Producer {
     ) -> Result<Self, Halt> {
         let epochs = tree.trunk.confirmed().state.epochs();
         let committee = epochs.committee();
-        let options = VoteOptions {
-            has_started: config.has_started,
-            trust_disk: config.trust_disk,
-            recognise_copies: config.settings.recognise_copies,
-        };
-        let (votes, mut record) = VoteFile::open(disk.clone(), &config.genesis, options)?;
-        if config.trust_disk {
-            let finalized = tree.trunk.finalized().block;
-            let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
-            record = record.map(|record| record.without(lost, committee.size() == 1));
+        let finalized = tree.trunk.finalized().block;
+        let lost = |block: &BlockRef| block.round > finalized.round && !tree.knows(block.hash);
+        let ProducerDisk { trust, record, votes } = judge_producer(disk, &config.start(now), lost)?;
+        if let Trust::Old(sign) = trust
+            && sign != Sign::Empty
+        {
+            tracing::warn!("{sign}, so this producer recovers before it votes");
         }
         let signer =
             if config.sign_votes { Signer::Key(config.key.clone()) } else { Signer::Blank };
@@ -101,9 +101,37 @@ impl Producer {
             unexecuted: None,
             id,
             votes: Arc::new(Mutex::new(votes)),
+            trust,
             turn: None,
             hindered: None,
         })
+    }
+
+    /// Whether it may have forgotten blocks that it helped to confirm.
+    pub(super) fn has_old_disk(&self) -> bool {
+        self.consensus.is_behind() || matches!(self.trust, Trust::LacksBlock(_))
+    }
+
+    /// What doubts about the producers' disks are holding up, if anything.
+    pub(super) fn hindrance(&self) -> Option<Hindrance> {
+        self.consensus.hindrance().or(match self.trust {
+            Trust::LacksBlock(BlockRef { height, .. }) if self.consensus.is_stalled() => {
+                Some(Hindrance::LostBlock { height })
+            }
+            _ => None,
+        })
+    }
+
+    fn review_trust(&mut self, tree: &Tree) {
+        let is_settled = match self.trust {
+            Trust::LacksBlock(block) => {
+                tree.knows(block.hash) || tree.trunk.confirmed().block.round >= block.round
+            }
+            Trust::Sound | Trust::Unproven | Trust::Old(_) => !self.consensus.is_behind(),
+        };
+        if is_settled {
+            self.trust = Trust::Sound;
+        }
     }
 
     fn time_execution(&mut self, tree: &Tree, uptime_ms: u64) {
@@ -121,14 +149,19 @@ impl Producer {
     /// A recovery is a trouble only once it is slow, but one that cannot end is so at once.
     fn report_hindrance(&mut self, committee: &Committee, uptime_ms: u64, patience_ms: u64) {
         let is_stranded = |it| matches!(it, Hindrance::TooManyRestored { .. });
-        self.hindered = self.consensus.hindrance().map(|hindrance| {
+        self.hindered = self.hindrance().map(|hindrance| {
             let (before, due_ms) = self.hindered.unzip();
             let due_ms = due_ms.unwrap_or(uptime_ms + patience_ms);
             if due_ms <= uptime_ms || is_stranded(hindrance) && !before.is_some_and(is_stranded) {
                 let name = |id: ProducerId| committee.names().get(id.index());
                 let awaited = self.consensus.awaited().filter_map(name);
                 let awaited = Some(awaited.collect::<Vec<_>>()).filter(|it| !it.is_empty());
-                tracing::error!(waiting_for = awaited.map(tracing::field::debug), "{hindrance}");
+                let sign = if let Trust::Old(sign) = self.trust { Some(sign) } else { None };
+                tracing::error!(
+                    waiting_for = awaited.map(tracing::field::debug),
+                    here = sign.map(tracing::field::display),
+                    "{hindrance}"
+                );
                 return (hindrance, uptime_ms + REMINDER_GAP_MS);
             }
             (hindrance, due_ms)
@@ -201,6 +234,7 @@ impl Replica {
             self.keep_time();
             let Some(producer) = self.role.producer_mut() else { return Ok(()) };
             let now = self.now;
+            producer.review_trust(&self.chain.tree);
             producer.time_execution(&self.chain.tree, self.uptime_ms);
             producer.consensus.set_running_ahead(self.chain.is_running_ahead());
             let actions = producer.consensus.poll(now, &self.chain.tree);
@@ -258,13 +292,8 @@ impl Replica {
             Action::DoubleVote(proof) => {
                 let (voter, round) = (proof.first.voter, proof.first.block.round);
                 tracing::error!(producer = %voter, %round, "a producer has voted twice");
-                let proofs: Vec<_> = producer.consensus.double_votes().cloned().collect();
                 let disk = self.disk.clone();
-                self.run(
-                    JobKind::SaveProofs,
-                    move || Ok(save_proofs(&*disk, &proofs)?),
-                    |_, ()| {},
-                );
+                self.run(JobKind::SaveProofs, move || Ok(save_proof(&*disk, &proof)?), |_, ()| {});
             }
             Action::Trusted(block) => tracing::warn!(
                 "going on from block {} ({}) on the operator's word. No node that has answered \

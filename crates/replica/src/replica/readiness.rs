@@ -9,11 +9,10 @@
 //! cancels. But nothing on a follower's disk tells a restart from a volume that was rolled back, so a
 //! follower does so only once it is *level*: as far as a peer that is linked to a producer.
 
-mod mark;
-
 use marrowgate_consensus::Standing;
 use marrowgate_disk::Disk;
-use marrowgate_types::{BlockRef, Height};
+use marrowgate_store::trust::{Trust, judge_follower, note_caught_up};
+use marrowgate_types::{BlockRef, Height, Timestamp};
 
 use super::{Replica, Role};
 use crate::limits::blocks_in;
@@ -23,17 +22,23 @@ pub(super) struct Readiness {
     pub(super) ready: bool,
     goal: Option<Goal>,
     /// Whether this is a follower that has never caught up on this very disk.
-    lacks_mark: bool,
+    never_caught_up: bool,
     /// Whether this is a follower that has not been seen to be level since it started.
     may_be_rolled_back: bool,
 }
 
 impl Readiness {
-    pub(super) fn open(disk: &dyn Disk, config: &Config, me: Peer) -> Result<Self, Halt> {
+    pub(super) fn open(
+        disk: &dyn Disk,
+        config: &Config,
+        me: Peer,
+        now: Timestamp,
+    ) -> Result<Self, Halt> {
         let is_doubted = me.producer().is_none();
-        let lacks_mark = is_doubted && !mark::is_on(disk, &config.settings)?;
+        let never_caught_up =
+            is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
         let may_be_rolled_back = is_doubted && !config.trust_disk;
-        Ok(Self { ready: false, goal: None, lacks_mark, may_be_rolled_back })
+        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back })
     }
 }
 
@@ -96,9 +101,9 @@ impl Replica {
             if ready {
                 self.sift_outbox();
             }
-            if ready && std::mem::take(&mut self.readiness.lacks_mark) {
+            if ready && std::mem::take(&mut self.readiness.never_caught_up) {
                 let disk = self.disk.clone();
-                self.run(JobKind::Prune, move || mark::put_on(&*disk), |_, ()| {});
+                self.run(JobKind::Prune, move || Ok(note_caught_up(&*disk)?), |_, ()| {});
             }
         }
     }
@@ -126,14 +131,14 @@ impl Replica {
         let height = self.chain.confirmed().block.height;
         let far = height.0 + blocks_in(&self.epoch.params, 10_000, 8);
         let is_old = self.peers.links.values().any(|link| link.status.confirmed.0 > far);
-        let Readiness { lacks_mark, may_be_rolled_back, .. } = self.readiness;
-        let is_restored = self.has_old_disk() || lacks_mark || may_be_rolled_back;
+        let Readiness { never_caught_up, may_be_rolled_back, .. } = self.readiness;
+        let is_restored = self.has_old_disk() || never_caught_up || may_be_rolled_back;
         !is_restored && (self.readiness.ready || height > Height::ZERO && !is_old)
     }
 
     /// Whether this producer may have forgotten blocks that it helped to confirm.
     pub(super) fn has_old_disk(&self) -> bool {
-        self.role.producer().is_some_and(|producer| producer.consensus.is_behind())
+        self.role.producer().is_some_and(|producer| producer.has_old_disk())
     }
 
     pub(super) fn activity(&self) -> Activity {

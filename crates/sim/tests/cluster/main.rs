@@ -6,6 +6,7 @@ mod catch_up;
 mod chain;
 mod damage;
 mod disks;
+mod doubtful_disks;
 mod floods;
 mod followers;
 mod forks;

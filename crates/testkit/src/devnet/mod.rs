@@ -71,6 +71,12 @@ impl Devnet {
         Ok(devnet)
     }
 
+    /// Has its producers mark their votes in the machine's folder, as they do when started by hand.
+    /// Otherwise they do so in the devnet's, which leaves nothing behind when that is deleted.
+    pub fn use_machines_marks(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.marks = None);
+    }
+
     /// Takes up the devnet in `dir` again, and starts nothing. The nodes move to other ports if
     /// `base_port` says so, or if theirs have been taken.
     pub fn open(program: &Path, dir: &Path, base_port: Option<u16>) -> Result<Self> {

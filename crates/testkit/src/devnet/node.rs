@@ -41,6 +41,8 @@ pub struct Node {
     api: String,
     home: Home,
     program: PathBuf,
+    /// The folder for the mark of its votes, unless that is the machine's.
+    pub(super) marks: Option<PathBuf>,
     process: Mutex<Option<Process>>,
 }
 
@@ -53,7 +55,8 @@ impl Node {
         api: SocketAddr,
     ) -> Self {
         let (api, program) = (format!("http://{api}"), program.into());
-        Self { index, role, api, home, program, process: Mutex::default() }
+        let marks = Some(home.path().with_extension("marks"));
+        Self { index, role, api, home, program, marks, process: Mutex::default() }
     }
 
     /// The URL of its HTTP API.
@@ -103,6 +106,7 @@ impl Node {
         let log = OpenOptions::new().create(true).append(true).open(&path).map_err(at(&path))?;
         let mut command = Command::new(&self.program);
         command.args(["node", "--stop-with-stdin", "--home"]).arg(self.home()).args(options);
+        command.envs(self.marks.iter().map(|folder| ("MARROWGATE_MARKS", folder)));
         // In a group of its own, a node is out of reach of the terminal's Ctrl-C, and the system
         // hangs it up if this process dies while it is paused.
         command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
@@ -211,11 +215,14 @@ impl Node {
         copy_folder(&saved, &self.home.data()).map_err(at(&saved))
     }
 
-    /// The same, but into the files that are there, so that it shows no sign of being a copy.
+    /// The same as a rollback of its whole machine, which leaves no sign: the old bytes go into the
+    /// files that are there, and the marks of later votes go.
     pub fn roll_back_in_place(&self) -> Result<()> {
         let (data, saved) = (self.home.data(), self.saved_data());
         self.must_be_down()?;
-        remove_additions(&data, &saved)
+        self.marks.iter().try_for_each(|folder| remove_folder(folder))?;
+        marrowgate_disk::if_found(fs::remove_file(self.home().join("last-vote")))
+            .and_then(|_| remove_additions(&data, &saved))
             .and_then(|()| copy_folder(&saved, &data))
             .map_err(at(&saved))
     }

@@ -1,0 +1,157 @@
+//! Where on this machine a producer marks its votes, so that it notices a rollback of its data.
+//!
+//! One mark lies in the home, beside `data`. The other lies in a folder of the machine's, which a
+//! snapshot of the home's volume is unlikely to include. That folder is not named in the settings,
+//! since those are rolled back with the home.
+//!
+//! Many homes share the folder. A mark there is named after the chain, the key, the home's path and
+//! the identity of the home's folder. It counts for a home that has either of the last two: a copy
+//! that is put back has the path, and a snapshot that is mounted elsewhere has the identity. A copy
+//! at another path has neither, so a rehearsal on it does not make the real home look old.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fs, io};
+
+use marrowgate_disk::{Disk, FsDisk, identity_of};
+use marrowgate_replica::trust::MarkPlace;
+use marrowgate_types::{Address, Genesis, Hash, encode};
+
+use super::Home;
+use crate::DEVNET_NAME;
+
+const NAME_IN_HOME: &str = "last-vote";
+const DEVNET_PREFIX: &str = "devnet-";
+/// Devnets are thrown away without notice, so their marks go once they are unused for this long.
+const DEVNET_MARK_LIFE: Duration = Duration::from_secs(24 * 3_600);
+/// A power cut can lose the marks of this long.
+const SYNC_GAP: Duration = Duration::from_secs(1);
+
+fn default_folder() -> io::Result<PathBuf> {
+    let named = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    let state = named.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    Ok(state.ok_or_else(|| io::Error::other("this user has no home"))?.join("marrowgate-marks"))
+}
+
+impl Home {
+    /// The places of this producer's marks. A `folder` that the operator names must be usable. The
+    /// default one need not, since an earlier release's service may write nowhere but in the home.
+    pub(crate) fn mark_places(
+        &self,
+        folder: Option<&Path>,
+        genesis: &Genesis,
+        key: Address,
+    ) -> Result<Vec<MarkPlace>, super::HomeError> {
+        let disk = Arc::new(FsDisk::new(&self.0).map_err(super::at(&self.0))?);
+        let mut places = vec![MarkPlace { disk, name: NAME_IN_HOME.into(), earlier_names: vec![] }];
+        let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
+        match folder {
+            Some(folder) => places.push(place_in(folder).map_err(super::at(folder))?),
+            None => match default_folder().and_then(|folder| place_in(&folder)) {
+                Ok(place) => places.push(place),
+                Err(error) => tracing::warn!(
+                    %error,
+                    "cannot keep a mark of votes in ~/.local/state, so a rollback of the whole home \
+                     would go unnoticed: give --marks a folder on another volume"
+                ),
+            },
+        }
+        Ok(places)
+    }
+
+    fn mark_place_in(
+        &self,
+        folder: &Path,
+        genesis: &Genesis,
+        key: Address,
+    ) -> io::Result<MarkPlace> {
+        let short = |bytes: &[u8]| Hash::of(bytes).to_string()[..16].to_owned();
+        let kind = if genesis.name == DEVNET_NAME { DEVNET_PREFIX } else { "" };
+        let owner = format!("{kind}{}-", short(&encode(&(genesis.hash(), key))));
+        let path = short(fs::canonicalize(&self.0)?.as_os_str().as_encoded_bytes());
+        let identity = short(&encode(&identity_of(&self.0)?));
+        let (disk, name) = (FsDisk::new(folder)?, format!("{owner}{path}-{identity}"));
+        // This also shows that the folder can be written, and keeps the mark from being swept.
+        disk.open(&name)?;
+        let mut earlier_names = Vec::new();
+        for other in disk.list()?.into_iter().filter(|other| *other != name) {
+            let home = other.strip_prefix(&owner).and_then(|rest| rest.split_once('-'));
+            if home.is_some_and(|home| home.0 == path || home.1 == identity) {
+                earlier_names.push(other);
+            } else if other.starts_with(DEVNET_PREFIX) {
+                // Another node may be sweeping too, and a mark that stays does no harm.
+                let _ = remove_if_unused(&folder.join(other));
+            }
+        }
+        Ok(MarkPlace { disk: Arc::new(disk), name, earlier_names })
+    }
+}
+
+fn remove_if_unused(mark: &Path) -> io::Result<()> {
+    let unused = fs::metadata(mark)?.modified()?.elapsed().unwrap_or_default();
+    if unused > DEVNET_MARK_LIFE { fs::remove_file(mark) } else { Ok(()) }
+}
+
+/// Syncs the marks on a thread of their own, so that no vote waits for a second disk.
+pub(crate) fn keep_marks_synced(places: Vec<MarkPlace>) -> io::Result<()> {
+    let sync = move || {
+        loop {
+            std::thread::sleep(SYNC_GAP);
+            for error in places.iter().filter_map(|place| place.sync().err()) {
+                tracing::debug!(%error, "cannot sync a mark of votes");
+            }
+        }
+    };
+    std::thread::Builder::new().name("marks".into()).spawn(sync).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+    use crate::read_genesis;
+
+    const GENESIS: &str =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/data/format-1/genesis.json");
+
+    fn place(home: &Path, folder: &Path, chain: &str, key: u8) -> MarkPlace {
+        fs::create_dir_all(home).unwrap();
+        let genesis = Genesis { name: chain.into(), ..read_genesis(GENESIS.as_ref()).unwrap() };
+        Home::new(home).mark_place_in(folder, &genesis, Address([key; 32])).unwrap()
+    }
+
+    #[test]
+    fn a_mark_follows_its_homes_path_and_its_folder_and_counts_for_no_other_home() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [home, other, moved, marks] = ["a", "b", "c", "m"].map(|it| scratch.path().join(it));
+        let first = place(&home, &marks, "coop", 1).name;
+        for (home, chain, key) in [(&other, "coop", 1), (&home, "coop", 2), (&home, "bank", 1)] {
+            let place = place(home, &marks, chain, key);
+            assert!(place.name != first && place.earlier_names.is_empty());
+        }
+        fs::rename(&home, &moved).unwrap();
+        for home in [moved, home] {
+            assert_eq!(place(&home, &marks, "coop", 1).earlier_names, std::slice::from_ref(&first));
+        }
+    }
+
+    #[test]
+    fn only_the_marks_of_other_devnets_are_swept_and_only_when_long_unused() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (home, marks) = (scratch.path().join("home"), scratch.path().join("marks"));
+        let [real, own, thrown_away, fresh] =
+            [("coop", 1), (DEVNET_NAME, 1), (DEVNET_NAME, 2), (DEVNET_NAME, 3)]
+                .map(|(chain, key)| marks.join(place(&home, &marks, chain, key).name));
+        for mark in [&real, &own, &thrown_away] {
+            let long_ago = SystemTime::now() - 2 * DEVNET_MARK_LIFE;
+            fs::File::open(mark).unwrap().set_modified(long_ago).unwrap();
+        }
+        place(&home, &marks, DEVNET_NAME, 1);
+        assert_eq!(
+            [real, own, thrown_away, fresh].map(|it| it.exists()),
+            [true, true, false, true]
+        );
+    }
+}
