@@ -113,7 +113,10 @@ pub(super) async fn balances(
                 format!("the state at block {height} is not held: begin again without a height");
             Refused::new(ErrorCode::HistoryUnavailable, message)
         })?;
-        let pin = || (addresses.len() >= HOLDING_ADDRESSES).then(|| api.pins.hold(at, &state));
+        let pin = || {
+            (addresses.len() >= HOLDING_ADDRESSES)
+                .then(|| api.pins.hold(snapshot.branch, at, &state))
+        };
         pin();
         let balances = state.balances(&addresses)?;
         // The time for the next request starts now, however long this one took.

@@ -42,8 +42,8 @@ pub(super) async fn history(
         let message = "this node has no index by account: ask one that has `chain.archive = true`";
         return Err(Refused::new(ErrorCode::HistoryUnavailable, message));
     }
-    let target = api.snapshot()?.height(Level::Final);
-    let statements = api.accounts.reaching(target, PATIENCE).await.map_err(|height| {
+    let (branch, target) = api.snapshot().map(|it| (it.branch, it.height(Level::Final)))?;
+    let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
         freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
     })?;
     api.read(move |api, _| {

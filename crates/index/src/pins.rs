@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use marrowgate_api::Level;
 use marrowgate_ledger::State;
+use marrowgate_replica::Branch;
 use marrowgate_types::Height;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -22,6 +23,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct Pin {
+    branch: Branch,
     level: Level,
     state: State,
     /// Whether its block has been seen to be final. The node may not keep that block for long.
@@ -30,8 +32,8 @@ struct Pin {
 }
 
 impl Pin {
-    fn is(&self, level: Level, height: Height) -> bool {
-        (self.level, self.state.height()) == (level, height)
+    fn is(&self, branch: Branch, level: Level, height: Height) -> bool {
+        (self.branch, self.level, self.state.height()) == (branch, level, height)
     }
 }
 
@@ -51,7 +53,7 @@ impl PinnedStates {
             return Ok(Some(snapshot.tip(level).state.clone()));
         }
         self.note_final(snapshot);
-        let held = self.0.lock().iter().find(|pin| pin.is(level, height)).cloned();
+        let held = self.0.lock().iter().find(|pin| pin.is(snapshot.branch, level, height)).cloned();
         let Some(Pin { state, is_final, .. }) = held else { return Ok(None) };
         let stands = is_final
             || snapshot.block(height)?.is_some_and(|it| it.reference.state_root == state.root());
@@ -66,16 +68,18 @@ impl PinnedStates {
     }
 
     /// Keeps `state` readable for a while longer, because a client has just read it.
-    pub fn hold(&self, level: Level, state: &State) {
+    pub fn hold(&self, branch: Branch, level: Level, state: &State) {
         let (mut pins, height) = (self.0.lock(), state.height());
-        let earlier =
-            pins.iter().position(|pin| pin.is(level, height)).and_then(|at| pins.remove(at));
+        let earlier = pins
+            .iter()
+            .position(|pin| pin.is(branch, level, height))
+            .and_then(|at| pins.remove(at));
         let was_final = earlier.is_some_and(|it| it.is_final && it.state.root() == state.root());
         if pins.len() == PINNED_STATES {
             pins.pop_front();
         }
         let is_final = was_final || level == Level::Final || height == Height::ZERO;
-        pins.push_back(Pin { level, state: state.clone(), is_final, used: Instant::now() });
+        pins.push_back(Pin { branch, level, state: state.clone(), is_final, used: Instant::now() });
     }
 
     /// Runs for ever. It drops the states that nobody reads, and notes which have become final.

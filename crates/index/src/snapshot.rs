@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use marrowgate_api::{BlockSummary, Level};
 use marrowgate_ledger::{Receipt, Repeat};
-use marrowgate_replica::{Summary, Tip};
+use marrowgate_replica::{Branch, Summary, Tip};
 use marrowgate_types::{Address, Height, Nonce, TxId};
 use parking_lot::RwLock;
 
@@ -59,6 +59,8 @@ pub struct Snapshot {
     pub confirmed: Tip,
     /// The last final block, with its state.
     pub finalized: Tip,
+    /// Which history they belong to. A cache that outlasts a snapshot must be keyed by this.
+    pub branch: Branch,
     pub(super) recent: Recent,
     pub(super) gaps: Gaps,
     pub(super) hints: Hints,

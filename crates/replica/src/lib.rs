@@ -64,7 +64,8 @@ pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
 pub use marrowgate_consensus::Hindrance;
 pub use marrowgate_store::{
-    BlockLog, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary, create_producer, trust,
+    BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
+    create_producer, trust,
 };
 pub use mempool::Exchange;
 pub use message::{Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status};

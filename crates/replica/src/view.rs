@@ -7,7 +7,7 @@ use marrowgate_consensus::Hindrance;
 use marrowgate_ledger::State;
 use marrowgate_types::{BlockRef, Certificate, Epoch, Height, ProducerId, Round, Vote};
 
-use crate::{AsOf, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
+use crate::{AsOf, Branch, Endpoint, LoggedBlock, Peer, StageTimes, WaitStage};
 
 /// A block with the state that it leads to.
 #[derive(Debug, Clone)]
@@ -55,6 +55,8 @@ pub struct View {
     pub confirmed: Tip,
     /// The last final block.
     pub finalized: Tip,
+    /// Which history those belong to. What was derived from the blocks of another is void.
+    pub branch: Branch,
     /// What its followers may show already. It passes a block on before it has run and saved it.
     pub passed_on: PassedOn,
     /// How each producer of the current epoch is doing, by id.

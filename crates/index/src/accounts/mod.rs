@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use marrowgate_disk::{Disk, DiskError, FsDisk, if_found};
 use marrowgate_ledger::Fault;
+use marrowgate_replica::Branch;
 use marrowgate_state::StateError;
 use marrowgate_types::{Genesis, Height};
 use tokio::sync::{Notify, watch};
@@ -35,7 +36,7 @@ impl From<StateError> for IndexError {
 /// The index by account, which publishes its [`Statements`] as it advances.
 pub struct AccountIndex {
     folder: PathBuf,
-    latest: watch::Sender<Option<Arc<Statements>>>,
+    latest: watch::Sender<Option<(Branch, Arc<Statements>)>>,
     wanted: Notify,
     damaged: Notify,
 }
@@ -52,17 +53,19 @@ impl AccountIndex {
         accounts
     }
 
-    /// The index once it has reached `height`, or how far it is when `patience` has passed.
+    /// The index once it has reached `height` on `branch`, or how far it is when `patience` has passed.
     pub async fn reaching(
         &self,
+        branch: Branch,
         height: Height,
         patience: Duration,
     ) -> Result<Arc<Statements>, Height> {
         self.wanted.notify_one();
         let mut latest = self.latest.subscribe();
-        let reached = latest.wait_for(|it| it.as_ref().is_some_and(|it| it.height >= height));
+        let reached = latest
+            .wait_for(|it| it.as_ref().is_some_and(|it| it.0 == branch && it.1.height >= height));
         let _ = tokio::time::timeout(patience, reached).await;
-        match self.latest.borrow().clone() {
+        match self.latest.borrow().clone().filter(|it| it.0 == branch).map(|it| it.1) {
             Some(statements) if statements.height >= height => Ok(statements),
             behind => Err(behind.map_or(Height::ZERO, |it| it.height)),
         }
@@ -81,9 +84,14 @@ impl AccountIndex {
         }
         let mut afresh = false;
         loop {
-            let failure = self.index(genesis, reader, afresh).await.err();
+            let branch = reader.views.borrow().branch;
+            let failure = self.index(genesis, reader, branch, afresh).await.err();
             self.latest.send_replace(None);
             let had_begun_afresh = std::mem::replace(&mut afresh, false);
+            if reader.views.borrow().branch != branch {
+                afresh = true;
+                continue;
+            }
             afresh = failure.as_ref().is_none_or(IndexError::invalidates_accounts);
             let error = failure.map(|error| error.to_string());
             tracing::warn!(error, afresh, "the index by account has failed, and will start again");
@@ -93,11 +101,12 @@ impl AccountIndex {
         }
     }
 
-    /// Ends without an error if the index is found to be damaged.
+    /// Ends without an error if the index is found to be damaged, or the node has left `branch`.
     async fn index(
         &self,
         genesis: &Genesis,
         reader: &BlockReader,
+        branch: Branch,
         afresh: bool,
     ) -> Result<(), IndexError> {
         let (folder, genesis, mut views) =
@@ -108,8 +117,12 @@ impl AccountIndex {
         let mut damaged = std::pin::pin!(self.damaged.notified());
         loop {
             await_room(&disk).await;
-            let (target, reader) =
-                (views.borrow_and_update().finalized.block.height, reader.clone());
+            let (view, reader) = (views.borrow_and_update().clone(), reader.clone());
+            if view.branch != branch {
+                return Ok(());
+            }
+            let target = view.finalized.block.height;
+            drop(view);
             let moved;
             (replayer, moved) = blocking(move || {
                 let moved = replayer.advance(&reader.store, target);
@@ -118,7 +131,7 @@ impl AccountIndex {
             .await;
             let moved = moved?;
             if moved || self.latest.borrow().is_none() {
-                self.latest.send_replace(replayer.statements().map(Arc::new));
+                self.latest.send_replace(replayer.statements().map(|it| (branch, Arc::new(it))));
             }
             tokio::select! {
                 biased;

@@ -43,6 +43,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
+use marrowgate_store::Branch;
 use marrowgate_types::{Epoch, SharedEpochs, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -100,6 +101,7 @@ pub struct Replica {
     sync: sync::Sync,
     readiness: readiness::Readiness,
     conflict: conflict::Conflict,
+    branch: Branch,
     health: health::Health,
     pulses: pulse::Pulses,
     heartbeat: links::Heartbeat,
@@ -131,6 +133,7 @@ impl Replica {
             },
             readiness: readiness::Readiness::open(&*disk, &config, me, now)?,
             conflict: conflict::Conflict::default(),
+            branch: Branch::load(&*disk)?,
             health: health::Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {
                 epochs,
@@ -247,6 +250,7 @@ impl Replica {
             round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
             confirmed,
             finalized: self.chain.finalized().clone(),
+            branch: self.branch,
             passed_on: self.feed.passed_on,
             peers: self.peers.view(self.role.is_producer()),
             double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),

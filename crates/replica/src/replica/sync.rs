@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::Replica;
 use crate::catch_up::{Download, Imported, Target};
 use crate::chain::Chain;
-use crate::{JobKind, Peer, Request, Response, Settings, Tip, Update};
+use crate::{Branch, JobKind, Peer, Request, Response, Settings, Tip, Update};
 
 /// How often a node asks for a target while it needs one.
 const ASK_GAP_MS: u64 = 500;
@@ -260,10 +260,12 @@ impl Replica {
             (self.disk.clone(), self.chain.ledger.clone(), self.chain.log.clone());
         let mut manifest = self.chain.manifest().clone();
         let (blocks, unproven) = (self.block_store(), self.conflict.take_unproven());
+        let mut branch = self.branch;
         let work = move || {
             let (block, certificate) = (certificate.block, Some(certificate));
             state.finish()?;
             if let Some(shared) = unproven {
+                branch = Branch::begin(&*disk, block.hash)?;
                 log.set_aside()?;
                 blocks.doubt_above(shared)?;
             }
@@ -273,12 +275,13 @@ impl Replica {
             (manifest.finals, manifest.confirmed) =
                 (vec![Checkpoint { block, certificate, segment }], None);
             manifest.save(&*disk, ledger.store())?;
-            Ok((tip, manifest, *log.heights().start()))
+            Ok((tip, manifest, *log.heights().start(), branch))
         };
-        self.run(JobKind::Import, work, move |replica, (tip, manifest, log_start)| {
+        self.run(JobKind::Import, work, move |replica, (tip, manifest, log_start, branch)| {
             tracing::info!(height = %tip.block.height, "fetched a final state");
             let behind_blocks = replica.target_height().0.saturating_sub(tip.block.height.0);
             replica.sync = Sync::Jumped { behind_blocks };
+            replica.branch = branch;
             replica.counters.state_syncs += 1;
             replica
                 .with_chain(|chain, around| chain.jump(around, tip.clone(), manifest, log_start));
