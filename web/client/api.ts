@@ -69,6 +69,8 @@ export interface Status {
   age_ms: Whole;
   /** Why it is not healthy, if it is not. */
   reason: string | null;
+  /** Says that the chain's time is in doubt, so that blocks may be dated early or late. */
+  time_warning: string | null;
   chain: Hex;
   version: string;
   producer: number | null;

@@ -68,6 +68,9 @@ pub struct Status {
     pub age_ms: u64,
     /// Why it is not healthy: it is not current, or no block has been confirmed for a few slots.
     pub reason: Option<String>,
+    /// Says that the chain's time is in doubt, while the clocks of too few producers bear it out.
+    /// Blocks may then be dated early or late, which moves deadlines and expiries.
+    pub time_warning: Option<String>,
     /// The id of its chain.
     #[schema(value_type = schema::Hex)]
     pub chain: ChainId,

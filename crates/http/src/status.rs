@@ -6,6 +6,9 @@ use super::App;
 use super::freshness::not_ready;
 use super::reply::{Reply, json};
 
+const TIME_IN_DOUBT: &str = "the chain's time is in doubt: the clocks of too few producers bear it \
+    out, so blocks may be dated early or late. Check NTP on the producers, or start more of them";
+
 /// Whether the node is ready, and how far its chain goes.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub(super) async fn status(api: App) -> Reply {
@@ -27,6 +30,7 @@ pub(super) async fn status(api: App) -> Reply {
         stale,
         age_ms,
         reason: freshness.ailment(),
+        time_warning: view.doubts_time.then(|| TIME_IN_DOUBT.into()),
         chain: api.genesis.chain,
         version: env!("CARGO_PKG_VERSION").into(),
         producer: view.producer,

@@ -89,6 +89,8 @@ pub struct Pulse {
     /// The receiver's last stamp, plus no more than the time that has passed since it arrived.
     echo: Option<Moment>,
     word: Option<Word>,
+    /// Whether the sender holds the chain's time to be in doubt.
+    pub(crate) doubts_time: bool,
 }
 
 impl Pulse {
@@ -148,7 +150,7 @@ impl Witnesses {
     pub(crate) fn pulse(&self, peer: Peer, now: Now, uptime_ms: u64, word: Option<Word>) -> Pulse {
         let stamp = self.0.get(&peer).and_then(|witness| witness.stamp);
         let echo = stamp.map(|(stamp, came_ms)| stamp.after_ms(uptime_ms - came_ms));
-        Pulse { wall: now.wall, stamp: now.steady, echo, word }
+        Pulse { wall: now.wall, stamp: now.steady, echo, word, doubts_time: false }
     }
 
     /// Takes in a pulse, and its word if that `counts`. Returns whether the sender needs an answer

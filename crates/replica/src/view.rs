@@ -39,6 +39,8 @@ pub struct View {
     pub as_of: AsOf,
     /// When it last knew, beside that, that no later block was final anywhere.
     pub final_as_of: AsOf,
+    /// Whether too few producers' clocks bear out the time by which blocks are dated.
+    pub doubts_time: bool,
     /// Whether it is a follower that has for a while met only nodes that are full.
     pub lacks_place: bool,
     /// Whether it is a producer that has yet to get its share of history back.

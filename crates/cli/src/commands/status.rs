@@ -54,7 +54,7 @@ async fn chain(client: &Client, global: &Global) -> anyhow::Result<()> {
         .add("node", format_args!("{role}, {readiness}, {} peers", status.peers))
         .add("confirmed", format_args!("block {}", status.confirmed_height))
         .add("final", format_args!("block {}", status.final_height))
-        .add_each("warning", status.reason.iter().chain(&stalled))
+        .add_each("warning", status.reason.iter().chain(&status.time_warning).chain(&stalled))
         .add("pending", format_args!("{} transactions at this node", status.pending));
     if status.ready && !global.json {
         let live = client.at(Level::Confirmed).computations().await?.computations;

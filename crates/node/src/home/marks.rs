@@ -150,7 +150,7 @@ mod tests {
         }
         place(&home, &marks, DEVNET_NAME, 1);
         assert_eq!(
-            [real, own, thrown_away, fresh].map(|it| it.exists()),
+            [real, own, thrown_away, fresh].map(|it| it.try_exists().unwrap()),
             [true, true, false, true]
         );
     }

@@ -30,6 +30,7 @@ pub(crate) struct Around<'a> {
     pub(crate) ready: bool,
     /// Whether it may have forgotten blocks that it helped to confirm.
     pub(crate) has_old_disk: bool,
+    pub(crate) doubts_time: bool,
 }
 
 impl Around<'_> {
@@ -172,6 +173,7 @@ impl Pulses {
             let wall = peer.producer().map_or(around.io.now, |_| around.now.wall);
             let now = Now { wall, ..around.now };
             let pulse = self.witnesses.pulse(peer, now, around.io.uptime_ms, word);
+            let pulse = Pulse { doubts_time: around.doubts_time, ..pulse };
             around.io.send(vec![peer], &Message::Pulse(pulse));
         }
     }

@@ -11,6 +11,9 @@
 //! which is no later than any that is right. Where that one may be fast, it gives only the pace, and the
 //! chain goes on from its own time. If a majority are behind, the chain's time goes on at half speed, until
 //! the clocks have caught up with it.
+//!
+//! These rules keep blocks coming, but cannot always keep their time right. That time is *in doubt*
+//! unless the clocks of a majority of all producers bear it out, and every node then says so.
 
 use marrowgate_types::{Committee, Height, ProducerId, Timestamp};
 
@@ -68,7 +71,9 @@ pub(super) struct Clocks {
     last_block: Option<LastBlock>,
     /// Whether the clock that is followed is behind the chain.
     is_behind: bool,
-    /// The uptime from which to say so again.
+    /// Whether too few clocks bore out the time that is kept, when a majority's were last measured.
+    pub(super) is_in_doubt: bool,
+    /// The uptime from which to say that it is behind again.
     reminder_ms: u64,
     /// For each producer whose clock is wrong, the uptime at which to report it.
     reports: Vec<Option<u64>>,
@@ -90,6 +95,7 @@ impl Clocks {
             doubts_until_ms: None,
             last_block: None,
             is_behind: false,
+            is_in_doubt: false,
             reminder_ms: 0,
             reports: vec![None; producers],
         }
@@ -111,8 +117,13 @@ impl Clocks {
         if self.doubts_until_ms.take_if(|until_ms| *until_ms <= uptime_ms).is_some() {
             self.correction_ms = 0;
         }
+        self.kept(now.wall, uptime_ms)
+    }
+
+    /// The time that is kept when this node's wall clock shows `wall`.
+    fn kept(&self, wall: Timestamp, uptime_ms: u64) -> Timestamp {
         let ahead_ms = self.correction_ms.saturating_sub_unsigned(self.held_back_ms);
-        let followed = Timestamp(now.wall.0.saturating_add_signed(ahead_ms));
+        let followed = Timestamp(wall.0.saturating_add_signed(ahead_ms));
         let slowed = |last: LastBlock| last.time.after_ms((uptime_ms - last.seen_ms) / 2);
         self.last_block.filter(|_| self.is_behind).map_or(followed, |it| slowed(it).max(followed))
     }
@@ -177,6 +188,9 @@ impl Clocks {
         let are_many = clocks.len() - behind > (self.readings.len() - self.majority).max(1);
         self.held_back_ms = if passes_over && !are_many && !is_near { lead * slot_ms } else { 0 };
         self.doubts_until_ms = None;
+        let kept = self.kept(now, uptime_ms);
+        let bears_out = |&&it: &&i64| shows(it).0.abs_diff(kept.0) <= slot_ms + BEHIND_MS;
+        self.is_in_doubt = clocks.iter().filter(bears_out).count() < self.majority;
     }
 
     /// How wrong a producer's clock is, if it is time to say so.
@@ -200,6 +214,11 @@ impl Replica {
             (None, Some(told)) => wall.min(told.wall.after_ms(steady.ms_since(told.steady))),
             (None, None) => wall,
         };
+    }
+
+    /// Whether blocks may be dated wrongly. A follower has its upstream's word for that.
+    pub(super) fn doubts_time(&self) -> bool {
+        self.role.producer().map_or(self.upstream_doubts_time, |it| it.clocks.is_in_doubt)
     }
 
     /// Chooses that time afresh, by the latest measurements and the latest block.
@@ -228,6 +247,7 @@ impl Replica {
         if self.peers.links.get(&from).is_some_and(|link| link.gets == Place::Fed) {
             let wall = reading.0.after_ms(reading.1).after_ms(AGREEMENT_MS);
             self.upstream_time = Some(Now { wall, ..self.clocks });
+            self.upstream_doubts_time = pulse.doubts_time;
         }
         let (Some(producer), Some(peer)) = (self.role.producer_mut(), from.producer()) else {
             return;
@@ -272,6 +292,8 @@ mod tests {
         clocks.see_block(clock(block_ms), 0);
         clocks.agree(now.wall, 2_000, 0);
         let kept = clocks.time(now, 0).0.checked_signed_diff(TRUE.0).unwrap();
+        let right = errors_ms.iter().filter(|it| it.abs_diff(kept) <= 3_000).count();
+        assert_eq!(clocks.is_in_doubt, right <= producers / 2);
         clocks.is_behind = false;
         let repaired = Now { wall: now.wall.after_ms(HOUR_MS as u64), ..now };
         assert_eq!(clocks.time(repaired, 0), now.wall);
@@ -319,8 +341,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "from 3600000 at 10%")] // A known issue: see the README.
-    fn a_lone_clock_that_gains_takes_the_chain_no_further_ahead() {
+    fn a_lone_clock_that_gains_takes_the_chain_further_ahead_only_with_its_time_in_doubt() {
         // This node's clock is right, and the chain is 6 s ahead. The only other is far, or stays near.
         for (start_ms, percent) in
             [HOUR_MS as u64, 6_000].into_iter().flat_map(|it| [(it, 10), (it, 100)])
@@ -334,12 +355,8 @@ mod tests {
                 clocks.measure(ProducerId(1), (fast, 0), now.wall, ms);
                 clocks.agree(now.wall, 2_000, ms);
                 block = block.max(Timestamp(clocks.time(now, ms).0 / 2_000 * 2_000));
+                assert!(clocks.is_in_doubt, "after {ms} ms from {start_ms} at {percent}%");
             }
-            let ahead_ms = block.ms_since(TRUE.after_ms(600_000));
-            assert!(
-                (4_000..=8_000).contains(&ahead_ms),
-                "{ahead_ms} from {start_ms} at {percent}%"
-            );
         }
     }
 

@@ -78,6 +78,7 @@ pub struct Replica {
     clocks: Now,
     /// On a follower, the latest that the producers' time was at some moment.
     upstream_time: Option<Now>,
+    upstream_doubts_time: bool,
     /// The time that decides slots and expiry: [what the producers keep](clocks).
     now: Timestamp,
     /// A clock for time-outs. It is the steady one without this node's pauses.
@@ -154,6 +155,7 @@ impl Replica {
             clocks,
             now,
             upstream_time: None,
+            upstream_doubts_time: false,
             uptime_ms: 0,
             wake_ms: 0,
             pass_due: true,
@@ -240,6 +242,7 @@ impl Replica {
             activity: self.activity(),
             as_of: self.pulses.as_of,
             final_as_of: self.pulses.final_as_of,
+            doubts_time: self.doubts_time(),
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.uptime_ms)),
             is_rebuilding: self.archive.is_rebuilding(&self.peers),
             producer: self.me.producer(),

@@ -23,6 +23,7 @@ impl Replica {
         };
         let mut around = Around {
             has_old_disk: self.has_old_disk(),
+            doubts_time: self.doubts_time(),
             io: io!(self),
             now: self.clocks,
             peers: &self.peers,

@@ -150,6 +150,30 @@ fn nor_after_a_restart_that_took_half_of_its_error() {
 }
 
 #[test]
+fn every_node_doubts_the_chains_time_while_it_is_wrong_and_none_once_a_majority_bears_it_out() {
+    // An outage that is shorter than the slow clock's error is left out. After a longer one that
+    // clock is followed.
+    for (producers, outage_ms) in [(3, 45_000), (5, 45_000), (4, 120_000), (5, 120_000)] {
+        let (mut net, up) = (at_the_users_pace(producers, 1), producers / 2 + 1);
+        let doubts = |net: &Net| -> Vec<_> {
+            (0..up).chain([producers]).map(|at| net.view(at).doubts_time).collect()
+        };
+        let error_ms = |net: &Net| net.view(0).confirmed.state.time().0.abs_diff(net.now().0);
+        net.nodes[1].skew_ms = -90_000;
+        net.run_slots(10);
+        assert!(!doubts(&net).contains(&true), "one wrong clock among all casts no doubt");
+        (1..producers).filter(|&at| at == 1 || at >= up).for_each(|at| net.kill(at));
+        net.run_ms(outage_ms);
+        net.start(1);
+        net.run_slots(20);
+        assert!(error_ms(&net) > 30_000 && !doubts(&net).contains(&false), "{producers}");
+        net.start(up);
+        net.run_slots(20);
+        assert!(error_ms(&net) <= 2 * SLOT_MS && !doubts(&net).contains(&true), "{producers}");
+    }
+}
+
+#[test]
 fn after_clocks_that_ran_ahead_are_set_right_blocks_go_on_and_their_time_comes_right() {
     for producers in [1, 4] {
         let mut net = at_the_users_pace(producers, 0);
@@ -158,6 +182,7 @@ fn after_clocks_that_ran_ahead_are_set_right_blocks_go_on_and_their_time_comes_r
             net.run_slots(5);
         }
         assert!(net.view(0).confirmed.state.time() > net.now().after_ms(60_000));
+        assert!(net.view(0).doubts_time);
         for _ in 0..20 {
             let before = net.final_height(0);
             net.until("a block is final", 4 * SLOT_MS, |net| net.final_height(0) > before);
