@@ -12,3 +12,5 @@ The project's own records admitted it.
 **The early time stays**, and `known-bugs/run F18` shows it: 8 s early after a stop of 10 s. The time lies between that of the block that held the call and that of the block that runs it,
 and never goes back, so the call ends as it would have in the first slot that was missed. To give it the block's own time, no call could leave its line before the proposal, and
 50,000 would take far more than 15 blocks or delay every other transaction.
+
+**Since rules 4** the early time is fixed too. See [The time that a call sees after a halt](time-after-a-halt.md).

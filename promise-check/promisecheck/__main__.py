@@ -36,6 +36,7 @@ MUST_REACH = (
 # These depend on timing, or on the faults and nodes chosen.
 SHOULD_REACH = (
     "dividends while the register changed",
+    "losers that paid",
     "approvals of what has lapsed",
     "cancels in line by an officer",
     "cancels in line by a stranger",

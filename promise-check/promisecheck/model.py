@@ -17,6 +17,7 @@ from .undone import without_undone_answers
 from .wire import u64, u128
 
 V = TypeVar("V")
+FREE_LOSER_BYTES = 512
 NONCE_WORD_UNITS = 12
 
 
@@ -101,6 +102,8 @@ class Model:
         """The transaction that used each nonce, and the height at which it did."""
         self.repeats: dict[str, list[int]] = defaultdict(list)
         """The heights of the blocks that held each transaction after its nonce was used."""
+        self.losers: dict[str, Life] = {}
+        """The large transactions that have lost their nonce, and paid for their size."""
         self.words: set[tuple[str, int]] = set()
         self.contracts: dict[str, Contract] = defaultdict(Contract)
         self.roles: dict[str, tuple[Treasury, Role]] = {}
@@ -171,7 +174,7 @@ class Model:
         for transaction, outcome in zip(transactions, archived.outcomes, strict=True):
             winner, _ = self.nonces.get((transaction.sender, transaction.nonce), (outcome.id, 0))
             if winner != outcome.id:
-                self.depart("at_most_once", outcome.id, f"used the nonce that {winner} had used")
+                self.lose(outcome, winner)
                 continue
             life = self.lives.get(outcome.id) or self.admit(self.record.signed[outcome.id])
             if life.ended is not None:
@@ -193,13 +196,27 @@ class Model:
                     if id in asked:
                         self.places[id, self.height] = api.Waiting(place, contract.lock)
 
+    def lose(self, outcome: api.Outcome, winner: str) -> None:
+        """A large loser fails in the first block that holds it, and pays for its size."""
+        signed = self.record.signed[outcome.id]
+        if outcome.status != "failed" or signed.size <= FREE_LOSER_BYTES or signed.id in self.losers:
+            self.depart("at_most_once", signed.id, f"has an outcome, though {winner} had used its nonce")
+            return
+        life = self.losers[signed.id] = Life(signed, -(-signed.size // 4), self.height)
+        self.charge_size(life)
+        self.end(life, outcome, "failed", "at_most_once")
+        self.statuses.set(signed.id, self.height, "failed")
+        self.reached["losers that paid"] += 1
+
     def repeat(self, id: str) -> None:
-        """A copy changes nothing. The loser of a nonce fails in the first block that holds it."""
+        """A copy changes nothing. A small loser of a nonce fails in the first block that holds it."""
         transaction = self.record.signed[id].transaction
         self.repeats[id].append(self.height)
         if (transaction.sender, transaction.nonce) not in self.nonces:
             self.depart("at_most_once", id, "was ignored, though its nonce is unused")
         elif id not in self.statuses.changes:
+            if self.record.signed[id].size > FREE_LOSER_BYTES:
+                self.depart("fees_follow_the_price_list", id, "is large, and paid nothing as a loser")
             self.reached["losers of a nonce"] += 1
             self.statuses.set(id, self.height, "failed")
 
@@ -209,9 +226,12 @@ class Model:
         life = self.lives[signed.id] = Life(
             signed, -(-signed.size // 4) + self.use_nonce(signed.id, sender, nonce), self.height
         )
-        fee = life.size_units * self.price
-        self.charge(life, fee if self.can_pay(sender, fee) else self.balance(sender))
+        self.charge_size(life)
         return life
+
+    def charge_size(self, life: Life) -> None:
+        sender, fee = life.signed.transaction.sender, life.size_units * self.price
+        self.charge(life, fee if self.can_pay(sender, fee) else self.balance(sender))
 
     def use_nonce(self, id: str, sender: str, nonce: int) -> int:
         """Returns the units that this costs."""

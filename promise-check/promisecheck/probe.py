@@ -31,7 +31,7 @@ class Work:
 
     @staticmethod
     def decode(text: str) -> "Work":
-        rounds, fails, tag, amount, payee = struct.unpack("<QQQ16s32s", bytes.fromhex(text))
+        rounds, fails, tag, amount, payee = struct.unpack_from("<QQQ16s32s", bytes.fromhex(text))
         return Work(rounds, bool(fails), tag, int.from_bytes(amount, "little"), address(payee))
 
     def digest(self, before: int) -> int:

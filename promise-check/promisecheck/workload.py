@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from . import abi, api
 from .abi import Json
 from .clerks import Clerks
@@ -168,6 +170,9 @@ class Workload:
             refill = signer.sign(api.Transfer(self.poor.address, str(POOR_FUNDS)))
             spends = [self.poor.sign(api.Transfer(signer.address, str(POOR_FUNDS // 2))) for _ in range(3)]
             racers = [*rivals, regretted, self.cancel(regretted), hurried, refill, *spends]
+            call = self.work(self.probes[0], SHORT, True, self.costs[SHORT, True])
+            large = signer.sign(replace(call, input=call.input + "00" * 600))
+            racers += [large, self.cancel(large)]
             await asyncio.gather(*(sender.send_to(sender.node(), [signed]) for signed in racers))
             await asyncio.sleep(0.5)
 

@@ -213,6 +213,18 @@ def two_winners_of_one_nonce(model: Model) -> None:
 
 
 @caught_by("at_most_once")
+def a_small_loser_that_pays(model: Model) -> None:
+    archived, id = a_loser(model)
+    archived.repeats.remove(id)
+    archived.outcomes.append(api.Outcome(id, "failed", 43, "43"))
+
+
+@caught_by("fees_follow_the_price_list")
+def a_large_loser_that_pays_nothing(model: Model) -> None:
+    model.record.signed[a_loser(model)[1]].size = 513
+
+
+@caught_by("at_most_once")
 def a_transaction_ignored_without_a_winner(model: Model) -> None:
     life = a_transfer(model)
     model.blocks[(life.ended or 0) - 1].repeats.append(life.signed.id)

@@ -219,6 +219,10 @@ fn ended(api: &Api, snapshot: &Snapshot, receipt: &Receipt, height: Height) -> R
         failure: receipt.failure().map(|failure| describe::failure(failure, step)),
         ..bare(snapshot, outcome, receipt.sender, receipt.nonce)
     };
+    if let Some(failure) = info.failure.as_mut().filter(|_| receipt.has_lost_its_nonce()) {
+        failure.winner = snapshot.winner(receipt.sender, receipt.nonce)?;
+        info.started_height = None;
+    }
     match &receipt.kind {
         Kind::Deploy { contract } if info.failure.is_none() => info.contract = Some(*contract),
         &Kind::Stop { computation, approvals, threshold } if info.failure.is_none() => {

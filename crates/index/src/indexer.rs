@@ -263,13 +263,13 @@ impl Indexer {
     }
 }
 
-/// The nonces that a transaction used: its own, and the unused one that a cancel names.
+/// The nonces that a transaction used: its own unless it lost that, and the unused one that a cancel names.
 pub(super) fn nonces_used(receipt: &Receipt) -> impl Iterator<Item = Nonce> {
     let used_up = match receipt.kind {
         Kind::Cancel { nonce, ended: None } if receipt.failure().is_none() => Some(nonce),
         _ => None,
     };
-    [receipt.nonce].into_iter().chain(used_up)
+    (!receipt.has_lost_its_nonce()).then_some(receipt.nonce).into_iter().chain(used_up)
 }
 
 impl Keys for Arc<Outcome> {

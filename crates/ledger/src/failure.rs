@@ -71,6 +71,8 @@ pub enum Cause {
          or ask its author to mark the method `long`"
     )]
     OverCap { cap: Units },
+    #[error("another transaction used its nonce first, so it only paid for its room in the block")]
+    NonceUsed,
 }
 
 /// Why a reservation cannot be made or ended.
@@ -91,6 +93,7 @@ impl Cause {
     /// A name for programs, which stays the same when the message changes.
     pub fn code(&self) -> &'static str {
         match self {
+            Self::NonceUsed => "nonce_used",
             Self::Expired { .. } => "expired",
             Self::CannotPay { .. } => "cannot_pay",
             Self::AmountOverflow => "amount_overflow",

@@ -7,14 +7,14 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Height, Nonce, TxId, Units};
 
-use crate::Failure;
+use crate::{Cause, Failure};
 
 /// Everything that changed status in one block.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outcome {
     /// In order. An id may occur more than once, and then the last counts.
     pub receipts: Vec<Receipt>,
-    /// The transactions whose nonce was already used. They have no effect, fee or receipt.
+    /// The transactions whose nonce was already used, and that paid nothing. They have no effect or receipt.
     pub repeats: Vec<Repeat>,
 }
 
@@ -34,7 +34,7 @@ impl Outcome {
     }
 }
 
-/// A further copy of a transaction, or the loser of two with one nonce.
+/// A further copy of a transaction, or a small loser of two with one nonce.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Repeat {
     /// The transaction.
@@ -52,7 +52,7 @@ pub struct Receipt {
     pub id: TxId,
     /// Its sender.
     pub sender: Address,
-    /// The nonce that it used.
+    /// Its nonce, which it used unless it [has lost it](Self::has_lost_its_nonce).
     pub nonce: Nonce,
     /// Why the block has a receipt for it.
     pub entry: Entry,
@@ -83,6 +83,11 @@ impl Receipt {
     /// Whether this is the transaction's last receipt.
     pub fn ended(&self) -> bool {
         matches!(self.status, Status::Succeeded | Status::Failed(_))
+    }
+
+    /// Whether another transaction had used its nonce, so that it only paid for its size.
+    pub fn has_lost_its_nonce(&self) -> bool {
+        self.failure().is_some_and(|failure| failure.cause == Cause::NonceUsed)
     }
 
     /// Why it failed, if it did.

@@ -27,6 +27,8 @@ pub struct Clients {
     recent: Vec<Body>,
     /// Whether random traffic includes calls.
     pub calls: bool,
+    /// Whether it includes rivals for a nonce that are large enough to pay if they lose.
+    pub(crate) large_rivals: bool,
 }
 
 /// Clients sign for real, because a node checks what it finds after damage in its inbox.
@@ -42,7 +44,13 @@ fn signed(body: Body) -> Transaction {
 
 impl Clients {
     pub(crate) fn new(chain: ChainId) -> Self {
-        Self { chain, nonces: BTreeMap::new(), recent: Vec::new(), calls: true }
+        Self {
+            chain,
+            nonces: BTreeMap::new(),
+            recent: Vec::new(),
+            calls: true,
+            large_rivals: false,
+        }
     }
 
     fn body(&mut self, sender: Address, action: Action) -> Body {
@@ -120,6 +128,11 @@ impl Clients {
         let mut work = Work { salt: random.random(), ..Work::of(random.random_range(1..20)) };
         match (random.random_range(0..20), earlier) {
             (0 | 1, Some(earlier)) => return earlier,
+            (13..=15, Some(earlier)) if self.large_rivals => {
+                let (method, input) = ("none".into(), vec![0; random.random_range(300..1_500)]);
+                let call = Call { method, input, ..work.call(worker) };
+                return Body { action: Action::Call(call), ..earlier };
+            }
             (2, Some(earlier)) => return Body { action: transfer, ..earlier },
             (3, Some(Body { sender, nonce, .. })) => {
                 return self.body(sender, Action::Cancel { nonce });

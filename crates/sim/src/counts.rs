@@ -95,6 +95,7 @@ seen! {
     WaitedForPlace: "call waited for a place",
     Cancelled: "open call cancelled",
     Repeat: "duplicate or nonce conflict in a block",
+    PayingLoser: "large loser of a nonce paid",
 }
 
 /// How often each thing was seen.

@@ -13,6 +13,8 @@ use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 
 /// Lower seeds have none, so that those which once found a bug still run as they did.
 pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
+/// The same for rivals that pay if they lose their nonce.
+pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -86,6 +88,7 @@ impl Run {
         let (producers, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
         let kinds = random.random_range(2..=Fault::ALL.len());
         let mut faults: Vec<_> = Fault::ALL.sample(&mut random, kinds).copied().collect();
+        run.clients.large_rivals = seed >= FIRST_SEED_WITH_LARGE_RIVALS;
         if seed >= FIRST_SEED_WITH_READ_ERRORS {
             faults.extend([Fault::ReadError; 3]);
         }

@@ -116,7 +116,12 @@ def expected_status(model: Model, info: api.TransactionInfo, first_height: int) 
     # The loser of a nonce stays pending until a block holds it too.
     if status not in api.ENDED:
         return {"status": status, "final": False, "ended_height": None}
-    winner, _ = model.nonces[transaction.sender, transaction.nonce]
+    winner, won_at = model.nonces[transaction.sender, transaction.nonce]
+    if loser := model.losers.get(info.id):
+        paid = {"units": loser.size_units, "fee": str(loser.paid), "refund": "0", "started_height": None}
+        # A node that lacks the winner's block cannot name it.
+        named = {"winner": winner} if won_at >= first_height else {}
+        return {"status": "failed", "ended_height": loser.ended, "code": "nonce_used", **paid, **named}
     if winner != info.id:
         unpaid = {"units": 0, "fee": "0", "refund": "0", "started_height": None}
         cause = {"code": "nonce_used", "winner": winner}
@@ -142,7 +147,8 @@ def statuses_never_contradict(model: Model) -> Evidence:
                     break
     for many in model.record.all(rec.OutcomesRead):
         for id, told in zip(many.ids, many.reply.outcomes, strict=True):
-            status, life = model.statuses.at(id, many.reply.height), model.lives.get(id)
+            status = model.statuses.at(id, many.reply.height)
+            life = model.lives.get(id) or model.losers.get(id)
             if told and many.reply.height <= model.height:
                 paid = (life.paid if life else 0) if status in api.ENDED else int(told.fee)
                 if (told.id, told.status, int(told.fee)) != (id, status, paid):

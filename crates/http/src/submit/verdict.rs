@@ -115,7 +115,9 @@ impl TxSummary {
         }
         Ok(match snapshot.winner(sender, nonce)? {
             Some(winner) if winner == id => Verdict::Known,
-            Some(_) if matches!(snapshot.find(id)?, Found::Lost { .. }) => Verdict::Known,
+            Some(_) if matches!(snapshot.find(id)?, Found::Lost { .. } | Found::Ended { .. }) => {
+                Verdict::Known
+            }
             Some(_) if verdict == Verdict::Accepted => verdict,
             Some(winner) => Verdict::Refused(Problem::new(
                 ErrorCode::NonceUsed,

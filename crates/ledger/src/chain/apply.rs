@@ -7,7 +7,8 @@ use marrowgate_types::{Address, Continuation, Rules, Timestamp, Transaction};
 use crate::chain::versions::procedures;
 use crate::engine::block::Block;
 use crate::engine::scheduler::shares;
-use crate::rules;
+use crate::rules::{self, Rulebook};
+use crate::world::facts::Halt;
 use crate::{BadModule, Ledger, Outcome, Receipt, Result, State};
 
 /// A block whose continuations and released calls have run. It can be finished with any valid time
@@ -15,19 +16,32 @@ use crate::{BadModule, Ledger, Outcome, Receipt, Result, State};
 #[derive(Clone)]
 pub struct Begun {
     pub(crate) block: Block,
+    parent: State,
+    extensions: u8,
     /// The receipts so far, which its extensions share.
     receipts: Vec<Arc<[Receipt]>>,
     can_extend: bool,
 }
 
 impl Begun {
-    fn new(mut block: Block, mut receipts: Vec<Arc<[Receipt]>>) -> Result<Self> {
+    /// Runs what a new `block` does ahead of its slot.
+    fn ahead(mut block: Block, parent: &State) -> Result<Self> {
+        (block.procedures.ahead)(&mut block)?;
+        Self::new(block, parent.clone(), 0, Vec::new())
+    }
+
+    fn new(
+        mut block: Block,
+        parent: State,
+        extensions: u8,
+        mut receipts: Vec<Arc<[Receipt]>>,
+    ) -> Result<Self> {
         // Hashing now takes it off the path from proposal to vote.
         block.world.commit()?.root();
         receipts.push(std::mem::take(&mut block.outcome.receipts).into());
         let has_work = block.unfinished.is_some() || block.world.lines.has_ready()?;
         let can_extend = has_work && shares::has_room_to_extend(&block);
-        Ok(Self { block, receipts, can_extend })
+        Ok(Self { block, parent, extensions, receipts, can_extend })
     }
 
     /// Whether an extension would run anything.
@@ -41,9 +55,34 @@ impl Begun {
         if !self.can_extend {
             return Ok(self.clone());
         }
-        let Self { mut block, receipts, .. } = self.clone();
+        let Self { mut block, parent, extensions, receipts, .. } = self.clone();
         shares::extend(&mut block)?;
-        Self::new(block, receipts)
+        Self::new(block, parent, extensions.saturating_add(1), receipts)
+    }
+
+    fn extended_by(self, extensions: u8) -> Result<Self> {
+        (0..extensions).try_fold(self, |begun, _| begun.extended())
+    }
+
+    /// The block as it stands, once it is known to have this `time`.
+    ///
+    /// The calls that have left their lines saw the slot after the parent's. If a halt came between,
+    /// the block begins again, and they see its time and the halt. Its steps are the same both times:
+    /// they come first, and keep the time at which their calls started.
+    fn at(&self, time: Timestamp) -> Result<Block> {
+        let (world, has_released) = (&self.block.world, self.block.lines_had > 0);
+        let must_rerun = has_released && world.rulebook.shows_the_end_of_a_halt;
+        let mut block = match self.block.halt_before(time).filter(|_| must_rerun) {
+            None => self.resume(),
+            Some(halt) => {
+                let mut block = self.parent.child_under(world.rulebook.rules)?;
+                (block.parent_time, block.world.time) = (self.block.parent_time, time);
+                block.world.facts.add_halt(halt)?;
+                Self::ahead(block, &self.parent)?.extended_by(self.extensions)?.resume()
+            }
+        };
+        block.world.time = time;
+        Ok(block)
     }
 
     /// The block as it stands, with all its receipts.
@@ -74,6 +113,24 @@ impl Block {
     }
 }
 
+impl State {
+    /// A child that names `rules`, in which nothing has run yet.
+    fn child_under(&self, rules: Rules) -> Result<Block> {
+        let world = match rules {
+            Rules::CURRENT => self.current_world()?,
+            earlier => self.world_under(earlier)?,
+        };
+        Block::after(self.ledger(), world, procedures(rules)?)
+    }
+
+    /// Whether a child with these `rules` and this `time` may name extensions. One that ends a halt
+    /// may not, since what ran ahead of its slot may have to run again while the voters wait.
+    pub fn allows_extensions(&self, rules: Rules, time: Timestamp) -> bool {
+        Halt::between(self.time(), time, self.params()).is_none()
+            || Rulebook::of(rules).is_ok_and(|it| !it.shows_the_end_of_a_halt)
+    }
+}
+
 impl Ledger {
     /// Says why a deployment of this module would fail.
     pub fn check_module(&self, code: &[u8]) -> std::result::Result<(), BadModule> {
@@ -82,27 +139,20 @@ impl Ledger {
     }
 
     /// Folds credits, runs continuations and releases waiting calls, for the block after `parent`.
-    /// Its time is not known yet, so those calls see the earliest that it may have.
+    /// Its time is not known yet, so those calls see the earliest that it may have. If it turns out to
+    /// follow a halt, [`Self::finish_block`] runs them again.
     pub fn begin_block(&self, parent: &State) -> Result<Begun> {
         self.begin_under(parent.epoch().rules, parent)
     }
 
     /// [`Self::begin_block`] for a block that names `rules`, which are no earlier than its parent's.
     pub fn begin_under(&self, rules: Rules, parent: &State) -> Result<Begun> {
-        let world = match rules {
-            Rules::CURRENT => parent.current_world()?,
-            earlier => parent.world_under(earlier)?,
-        };
-        let procedures = procedures(rules)?;
-        let mut block = Block::after(self, world, procedures)?;
-        (procedures.ahead)(&mut block)?;
-        Begun::new(block, Vec::new())
+        Begun::ahead(parent.child_under(rules)?, parent)
     }
 
     /// [`Self::begin_block`] under the rules and with the extensions that `block` names.
     pub fn begin_as(&self, block: &marrowgate_types::Block, parent: &State) -> Result<Begun> {
-        (0..block.extensions)
-            .try_fold(self.begin_under(block.rules, parent)?, |begun, _| begun.extended())
+        self.begin_under(block.rules, parent)?.extended_by(block.extensions)
     }
 
     /// Applies the transactions, whose signatures, chain id and total
@@ -113,8 +163,7 @@ impl Ledger {
         time: Timestamp,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(State, Outcome)> {
-        let mut block = begun.resume();
-        block.world.time = time;
+        let mut block = begun.at(time)?;
         let (rulebook, procedures) = (block.world.rulebook, block.procedures);
         let known = transactions.into_iter().filter(|it| rulebook.has_action(&it.body().action));
         (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;

@@ -11,6 +11,7 @@ use crate::engine::procedures::Procedures;
 use crate::runtime::effort::Effort;
 use crate::runtime::modules::HeldCode;
 use crate::world::World;
+use crate::world::facts::Halt;
 use crate::{Outcome, Result};
 
 /// A first run can write to every page of its memory, and pays nothing for their hashing. This is
@@ -98,6 +99,11 @@ impl Block {
             dearest_unit: 0,
             code: HeldCode::default(),
         })
+    }
+
+    /// The halt that this block ends, if it has that `time`.
+    pub(crate) fn halt_before(&self, time: Timestamp) -> Option<Halt> {
+        Halt::between(self.parent_time?, time, &self.world.charter.params)
     }
 
     /// Pays the fee account, and gives the world after the block.

@@ -12,7 +12,6 @@ use crate::engine::scheduler::{places, queues, release, shares};
 use crate::rules::Rulebook;
 use crate::runtime::modules::{BadModule, Modules};
 use crate::world::World;
-use crate::world::facts::Halt;
 use crate::world::prepaid::Prepaid;
 use crate::world::schedule::Live;
 use crate::world::terms::{Standing, declared_types};
@@ -72,9 +71,8 @@ impl Procedures {
 }
 
 fn finish(block: &mut Block, transactions: &[&Transaction]) -> Result<()> {
-    if let Some(from) = block.parent_time {
-        let gap = Halt { from, until: block.world.time };
-        block.world.facts.note_gap(gap, &block.world.charter.params)?;
+    if let Some(halt) = block.halt_before(block.world.time) {
+        block.world.facts.add_halt(halt)?;
     }
     shares::apply_new(block, transactions)
 }

@@ -1,13 +1,14 @@
 //! A transaction's first block: its nonce, its fee, and its action.
 //!
-//! One whose nonce is used does nothing at all. Any other uses up its nonce and pays for its size,
-//! as far as its sender can, whatever else becomes of it.
+//! One whose nonce is used has no effect, though a large one pays once for its size. Any other uses
+//! up its nonce and pays for its size, as far as its sender can, whatever else becomes of it.
 
 use marrowgate_state::Value;
 use marrowgate_types::{Action, Address, Amount, Genesis, Hash, Nonce, Transaction, Units};
 
 use crate::engine::authority::Verdict;
 use crate::engine::block::Block;
+use crate::rules::costs::FREE_LOSER_BYTES;
 use crate::world::accounts::{NonceUse, share_word};
 use crate::world::contracts::{Code, ContractRow};
 use crate::world::lines::Lane;
@@ -104,9 +105,11 @@ impl Block {
         let body = transaction.body();
         let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
         let Some(bill) = Bill::of(self.ledger.genesis(), &mut self.world, transaction)? else {
-            self.outcome.repeats.push(Repeat { id, sender, nonce });
-            return Ok(());
+            return self.apply_with_used_nonce(transaction);
         };
+        if self.pays_win_or_lose(transaction) {
+            self.world.paid.record(id)?;
+        }
         self.world.accounts.use_nonce(sender, nonce)?;
         let mut fee = bill.fee;
         let mut kind = None;
@@ -155,6 +158,29 @@ impl Block {
         let kind = kind.unwrap_or_else(|| self.kind_at_first(transaction, fee));
         let status = verdict.map_or_else(Status::failed, |()| Status::Succeeded);
         let (entry, units) = (Entry::Included, bill.units);
+        self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
+        Ok(())
+    }
+
+    fn pays_win_or_lose(&self, transaction: &Transaction) -> bool {
+        transaction.size_bytes() > FREE_LOSER_BYTES && self.world.rulebook.charges_large_losers
+    }
+
+    /// A large loser of a nonce fails and pays for its size. A small one is ignored, and so is any copy.
+    fn apply_with_used_nonce(&mut self, transaction: &Transaction) -> Result<()> {
+        let body = transaction.body();
+        let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
+        if !self.pays_win_or_lose(transaction) || !self.world.paid.is_owed_by(id, sender, nonce)? {
+            self.outcome.repeats.push(Repeat { id, sender, nonce });
+            return Ok(());
+        }
+        self.world.paid.record(id)?;
+        let units = transaction.size_units();
+        let price = plain_fee(self.world.charter.params.unit_price, units);
+        let fee = self.world.accounts.debit_up_to(sender, price)?;
+        self.fees += fee;
+        let (entry, status) = (Entry::Included, Status::failed(Cause::NonceUsed));
+        let kind = self.kind_at_first(transaction, fee);
         self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
         Ok(())
     }

@@ -36,6 +36,9 @@ pub(crate) fn migrate(
     if to.sets_namesakes_aside && !from.sets_namesakes_aside {
         world.accounts.rows.set_namesakes_aside();
     }
+    if to.charges_large_losers && !from.charges_large_losers && world.height.0 > 0 {
+        world.paid.keep_earlier_nonces(&mut world.accounts)?;
+    }
     let (store, mut addresses, mut replaced) = (world.facts.0.store().clone(), vec![], vec![]);
     for row in world.contracts.rows(&[]) {
         let (address, mut row) = row?;

@@ -9,6 +9,10 @@ use marrowgate_types::{Fuel, Units};
 /// What a sender pays for its first nonce in a word of 256, other than the first word.
 pub const NONCE_WORD_UNITS: Units = Units(12);
 
+/// A transaction up to this size pays nothing if another has used its nonce. Charging one takes a record
+/// in the state of every transaction of its size, which transfers, votes and token calls must not cost.
+pub const FREE_LOSER_BYTES: usize = 512;
+
 /// A key costs more for each branch of its tree beyond these. Ten million keys lie about six deep,
 /// but keys that are chosen for it can lie 500 deep.
 pub const FREE_BRANCHES: usize = 16;

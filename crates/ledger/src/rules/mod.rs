@@ -41,6 +41,11 @@ pub(crate) struct Rulebook {
     pub(crate) bounds_reserved_places: bool,
     /// Whether a module that declares one of the ledger's custom sections twice is refused.
     pub(crate) refuses_repeated_sections: bool,
+    /// Whether a transaction of over [`costs::FREE_LOSER_BYTES`] pays for its size though it has lost its nonce.
+    pub(crate) charges_large_losers: bool,
+    /// Whether the calls that leave their lines in the first block after a halt see that block's time.
+    /// Otherwise they see the time at which the halt began.
+    pub(crate) shows_the_end_of_a_halt: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -55,6 +60,8 @@ const FIRST: Rulebook = Rulebook {
     keeps_first_order: false,
     bounds_reserved_places: true,
     refuses_repeated_sections: false,
+    charges_large_losers: false,
+    shows_the_end_of_a_halt: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -76,7 +83,12 @@ const THIRD: Rulebook = Rulebook {
     ..SECOND
 };
 
-const FOURTH: Rulebook = Rulebook { rules: Rules::FOURTH, ..THIRD };
+const FOURTH: Rulebook = Rulebook {
+    rules: Rules::FOURTH,
+    charges_large_losers: true,
+    shows_the_end_of_a_halt: true,
+    ..THIRD
+};
 
 const RULEBOOKS: &[Rulebook; Rules::ALL.len()] = &[FIRST, SECOND, THIRD, FOURTH];
 

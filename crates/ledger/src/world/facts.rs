@@ -26,6 +26,12 @@ pub struct Halt {
 }
 
 impl Halt {
+    /// The halt between two blocks in a row, if their times are that far apart.
+    pub fn between(from: Timestamp, until: Timestamp, params: &Params) -> Option<Self> {
+        let least_ms = LEAST_HALT_MS.max(HALT_SLOTS * params.block_time_ms);
+        (until.ms_since(from) >= least_ms).then_some(Self { from, until })
+    }
+
     /// Halts do not overlap, so the order of their ends is the order of their beginnings.
     fn key(self) -> Vec<u8> {
         encode(&(HALT, self.until.0.to_be_bytes(), self.from.0.to_be_bytes()))
@@ -58,10 +64,10 @@ impl Facts {
         Ok(self.0.get(&encode(&(CONTRACT, address)))?.is_some())
     }
 
-    /// Takes the times of two blocks in a row. Past [`MAX_HALTS`], the halt whose deadlines ran out
+    /// Records a halt, unless it is known. Past [`MAX_HALTS`], the halt whose deadlines ran out
     /// first is forgotten, so many short ones cannot push out a long one that still matters.
-    pub(crate) fn note_gap(&mut self, gap: Halt, params: &Params) -> Result<()> {
-        if gap.until.ms_since(gap.from) < LEAST_HALT_MS.max(HALT_SLOTS * params.block_time_ms) {
+    pub(crate) fn add_halt(&mut self, gap: Halt) -> Result<()> {
+        if self.0.get(&gap.key())?.is_some() {
             return Ok(());
         }
         let known = self.halts_after(Timestamp::ZERO).collect::<Result<Vec<_>>>()?;

@@ -9,6 +9,7 @@ pub(crate) mod facts;
 pub(crate) mod layers;
 pub(crate) mod lines;
 pub(crate) mod namesakes;
+mod paid;
 pub(crate) mod parked;
 pub(crate) mod prepaid;
 pub(crate) mod request;
@@ -32,6 +33,7 @@ use crate::world::contracts::ContractRow;
 use crate::world::facts::Facts;
 use crate::world::layers::{Layers, LayersHeader};
 use crate::world::lines::{Lines, LinesHeader, Turn};
+use crate::world::paid::Paid;
 use crate::world::prepaid::Prepaid;
 use crate::world::rows::Rows;
 use crate::world::schedule::Schedule;
@@ -57,8 +59,10 @@ pub(crate) enum Link {
     OpenCalls,
     /// From rules 2 on.
     Facts,
-    /// From rules 3 on, once there is one.
+    /// From rules 3 on, once there is one. From rules 4 on it may be empty.
     Namesakes,
+    /// From rules 4 on.
+    Paid,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -87,6 +91,7 @@ pub(crate) struct World {
     /// Those of this branch, up to that of the next block.
     pub(crate) epochs: Epochs,
     pub(crate) facts: Facts,
+    pub(crate) paid: Paid,
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     pub(crate) accounts: Accounts,
@@ -127,7 +132,7 @@ impl World {
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
         Self::assemble(header, charter, first_epoch.clone(), |link| match link {
-            Link::Facts | Link::Namesakes if entry.link_count() <= link as usize => {
+            Link::Facts | Link::Namesakes | Link::Paid if entry.link_count() <= link as usize => {
                 Ok(root.store().tree())
             }
             _ => Ok(entry.tree(link as usize)?),
@@ -148,6 +153,7 @@ impl World {
             charter: Arc::new(charter),
             epochs,
             facts: Facts(tree(Link::Facts)?),
+            paid: Paid(tree(Link::Paid)?),
             height,
             time,
             accounts: Accounts {
@@ -178,7 +184,11 @@ impl World {
         if charter.is_some() {
             entry = entry.with_tree(&self.facts.0);
         }
-        if let Some(namesakes) = self.accounts.rows.namesakes() {
+        let namesakes = self.accounts.rows.namesakes();
+        if self.rulebook.charges_large_losers {
+            let empty = self.paid.0.store().tree();
+            entry = entry.with_tree(namesakes.unwrap_or(&empty)).with_tree(&self.paid.0);
+        } else if let Some(namesakes) = namesakes {
             entry = entry.with_tree(namesakes);
         }
         let header = Header {

@@ -14,6 +14,7 @@ mod golden;
 mod host;
 mod landing;
 mod layers;
+mod losers;
 mod memory;
 mod namesakes;
 mod outlook;

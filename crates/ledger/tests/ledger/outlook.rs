@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::{Sandbox, call};
 use marrowgate_ledger::{Halt, MAX_HALTS};
-use marrowgate_types::{Address, Call, Timestamp, encode};
+use marrowgate_types::{Address, Call, Params, Rules, Timestamp, encode};
 
 use crate::puppet::*;
 
@@ -13,6 +13,7 @@ const ASKER: &str = r#"(module
   (import "marrowgate" "origin" (func $origin (param i32)))
   (import "marrowgate" "is_contract" (func $is_contract (param i32) (result i32)))
   (import "marrowgate" "halt_at" (func $halt_at (param i32 i32) (result i32)))
+  (import "marrowgate" "context" (func $context (param i32)))
   (memory (export "memory") 1)
   (func $ask (export "ask")
     (drop (call $input (i32.const 100) (i32.const 40)))
@@ -20,6 +21,11 @@ const ASKER: &str = r#"(module
     (drop (call $halt_at (i32.const 100) (i32.const 32)))
     (i32.store (i32.const 48) (call $is_contract (i32.const 108)))
     (call $output (i32.const 0) (i32.const 56)))
+  (func (export "now")
+    (drop (call $input (i32.const 100) (i32.const 40)))
+    (call $context (i32.const 200))
+    (drop (call $halt_at (i32.const 100) (i32.const 344)))
+    (call $output (i32.const 336) (i32.const 24)))
   (func (export "ask_slowly") (local $count i32)
     (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 4000000))))
     (call $ask)))"#;
@@ -81,6 +87,50 @@ fn the_first_block_after_a_halt_knows_of_it_and_a_missed_slot_is_none() {
         },
     );
     asked.into_iter().for_each(|(id, expected)| assert_eq!(answer(&mut chain, id).halt, expected));
+}
+
+/// The time that a call sees which leaves its line in the first block after a halt, and the end of
+/// the halt as it knows it. Both are given as the time since the block before.
+fn seen_after_a_halt(rules: Rules, halt_ms: u64, extensions: u8) -> (u64, Option<u64>) {
+    let mut chain = Sandbox::under_first_rules(Params::default());
+    chain.go_on_under(rules);
+    chain.fund(bob(), RICH);
+    let contract = chain.deploy(bob(), &wat::parse_str(ASKER).unwrap(), &[]);
+    let lock = send(&mut chain, bob(), ask(contract, "ask_slowly", Timestamp::ZERO, bob()));
+    let mut probe = chain.clone();
+    probe.wait(lock);
+    let from = Timestamp(probe.state().time().0 - 2_000);
+    let id = send(&mut chain, bob(), ask(contract, "now", from, bob()));
+    while chain.state().time() < from {
+        chain.block();
+    }
+    assert!(!chain.receipt(id).unwrap().ended());
+    chain.halt(halt_ms);
+    chain.extensions = extensions;
+    chain.block();
+    assert!(chain.receipt(lock).unwrap().ended());
+    let output = &chain.receipt(id).unwrap().call().unwrap().output;
+    let [time, _, until]: [u64; 3] = borsh::from_slice(output).unwrap();
+    (time - from.0, until.checked_sub(from.0))
+}
+
+#[test]
+fn a_call_that_leaves_its_line_after_a_halt_sees_the_time_of_its_block_and_the_halt() {
+    for extensions in [0, 2] {
+        assert_eq!(seen_after_a_halt(Rules::FOURTH, 58_000, extensions), (60_000, Some(60_000)));
+        assert_eq!(seen_after_a_halt(Rules::FOURTH, 4_000, extensions), (6_000, Some(6_000)));
+    }
+    assert_eq!(seen_after_a_halt(Rules::FOURTH, 2_000, 0), (2_000, None), "one slot is no halt");
+    assert_eq!(seen_after_a_halt(Rules::THIRD, 58_000, 0), (2_000, None), "old blocks replay");
+}
+
+#[test]
+fn from_rules_4_on_a_block_that_ends_a_halt_names_no_extensions() {
+    let (chain, _) = asker();
+    let allows =
+        |rules, ms| chain.state().allows_extensions(rules, chain.state().time().after_ms(ms));
+    assert!(allows(Rules::FOURTH, 5_999) && allows(Rules::THIRD, 6_000));
+    assert!(!allows(Rules::FOURTH, 6_000));
 }
 
 #[test]

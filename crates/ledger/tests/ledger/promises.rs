@@ -132,7 +132,10 @@ impl Books {
     fn enter(&mut self, height: u64, receipt: &Receipt) {
         match self.receipts.insert(receipt.id, receipt.clone()) {
             Some(earlier) => assert!(!earlier.ended(), "it took effect twice"),
-            None => assert!(self.nonces.insert((receipt.sender, receipt.nonce))),
+            None => {
+                let is_fresh = self.nonces.insert((receipt.sender, receipt.nonce));
+                assert_eq!(is_fresh, !receipt.has_lost_its_nonce());
+            }
         }
         if let Some(call) = receipt.call() {
             self.enter_call(height, call.contract, receipt);

@@ -47,6 +47,9 @@ fn execute(
     if block.rules < parent.rules() {
         return Ok(Stage::Invalid("it names earlier rules than its parent"));
     }
+    if block.extensions > 0 && !parent.allows_extensions(block.rules, block.time) {
+        return Ok(Stage::Invalid("it ends a halt, and names extensions"));
+    }
     // What ran ahead of the slot ran under its epoch's rules.
     let begun = if block.rules == parent.epoch().rules {
         beginnings.advance(parent, 0)?;

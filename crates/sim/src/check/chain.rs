@@ -231,6 +231,7 @@ impl Chain {
             counts[Seen::Parked] += u64::from(receipt.entry == Entry::Parked);
             counts[Seen::WaitedForPlace] +=
                 u64::from(receipt.status == Status::Waiting(Wait::Place));
+            counts[Seen::PayingLoser] += u64::from(receipt.has_lost_its_nonce());
             counts[Seen::Cancelled] += u64::from(cancelled);
         }
     }

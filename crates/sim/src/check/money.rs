@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use marrowgate_ledger::costs::FREE_LOSER_BYTES;
 use marrowgate_ledger::{CallReceipt, Cause, Kind, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_treasury::{Member, Order, PaymentKind};
-use marrowgate_types::{Action, Address, Amount, Body, Call, Genesis, Nonce, TxId};
+use marrowgate_types::{Action, Address, Amount, Body, Call, Genesis, Nonce, Rules, TxId, Units};
 
 use super::{Checked, demand, violation};
 use crate::Setup;
@@ -26,7 +27,10 @@ pub(super) struct Money {
     balances: BTreeMap<Address, i128>,
     /// Those whom contracts pay. They are entered when a paying call is first seen.
     payees: BTreeMap<Address, i128>,
-    nonces: BTreeSet<(Address, Nonce)>,
+    /// The used nonces, each with the rules under which that happened.
+    nonces: BTreeMap<(Address, Nonce), Rules>,
+    /// The large transactions that have paid for their size.
+    paid: BTreeSet<TxId>,
     open: BTreeMap<TxId, Call>,
     /// The calls that were ever open, by sender and nonce.
     calls: BTreeMap<(Address, Nonce), TxId>,
@@ -46,7 +50,8 @@ impl Money {
             members: setup.register(),
             balances: balances.collect(),
             payees: BTreeMap::new(),
-            nonces: BTreeSet::new(),
+            nonces: BTreeMap::new(),
+            paid: BTreeSet::new(),
             open: BTreeMap::new(),
             calls: BTreeMap::new(),
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
@@ -63,11 +68,22 @@ impl Money {
     pub(super) fn apply(&mut self, block: &LoggedBlock, state: &State) -> Checked {
         let height = block.block.height;
         let bodies: BTreeMap<_, _> = block.transactions().map(|it| (it.id(), it.body())).collect();
+        let large = block.transactions().filter(|it| it.size_bytes() > FREE_LOSER_BYTES);
+        let large: BTreeMap<_, _> = large.map(|it| (it.id(), it.size_units())).collect();
         let mut paid = false;
         for receipt in &block.outcome.receipts {
             let id = receipt.id;
+            if receipt.has_lost_its_nonce() {
+                self.enter_loser(receipt, large.get(&id).copied())?;
+                continue;
+            }
             if !self.open.contains_key(&id) {
-                let fresh = self.nonces.insert((receipt.sender, receipt.nonce));
+                let nonce = (receipt.sender, receipt.nonce);
+                let fresh = self.nonces.insert(nonce, block.block.rules).is_none();
+                self.paid.extend(large.contains_key(&id).then_some(id));
+                if let (&Kind::Cancel { nonce, .. }, None) = (&receipt.kind, receipt.failure()) {
+                    self.nonces.entry((receipt.sender, nonce)).or_insert(block.block.rules);
+                }
                 let body = bodies.get(&id).filter(|_| fresh);
                 self.enter(
                     body.ok_or_else(|| {
@@ -89,10 +105,28 @@ impl Money {
             }
         }
         for (id, body) in bodies {
-            let used = self.nonces.contains(&(body.sender, body.nonce));
+            let used = self.nonces.contains_key(&(body.sender, body.nonce));
             demand!(used, P7Money, "block {height} holds {id} and gives it no receipt");
+            let is_free = large.contains_key(&id) && self.owes(id, body.sender, body.nonce);
+            demand!(!is_free, P7Money, "block {height} holds {id} for nothing");
         }
         self.compare(state, if paid { 1 } else { PAYEE_SAMPLE })
+    }
+
+    /// Whether a large transaction must pay as a loser when a block holds it.
+    fn owes(&self, id: TxId, sender: Address, nonce: Nonce) -> bool {
+        self.nonces.get(&(sender, nonce)) >= Some(&Rules::FOURTH) && !self.paid.contains(&id)
+    }
+
+    /// Enters the receipt of a transaction that has lost its nonce. It has a `size` if it is large.
+    fn enter_loser(&mut self, receipt: &Receipt, size: Option<Units>) -> Checked {
+        let &Receipt { id, sender, nonce, units, fee, .. } = receipt;
+        let is_due = self.owes(id, sender, nonce) && size == Some(units);
+        let is_priced = fee.0 <= self.unit_price.0 * u128::from(units.0);
+        demand!(is_due && is_priced, P7Money, "{id} need not pay {fee} as a loser");
+        self.paid.insert(id);
+        self.transfer(sender, self.fee_account, fee);
+        Ok(())
     }
 
     fn add(&mut self, address: Address, amount: Amount, sign: i128) {
@@ -115,9 +149,6 @@ impl Money {
         match (&body.action, &receipt.kind) {
             (&Action::Transfer { to, amount }, _) if succeeded => {
                 self.transfer(body.sender, to, amount)
-            }
-            (_, &Kind::Cancel { nonce, .. }) if succeeded => {
-                _ = self.nonces.insert((body.sender, nonce))
             }
             (&Action::TopUp { nonce, max_units, tip }, _) if succeeded => {
                 let id = self.calls[&(body.sender, nonce)];

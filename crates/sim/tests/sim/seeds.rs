@@ -1,6 +1,8 @@
 //! Runs drawn from seeds.
 
-use marrowgate_sim::{FIRST_SEED_WITH_READ_ERRORS, Seen, Sweep, simulate};
+use marrowgate_sim::{
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, Seen, Sweep, simulate,
+};
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
     let sweep = Sweep::run(seeds, producers, 2, 1);
@@ -11,8 +13,11 @@ fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> 
 #[test]
 fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let sweep = passes(0..1_000, None);
-    // Only later seeds have read errors. A load is too seldom repeated, and has a directed test.
-    for &seen in Seen::ALL.iter().filter(|it| ![Seen::ReadError, Seen::RepeatedLoad].contains(it)) {
+    // Only later seeds have read errors and large rivals. A load is too seldom repeated, and has a directed test.
+    for &seen in Seen::ALL
+        .iter()
+        .filter(|it| ![Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad].contains(it))
+    {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }
@@ -21,6 +26,12 @@ fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
 fn seeds_with_read_errors_that_pass_lose_no_block() {
     let sweep = passes((FIRST_SEED_WITH_READ_ERRORS..).take(300), None);
     assert!(sweep.seeds[Seen::ReadError] >= 30, "too few met a read error:\n{sweep}");
+}
+
+#[test]
+fn seeds_with_large_rivals_charge_each_loser_once() {
+    let sweep = passes((FIRST_SEED_WITH_LARGE_RIVALS..).take(100), None);
+    assert!(sweep.seeds[Seen::PayingLoser] >= 10, "too few had a loser that paid:\n{sweep}");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use marrowgate_ledger::costs::FREE_LOSER_BYTES;
 use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Result, State, Status};
 use marrowgate_types::{Address, Amount, Transaction, TxId};
 
@@ -20,6 +21,8 @@ use super::{Check, Violation};
 pub struct Promises {
     supply: Amount,
     locks: BTreeMap<Address, TxId>,
+    /// The transactions that are large enough to pay as losers, and that have paid for their size.
+    paid: HashSet<TxId>,
     lines: Lines,
     reruns: Reruns,
     dividends: Dividends,
@@ -28,8 +31,8 @@ pub struct Promises {
 impl Promises {
     /// A checker for a chain that has `supply` in all, and no open call yet.
     pub fn new(supply: Amount) -> Self {
-        let (locks, lines, reruns, dividends) = Default::default();
-        Self { supply, locks, lines, reruns, dividends }
+        let (locks, paid, lines, reruns, dividends) = Default::default();
+        Self { supply, locks, paid, lines, reruns, dividends }
     }
 
     /// Takes the next block, whose `transactions` led from `before` to `after` with `outcome`.
@@ -60,6 +63,8 @@ impl Promises {
             self.lines.follow((at, receipt), &mut boards, &mut found)?;
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
+        self.check_room(&new, transactions, after, &mut found)?;
+        new.retain(|receipt| !receipt.has_lost_its_nonce());
         check_nonces(&new, before, after, &mut found)?;
         contracts.extend(self.lines.contracts());
         let moved = (before.rules() < after.rules()).then(|| before.moved_to(after.rules()));
@@ -103,6 +108,26 @@ impl Promises {
 
     pub(super) fn held_states(&self) -> impl Iterator<Item = &State> {
         self.reruns.states()
+    }
+
+    /// Of the `new` receipts, only that of a large transaction which has never paid may be a loser's.
+    fn check_room(
+        &mut self,
+        new: &[&Receipt],
+        transactions: &[&Transaction],
+        after: &State,
+        found: &mut Findings,
+    ) -> Result<()> {
+        let large = transactions.iter().filter(|it| it.size_bytes() > FREE_LOSER_BYTES);
+        let large: HashSet<_> = large.map(|it| it.id()).collect();
+        for &receipt @ &Receipt { id, sender, nonce, .. } in new {
+            let may_lose = large.contains(&id) && self.paid.insert(id);
+            if receipt.has_lost_its_nonce() {
+                let is_due = may_lose && after.nonce_used(sender, nonce)?;
+                found.require(is_due, Check::P7, format_args!("{id} need not pay as a loser"));
+            }
+        }
+        Ok(())
     }
 
     fn follow_lock(

@@ -57,6 +57,21 @@ impl Audited {
     }
 }
 
+#[test]
+fn a_large_loser_pays_once_and_a_copy_of_it_or_of_the_winner_never() {
+    let mut audited = Audited::of(Sandbox::new());
+    let large = |byte| Action::Call(sandbox::call(FAUCET, "none", vec![byte; 600]));
+    let rivals = [1, 2].map(|byte| audited.sandbox.clone().transaction(FAUCET, large(byte)));
+    assert_eq!(audited.block_of(&rivals, |_, _| ()), []);
+    let lost = audited.sandbox.receipt(rivals[1].id()).unwrap().clone();
+    assert!(lost.has_lost_its_nonce());
+    assert_eq!(audited.block_of(&rivals, |_, _| ()), []);
+    for id in rivals.each_ref().map(Transaction::id) {
+        let again = marrowgate_ledger::Receipt { id, ..lost.clone() };
+        assert_eq!(audited.block_of(&rivals, |it, _| it.receipts.push(again)), [Check::P7]);
+    }
+}
+
 fn deploy_witness() -> Action {
     Action::Deploy { code: wat::parse_str(WITNESS).unwrap(), reads: Vec::new() }
 }

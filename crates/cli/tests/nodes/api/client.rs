@@ -139,6 +139,26 @@ async fn statuses_survive_the_loss_of_the_index() {
 }
 
 #[tokio::test]
+async fn a_large_loser_pays_for_its_size_and_its_nonce_still_leads_to_the_winner() {
+    let net = Network::start(&plan(1, 0));
+    let large = net.sign_with_nonce(5, call(member(0), "none", vec![0; 4_000], 100));
+    let cancel = net.sign_with_nonce(6, Action::Cancel { nonce: large.body().nonce });
+    let (sender, rivals) = (net.signer.address(), [large, cancel]);
+    let before = net.client.account(sender).await.unwrap().balance;
+    let outcomes = net.client.send_all(&rivals, FINAL, |_| {}).await.unwrap();
+    let fees = rivals.each_ref().map(|it| Amount(it.size_units().0.into()));
+    let ended = Vec::from_iter(outcomes.iter().map(|it| (it.status, it.fee)));
+    assert_eq!(ended, [(TxStatus::Failed, fees[0]), (TxStatus::Succeeded, fees[1])]);
+    let loser = net.client.transaction(rivals[0].id()).await.unwrap().unwrap();
+    let failure = loser.failure.unwrap();
+    assert_eq!((&*failure.code, failure.winner), ("nonce_used", Some(rivals[1].id())));
+    let user = net.client.nonce_use(sender, loser.nonce).await.unwrap();
+    assert!(matches!(user, NonceUse::By(user) if user.id == rivals[1].id()));
+    assert_eq!(net.client.try_submit(&rivals).await.unwrap(), [Verdict::Known, Verdict::Known]);
+    assert_eq!(net.client.account(sender).await.unwrap().balance, before - fees[0] - fees[1]);
+}
+
+#[tokio::test]
 async fn the_loser_of_a_nonce_names_the_winner_and_a_retry_is_harmless() {
     let net = Network::start(&plan(1, 0));
     let rivals =
