@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use marrowgate_api::{Account, ErrorCode, Level, Problem};
-use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_types::{Action, Amount, NONCES_PER_WORD, Nonce, Transaction, Units};
+use marrowgate_types::{
+    Action, Amount, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce, Transaction, Units,
+};
 
 use crate::{Client, NonceUse, Result};
 

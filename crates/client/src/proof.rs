@@ -27,7 +27,7 @@ pub fn verify_balance(
     let block = claim.certificate.block;
     let epochs = Epochs::new(trusted);
     claim.certificate.verify_final(epochs.voters(&block)).map_err(|error| invalid(&error))?;
-    let proof: marrowgate_ledger::BalanceProof =
+    let proof: marrowgate_proof::BalanceProof =
         borsh::from_slice(&claim.proof).map_err(|error| invalid(&error))?;
     let balance = proof.verify(block.state_root, address).map_err(|error| invalid(&error))?;
     if (claim.address, claim.height, claim.balance) != (address, block.height, balance) {

@@ -29,8 +29,8 @@ pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Produc
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
 pub use lanes::hash_each;
 pub use numbers::{
-    COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCES_PER_WORD, Nonce, ProducerId, Round,
-    Timestamp, Units,
+    COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
+    ProducerId, Round, Timestamp, Units,
 };
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{

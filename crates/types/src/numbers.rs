@@ -6,6 +6,8 @@ use std::ops::{Add, AddAssign, Sub, SubAssign};
 pub const FUEL_PER_UNIT: u64 = 500;
 /// Nonces are stored, and paid for, in words of this many.
 pub const NONCES_PER_WORD: u64 = 256;
+/// What a sender pays for its first nonce in a word, other than the first word.
+pub const NONCE_WORD_UNITS: Units = Units(12);
 /// A key's only user counts through the nonces below this. Higher ones are for those who share a
 /// key, and each pick a word at random.
 pub const COUNTED_NONCES: u64 = 1 << 32;

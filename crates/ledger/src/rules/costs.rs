@@ -4,10 +4,8 @@
 //! belong to a version of the rules, since they decide fees and state roots. A price depends on the
 //! operation's arguments and on what the call pinned, and every operation fits an empty least step.
 
-use marrowgate_types::{Fuel, Units};
-
-/// What a sender pays for its first nonce in a word of 256, other than the first word.
-pub const NONCE_WORD_UNITS: Units = Units(12);
+use marrowgate_types::Fuel;
+pub use marrowgate_types::NONCE_WORD_UNITS;
 
 /// A transaction up to this size pays nothing if another has used its nonce. Charging one takes a record
 /// in the state of every transaction of its size, which transfers, votes and token calls must not cost.

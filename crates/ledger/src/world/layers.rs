@@ -11,6 +11,7 @@ mod credits;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use marrowgate_proof::layout::Stage;
 use marrowgate_state::Tree;
 use marrowgate_types::{Address, Amount};
 
@@ -25,16 +26,6 @@ pub(crate) const MAX_DIRECT_CREDITS: usize = 256;
 /// Credits are staged and folded this many at a time, so that the work stays in the processor's
 /// cache and its memory does not grow with `block_units`.
 pub(crate) const SLICE_CREDITS: usize = 4096;
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Stage {
-    /// Its computation is live.
-    Staged,
-    /// Its computation succeeded, and its credits are part of the balances.
-    Published,
-    /// Its computation failed.
-    Dropped,
-}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Layer {

@@ -23,6 +23,7 @@ pub(crate) mod terms;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use marrowgate_proof::layout::ROOT_KEY;
 use marrowgate_state::{Store, Tree, Value};
 use marrowgate_types::{Address, Epochs, Genesis, Height, Nonce, Rules, Timestamp, TxId};
 
@@ -42,10 +43,7 @@ use crate::world::table::{Table, decode_grown, encode_grown, numbered, plain_row
 use crate::world::terms::Board;
 use crate::{Fault, Result};
 
-/// The key of the root's entry. Proofs begin here, so the layout under it only grows.
-pub(crate) const ROOT_KEY: &[u8] = b"ledger.1";
-
-/// The links of the root's entry, in order.
+/// The links of the root's entry, in order. Proofs pass through them, so new ones go at the end.
 #[derive(Clone, Copy)]
 pub(crate) enum Link {
     Accounts,

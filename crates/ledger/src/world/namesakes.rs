@@ -6,8 +6,9 @@
 //! tree, under the hash of its address, where each further branch takes 16 times as many tries. No row ever
 //! moves, since nothing bounds how many an earlier release was paid to make.
 
+pub(crate) use marrowgate_proof::layout::namesake_key as key;
 use marrowgate_state::Tree;
-use marrowgate_types::{Address, Hash};
+use marrowgate_types::Address;
 
 use crate::Result;
 
@@ -16,11 +17,6 @@ const NAME_BYTES: usize = 6;
 
 fn name(address: &[u8]) -> &[u8] {
     &address[..NAME_BYTES]
-}
-
-/// The key of an account's row, if it is a namesake.
-pub(crate) fn key(address: Address) -> [u8; 32] {
-    Hash::of(&address.0).0
 }
 
 /// The namesakes among `new` accounts, which ascend, and have just been put into the tree of `accounts`.

@@ -1,0 +1,32 @@
+//! The part of the state's layout that a proof passes through. Clients rely on it, so it only grows.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Address, Hash};
+
+/// The key of the root's entry, whose links lead to the ledger's tables.
+pub const ROOT_KEY: &[u8] = b"ledger.1";
+
+/// The position among those links of the accounts, by address.
+pub const ACCOUNTS: usize = 0;
+/// That of the credits in layers, by address and then by layer.
+pub const CREDITS: usize = 1;
+/// That of the layers, by number.
+pub const LAYERS: usize = 2;
+/// That of the accounts whose addresses begin like an earlier account's. A state may lack this link.
+pub const NAMESAKES: usize = 10;
+
+/// The key of an account's row among the [`NAMESAKES`].
+pub fn namesake_key(address: Address) -> [u8; 32] {
+    Hash::of(&address.0).0
+}
+
+/// Whether a layer's credits count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    /// Its computation is live.
+    Staged,
+    /// Its computation succeeded, and its credits are part of the balances.
+    Published,
+    /// Its computation failed.
+    Dropped,
+}
