@@ -42,9 +42,9 @@ impl Client {
     async fn find_shortage(&self, transaction: &Transaction) -> Result<Option<Problem>> {
         let (body, genesis) = (transaction.body(), self.genesis().await?);
         let (sender, nonce) = (body.sender, body.nonce);
-        let cost = |nonce_units| {
-            cost(transaction, genesis.params.unit_price, nonce_units).unwrap_or(Amount(u128::MAX))
-        };
+        let unit_price = self.params().await?.unit_price;
+        let cost =
+            |nonce_units| cost(transaction, unit_price, nonce_units).unwrap_or(Amount(u128::MAX));
         if body.chain != genesis.chain()
             || self.account(sender).await?.balance >= cost(NONCE_WORD_UNITS)
         {

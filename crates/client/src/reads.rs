@@ -9,7 +9,7 @@ use marrowgate_api::{
     GenesisInfo, Health, Level, Lines, NextNonce, OpenCalls, Outcome, Outcomes, OutcomesRequest,
     Problem, RawBlock, SignedTransaction, Simulation, Status, TransactionInfo, View,
 };
-use marrowgate_types::{Address, Genesis, Height, Nonce, Timestamp, TxId};
+use marrowgate_types::{Address, Genesis, Height, Nonce, Params, Timestamp, TxId};
 
 use crate::{Client, Result};
 
@@ -64,6 +64,11 @@ impl Client {
     pub async fn genesis(&self) -> Result<&Genesis> {
         let fetch = || async { Ok(self.get::<GenesisInfo>("/v1/genesis").await?.genesis) };
         self.genesis.get_or_try_init(fetch).await
+    }
+
+    /// The parameters of the chain's current epoch, which today are always those of its genesis.
+    pub async fn params(&self) -> Result<Params> {
+        Ok(self.genesis().await?.params.clone())
     }
 
     /// The time in the latest confirmed block of a node that is current.

@@ -141,8 +141,7 @@ async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
 /// in reach, none still getting its history back, and none that says it has the block or a seal of an
 /// earlier one. Release 0.1.0 deleted the oldest first.
 async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<Vec<u8>>> {
-    let patience =
-        PATIENCE + 4 * Duration::from_millis(client.genesis().await?.params.block_time_ms);
+    let patience = PATIENCE + 4 * Duration::from_millis(client.params().await?.block_time_ms);
     let (mut since, mut reached) = (Instant::now(), Height::ZERO);
     let mut sought_since = Instant::now();
     loop {
