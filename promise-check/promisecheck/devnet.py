@@ -15,6 +15,7 @@ import tomllib
 from pathlib import Path
 
 from .client import now
+from .disks import marks
 from .record import Trouble, Writer
 
 START_S = 120
@@ -64,6 +65,7 @@ class Devnet:
         for node in nodes:
             with self.homes[node].with_suffix(".log").open("ab") as log:
                 command: list[str | Path] = [self.program, "node", "--home", self.homes[node]]
+                command += ["--marks", marks(self.homes[node])]
                 env = with_clock(self.wrong_clock[node]) if node in self.wrong_clock else None
                 # The node inherits that SIGXFSZ is ignored, so a write past its limit only fails.
                 self.processes[node] = subprocess.Popen(command, stderr=log, env=env, restore_signals=False)

@@ -14,6 +14,11 @@ def files(folder: Path) -> list[Path]:
     return sorted(path for path in folder.rglob("*") if path.is_file())
 
 
+def marks(home: Path) -> Path:
+    """The folder that stands for the machine's own, where a producer marks its votes."""
+    return home.with_suffix(".marks")
+
+
 def copy(data: Path, to: Path) -> None:
     """`cp -r`. It complains of files that a running node deletes meanwhile, and copies the rest."""
     subprocess.run(["cp", "-r", data, to], stderr=subprocess.DEVNULL, check=False)
@@ -25,7 +30,9 @@ def replace(data: Path, old: Path) -> None:
 
 
 def write_back(data: Path, old: Path) -> None:
-    """Puts the old bytes into the same files, which leaves no sign, as with a snapshot of the volume."""
+    """Puts the old bytes into the same files and drops the marks, as a rollback of the whole machine does."""
+    (data.parent / "last-vote").unlink(missing_ok=True)
+    shutil.rmtree(marks(data.parent), ignore_errors=True)
     for path in files(data):
         if not (old / path.relative_to(data)).exists():
             path.unlink()
