@@ -22,3 +22,12 @@ block names no batches.
 
 **Left.** Consensus times its rounds by the producers' time without its steps back, so a step forward can end one round early. A hypervisor
 that hides a pause from all of a guest's clocks hides it from the node.
+
+**Why no design fixes the hidden pause.** Take a node that has just had a majority's word, and two runs. In one, a request comes at once. In the other the machine is frozen for an hour with all its clocks, the chain goes on,
+and the same request is the first thing that it sees. Its inputs are the same, so it answers alike. To refuse in the second run it must refuse in the first, so it could never answer from what it knows.
+The only way out is to ask a majority anew after each request has come, through every follower on the way. That puts a trip among the producers into every read, and gives up reading from a node's own
+knowledge, which is what followers are for. I first thought that `max_age_ms=0` did so already. It does not quite: an echo adds the time that the peer has held the stamp, so a pulse that lay in the socket through
+the pause can pass for new. So the [fault model](../docs/consensus.md#what-no-node-can-notice) assumes that a machine's steady clock counts its pauses.
+
+The product refuses where it can tell. An echo that is ahead of the node's clock counts for nothing, so the node is stale after one window by that clock at most, and sooner if it hears of later blocks.
+A client that gives `min_height` relies on no clock.

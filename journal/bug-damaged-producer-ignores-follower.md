@@ -12,3 +12,5 @@
 Its first draft damaged one byte, which the log reads past, and so passed without the fix.
 
 **Cost, and what is left.** Such a start waits 4 to 16 s for followers. Without the option that producer still waits for ever, and says only that it is catching up.
+
+**Since then.** The producer names the block that it lacks, in its log and its status: see [marks-and-one-verdict.md](marks-and-one-verdict.md), and `producers_whose_logs_have_all_lost_a_locked_block_say_so_and_show_nothing`.

@@ -11,4 +11,6 @@ It was shown on the clocks' code alone, and not on a network.
 at another moment, so one slow clock could halve the rate ([F341](bug-slow-clock-splits-the-time.md)) or stop blocks ([F342](bug-slow-clock-catches-up-and-stalls.md)). Those need one wrong clock, and this bug
 needs a majority to have been wrong first, so it is the lesser. A producer cannot tell a slow clock of its own from a chain that is ahead, and any bound that is its own splits the time.
 
-**Test.** `a_lone_clock_that_gains_takes_the_chain_no_further_ahead` in `crates/replica/src/replica/clocks.rs` is expected to fail.
+**What was done.** The chain can still go ahead, but the status says that its time is in doubt: see [time-in-doubt.md](time-in-doubt.md).
+
+**Test.** `a_lone_clock_that_gains_takes_the_chain_further_ahead_only_with_its_time_in_doubt` in `crates/replica/src/replica/clocks.rs` demands that at every step.

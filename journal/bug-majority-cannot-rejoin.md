@@ -21,3 +21,8 @@ ancestry demanded the fault. In its place a node must stay while a peer disputes
 
 **Left.** A jump without proof does not rebuild an archive's index by account, or empty the API's cache of decoded blocks. That matters only if
 its blocks were in fact of a lost branch. A liar can hold back a node for which no honest peer has the hash.
+
+**Since then.** Such a jump begins a new *branch*, which is saved before the old blocks go. Both indexes, the pinned states and the caches of blocks and events count only for the branch that they were made on.
+The receipt index was wrong too, which had not been noticed: it took the old heights for done, and so denied the new chain's transactions there. Deleting the index folders at the jump was the other design. The replica does not own
+them, and a crash between the jump and the deletion would keep them. The cost is that an archive makes both indexes again after a jump that turns out harmless.
+The test is `nothing_of_a_lost_branch_is_served_after_a_jump_with_no_proof` in `crates/index`.

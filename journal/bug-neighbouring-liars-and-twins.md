@@ -18,3 +18,6 @@ is 13.4 to 14.4 s in three seeds, with 114 or 115 blocks in 120 slots. It has th
 
 **Twins cannot be fixed.** Two nodes with one key may vote twice before one halts. Each is, to itself, the only one, and learns otherwise only from a vote of the other's that reaches it.
 In a split none does. They count as one liar, which `twins_of_19_of_60_fork_confirmed_blocks_but_never_final_ones_and_are_caught` shows to be survived.
+
+**The argument in full.** Put twin A on one side of a split and twin B on the other, each started on the producer's sound disk. A's inputs are those of a run in which B does not exist and the other side has crashed. In that run A must
+vote, since a connected majority must go on. The same holds for B, so both vote, whatever program they run. Only a lock that both can reach would help, and a split is when they cannot. The product refuses where it can tell: a second process cannot open the home, a copy recovers before it votes, and a node that sees its key vote elsewhere exits. Twins are in the [fault model](../docs/consensus.md#what-no-node-can-notice).

@@ -22,3 +22,5 @@ block's time instead.
 
 **Left.** After an outage longer than the slow clock's error a bare majority follows it, so blocks come but are dated early. Before the first
 block the rule is off, since a genesis time may be a start that was agreed on.
+
+**Since then.** The status says that the time is in doubt while the slow clock is followed: see [time-in-doubt.md](time-in-doubt.md).

@@ -30,3 +30,5 @@ Holding the inbox's mark before the bad page keeps the file in place, but a last
 **Left.** The receipt index, the index by account, `checkpoints` and the proofs of double votes are still replaced when they cannot be read. All but the last are made again. The random simulator draws no read errors.
 
 **Since then.** The random simulator draws read errors from seed 1,000,000 on.
+
+Each proof of a double vote now has a file of its own, which nothing replaces (`store/src/proofs.rs`). That needs no setting aside and no merging.

@@ -22,3 +22,5 @@ and fails without the fix, and `known-bugs/run F150`. A slow clock among 31 of 6
 **Cost, and what is left.** In that odd majority blocks stay dated early by the length of the outage, until the clock is mended or one more producer is back. A chain that
 has run ahead stays so for as long as a bare majority has one right clock and the rest fast ones, where it used to come back at half speed. A clock in doubt can
 move the time once by under three quarters of a slot, so the unit test of a lone fast clock demands that range and no longer the last block's very time.
+
+**Since then.** The status says that the time is in doubt while blocks are dated early: see [time-in-doubt.md](time-in-doubt.md).

@@ -11,3 +11,5 @@
 **Test.** `three_of_four_go_on_though_one_lost_its_last_blocks_to_damage` in `crates/sim/tests/cluster/restored_followers.rs`, which failed without the fix, and `known-bugs/run F377`.
 
 **Cost.** If every one of several producers loses the same last blocks to damage, they do not wait for a follower, unless `data/chain/COPY` is created.
+
+**Since then.** The deadlock is mended, so the fix of F367 holds for any producer again: see [marks-and-one-verdict.md](marks-and-one-verdict.md), and `trusted_producers_that_have_all_lost_their_last_blocks_do_not_replace_a_followers`.

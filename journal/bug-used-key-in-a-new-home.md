@@ -13,3 +13,5 @@
 **Cost.** A new network in which most keys were not made by `init` needs `--trust-disk` for its first start.
 
 **Left.** An earlier release's `init` names no key. If every producer of a chain puts a used key into such a home, they begin again.
+
+**Since then.** An earlier release's `UNUSED-KEY` counts for nothing, so such a key gets no record: see [marks-and-one-verdict.md](marks-and-one-verdict.md).

@@ -40,3 +40,10 @@ A milder form would let them confirm blocks and hold back only finality. It was 
 after a power cut, one dead machine of 60 would stop finality until an operator acts, while snapshots of all four would still replace X.
 
 The last two would turn the script clear, which writes into the files under `data`, and would leave the bug. So it stays open, and an operator who restores a snapshot must create `data/chain/COPY`.
+
+**Since then.** The third way was built, with the mark outside the whole home: see [marks-and-one-verdict.md](marks-and-one-verdict.md). `disks/volume_snapshots_on_two_devices.py` puts back a real image of the homes' volume, and fails without it.
+
+**What no design can fix** is the same two runs where *everything* that the three machines store is put back, the marks included. Step 1 then holds again, whatever a node writes and wherever on its
+machine. Only something outside the machines differs: D, which step 3 forbids waiting for, or a counter in hardware or a service. So a quorum of whole machines that is rolled back is in the
+[fault model](../docs/consensus.md#what-no-node-can-notice). The product refuses wherever it can tell: a producer that sees a vote of its own which it lacks stops voting and recovers, and nodes that meet
+both histories stop. The script's `--machine` shows the limit.
