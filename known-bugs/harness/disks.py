@@ -61,6 +61,19 @@ class Disk:
             broken("cannot unmount")
         sh("mount", "-o", "loop", self.image, self.path)
 
+    def snapshot(self) -> None:
+        """Keeps a copy of the whole device, which nothing may have open."""
+        self.copy_image(self.image, self.image.with_suffix(".snapshot"))
+
+    def roll_back(self) -> None:
+        """Puts that copy back, with every inode and time as it was."""
+        self.copy_image(self.image.with_suffix(".snapshot"), self.image)
+
+    def copy_image(self, source: Path, target: Path) -> None:
+        sh("umount", self.path)
+        sh("cp", "--sparse=always", source, target)
+        sh("mount", "-o", "loop", self.image, self.path)
+
     def prove(self) -> None:
         with open(self.path / "proof", "wb") as file:
             file.write(b"synced")

@@ -22,7 +22,7 @@ pub use mem::MemDisk;
 pub use number::{push_number, take_number};
 pub use path::{
     create_folder, identity_of, if_found, is_folder, is_vacant, replace_file, sync_name, sync_path,
-    sync_tree,
+    sync_tree, user_state_folder,
 };
 pub use record::{
     Format, Position, RecordReader, RecordWriter, Scanned, is_of_format_1, load_record,

@@ -81,6 +81,12 @@ pub(crate) fn birth(metadata: &fs::Metadata) -> Option<SystemTime> {
     metadata.created().ok().filter(|&time| time > UNIX_EPOCH)
 }
 
+/// Where this user's programs keep their state, if the user has such a place.
+pub fn user_state_folder() -> Option<PathBuf> {
+    let named = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    named.or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+}
+
 /// The identity of the file or folder at `path`.
 pub fn identity_of(path: &Path) -> io::Result<Identity> {
     identity(&fs::File::open(path)?)

@@ -12,7 +12,7 @@ import sys
 import time
 
 from harness.addresses import someone
-from harness.case import CONTROL, say, sh, verdict, wait_for
+from harness.case import CONTROL, say, verdict, wait_for
 from harness.disks import Disk
 from harness.net import Net
 
@@ -27,9 +27,7 @@ assert net.reach(5)
 net.kill(0, 1, 2, 3)
 put_back = [] if CONTROL else [homes, system] if "--machine" in sys.argv else [homes]
 for disk in put_back:
-    sh("umount", disk.path)
-    sh("cp", "--sparse=always", disk.image, disk.image.with_suffix(".snapshot"))
-    sh("mount", "-o", "loop", disk.image, disk.path)
+    disk.snapshot()
 net.up()
 height = net.json("transfer", payee, 5)["ended_height"]
 before = net.block(height)[1]["hash"]
@@ -38,9 +36,7 @@ net.kill(0, 1, 2, 3)
 homes.cut()
 system.cut()
 for disk in put_back:
-    sh("umount", disk.path)
-    disk.image.with_suffix(".snapshot").replace(disk.image)
-    sh("mount", "-o", "loop", disk.image, disk.path)
+    disk.roll_back()
 for i in range(3):
     net.start(i)
 if not net.reach(height + 20, seconds=30):

@@ -8,10 +8,9 @@ same final block and balance, and make blocks with no operator. --control makes 
 import itertools
 import os
 import shutil
-from pathlib import Path
 
 from harness.addresses import someone
-from harness.case import BINARY, CONTROL, first_release, say, second_release, sh, third_release, verdict
+from harness.case import BINARY, CONTROL, first_release, say, second_release, third_release, verdict
 from harness.disks import Disk
 from harness.net import Net
 
@@ -19,14 +18,6 @@ from harness.net import Net
 MOST_CALLS = 40
 disk, payee, failures, cuts = Disk("machine"), someone("payee"), 0, 0
 os.environ["XDG_STATE_HOME"] = str(disk.path / "state")
-saved = disk.image.with_suffix(".saved")
-
-
-def copy_image(source: Path, target: Path) -> None:
-    sh("umount", disk.path)
-    sh("cp", "--sparse=always", source, target)
-    sh("mount", "-o", "loop", disk.image, disk.path)
-
 
 for number, release in enumerate((first_release(), second_release(), third_release()), 1):
     net = Net(1, block_time="100ms", binary=release, start=False)
@@ -37,10 +28,10 @@ for number, release in enumerate((first_release(), second_release(), third_relea
     before = net.block(height)[1]["hash"], net.balance(payee)
     net.stop()
     net.binary = BINARY
-    copy_image(disk.image, saved)
+    disk.snapshot()
     for commits, syscall in itertools.product((False, True), ("fsync", "fdatasync", "rename", "unlink")):
         for call in range(1, MOST_CALLS):
-            copy_image(saved, disk.image)
+            disk.roll_back()
             # With -D the node itself is the child, and strace ends with it.
             kill = ["strace", "-Dfqq", "-o", os.devnull, "-e", f"inject={syscall}:signal=KILL:when={call}"]
             net.start(0, *kill * (not CONTROL))
@@ -59,4 +50,6 @@ for number, release in enumerate((first_release(), second_release(), third_relea
             if not was_cut:
                 break
 assert cuts or CONTROL
-verdict(failures, f"{failures} of {cuts} cuts left a home that does not go on", f"all {cuts} cuts were survived")
+verdict(
+    failures, f"{failures} of {cuts} cuts left a home that does not go on", f"all {cuts} cuts were survived"
+)

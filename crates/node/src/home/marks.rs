@@ -12,13 +12,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs, io};
+use std::{fs, io};
 
-use marrowgate_disk::{Disk, FsDisk, identity_of};
+use marrowgate_disk::{Disk, FsDisk, identity_of, user_state_folder};
 use marrowgate_replica::trust::MarkPlace;
 use marrowgate_types::{Address, Genesis, Hash, encode};
 
-use super::Home;
+use super::{Home, HomeError, at};
 use crate::DEVNET_NAME;
 
 const NAME_IN_HOME: &str = "last-vote";
@@ -29,9 +29,8 @@ const DEVNET_MARK_LIFE: Duration = Duration::from_secs(24 * 3_600);
 const SYNC_GAP: Duration = Duration::from_secs(1);
 
 fn default_folder() -> io::Result<PathBuf> {
-    let named = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-    let state = named.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    Ok(state.ok_or_else(|| io::Error::other("this user has no home"))?.join("marrowgate-marks"))
+    let state = user_state_folder().ok_or_else(|| io::Error::other("this user has no home"))?;
+    Ok(state.join("marrowgate-marks"))
 }
 
 impl Home {
@@ -42,12 +41,12 @@ impl Home {
         folder: Option<&Path>,
         genesis: &Genesis,
         key: Address,
-    ) -> Result<Vec<MarkPlace>, super::HomeError> {
-        let disk = Arc::new(FsDisk::new(&self.0).map_err(super::at(&self.0))?);
+    ) -> Result<Vec<MarkPlace>, HomeError> {
+        let disk = Arc::new(FsDisk::new(&self.0).map_err(at(&self.0))?);
         let mut places = vec![MarkPlace { disk, name: NAME_IN_HOME.into(), earlier_names: vec![] }];
         let place_in = |folder: &Path| self.mark_place_in(folder, genesis, key);
         match folder {
-            Some(folder) => places.push(place_in(folder).map_err(super::at(folder))?),
+            Some(folder) => places.push(place_in(folder).map_err(at(folder))?),
             None => match default_folder().and_then(|folder| place_in(&folder)) {
                 Ok(place) => places.push(place),
                 Err(error) => tracing::warn!(
