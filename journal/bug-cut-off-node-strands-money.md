@@ -17,3 +17,5 @@ were hashes.
 
 **Cost, and what is left.** One deployment in 16 skips a nonce. If an older release's command makes a treasury while the payer's
 node is cut off, its register passes one time in 16.
+
+The address no longer decides: see [F187](bug-old-treasurys-register-is-paid.md).

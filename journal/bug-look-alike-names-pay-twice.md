@@ -28,3 +28,6 @@ Greek accents or other quotation marks is still found only as it was written. `k
 **In the treasury** the fund and the ballots compare a `skeleton` of each id and choice, without spacing, capitals, ligatures or styled letters, and the move to rules 3 enters every
 old id again. Full NFKC was tried first, and made the fund 276 KB, which is over the limit of a module. A table written out in code
 followed, and missed too much: see [F263](bug-more-lookalikes-pay-twice.md). `known-bugs/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.
+
+**Ended for new payments** by [payment-names.md](payment-names.md): a new name is plain ASCII. The rare spellings of what 0.2.0 paid cannot be found, as is argued there, and docs/limits.md says so.
+Their case stays open in the table.

@@ -20,3 +20,6 @@ server needs root, so the project has no test of it.
 **Cost, and what is left.** A command that is killed between removing its note and exiting has printed its
 result, but a rerun pays again. So does one whose output went to a file that nobody reads. Only `--id` closes
 those.
+
+**Since then** a rerun never reports the earlier payment as its own, and no command panics on a closed standard error. What is left above is argued in [payment-names.md](payment-names.md).
+`a_command_whose_standard_error_is_closed_does_its_work` shows the second.

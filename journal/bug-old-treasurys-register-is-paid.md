@@ -11,3 +11,9 @@ An independent, model-run test of the clients found it.
 **Why it stays open.** To a node that has missed the deployment, that address is exactly like a new key's: a valid point, with no row. So the command
 must pay both or neither, and paying a new key in a halt is promised. What is left is a rule by which a transfer to a register fails in its block. There
 was no time to try that. It puts a look-up of the recipient's module into every transfer.
+
+**Fixed by paying neither.** Through a node that is not current, `transfer` pays only a contract that the node knows or an account that holds money. For any other address it waits for a current node, and then refuses.
+That deleted the test of whether an address is like a key's, and the nonces that deployments skipped. The cost is that a first payment to a new key cannot be queued in a halt. It could not have landed before the halt's end in any case.
+
+A rule by which such a transfer fails in its block was turned down, because a credit must never fail. A producer that still reaches half of an even number of producers could tell a halt from being cut off, but no other node could,
+so that was not built. `a_node_that_is_cut_off_takes_a_payment_only_to_an_address_that_it_knows` is the test. The cases that pay in a halt now give their payee one base unit first.

@@ -17,3 +17,8 @@ collection in every call.
 
 **Cost, and what is left.** A project with its own build must pass `--cfg marrowgate_checked` and call `check_storage`.
 A module that is already deployed with no list cannot gain one, since its types are recorded nowhere.
+
+**Why the rest is a limit, and no longer a known issue.** Storage holds bytes, and eight bytes are a sound `u64` and a sound `i64`. For a module with no list, nothing on the chain says which its author meant: a module in another language may have
+no types at all. So no check can tell a right read from a wrong one of the same length. Refusing all such reads would stop deployed contracts, among them every reader of a treasury's register, and would change the results of old blocks.
+
+What can be told is that there is no list. So `contract deploy --reads` names each contract whose types are unknown, in `unchecked_reads`. `a_deployment_says_which_of_its_reads_cannot_be_checked` is the test.

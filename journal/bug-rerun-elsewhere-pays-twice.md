@@ -18,3 +18,6 @@ A note whose nonce the node has forgotten still blocks its command, since removi
 it succeeds, and a second like payment is meant. The second command has the same words and key in both, and sees the same chain. So it must pay
 in both or refuse in both, and refusing would end every repeated payment, such as a monthly rent. The same holds once a payment of `--wait none` has landed. Like commands
 side by side could be refused, but both releases pay each, and 0.2.0 documents and tests that. Only a name tells them apart. Where a note shows that there is doubt, the command pays nothing, says so and names `--id`.
+
+**Ended** by [payment-names.md](payment-names.md). A payment with no name is always new, and is refused while a like one's outcome has not been shown. It prints a name with which any machine can finish it.
+The first case now reruns with that name. A rerun elsewhere that gives none is a new payment by the rule, which is argued there and stated in docs/limits.md.

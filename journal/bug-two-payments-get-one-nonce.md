@@ -17,3 +17,5 @@ and `a_word_that_the_key_has_used_is_drawn_again` in `crates/client/src/signer.r
 **Cost, and what is left.** One request for each signer, and a second fee for each named payment, which a key that is too poor for it
 leaves out. Signers can still meet if both draw before either's payment is in a block, in
 a halt, or if they are made without a client.
+
+**Ended** by a random expiry in both clients and the commands: see [payment-names.md](payment-names.md). The tests are `like_payments_of_signers_that_drew_one_word_are_two_transactions` and its twin in `web/test/vectors.test.ts`.

@@ -22,3 +22,5 @@ The result is then a refusal that names the winner, unless the action is also th
 The range leaves room below for those who count from zero, and stays exact in JavaScript. The node's
 next nonce ignores everything from 2^32 up, or a counting client would walk into a word that a
 signer is still using.
+
+A signer now also draws a far expiry, so that like payments on one nonce stay two transactions: see [payment-names.md](payment-names.md).

@@ -33,3 +33,5 @@ cancelled for good moves on to the next nonce of its series, so it is never stuc
 
 `cancel` signs with a fresh nonce and names the other. Using the target's own nonce would be one word
 cheaper, but would do nothing to a call that a block had already parked.
+
+Since then the commands have stopped guessing whether a like payment is a rerun: see [payment-names.md](payment-names.md).

@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from harness.addresses import someone
 from harness.case import BINARY, WORK, broken, capture, say, sh, spawn, until, wait_for
 from harness.loopback import free_ports, http
 
@@ -222,6 +223,11 @@ class Net:
         address = self.json("key", "new", file)["address"]
         self.json("transfer", address, coins)
         return file, address
+
+    def payee(self, name: str) -> str:
+        """An address with one base unit. A node that is not current takes no payment to an empty one."""
+        self.json("transfer", someone(name), "0.000001")
+        return someone(name)
 
     def treasury(self, file: Path) -> dict[str, str]:
         """A new treasury that holds 1,000 coins."""

@@ -146,7 +146,7 @@ export class Client {
         () => true,
         (error) => error instanceof Refused && error.code === "history_unavailable",
       );
-    return new Signer(chain, key, isUsed ? randomWord() : first);
+    return new Signer(chain, key, isUsed ? randomWord() : first, true);
   }
 
   /** Gives the transaction's id once a node has it on disk. */

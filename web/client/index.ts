@@ -18,5 +18,13 @@ export {
 export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
 export { Key } from "./key.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
-export { encodeBody, isSigned, maxFee, Signer, signBody, transactionId } from "./transaction.ts";
+export {
+  encodeBody,
+  FIRST_SALT,
+  isSigned,
+  maxFee,
+  Signer,
+  signBody,
+  transactionId,
+} from "./transaction.ts";
 export * from "./treasury.ts";

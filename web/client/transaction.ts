@@ -10,10 +10,12 @@ export const NONCES_PER_WORD = 256;
 const NONCE_WORD_UNITS = 12;
 const BYTES_PER_UNIT = 4;
 const SIGNATURE_BYTES = 64;
-/** The chain, the sender, the nonce, no expiry, and the signature. */
-const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + SIGNATURE_BYTES;
+/** The chain, the sender, the nonce, an expiry, and the signature. */
+const ENVELOPE_BYTES = 16 + 32 + 8 + 9 + SIGNATURE_BYTES;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
+/** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
+export const FIRST_SALT = 2 ** 47;
 
 function encodeAction(action: Action): borsh.Bytes {
   const { fromHex, integer, list, option, sized, string, variant } = borsh;
@@ -67,7 +69,7 @@ export function transactionId(body: Body): Hex {
   return bytesToHex(borsh.digest("txid", encodeBody(body)));
 }
 
-/** The most that a call which never expires can cost. A node refuses it from a sender who has less. */
+/** The most that a signer's call can cost. A node refuses it from a sender who has less. */
 export function maxFee(call: Call, unitPrice: Amount): Amount {
   const size = Math.ceil((ENVELOPE_BYTES + encodeAction(call).length) / BYTES_PER_UNIT);
   return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
@@ -105,25 +107,37 @@ function whole(value: Whole | bigint): Whole {
   return exact > Number.MAX_SAFE_INTEGER ? `${exact}` : Number(exact);
 }
 
+function randomBetween(start: number, end: number): number {
+  return start + Number(new borsh.Reader(randomBytes(8)).unsigned(8) % BigInt(end - start));
+}
+
 export function randomWord(): number {
-  const { start, end } = FIRST_NONCES;
-  const nonce = start + Number(new borsh.Reader(randomBytes(8)).unsigned(8) % BigInt(end - start));
+  const nonce = randomBetween(FIRST_NONCES.start, FIRST_NONCES.end);
   return nonce - (nonce % NONCES_PER_WORD);
 }
 
 /**
  * Signs with one key. It counts nonces up from a random word, so that two programs or tabs that
- * share the key never turn two like payments into one.
+ * share the key do not pick the same ones. If they do, a random expiry after the year 6000, its
+ * salt, keeps two like payments from being one transaction: one of them fails, and says so.
  */
 export class Signer {
   readonly #chain: Hex;
   readonly #key: Key;
+  readonly #salt: number | null;
   #nonce: bigint;
 
-  constructor(chain: Hex, key: Key, firstNonce: Whole | bigint = randomWord()) {
+  /** A `firstNonce` is for a key's only user, who needs no salt. */
+  constructor(
+    chain: Hex,
+    key: Key,
+    firstNonce?: Whole | bigint,
+    isSalted = firstNonce === undefined,
+  ) {
     this.#chain = chain;
     this.#key = key;
-    this.#nonce = BigInt(whole(firstNonce));
+    this.#salt = isSalted ? randomBetween(FIRST_SALT, 2 * FIRST_SALT) : null;
+    this.#nonce = BigInt(whole(firstNonce ?? randomWord()));
   }
 
   get address(): Address {
@@ -132,11 +146,12 @@ export class Signer {
 
   /** `expires` is the latest time, in milliseconds since 1970, at which a block may first hold it. */
   sign(action: Action, expires: Whole | bigint | null = null): Transaction {
+    const mayPay = action.type === "transfer" || action.type === "call";
     const body = {
       chain: this.#chain,
       sender: this.address,
       nonce: whole(this.#nonce++),
-      expires: expires === null ? null : whole(expires),
+      expires: expires !== null ? whole(expires) : mayPay ? this.#salt : null,
       action,
     };
     return signBody(body, this.#key);

@@ -132,6 +132,13 @@ test("signers that share a key make distinct transactions of one action", () => 
   assert.ok([...nonces].every((nonce) => nonce % 256 === 0 && nonce >= 2 ** 32 && nonce < 2 ** 52));
 });
 
+test("like payments of signers that drew one word are two transactions", () => {
+  const pay = { type: "transfer", to: key.address, amount: "1" } as const;
+  const sign = () => new mg.Signer(mg.chainId(genesis), key).sign(pay);
+  const [one, other] = [sign(), sign()];
+  assert.notEqual(mg.transactionId(one), mg.transactionId({ ...other, nonce: one.nonce }));
+});
+
 test("each vote gets the date that both clients agree on", () => {
   const file = new URL("../../../crates/treasury/tests/vote_dates.json", import.meta.url);
   const cases: (Dating & { cast_ms: number | null })[] = JSON.parse(readFileSync(file, "utf8"));

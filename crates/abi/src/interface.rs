@@ -13,6 +13,25 @@ use crate::{BadInterface, BadValue, UnknownMethod};
 
 /// The custom section that holds a module's interface, as JSON.
 pub const SECTION: &str = "marrowgate.interface";
+/// The custom section in which a module lists the types of its collections.
+const TYPES_SECTION: &str = "marrowgate.types";
+
+/// Whether a module lists the types of its collections, without which no read of them is checked.
+pub fn lists_types(wasm: &[u8]) -> Result<bool, BadInterface> {
+    Ok(custom_section(wasm, TYPES_SECTION)?.is_some())
+}
+
+fn custom_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, BadInterface> {
+    for payload in Parser::new(0).parse_all(wasm) {
+        let payload = payload.map_err(|error| BadInterface::NotAModule(error.to_string()))?;
+        if let Payload::CustomSection(section) = payload
+            && section.name() == name
+        {
+            return Ok(Some(section.data()));
+        }
+    }
+    Ok(None)
+}
 pub(crate) const VERSION: u32 = 1;
 pub(crate) const MAX_SECTION_BYTES: usize = 64 * 1024;
 
@@ -135,15 +154,7 @@ fn check_distinct<'a>(mut names: impl Iterator<Item = &'a String>) -> Result<(),
 impl Interface {
     /// The interface of a module, if it carries one.
     pub fn of_module(wasm: &[u8]) -> Result<Option<Self>, BadInterface> {
-        for payload in Parser::new(0).parse_all(wasm) {
-            let payload = payload.map_err(|error| BadInterface::NotAModule(error.to_string()))?;
-            if let Payload::CustomSection(section) = payload
-                && section.name() == SECTION
-            {
-                return Self::parse(section.data()).map(Some);
-            }
-        }
-        Ok(None)
+        custom_section(wasm, SECTION)?.map(Self::parse).transpose()
     }
 
     /// Reads the content of the section [`SECTION`].

@@ -11,5 +11,5 @@ mod unique;
 
 pub use decode::MAX_JSON_BYTES;
 pub use error::{BadInterface, BadValue, UnknownMethod};
-pub use interface::{Field, Interface, Kind, Method, SECTION, Type};
+pub use interface::{Field, Interface, Kind, Method, SECTION, Type, lists_types};
 pub use unique::check_unique_keys;

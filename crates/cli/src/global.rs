@@ -10,7 +10,7 @@ use marrowgate_client::Client;
 use marrowgate_types::SecretKey;
 use serde::Serialize;
 
-use crate::send::Record;
+use crate::send::Note;
 use crate::show;
 
 #[derive(clap::Args)]
@@ -28,12 +28,12 @@ pub(crate) struct Global {
     /// The client from which this command shows things, if that accepts stale answers.
     #[arg(skip)]
     pub(crate) may_be_stale: OnceLock<Client>,
-    /// The notes of the payments whose outcome the command is about to print.
+    /// The notes of the payment whose outcome the command is about to print.
     #[arg(skip)]
-    untold: Mutex<Vec<Record>>,
-    /// Those whose outcome it has printed.
+    notes: Mutex<Vec<Note>>,
+    /// Set once it has printed that payment, to whether it had ended.
     #[arg(skip)]
-    told: Mutex<Vec<Record>>,
+    shown: OnceLock<bool>,
     /// The key file that signs
     #[arg(long, global = true, env = "MARROWGATE_KEY", value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
@@ -70,6 +70,32 @@ impl Global {
 
     /// Prints a command's result: `value` with `--json`, and `text` without.
     pub(crate) fn print(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        match self.write(value, text) {
+            // A reader such as `head` has had all that it wants.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => written.context("cannot write to standard output"),
+        }
+    }
+
+    /// The same for where a transaction stands. A payment's note stays unless that can be written.
+    pub(crate) fn print_outcome(
+        &self,
+        value: &impl Serialize,
+        text: impl Display,
+        has_ended: bool,
+    ) -> anyhow::Result<()> {
+        if self.notes.lock().expect("no thread panics with it").is_empty() {
+            return self.print(value, text);
+        }
+        self.write(value, text).context(
+            "cannot write the payment's outcome to standard output: run the command again to learn \
+             how to see it",
+        )?;
+        self.shown.get_or_init(|| has_ended);
+        Ok(())
+    }
+
+    fn write(&self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         let output = match (self.stale_age_ms(), self.json) {
             (None, true) => serde_json::to_string(value)?,
             (None, false) => text.to_string(),
@@ -85,29 +111,23 @@ impl Global {
             ),
         };
         // In one write, so that a reader who takes only the first line has still been given all.
-        let written = io::stdout().write_all(format!("{output}\n").as_bytes());
-        let mut untold = self.untold.lock().expect("no thread panics with it");
-        match written {
-            Ok(()) => self.told.lock().expect("no thread panics with it").append(&mut untold),
-            // A reader such as `head` has had all that it wants.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && untold.is_empty() => {}
-            Err(error) if untold.is_empty() => Err(error).context("cannot write to standard output")?,
-            Err(error) => Err(error).context(
-                "cannot write the payment's outcome to standard output: run the command again to see it",
-            )?,
-        }
-        Ok(())
+        io::stdout().write_all(format!("{output}\n").as_bytes())
     }
 
-    /// Has a payment's note removed as the program ends, if a result is printed before that.
-    pub(crate) fn resolve_once_told(&self, record: Record) {
-        self.untold.lock().expect("no thread panics with it").push(record);
+    /// Has a payment's note cleared as the program ends, if [`Self::print_outcome`] has succeeded.
+    pub(crate) fn clear_once_shown(&self, note: Note) {
+        self.notes.lock().expect("no thread panics with it").push(note);
     }
 }
 
 /// The notes go last of all, since a command that is killed before it ends has told nobody.
 impl Drop for Global {
     fn drop(&mut self) {
-        self.told.get_mut().into_iter().flat_map(|it| it.drain(..)).for_each(Record::resolve);
+        let notes = self.notes.get_mut().into_iter().flat_map(|it| it.drain(..));
+        match self.shown.get() {
+            Some(true) => notes.for_each(Note::remove),
+            Some(false) => notes.for_each(Note::set_aside),
+            None => {}
+        }
     }
 }

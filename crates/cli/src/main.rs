@@ -2,6 +2,21 @@
 //!
 //! Results go to standard output. Progress, logs and errors go to standard error.
 
+// The standard macros panic if the stream is closed, or on a full disk.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
+/// Writes to standard error. A command whose messages cannot be written still does its work.
+macro_rules! eprint {
+    ($($words:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*));
+    }};
+}
+
+/// As `eprint!`, with a line break.
+macro_rules! eprintln {
+    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+}
+
 mod commands;
 mod global;
 mod memory;
@@ -12,7 +27,6 @@ mod reference;
 mod send;
 mod show;
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::parser::ValueSource;
@@ -40,8 +54,7 @@ fn main() -> ExitCode {
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            // Unlike `eprintln!`, this does not panic when standard error is on a full disk.
-            let _ = writeln!(io::stderr(), "error: {error:#}");
+            eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

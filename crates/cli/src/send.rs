@@ -5,11 +5,10 @@
 
 mod connect;
 mod named;
+mod notes;
 mod payment;
 mod spellings;
-mod unresolved;
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -21,7 +20,8 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 pub(crate) use self::connect::{connect, connect_to_show};
-pub(crate) use self::unresolved::Record;
+pub(crate) use self::notes::Note;
+pub(crate) use self::payment::{NameArgs, Unnamed};
 use crate::progress::Progress;
 use crate::{Global, show};
 
@@ -84,8 +84,6 @@ pub(crate) struct Session<'a> {
     pub(crate) params: Params,
     global: &'a Global,
     args: WaitArgs,
-    /// Set if the payment that it reports is an earlier command's.
-    sent_before: OnceLock<()>,
 }
 
 /// Reads an amount that a person typed in coins.
@@ -114,8 +112,8 @@ impl<'a> Session<'a> {
         let key = global.secret_key()?;
         let client = args.connect(global).await?;
         let params = client.genesis().await?.params.clone();
-        let (signer, sent_before) = (client.signer(key).await?, OnceLock::new());
-        Ok(Self { signer, client, params, global, args: *args, sent_before })
+        let signer = client.signer(key).await?;
+        Ok(Self { signer, client, params, global, args: *args })
     }
 
     pub(crate) fn amount(&self, coins: &str) -> anyhow::Result<Amount> {
@@ -187,8 +185,19 @@ impl<'a> Session<'a> {
         transaction: Transaction,
         until: Until,
     ) -> anyhow::Result<TransactionInfo> {
+        self.send_with_advice(transaction, until, None).await
+    }
+
+    /// The same, with a line that its user needs if the command is interrupted.
+    async fn send_with_advice(
+        &self,
+        transaction: Transaction,
+        until: Until,
+        advice: Option<&str>,
+    ) -> anyhow::Result<TransactionInfo> {
         let id = transaction.id();
         eprintln!("sending transaction {id}");
+        advice.inspect(|advice| eprintln!("{advice}"));
         match self.follow(id, Some(&transaction), until).await {
             Err(error) if error.code() == Some(ErrorCode::CannotPay) => {
                 let address = self.signer.address();
@@ -202,7 +211,10 @@ impl<'a> Session<'a> {
                     Action::Cancel { nonce } => nonce,
                     _ => transaction.body().nonce,
                 };
-                eprintln!("to make sure of it through any node: marrowgate cancel --nonce {nonce}");
+                eprintln!(
+                    "to settle it through any node, which stops it unless a block already holds it: \
+                     marrowgate cancel --nonce {nonce}"
+                );
                 Err(error.into())
             }
             followed => Ok(followed?),
@@ -304,20 +316,13 @@ impl<'a> Session<'a> {
         &self,
         info: &TransactionInfo,
         extra: Value,
-        mut text: show::Fields,
+        text: show::Fields,
     ) -> anyhow::Result<()> {
         let mut json = serde_json::to_value(info)?;
         if let (Value::Object(fields), Value::Object(extra)) = (&mut json, extra) {
             fields.extend(extra);
         }
-        if self.sent_before.get().is_some() {
-            json["sent_before"] = true.into();
-            text.add(
-                "sent before",
-                "this is an earlier command's payment, and no new one was made",
-            );
-        }
-        self.global.print(&json, text)?;
+        self.global.print_outcome(&json, text, info.status.has_ended())?;
         match &info.failure {
             Some(failure) => bail!("it failed: {}", show::printable(&failure.to_string())),
             None => Ok(()),

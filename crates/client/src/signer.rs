@@ -4,6 +4,10 @@
 //! differ, one fails. If they are alike, they are one transaction, and both programs see success
 //! while one payment is lost. So a signer counts upward from the start of a word
 //! of nonces that it draws at random, which costs one word's storage fee.
+//!
+//! Two signers may still draw one word. So a signer also draws a *salt*, a time after the year 6000,
+//! and gives it as the expiry of its transfers and calls. If two like payments then meet on one nonce,
+//! they are two transactions, and one of them fails and says so.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,6 +20,8 @@ use crate::{Client, NonceUse, Result};
 
 /// Above those who count from zero, and far enough below 2^53 to stay exact in JavaScript.
 const FIRST_NONCES: Range<u64> = COUNTED_NONCES..1 << 52;
+/// As times, these lie between the years 6000 and 11000.
+const SALTS: Range<u64> = 1 << 47..1 << 48;
 /// How long a node gets to say that a drawn word has been used. In a halt it cannot tell.
 const CHECK_TIME: Duration = Duration::from_secs(2);
 
@@ -25,17 +31,23 @@ pub struct Signer {
     chain: ChainId,
     key: SecretKey,
     next_nonce: AtomicU64,
+    salt: Option<Timestamp>,
 }
 
 impl Signer {
     /// A signer that is safe beside any number of others with the same key.
     pub fn new(chain: ChainId, key: SecretKey) -> Self {
-        Self::starting_at(chain, key, random_word())
+        Self::salted(chain, key, random_word())
+    }
+
+    fn salted(chain: ChainId, key: SecretKey, first: Nonce) -> Self {
+        let salt = Timestamp(SALTS.start + random() % (SALTS.end - SALTS.start));
+        Self { salt: Some(salt), ..Self::starting_at(chain, key, first) }
     }
 
     /// A signer that counts from `first`, for a key's only user.
     pub fn starting_at(chain: ChainId, key: SecretKey, first: Nonce) -> Self {
-        Self { chain, key, next_nonce: AtomicU64::new(first.0) }
+        Self { chain, key, next_nonce: AtomicU64::new(first.0), salt: None }
     }
 
     /// The address that signs and pays.
@@ -43,20 +55,11 @@ impl Signer {
         self.key.address()
     }
 
-    /// Signs `action` with the next nonce. It never expires.
-    ///
-    /// A deployment passes over a drawn nonce that would give its contract an address like a key's.
-    /// So a payer can tell the two apart without a current node.
+    /// Signs `action` with the next nonce. It does not expire before the year 6000.
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
-        loop {
-            let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
-            let misleads = matches!(action, Action::Deploy { .. })
-                && FIRST_NONCES.contains(&nonce.0)
-                && Address::of_contract(self.address(), nonce).is_like_a_keys();
-            if !misleads {
-                return self.sign_with(nonce, action);
-            }
-        }
+        let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
+        let may_pay = matches!(action, Action::Transfer { .. } | Action::Call(_));
+        self.sign_until(nonce, self.salt.filter(|_| may_pay), action)
     }
 
     /// The same with a given nonce, for transactions of which only one may take effect.
@@ -80,7 +83,7 @@ impl Client {
     pub async fn signer(&self, key: SecretKey) -> Result<Signer> {
         let chain = self.genesis().await?.chain();
         let first = self.unused_word(key.address(), random_word).await;
-        Ok(Signer::starting_at(chain, key, first))
+        Ok(Signer::salted(chain, key, first))
     }
 
     async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {
@@ -93,7 +96,11 @@ impl Client {
 }
 
 fn random_word() -> Nonce {
-    start_of_word(getrandom::u64().expect("the operating system has a source of randomness"))
+    start_of_word(random())
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the operating system has a source of randomness")
 }
 
 /// The first nonce of the word that `draw` picks, among those that nobody counts up to.
@@ -139,13 +146,15 @@ mod tests {
     }
 
     #[test]
-    fn every_key_and_no_new_contract_has_an_address_like_a_keys() {
-        for seed in 0..200 {
-            let signer = Signer::new(ChainId::ZERO, SecretKey::from_seed([seed; 32]));
-            let sent = signer.sign(Action::Deploy { code: Vec::new(), reads: Vec::new() }).unwrap();
-            assert!(signer.address().is_like_a_keys());
-            assert!(!Address::of_contract(signer.address(), sent.body().nonce).is_like_a_keys());
-        }
+    fn like_payments_of_signers_that_drew_one_word_are_two_transactions() {
+        let key = SecretKey::from_seed([1; 32]);
+        let [one, other] = [(); 2].map(|()| {
+            let signer = Signer::new(ChainId::ZERO, key.clone());
+            signer.next_nonce.store(FIRST_NONCES.start, Ordering::Relaxed);
+            signer.sign(Action::Transfer { to: key.address(), amount: Amount(1) }).unwrap()
+        });
+        assert_eq!(one.body().nonce, other.body().nonce);
+        assert_ne!(one.id(), other.id());
     }
 
     #[test]

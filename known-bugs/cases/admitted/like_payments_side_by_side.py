@@ -1,8 +1,11 @@
 """Without --id, a `transfer` pays twice if it is started twice at once, or after `--wait none` has landed.
 
-The words of a rerun and of a second payment are the same. With --control every run has one --id.
+In both cases nobody has been shown the first outcome. The two runs that are started together begin in a halt,
+so that neither can end before the other has begun. With --control every run has one --id.
 """
 
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.addresses import someone
@@ -10,12 +13,17 @@ from harness.case import CONTROL, verdict, wait_for
 from harness.net import Net
 from harness.signing import COIN
 
-net, payee, other = Net(), someone("payee"), someone("other")
+net, other = Net(2), someone("other")
+payee = net.payee("payee")
+net.signal(signal.SIGSTOP, 1)
 with ThreadPoolExecutor() as pool:
-    list(pool.map(lambda _: net.json("transfer", payee, 10, *["--id", "rent"] * CONTROL), range(2)))
+    runs = [pool.submit(net.run, "transfer", payee, 10, *["--id", "rent"] * CONTROL) for _ in range(2)]
+    time.sleep(6)
+    net.signal(signal.SIGCONT, 1)
+assert any(run.result().returncode == 0 for run in runs)
 words = ("transfer", other, 10, *["--id", "fees"] * CONTROL)
 net.json(*words, "--wait", "none")
 wait_for(lambda: net.balance(other))
-net.json(*words)
+net.run(*words)
 coins = [net.balance(it) // COIN for it in (payee, other)]
-verdict(max(coins) > 10, f"like commands paid {coins} coins", "each was paid once")
+verdict(coins != [10, 10], f"like commands paid {coins} coins", "each was paid once")

@@ -1,16 +1,16 @@
 """What the earlier release paid under a name of many words is paid again once its spaces are left out.
 
 That release left only a hash of the name, and the command tries only the likeliest spellings. With --control
-this release makes the first payment too.
+release 0.3.0 makes the first payment too.
 """
 
 from harness.addresses import someone
-from harness.case import BINARY, CONTROL, second_release, verdict
+from harness.case import BINARY, CONTROL, second_release, third_release, verdict
 from harness.net import Net
 from harness.signing import COIN
 
 net, shop, name = Net(), someone("shop"), "rent of the hall for the month of May"
-net.binary = BINARY if CONTROL else second_release()
+net.binary = third_release() if CONTROL else second_release()
 net.json("transfer", shop, 10, "--id", name)
 net.binary = BINARY
 net.run("transfer", shop, 10, "--id", name.replace(" ", ""))

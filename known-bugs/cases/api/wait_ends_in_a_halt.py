@@ -9,11 +9,11 @@ import signal
 import subprocess
 import time
 
-from harness.addresses import someone
 from harness.case import CONTROL, say, spawn, verdict
 from harness.net import Net
 
-net, payee = Net(producers=2), someone("shop")
+net = Net(producers=2)
+payee = net.payee("shop")
 net.signal(signal.SIGSTOP, 1)
 time.sleep(4)
 child = spawn(

@@ -9,7 +9,6 @@ place again. --control starts no new one.
 import re
 import time
 
-from harness.addresses import someone
 from harness.case import CONTROL, say, until, verdict
 from harness.cluster import Cluster
 
@@ -21,13 +20,15 @@ for i in range(1, 5):
 for i in range(4):
     net.start(i)
 assert all(net.ready(i) == "ready" for i in range(4))
+shop = net.payee("shop")
+assert until(lambda: net.get(f"/v1/accounts/{shop}", 3).get("balance") == "1", 20)
 net.isolate(3)
 time.sleep(9)
-id = net.json("transfer", someone("shop"), 5, "--wait", "none", api=net.api(3))["id"]
+id = net.json("transfer", shop, 5, "--wait", "none", api=net.api(3))["id"]
 if not CONTROL:
     net.start(4)
     assert net.ready(4) == "ready"
 net.cut([])
-landed = until(lambda: net.balance(someone("shop")), 90)
+landed = until(lambda: net.balance(shop) > 1, 90)
 say([net.state(i) for i in range(4)], net.log(3, 2))
 verdict(not landed, "90 s after the repair no block holds the acknowledged transfer", "it landed")

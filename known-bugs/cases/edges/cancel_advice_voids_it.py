@@ -12,11 +12,11 @@ import signal
 import threading
 import time
 
-from harness.addresses import someone
 from harness.case import CONTROL, capture, verdict
 from harness.net import Net
 
-net, payee = Net(4), someone("payee")
+net = Net(4)
+payee = net.payee("payee")
 net.signal(signal.SIGSTOP, 2, 3)
 time.sleep(4)
 ADVICE = r"marrowgate cancel --nonce (\d+)"
@@ -26,9 +26,9 @@ nonce = payment if CONTROL or not advised else advised[1]
 threading.Timer(4, lambda: net.signal(signal.SIGCONT, 2, 3)).start()
 last = net.run("cancel", "--nonce", nonce)
 time.sleep(3)
-if net.balance(payee):
+if net.balance(payee) > 1:
     verdict(
         True,
         f"each advice was followed, the last cancel exited {last.returncode}, and the payee has been paid",
     )
-verdict(False, "the payee has nothing")
+verdict(False, "the payee was not paid")

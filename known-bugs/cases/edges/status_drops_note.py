@@ -13,7 +13,8 @@ from harness.addresses import someone
 from harness.case import CONTROL, capture, until, verdict
 from harness.net import Net
 
-net, payee = Net(4), someone("payee")
+net = Net(4)
+payee = net.payee("payee")
 net.json("transfer", someone("one coin"), 1)
 unit = net.balance(someone("one coin"))
 pay = ("transfer", payee, 100, "--timeout", "4s")
@@ -25,6 +26,7 @@ net.signal(signal.SIGCONT, 2, 3)
 until(lambda: net.get(f"/v1/transactions/{first}").get("final"), 120)
 if not CONTROL:
     net.run("status", first)
-assert net.run(*pay[:3]).returncode == 0
+if (again := net.run(*pay[:3])).returncode != 0:
+    assert net.run(*pay[:3], "--id", capture(r"this command with --id (\S+)", again.stderr)).returncode == 0
 got = net.balance(payee) // unit
 verdict(got != 100, f"the command has succeeded once, and the payee has {got} coins")

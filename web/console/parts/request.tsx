@@ -1,7 +1,15 @@
 // What a transaction asks for, as lines of a `<dl>`.
 
 import type { ComponentChild } from "preact";
-import type { Action, Amount, Json, Method, SignedTransaction, Whole } from "../../client/index.ts";
+import {
+  type Action,
+  type Amount,
+  FIRST_SALT,
+  type Json,
+  type Method,
+  type SignedTransaction,
+  type Whole,
+} from "../../client/index.ts";
 import { count, moment } from "../format.ts";
 import { AccountLink, Coins, Fact, Text, TransactionLink } from "./basics.tsx";
 import { Value } from "./value.tsx";
@@ -115,7 +123,9 @@ export function Request(props: SignedTransaction & { method?: Method; now: Prepa
   return (
     <>
       {describe(transaction.action, args, method, now)}
-      {transaction.expires !== null && <Fact name="Expires">{moment(transaction.expires)}</Fact>}
+      {transaction.expires !== null && Number(transaction.expires) < FIRST_SALT && (
+        <Fact name="Expires">{moment(transaction.expires)}</Fact>
+      )}
     </>
   );
 }

@@ -12,7 +12,7 @@ use marrowgate_types::{Action, Address, Nonce, TxId};
 use serde_json::json;
 
 use crate::commands::status::look_up;
-use crate::send::{Record, Session, WaitArgs};
+use crate::send::{Note, Session, WaitArgs};
 use crate::{Global, show};
 
 /// A node that cannot tell what became of a nonce still takes its cancel.
@@ -67,7 +67,7 @@ async fn nonce_of(
     id: TxId,
     sender: Address,
 ) -> anyhow::Result<Nonce> {
-    let (owner, nonce) = match (look_up(client, id).await, Record::of(global, id)?) {
+    let (owner, nonce) = match (look_up(client, id).await, Note::of(global, id)?) {
         (Ok(target), _) => {
             if let Some(winner) = target.failure.as_ref().and_then(|failure| failure.winner) {
                 let rival = look_up(client, winner).await?;
@@ -80,7 +80,7 @@ async fn nonce_of(
             }
             (target.sender, target.nonce)
         }
-        (Err(_), Some(record)) => (record.payment.sender, record.payment.nonce),
+        (Err(_), Some(note)) => (note.payment.intent.sender, note.payment.nonce),
         (Err(error), None) => bail!("{error:#}. Any node takes `cancel --nonce N`"),
     };
     // A cancel names a nonce of its own sender, so another key would cancel something else.

@@ -80,7 +80,7 @@ impl Command {
             Command::Status(args) => block_on(status::run(args, global)),
             Command::Cancel(args) => block_on(cancel::run(args, global)),
             Command::TopUp(args) => block_on(top_up::run(args, global)),
-            Command::Contract(args) => block_on(contract::run(args, global)),
+            Command::Contract(args) => block_on_and_leave(contract::run(args, global)),
             Command::Treasury(args) => block_on_and_leave(treasury::run(args, global)),
         }
     }

@@ -6,7 +6,7 @@ use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_types::TxId;
 
 use crate::Global;
-use crate::send::connect_to_show;
+use crate::send::{Note, connect_to_show};
 use crate::show::{self, Fields};
 
 /// More confirmed blocks than this above the final one mean that finality has stalled.
@@ -23,7 +23,16 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let client = connect_to_show(global).await?;
     let Some(id) = args.id else { return chain(&client, global).await };
     let info = look_up(&client, id).await?;
-    global.print(&info, show::transaction(&info, client.genesis().await?.params.decimals))
+    // The command of any other note has failed, and a loop may be about to run it again.
+    if info.status.has_ended()
+        && info.failure.is_none()
+        && let Ok(Some(note)) = Note::of(global, id)
+        && note.is_aside()
+    {
+        global.clear_once_shown(note);
+    }
+    let text = show::transaction(&info, client.genesis().await?.params.decimals);
+    global.print_outcome(&info, text, info.status.has_ended())
 }
 
 /// The status of a transaction that the node must know.

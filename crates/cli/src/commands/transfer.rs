@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use marrowgate_client::api::ErrorCode;
+use marrowgate_client::api::{ErrorCode, Level};
 use marrowgate_client::{Client, Error};
-use marrowgate_treasury::{check_label, strands};
-use marrowgate_types::{Action, Address};
-use serde_json::{Value, json};
+use marrowgate_treasury::strands;
+use marrowgate_types::{Action, Address, Amount};
 
 use crate::Global;
-use crate::send::{Session, WaitArgs};
+use crate::send::{NameArgs, Session, WaitArgs};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -18,41 +17,29 @@ pub(crate) struct Args {
     address: Address,
     /// How much, in coins, such as 12.50
     amount: String,
-    /// A name for the payment. This key pays each name at most once, from any machine
-    #[arg(long, value_name = "NAME")]
-    id: Option<String>,
+    #[command(flatten)]
+    name: NameArgs,
     #[command(flatten)]
     wait: WaitArgs,
 }
 
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    if let Some(name) = &args.id {
-        check_label(name).with_context(|| format!("{name:?} cannot be a payment's id"))?;
-    }
     let session = Session::open(global, &args.wait).await?;
     let (to, amount) = (args.address, session.amount(&args.amount)?);
     refuse_stranding(&session, to).await?;
-    let action = Action::Transfer { to, amount };
-    match &args.id {
-        Some(name) => {
-            let (info, sent_before) = session.send_named(name, action).await?;
-            session.report(&info, json!({ "sent_before": sent_before }))
-        }
-        None => {
-            let intent = format!("transfer {} to {to}", amount.to_coins(session.params.decimals));
-            session.report(&session.send_payment(&intent, action).await?, Value::Null)
-        }
-    }
+    let words = format!("transfer {} to {to}", amount.to_coins(session.params.decimals));
+    session.pay(args.name, words, Action::Transfer { to, amount }, async |it| Ok(it)).await
 }
 
-/// What a node that is cut off, or whose chain has halted, can say of `to`. It takes transfers, a
-/// contract that it knows stays what it is, and a newer treasury has no address like a key's.
+/// What a node that is cut off, or whose chain has halted, can say of `to`. A contract that it knows
+/// stays what it is, and so does an account that holds money. Any other address may be a contract
+/// that it has missed.
 async fn strands_in_a_halt(client: &Client, to: Address) -> Result<Option<&'static str>, Error> {
-    let stale = client.allow_stale().with_patience(Duration::ZERO);
+    let stale = client.at(Level::Confirmed).allow_stale().with_patience(Duration::ZERO);
     match strands(&stale, to).await {
-        // A node that is catching up refuses this read too, and may lack older treasuries.
-        Err(error) if error.code() == Some(ErrorCode::NotReady) && to.is_like_a_keys() => {
-            stale.account(to).await.map(|_| None)
+        // A node that is catching up refuses the second read too.
+        Err(error) if error.code() == Some(ErrorCode::NotReady) => {
+            (stale.account(to).await?.balance > Amount::ZERO).then_some(None).ok_or(error)
         }
         found => found,
     }

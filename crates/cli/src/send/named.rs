@@ -3,14 +3,16 @@
 //! A name has a series of nonces, and moves to the next only when one has paid nothing for good.
 //! Changing how any of this is derived would pay old names again.
 //!
-//! A payment is signed exactly as every release signs it, so each knows the others'. All else is said
-//! by *stubs*: transfers of nothing to the sender, whose expiry is the message.
+//! Two names may share a nonce, so a payment also gives its name's *mark*, which is more of the hash.
+//! It does so in its expiry, or in a *stub*: a transfer of nothing to the sender, whose expiry is a
+//! message. Releases up to 0.3.0 paid names of any form, and 0.3.0 left two more kinds of stub. All
+//! of those are still looked up.
 //!
 //! | A stub uses a nonce of | And gives | So that |
 //! | --- | --- | --- |
-//! | the name without its spaces | the name's mark | no other spacing is paid |
-//! | the [`folded`] name | the payment's nonce | other letters for the name find its payment |
 //! | the payment, with its last bit turned | the name's mark | a name with the same nonce is not called paid |
+//! | the name without its spaces (0.3.0) | the name's mark | no other spacing is paid |
+//! | the [`folded`] name (0.3.0) | the payment's nonce | other letters for the name find its payment |
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,10 +20,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::NonceUse;
-use marrowgate_client::api::{ErrorCode, JsonAction, Level, TransactionInfo, TxStatus};
+use marrowgate_client::api::{ErrorCode, Level, TransactionInfo, TxStatus, Verdict};
 use marrowgate_ledger::NONCE_WORD_UNITS;
-use marrowgate_treasury::{likeness, spaced_skeleton};
-use marrowgate_types::{Action, Amount, Hash, Nonce, Timestamp, Transaction, TxId, encode};
+use marrowgate_treasury::{check_new_name, likeness, spaced_skeleton};
+use marrowgate_types::{
+    Action, Amount, Body, Call, Hash, Nonce, Timestamp, Transaction, Units, encode,
+};
+use tokio::time::timeout;
 
 use super::spellings::spellings;
 use super::{Session, Until};
@@ -29,8 +34,8 @@ use crate::show;
 
 /// The least nonce of a named payment. Marks lie below it.
 const FIRST_NONCE: u64 = 1 << 52;
-/// How long a payment waits for a node to take the stub beside it.
-const STUB_TIME: Duration = Duration::from_secs(2);
+/// How long a payment waits for a node to show the balance, or to take the stub beside it.
+const MARK_TIME: Duration = Duration::from_secs(2);
 /// How many spellings are looked up at once.
 const READS_AT_ONCE: usize = 16;
 
@@ -50,18 +55,30 @@ fn derive(key: &str, attempt: u32) -> (Nonce, Timestamp) {
     (Nonce(FIRST_NONCE | draw(0) >> 12), Timestamp(1 << 47 | draw(1) >> 18))
 }
 
+fn mark_of(name: &str) -> Timestamp {
+    derive(&folded(name), 0).1
+}
+
 /// Whether `user`, which used `nonce`, shows for good that nothing was paid with it.
-fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
+pub(super) fn paid_nothing(user: &TransactionInfo, nonce: Nonce) -> bool {
     let is_cancel = user.nonce != nonce;
     user.r#final && (user.status == TxStatus::Failed || is_cancel)
+}
+
+/// `action` without the units and the tip, which a rerun may choose anew.
+fn terms_of(action: Action) -> Action {
+    match action {
+        Action::Call(call) => {
+            Action::Call(Call { max_units: Units::ZERO, tip: Amount::ZERO, ..call })
+        }
+        other => other,
+    }
 }
 
 /// The first nonce of a series that may still pay, or has.
 struct Attempt {
     nonce: Nonce,
     user: Option<Box<TransactionInfo>>,
-    /// Whether a stub has led to it from the series.
-    is_borrowed: bool,
 }
 
 fn beside(nonce: Nonce) -> Nonce {
@@ -75,6 +92,15 @@ fn forgotten(name: &str) -> anyhow::Error {
     )
 }
 
+fn anothers(name: &str, user: &TransactionInfo) -> anyhow::Error {
+    anyhow::anyhow!(
+        "nothing was paid: the id {name:?} belongs to another transaction, {} ({}). Give this \
+         payment an id of its own",
+        user.id,
+        show::standing(user)
+    )
+}
+
 fn spaced_otherwise(name: &str) -> anyhow::Error {
     anyhow::anyhow!(
         "nothing was sent: an id that differs from {name:?} only in its spaces has been used. If \
@@ -84,54 +110,180 @@ fn spaced_otherwise(name: &str) -> anyhow::Error {
 }
 
 impl Session<'_> {
-    /// Sends `action` as the payment with this name, or follows it if that has been done. It is
-    /// tried anew only after it has failed or been cancelled for good. Also says whether it was old.
-    pub(crate) async fn send_named(
+    /// Sends the payment with this name, or follows it if that has been done. It is tried anew only
+    /// after it has failed or been cancelled for good. Also says whether it was old.
+    pub(super) async fn send_named(
+        &self,
+        name: &str,
+        terms: Action,
+        complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<(TransactionInfo, bool)> {
+        let Attempt { nonce, user } = self.find(name, &terms).await?;
+        if let Some(user) = user {
+            return self.follow_earlier(name, terms, &user).await;
+        }
+        if let Err(why) = check_new_name(name) {
+            bail!(
+                "nothing was sent: no block holds a payment named {name:?}, and the id {why}. Put \
+                 other words in --title. If an earlier release sent this payment and did not see \
+                 it end, run `marrowgate cancel --nonce {nonce}` before you give it another id"
+            );
+        }
+        let payment = self.sign_named(name, nonce, complete(terms.clone()).await?).await?;
+        let has_stub = payment.body().expires.is_none();
+        let sent = self.send_until(payment, self.args.wait).await;
+        let has_lost = match &sent {
+            Ok(info) => info.failure.as_ref().is_some_and(|it| it.winner.is_some()),
+            Err(error) => {
+                error.downcast_ref().and_then(marrowgate_client::Error::code)
+                    == Some(ErrorCode::NonceUsed)
+            }
+        };
+        // Another run of this command may have signed it with other units, or another kind of mark.
+        if has_lost && let Some(winner) = self.attempt(name, &likeness(name)).await?.user {
+            return self.follow_earlier(name, terms, &winner).await;
+        }
+        let sent = sent?;
+        // A name with the same nonce and terms may have been sent at the same moment.
+        if has_stub
+            && sent.status.has_ended()
+            && let Ok(Some(found)) = self.mark_beside(name, nonce).await
+        {
+            ensure!(found == mark_of(name), anothers(name, &sent));
+        }
+        Ok((sent, false))
+    }
+
+    /// Signs a payment whose name has just been made up, and so needs no looking up.
+    pub(super) async fn sign_under_new_name(
         &self,
         name: &str,
         action: Action,
+    ) -> anyhow::Result<Transaction> {
+        let (nonce, mark) = derive(&folded(name), 0);
+        self.sign_with_mark(nonce, mark, action).await
+    }
+
+    /// A transfer leaves its mark to a stub if it can. It is then the very transaction that every
+    /// release signs for this name, and one that is not upgraded yet does not call it another's.
+    async fn sign_named(
+        &self,
+        name: &str,
+        nonce: Nonce,
+        action: Action,
+    ) -> anyhow::Result<Transaction> {
+        let mark = mark_of(name);
+        if let Action::Transfer { amount, .. } = action {
+            let plain = self.signer.sign_with(nonce, action.clone())?;
+            let stub = self.signer.sign_until(beside(nonce), Some(mark), self.stub_action())?;
+            if !self.lacks(amount, plain.size_units() + stub.size_units()).await
+                && let Ok(Ok(verdicts)) = timeout(MARK_TIME, self.client.try_submit(&[stub])).await
+                && matches!(verdicts[..], [Verdict::Accepted | Verdict::Known])
+            {
+                return Ok(plain);
+            }
+        }
+        self.sign_with_mark(nonce, mark, action).await
+    }
+
+    /// The mark costs two units. A transfer that empties its account goes without, and cannot be
+    /// made twice in any case. So does one that would read as a stub, and that moves nothing.
+    async fn sign_with_mark(
+        &self,
+        nonce: Nonce,
+        mark: Timestamp,
+        action: Action,
+    ) -> anyhow::Result<Transaction> {
+        let marked = self.signer.sign_until(nonce, Some(mark), action.clone())?;
+        match action {
+            Action::Transfer { amount, .. }
+                if action == self.stub_action()
+                    || self.lacks(amount, marked.size_units()).await =>
+            {
+                Ok(self.signer.sign_with(nonce, action)?)
+            }
+            _ => Ok(marked),
+        }
+    }
+
+    /// Whether a node shows that the sender cannot pay `amount`, `units` and a new word of nonces.
+    async fn lacks(&self, amount: Amount, units: Units) -> bool {
+        let fee = self.params.unit_price.checked_times(units + NONCE_WORD_UNITS);
+        let needed = fee.and_then(|fee| fee.checked_add(amount));
+        let client = self.client.at(Level::Confirmed).allow_stale();
+        let account = timeout(MARK_TIME, client.account(self.signer.address())).await;
+        matches!(account, Ok(Ok(it)) if needed.is_none_or(|needed| it.balance < needed))
+    }
+
+    /// Follows `user`, which has a nonce of `name`, if it is that name's payment on these terms.
+    async fn follow_earlier(
+        &self,
+        name: &str,
+        terms: Action,
+        user: &TransactionInfo,
     ) -> anyhow::Result<(TransactionInfo, bool)> {
-        let (own_key, key) = (likeness(name), folded(name));
-        let mark = derive(&key, 0).1;
-        let amount =
-            if let Action::Transfer { amount, .. } = action { amount } else { Amount::ZERO };
-        let mut attempt = self.attempt(name, &own_key).await?;
-        if attempt.user.is_none() {
-            attempt = self.spelt_otherwise(name, &key, &own_key).await?.unwrap_or(attempt);
-        }
-        if attempt.user.is_none() && key.contains(' ') {
-            self.bar_other_spacing(name, &key.replace(' ', ""), mark, amount).await?;
-        }
-        if attempt.user.is_none() && key != own_key {
-            attempt = self.share(name, &key, &own_key, amount).await?;
-        }
-        let payment = self.signer.sign_with(attempt.nonce, action)?;
-        let Some(user) = attempt.user else {
-            _ = tokio::time::timeout(STUB_TIME, self.mark(&payment, mark)).await;
-            return Ok((self.send_until(payment, self.args.wait).await?, false));
+        let (body, mark) = (self.body_of(name, user).await?, mark_of(name));
+        ensure!(self.message_in(&body).is_none(), spaced_otherwise(name));
+        let found = match body.expires {
+            None => self.mark_beside(name, body.nonce).await?,
+            own => own,
         };
-        if user.id != payment.id() && self.message_of(name, &user).await?.is_some() {
-            bail!(spaced_otherwise(name));
-        }
         ensure!(
-            user.id == payment.id() && !self.is_anothers(name, attempt.nonce, mark).await?,
-            "nothing was sent: the id {name:?} belongs to another transaction, {} ({}). \
-             Give this payment an id of its own",
-            user.id,
-            show::standing(&user)
+            terms_of(body.action) == terms_of(terms) && found.is_none_or(|it| it == mark),
+            anothers(name, user)
         );
-        eprintln!("nothing was sent: {name:?} was sent before, as {}", user.id);
+        eprintln!("{name:?} was sent before, as {}, and is not paid again", user.id);
         Ok((self.join(user.id).await?, true))
+    }
+
+    /// The payment of `name` in any spelling, or else the nonce that it would have.
+    async fn find(&self, name: &str, terms: &Action) -> anyhow::Result<Attempt> {
+        let (own_key, key) = (likeness(name), folded(name));
+        let own = self.attempt(name, &own_key).await?;
+        if own.user.is_some() {
+            return Ok(own);
+        }
+        // Release 0.2.0 left no stub that leads from one spelling to another.
+        let others = BTreeSet::from_iter([&*key, &own_key].into_iter().flat_map(spellings));
+        let attempts = stream::iter(&others).map(|other| self.attempt(name, other));
+        let attempts: Vec<_> = attempts.buffered(READS_AT_ONCE).try_collect().await?;
+        for (other, attempt) in others.iter().zip(attempts) {
+            if let Some(user) = &attempt.user
+                && self.message_in(&self.body_of(name, user).await?).is_none()
+            {
+                ensure!(folded(other) == key, spaced_otherwise(name));
+                return Ok(attempt);
+            }
+        }
+        self.refuse_if_paid_with_spaces(name, &key, terms).await?;
+        Ok(own)
+    }
+
+    /// A new name has no spaces, so whoever paid `rent May` may now write that as `rent-May`.
+    async fn refuse_if_paid_with_spaces(
+        &self,
+        name: &str,
+        key: &str,
+        terms: &Action,
+    ) -> anyhow::Result<()> {
+        for spaced in ['-', '_', '.'].map(|sign| likeness(&key.replace(sign, " "))) {
+            if spaced.contains(' ')
+                && let Some(user) = self.attempt(name, &spaced).await?.user
+            {
+                let is_like = self.body_of(name, &user).await?.action == *terms;
+                ensure!(!is_like, spaced_otherwise(name));
+            }
+        }
+        Ok(())
     }
 
     /// A stub counts only once it is final, so this waits for any that it meets.
     async fn attempt(&self, name: &str, key: &str) -> anyhow::Result<Attempt> {
         let (mut count, mut borrowed) = (0, None);
         loop {
-            let (nonce, is_borrowed) =
-                (borrowed.unwrap_or(derive(key, count).0), borrowed.is_some());
+            let nonce = borrowed.unwrap_or(derive(key, count).0);
             let user = match self.client.nonce_use(self.signer.address(), nonce).await? {
-                NonceUse::Unused => return Ok(Attempt { nonce, user: None, is_borrowed }),
+                NonceUse::Unused => return Ok(Attempt { nonce, user: None }),
                 NonceUse::Forgotten => bail!(forgotten(name)),
                 NonceUse::By(user) => user,
             };
@@ -139,132 +291,38 @@ impl Session<'_> {
                 (count, borrowed) = (count + 1, None);
                 continue;
             }
-            match self.message_of(name, &user).await? {
-                Some(_) if !user.r#final => self.settle(user.id, None).await?,
-                Some(Timestamp(next @ FIRST_NONCE..)) if !is_borrowed => {
+            match self.message_in(&self.body_of(name, &user).await?) {
+                Some(_) if !user.r#final => {
+                    let settled = self.follow(user.id, None, Until::Final).await;
+                    settled.context("nothing was sent, since the id's record is not final yet")?;
+                }
+                Some(Timestamp(next @ FIRST_NONCE..)) if borrowed.is_none() => {
                     borrowed = Some(Nonce(next))
                 }
-                _ => return Ok(Attempt { nonce, user: Some(user), is_borrowed }),
+                _ => return Ok(Attempt { nonce, user: Some(user) }),
             }
         }
     }
 
-    /// The payment of another spelling of `name`, which an earlier release makes with no stub.
-    async fn spelt_otherwise(
-        &self,
-        name: &str,
-        key: &str,
-        own_key: &str,
-    ) -> anyhow::Result<Option<Attempt>> {
-        let others = BTreeSet::from_iter([key, own_key].into_iter().flat_map(spellings));
-        let attempts = stream::iter(&others).map(|other| self.attempt(name, other));
-        let attempts: Vec<_> = attempts.buffered(READS_AT_ONCE).try_collect().await?;
-        for (other, attempt) in others.iter().zip(attempts) {
-            if let Some(user) = &attempt.user
-                && self.message_of(name, user).await?.is_none()
-            {
-                ensure!(folded(other) == key, spaced_otherwise(name));
-                return Ok(Some(attempt));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Takes the nonce of the name without spaces, unless another spacing has.
-    async fn bar_other_spacing(
-        &self,
-        name: &str,
-        key: &str,
-        mark: Timestamp,
-        amount: Amount,
-    ) -> anyhow::Result<()> {
-        loop {
-            let Attempt { nonce, user, is_borrowed } = self.attempt(name, key).await?;
-            let stub = self.stub(nonce, mark)?;
-            match user {
-                None if !is_borrowed => self.reserve(&stub, amount).await?,
-                Some(user) if user.id == stub.id() => return Ok(()),
-                _ => bail!(spaced_otherwise(name)),
-            }
-        }
-    }
-
-    /// The attempt that all spellings with this `key` share. If there is none yet, that of `own_key` becomes it.
-    async fn share(
-        &self,
-        name: &str,
-        key: &str,
-        own_key: &str,
-        amount: Amount,
-    ) -> anyhow::Result<Attempt> {
-        loop {
-            let attempt = self.attempt(name, key).await?;
-            if attempt.is_borrowed || attempt.user.is_some() {
-                return Ok(attempt);
-            }
-            let own = self.attempt(name, own_key).await?.nonce;
-            let stub = self.stub(attempt.nonce, Timestamp(own.0))?;
-            self.reserve(&stub, amount).await?;
-        }
-    }
-
-    /// Sends the stub beside `payment`, unless its fee may leave too little for that.
-    async fn mark(&self, payment: &Transaction, mark: Timestamp) -> Option<()> {
-        let Action::Transfer { amount, .. } = payment.body().action else { return None };
-        let stub = self.stub(beside(payment.body().nonce), mark).ok()?;
-        let units = payment.size_units() + stub.size_units() + NONCE_WORD_UNITS;
-        let needed = self.params.unit_price.checked_times(units)?.checked_add(amount)?;
-        let client = self.client.at(Level::Confirmed);
-        client.account(self.signer.address()).await.ok().filter(|it| it.balance >= needed)?;
-        client.try_submit(&[stub]).await.ok().map(drop)
-    }
-
-    /// Whether the stub beside a payment shows it to be that of a name with another mark.
-    async fn is_anothers(&self, name: &str, nonce: Nonce, mark: Timestamp) -> anyhow::Result<bool> {
+    /// The mark in the stub beside the payment with this nonce.
+    async fn mark_beside(&self, name: &str, nonce: Nonce) -> anyhow::Result<Option<Timestamp>> {
         let used = self.client.nonce_use(self.signer.address(), beside(nonce)).await?;
-        let NonceUse::By(user) = used else { return Ok(false) };
-        Ok(self.message_of(name, &user).await?.is_some_and(|found| found != mark))
+        let NonceUse::By(user) = used else { return Ok(None) };
+        Ok(self.message_in(&self.body_of(name, &user).await?))
     }
 
-    fn stub(&self, nonce: Nonce, message: Timestamp) -> anyhow::Result<Transaction> {
-        let nothing = Action::Transfer { to: self.signer.address(), amount: Amount::ZERO };
-        Ok(self.signer.sign_until(nonce, Some(message), nothing)?)
+    fn stub_action(&self) -> Action {
+        Action::Transfer { to: self.signer.address(), amount: Amount::ZERO }
     }
 
-    /// What `user` says, if it is a stub.
-    async fn message_of(
-        &self,
-        name: &str,
-        user: &TransactionInfo,
-    ) -> anyhow::Result<Option<Timestamp>> {
+    /// What `body` says, if it is a stub.
+    fn message_in(&self, body: &Body) -> Option<Timestamp> {
+        body.expires.filter(|_| body.action == self.stub_action())
+    }
+
+    async fn body_of(&self, name: &str, user: &TransactionInfo) -> anyhow::Result<Body> {
         let signed = self.client.signed_transaction(user.id).await?;
-        let sent = signed.ok_or_else(|| forgotten(name))?.transaction;
-        let is_stub = sent.action == JsonAction::Transfer { to: sent.sender, amount: Amount::ZERO };
-        Ok(sent.expires.filter(|_| is_stub))
-    }
-
-    /// Sends a stub that a payment of `amount` needs first. It binds the name for good, so it is not
-    /// sent for a payment that would be refused.
-    async fn reserve(&self, stub: &Transaction, amount: Amount) -> anyhow::Result<()> {
-        let (address, fee) =
-            (self.signer.address(), self.params.unit_price.checked_times(stub.size_units()));
-        let balance = self.client.at(Level::Confirmed).account(address).await?.balance;
-        ensure!(
-            fee.and_then(|fee| fee.checked_add(amount)).is_some_and(|needed| needed < balance),
-            "nothing was sent: {address} has too few coins ({}) to pay for this",
-            balance.to_coins(self.params.decimals)
-        );
-        self.settle(stub.id(), Some(stub)).await
-    }
-
-    /// Waits until a stub has won or lost its nonce for good.
-    async fn settle(&self, id: TxId, unsent: Option<&Transaction>) -> anyhow::Result<()> {
-        match self.follow(id, unsent, Until::Final).await {
-            Err(error) if error.code() != Some(ErrorCode::NonceUsed) => Err(error).context(
-                "this command paid nothing, since it could not reserve the id: run it again",
-            ),
-            _ => Ok(()),
-        }
+        Ok(signed.ok_or_else(|| forgotten(name))?.transaction.into_parts().0)
     }
 }
 

@@ -1,157 +1,192 @@
-//! Payments without a [name](super::named), which running a command again does not repeat.
+//! The one rule for every command that moves money.
 //!
-//! Each is [noted](super::unresolved) until its sender has seen its outcome.
+//! Every payment has a name, and the chain lets each [name](super::named) be paid only once. A
+//! command without `--id` makes one up, so its payment is always a new one. It keeps a
+//! [note](super::notes) until it has shown the outcome, and while a like payment has a note it sends
+//! nothing. The user then says which they mean, by giving that payment's name or a new one.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail};
 use marrowgate_client::api::TransactionInfo;
 use marrowgate_client::{Error, NonceUse};
+use marrowgate_treasury::{check_label, check_title};
 use marrowgate_types::{Action, Transaction};
-use tokio::time::sleep;
+use serde_json::json;
 
-use super::unresolved::{Payment, Record};
+use super::named::paid_nothing;
+use super::notes::{Intent, Note, Noted, Payment};
 use super::{Session, Until};
 use crate::show;
 
 /// How long a node that is not current may keep a command from naming the earlier payment.
 const LOOK_PATIENCE: Duration = Duration::from_secs(3);
-/// A payment is overdue after this long, or this many slots if that is longer.
-const USUAL_WAIT: Duration = Duration::from_secs(6);
-const USUAL_SLOTS: u32 = 3;
-const LOOK_GAP: Duration = Duration::from_millis(50);
-const NO_BLOCK: &str = "no block holds it yet";
+const STILL_RUNNING: &str = "the command that sent it is still running";
 
-fn unresolved(record: &Record, cause: impl Display) -> anyhow::Error {
-    let Payment { id, nonce, intent, .. } = &record.payment;
-    anyhow!("{cause}").context(format!(
-        "nothing was sent, because the same payment is unresolved: transaction {id} ({intent}) may \
-         still take effect. If a second payment is meant, give --id and a new name. Otherwise wait \
-         for it with `marrowgate status {id}`, or stop it through any node with `marrowgate cancel \
-         --nonce {nonce}`"
-    ))
+#[derive(clap::Args)]
+pub(crate) struct NameArgs {
+    /// A name for the payment, of the letters A to Z, digits, `.`, `_` and `-`. This key pays each
+    /// name at most once, from any machine [default: a new one]
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    id: Option<String>,
+    /// Any words about the payment, to be printed with its result. They are not sent to the chain
+    #[arg(long, value_name = "TEXT", value_parser = parse_title)]
+    title: Option<String>,
+}
+
+impl NameArgs {
+    /// Whether the user has given a name or a title.
+    pub(crate) fn is_given(&self) -> bool {
+        self.id.is_some() || self.title.is_some()
+    }
+}
+
+/// Takes any name that a release may have paid, since that can still be looked up.
+fn parse_name(name: &str) -> Result<String, String> {
+    check_label(name).map(|()| name.into()).map_err(|why| format!("an id {why}"))
+}
+
+fn parse_title(title: &str) -> Result<String, String> {
+    check_title(title).map(|()| title.into()).map_err(|why| format!("a title {why}"))
+}
+
+/// A payment whose command was given no name.
+pub(crate) struct Unnamed {
+    /// The name that was made up for it.
+    pub(crate) name: String,
+    title: Option<String>,
+    intent: Intent,
+}
+
+/// The refusal of a payment that is like the one in `note`, with the two ways on.
+fn unresolved(note: &Note, cause: impl Display) -> anyhow::Error {
+    let Payment { id, nonce, intent, name, title } = &note.payment;
+    let title = title.as_ref().map(|title| format!(", {title:?}")).unwrap_or_default();
+    let to_see = match name {
+        Some(name) => format!("run this command with --id {name} to finish it and see its outcome"),
+        None => format!("see `marrowgate status {id}`, and then delete {:?}", note.path()),
+    };
+    anyhow!(
+        "nothing was sent, because the same payment is unresolved: transaction {id} ({}{title}) \
+         was sent from this machine, and its outcome has not been shown ({cause}).\n\
+         - If you mean that payment, {to_see}. Until it ends, `marrowgate cancel --nonce {nonce}` \
+         can try to stop it.\n\
+         - If you mean another payment, give --id and a new name.",
+        intent.words
+    )
 }
 
 impl Session<'_> {
-    /// Sends `action`, unless the same `intent` was left unresolved. If that earlier payment turns
-    /// out to have been made, this gives it and sends nothing.
-    pub(crate) async fn send_payment(
+    /// Makes the payment that `words` describe, and prints it. `terms` is its action, which `complete`
+    /// gives its units if it has to be sent.
+    pub(crate) async fn pay(
         &self,
-        intent: &str,
-        action: Action,
-    ) -> anyhow::Result<TransactionInfo> {
-        self.send_payment_until(intent, self.signer.sign(action)?, self.args.wait).await
+        NameArgs { id, title }: NameArgs,
+        words: String,
+        terms: Action,
+        complete: impl AsyncFnOnce(Action) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<()> {
+        let (name, (info, sent_before)) = match id {
+            Some(name) => {
+                self.take_over_note(words, &name).await?;
+                let sent = self.send_named(&name, terms, complete).await?;
+                (name, sent)
+            }
+            None => {
+                let unnamed = self.unnamed("payment", words, title.clone()).await?;
+                let (name, action) = (unnamed.name.clone(), complete(terms).await?);
+                let transaction = self.sign_under_new_name(&name, action).await?;
+                (name, (self.send_unnamed(unnamed, transaction, self.args.wait).await?, false))
+            }
+        };
+        let mut text = show::transaction(&info, self.params.decimals);
+        text.add("name", &name).add_each("title", &title).add_each(
+            "sent before",
+            sent_before.then_some("this is an earlier command's payment, and no new one was made"),
+        );
+        let extra = json!({ "name": name, "title": title, "sent_before": sent_before });
+        self.report_as(&info, extra, text)
     }
 
-    /// The same for a transaction that is already signed, as far as `until`.
-    pub(crate) async fn send_payment_until(
+    /// Makes up a name for a new payment of this `kind`. It is an error if a like payment may have
+    /// been made, and its outcome has not been shown.
+    pub(crate) async fn unnamed(
         &self,
-        intent: &str,
+        kind: &str,
+        words: String,
+        title: Option<String>,
+    ) -> anyhow::Result<Unnamed> {
+        let intent = self.intent(words).await?;
+        for note in Note::like(self.global, &intent)? {
+            let user = self.require_unpaid(&note).await?;
+            let (id, standing) = (note.payment.id, show::standing(&user));
+            eprintln!("an earlier like payment, {id}, paid nothing ({}: {standing})", user.id);
+            note.remove();
+        }
+        let mut random = [0; 12];
+        getrandom::fill(&mut random).map_err(anyhow::Error::msg)?;
+        Ok(Unnamed { name: format!("{kind}-{}", hex::encode(random)), title, intent })
+    }
+
+    /// Notes `transaction`, sends it, and follows it as far as `until`.
+    pub(crate) async fn send_unnamed(
+        &self,
+        Unnamed { name, title, intent }: Unnamed,
         transaction: Transaction,
         until: Until,
     ) -> anyhow::Result<TransactionInfo> {
-        if let Some(made) = self.earlier_payment(intent).await? {
-            return Ok(made);
-        }
-        let mut record = Record::keep(self.global, &transaction, intent)?;
-        let sent = self.send_until(transaction, until).await;
+        let (id, nonce) = (transaction.id(), transaction.body().nonce);
+        let payment = Payment { id, nonce, intent, name: Some(name.clone()), title };
+        let note = match Note::keep(self.global, payment)? {
+            Noted::New(note) => note,
+            Noted::Behind(like) => bail!(unresolved(&like, STILL_RUNNING)),
+        };
+        let advice =
+            format!("to repeat this from any machine without paying twice, add --id {name}");
+        let sent = self.send_with_advice(transaction, until, Some(&advice)).await;
         match sent.as_ref().map_err(anyhow::Error::downcast_ref) {
-            Ok(info) => {
-                record.is_open = !info.status.has_ended();
-                self.global.resolve_once_told(record);
-            }
+            Ok(_) => self.global.clear_once_shown(note),
             Err(Some(Error::OutcomeUnknown { .. })) => {}
-            Err(_) => record.resolve(),
+            Err(_) => note.remove(),
         }
         sent
     }
 
-    /// The payment that an earlier command made for `intent` without seeing it end. It is an error
-    /// if that may still happen.
-    pub(crate) async fn earlier_payment(
-        &self,
-        intent: &str,
-    ) -> anyhow::Result<Option<TransactionInfo>> {
-        let ours = (self.client.genesis().await?.chain(), self.signer.address(), intent);
-        let mut records = Record::all(self.global)?;
-        records.retain(|Record { payment, .. }| {
-            (payment.chain, payment.sender, &*payment.intent) == ours
-        });
-        for record in records {
-            let id = record.payment.id;
-            let is_in_hand = self.outlasts_a_usual_wait(&record).await;
-            if record.is_resolved()? {
-                continue;
+    /// If an earlier command made `name` up, its note goes once this one has shown the outcome.
+    pub(crate) async fn take_over_note(&self, words: String, name: &str) -> anyhow::Result<()> {
+        // A payment with a name is safe without notes, so it goes on if they cannot be read.
+        let notes = Note::like(self.global, &self.intent(words).await?).unwrap_or_default();
+        for note in notes {
+            if note.payment.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name)) {
+                self.global.clear_once_shown(note);
             }
-            ensure!(!is_in_hand, unresolved(&record, "the command that sent it is still running"));
-            let made = self.outcome_of(&record).await?;
-            let Some(made) = made else {
-                record.resolve();
-                continue;
-            };
-            eprintln!(
-                "nothing was sent: this payment was sent before, as transaction {id}, by a command \
-                 that did not see it end. If a second payment is meant, run this one again with \
-                 --id and a new name"
-            );
-            self.global.resolve_once_told(record);
-            self.sent_before.get_or_init(|| ());
-            return Ok(Some(made));
         }
-        for record in Record::aside(self.global, ours)? {
-            self.await_end(&record).await?;
-            record.resolve();
-        }
-        Ok(None)
+        Ok(())
     }
 
-    /// Its sender knows that this payment was sent. Once it has ended, a like one is therefore meant.
-    async fn await_end(&self, record: &Record) -> anyhow::Result<()> {
-        let client = self.client.allow_stale().with_patience(LOOK_PATIENCE);
-        loop {
-            let cause = match client.nonce_use(record.payment.sender, record.payment.nonce).await {
-                Ok(NonceUse::By(user)) if !user.status.has_ended() => show::standing(&user),
-                Ok(NonceUse::By(_) | NonceUse::Forgotten) => return Ok(()),
-                Ok(NonceUse::Unused) => NO_BLOCK.into(),
-                Err(error) => error.to_string(),
-            };
-            ensure!(record.age() < self.usual_wait(), unresolved(record, cause));
-            sleep(LOOK_GAP).await;
+    async fn intent(&self, words: String) -> anyhow::Result<Intent> {
+        let chain = self.client.genesis().await.context("nothing was sent")?.chain();
+        Ok(Intent { chain, sender: self.signer.address(), words })
+    }
+
+    /// The transaction which shows that the payment in `note` will never be made.
+    async fn require_unpaid(&self, note: &Note) -> anyhow::Result<Box<TransactionInfo>> {
+        if note.is_in_hand() {
+            bail!(unresolved(note, STILL_RUNNING));
         }
-    }
-
-    fn usual_wait(&self) -> Duration {
-        USUAL_WAIT.max(Duration::from_millis(self.params.block_time_ms) * USUAL_SLOTS)
-    }
-
-    /// Like payments that are started side by side are each meant, so one gives another the time
-    /// that a payment usually takes. Returns whether its command is still running after that.
-    async fn outlasts_a_usual_wait(&self, record: &Record) -> bool {
-        while record.is_in_hand() && record.age() < self.usual_wait() {
-            sleep(LOOK_GAP).await;
-        }
-        record.is_in_hand()
-    }
-
-    /// The payment if it was made, `None` if it never will be, and otherwise why that is not known.
-    async fn outcome_of(&self, record: &Record) -> anyhow::Result<Option<TransactionInfo>> {
-        let (client, payment) = (self.client.clone().with_patience(LOOK_PATIENCE), &record.payment);
-        let used = client.nonce_use(payment.sender, payment.nonce).await;
-        match used.map_err(|error| unresolved(record, error))? {
-            NonceUse::Unused => bail!(unresolved(record, NO_BLOCK)),
-            NonceUse::Forgotten => bail!(
-                "nothing was sent, because the same payment was sent before, as transaction {}, and \
-                 was made or stopped before this node's history begins. Run this through an archive, \
-                 which knows which. If a new payment is meant in any case, give --id and a new \
-                 name, or delete {:?}",
-                payment.id,
-                record.path()
+        let (client, nonce) =
+            (self.client.clone().with_patience(LOOK_PATIENCE), note.payment.nonce);
+        let cause = match client.nonce_use(self.signer.address(), nonce).await {
+            Ok(NonceUse::By(user)) if paid_nothing(&user, nonce) => return Ok(user),
+            Ok(NonceUse::By(user)) => show::standing(&user),
+            Ok(NonceUse::Unused) => "no block holds it yet".into(),
+            Ok(NonceUse::Forgotten) => format!(
+                "it ended before this node's history begins, so ask an archive or delete {:?}",
+                note.path()
             ),
-            NonceUse::By(user) if !user.r#final => bail!(unresolved(record, show::standing(&user))),
-            NonceUse::By(user) => {
-                Ok(Some(*user).filter(|it| it.id == payment.id && it.failure.is_none()))
-            }
-        }
+            Err(error) => error.to_string(),
+        };
+        Err(unresolved(note, cause))
     }
 }

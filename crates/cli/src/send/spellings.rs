@@ -1,7 +1,8 @@
 //! The other ways in which a name may have been written.
 //!
 //! Release 0.2.0 left nothing of a payment's name but a hash, so a twin that it paid can only be found by
-//! guessing. There are 2 to the length, and these are the likeliest.
+//! guessing. There are 2 to the length, and these are the likeliest. No name of that kind is paid any
+//! more, so this list is complete and never grows.
 
 /// Each costs a read before a new name is paid.
 const MOST: usize = 200;

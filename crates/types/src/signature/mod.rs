@@ -113,11 +113,6 @@ impl Address {
     pub fn can_sign(self) -> bool {
         !is_anyones(self) && equation::point_of(self).is_some()
     }
-
-    /// Whether some seed has this address. One in 16 of all hashes passes too.
-    pub fn is_like_a_keys(self) -> bool {
-        !is_anyones(self) && equation::point_of(self).is_some_and(|point| point.is_torsion_free())
-    }
 }
 
 /// Whether `key` is a point of small order, for which ZIP-215 lets anyone sign anything. The address

@@ -6,14 +6,14 @@ mod project;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use marrowgate_abi::Interface;
+use marrowgate_abi::{Interface, lists_types};
 use marrowgate_client::Client;
 use marrowgate_client::api::{Bytes, CallRequest, Level};
-use marrowgate_types::{Action, Address};
+use marrowgate_types::{Action, Address, Amount, Hash, Units};
 use serde_json::{Value, json};
 
 use crate::Global;
-use crate::send::{CallArgs, Session, WaitArgs, connect, connect_to_show, parse_coins};
+use crate::send::{CallArgs, NameArgs, Session, WaitArgs, connect, connect_to_show, parse_coins};
 use crate::show::{self, Fields};
 
 #[derive(clap::Args)]
@@ -90,6 +90,8 @@ struct Call {
     #[command(flatten)]
     payment: Payment,
     #[command(flatten)]
+    name: NameArgs,
+    #[command(flatten)]
     wait: WaitArgs,
 }
 
@@ -139,16 +141,54 @@ async fn deploy(Deploy { file, reads, wait }: Deploy, global: &Global) -> anyhow
         bail!("nothing was sent, because {} is not a WebAssembly module", file.display());
     }
     let session = Session::open(global, &wait).await?;
+    let unchecked = unchecked_reads(&session.client.at(Level::Confirmed), &code, &reads).await;
     let info = session.send(Action::Deploy { code, reads }).await?;
-    session.report(&info, json!({ "address": info.contract }))
+    let mut text = show::transaction(&info, session.params.decimals);
+    for contract in &unchecked {
+        text.add("unchecked", format_args!("reads of {contract}, whose types are unknown to it"));
+    }
+    session.report_as(
+        &info,
+        json!({ "address": info.contract, "unchecked_reads": unchecked }),
+        text,
+    )
 }
 
-async fn call(Call { target, payment, wait }: Call, global: &Global) -> anyhow::Result<()> {
+/// Those of `reads` in which `code` may read a value as the wrong type without failing. The check
+/// needs a list of types in both modules.
+async fn unchecked_reads(client: &Client, code: &[u8], reads: &[Address]) -> Vec<Address> {
+    let has_list = |code: &[u8]| lists_types(code).unwrap_or(false);
+    let mut unchecked = Vec::new();
+    for &contract in reads {
+        if !has_list(code) || !client.code(contract).await.is_ok_and(|it| has_list(&it)) {
+            unchecked.push(contract);
+        }
+    }
+    unchecked
+}
+
+async fn call(Call { target, payment, name, wait }: Call, global: &Global) -> anyhow::Result<()> {
     let session = Session::open(global, &wait).await?;
     let input = target.encode_input(&session.client.at(Level::Confirmed)).await?;
     let (Target { address, method, .. }, value) = (target, session.amount(&payment.value)?);
-    let call = session.prepare_call(address, &method, input, value, &payment.units);
-    session.send_and_report(Action::Call(call.await?)).await
+    let prepare = async || {
+        let call = session.prepare_call(address, &method, input.clone(), value, &payment.units);
+        Ok(Action::Call(call.await?))
+    };
+    if value == Amount::ZERO && !name.is_given() {
+        return session.send_and_report(prepare().await?).await;
+    }
+    let (coins, digest) = (value.to_coins(session.params.decimals), Hash::of(&input));
+    let words = format!("call {method:?} of {address} with {coins} and the input of hash {digest}");
+    let terms = Action::Call(marrowgate_types::Call {
+        contract: address,
+        method: method.clone(),
+        input: input.clone(),
+        value,
+        max_units: Units::ZERO,
+        tip: Amount::ZERO,
+    });
+    session.pay(name, words, terms, async |_| prepare().await).await
 }
 
 async fn simulate(Simulate { view, payment }: Simulate, global: &Global) -> anyhow::Result<()> {

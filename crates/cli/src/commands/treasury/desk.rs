@@ -5,10 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use marrowgate_client::api::{CallRequest, Level, TransactionInfo};
-use marrowgate_treasury::{Ahead, Attempt, Decision, Error, FundAction, Order, Payment, Proposal};
-use marrowgate_treasury::{
-    Treasury, approval_nonce, next_attempt, on, paying_call, sent, without_basis,
-};
+use marrowgate_treasury::{Ahead, Attempt, Decision, Error, Order, Payment};
+use marrowgate_treasury::{Treasury, approval_nonce, next_attempt, on, paying_call, without_basis};
 use marrowgate_types::{Action, Address, Call, Height, Nonce, Transaction, TxId};
 use serde_json::Map;
 use tokio::sync::Notify;
@@ -19,7 +17,7 @@ use super::cost::Cost;
 use super::notes::Notes;
 use super::pay;
 use super::trial::Trial;
-use crate::send::{CallArgs, Session, Until, WaitArgs};
+use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
 use crate::{Global, show};
 
 const FINALITY_POLL: Duration = Duration::from_millis(200);
@@ -195,14 +193,13 @@ impl Desk<'_> {
         let mut notes = Notes::default();
         await_what_was_read(&self.session, self.books.client.height()).await?;
         describe(decision, &mut notes);
-        notes.print(self.global)
+        self.global.print_outcome(&notes.json, &notes.text, true)
     }
 
-    /// Sends `call`, which approves an order whose id was made up for it. A rerun makes up another,
-    /// so this one is noted as `intent` until its outcome has been seen.
+    /// Sends `call`, which approves an order whose id was made up for it.
     pub(super) async fn pay_unnamed(
         &self,
-        intent: &str,
+        unnamed: Unnamed,
         order: &Order,
         call: Call,
     ) -> anyhow::Result<()> {
@@ -213,44 +210,7 @@ impl Desk<'_> {
         };
         self.check(&Ahead::read(&self.books.reader).await?, order)?;
         let transaction = signer.sign_with(nonce, Action::Call(self.prepare(call).await?))?;
-        eprintln!("to repeat this from any machine without paying twice, add --id {}", order.id);
-        self.report_payment(
-            &self.session.send_payment_until(intent, transaction, self.until).await?,
-        )
-    }
-
-    /// Says what has become of the order that an `earlier` command's call approved. Its output is
-    /// old news, unless it paid.
-    pub(super) async fn report_since(&self, earlier: &TransactionInfo) -> anyhow::Result<()> {
-        let Books { client, reader, .. } = &self.books;
-        let Some(Ok(Decision::<Payment>::Pending { .. })) =
-            earlier.output.as_deref().map(borsh::from_slice)
-        else {
-            return self.report_payment(earlier);
-        };
-        let call = sent(client, earlier.id).await?.map(|(_, call)| without_basis(call).0);
-        let order: Order =
-            call.and_then(|call| borsh::from_slice(&call.input).ok()).with_context(|| {
-                format!("this node no longer has transaction {}: ask an archive", earlier.id)
-            })?;
-        // The proposals first, so that a payment which lands meanwhile is not missed.
-        let proposals: Vec<Proposal<FundAction>> = reader.proposals_of(self.treasury.fund).await?;
-        if let Some(paid) = reader.payment(&order.id).await?.filter(|paid| paid.order == order) {
-            return self.report_paid(paid).await;
-        }
-        if let Some(now) = proposals.into_iter().find(|it| it.action.order == order) {
-            let threshold = reader.officers().await?.threshold;
-            let approvals = now.approvers.len().try_into()?;
-            let pending = Decision::Pending { proposal: now.id, approvals, threshold };
-            let describe = self.if_taken(|(), _| ());
-            return self.report(earlier, |_: Decision<Payment>, notes| describe(pending, notes));
-        }
-        self.report(earlier, |_: Decision<Payment>, notes| _ = notes.add("decision", "lapsed"))?;
-        bail!(
-            "it is not paid, and its approval has lapsed or was revoked. To propose it again, add \
-             --id {}",
-            order.id
-        )
+        self.report_payment(&self.session.send_unnamed(unnamed, transaction, self.until).await?)
     }
 
     /// Follows a call that approves an order, and says what came of it.

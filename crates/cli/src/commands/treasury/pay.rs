@@ -156,19 +156,18 @@ pub(super) async fn approval(
 pub(super) async fn withdraw(args: Withdraw, global: &Global) -> anyhow::Result<()> {
     let Withdraw { send, address: to, amount: coins, id } = args;
     let kind = PaymentKind::Withdrawal { to };
-    if let Some(id) = id {
-        return pay(&send, id, kind, &coins, global).await;
-    }
     let desk = send.open(global).await?;
     let amount = desk.session.amount(&coins)?;
-    let intent = format!("withdraw {} from {} to {to}", desk.books.coins(amount), send.treasury);
-    // This comes first, since the earlier payment may have left too little for a trial of this one.
-    if let Some(earlier) = desk.session.earlier_payment(&intent).await? {
-        return desk.report_since(&earlier).await;
+    let words = format!("withdraw {} from {} to {to}", desk.books.coins(amount), send.treasury);
+    if let Some(id) = id {
+        desk.session.take_over_note(words, &id).await?;
+        let order = Order { id, kind, amount };
+        return desk.pay(&order, approval(&desk.books, &order, None).await?).await;
     }
-    let id = format!("withdrawal-{:016x}", getrandom::u64().map_err(anyhow::Error::msg)?);
-    let order = Order { id, kind, amount };
-    desk.pay_unnamed(&intent, &order, approval(&desk.books, &order, None).await?).await
+    // This comes first, since an earlier payment may have left too little for a trial of this one.
+    let unnamed = desk.session.unnamed("withdrawal", words, None).await?;
+    let order = Order { id: unnamed.name.clone(), kind, amount };
+    desk.pay_unnamed(unnamed, &order, approval(&desk.books, &order, None).await?).await
 }
 
 async fn pay(

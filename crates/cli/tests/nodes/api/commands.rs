@@ -5,6 +5,7 @@ use marrowgate_types::{Action, Amount};
 use serde_json::{Value, json};
 
 use super::harness::{FINAL, call, endless, load_wasm, pay, plan, user};
+use crate::program::Ran;
 use crate::support::Network;
 
 fn text(value: &Value) -> &str {
@@ -37,11 +38,13 @@ fn a_transfer_is_final_when_the_command_ends_and_its_balance_is_proven() {
 }
 
 #[test]
-fn processes_that_share_a_key_each_make_their_payment() {
+fn machines_that_share_a_key_each_make_their_payment() {
     let (net, to) = (Network::start(&plan(1, 0)), user(1).address());
     std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| net.json(&format!("transfer {to} 1")));
+        for machine in 0..8 {
+            let mut pay = net.command(&format!("transfer {to} 1"));
+            pay.env("XDG_STATE_HOME", net.dir.path().join(format!("machine{machine}")));
+            scope.spawn(move || Ran::success(&mut pay));
         }
     });
     assert_eq!(net.json(&format!("balance {to}"))["balance"], "8000000");
@@ -105,6 +108,20 @@ async fn a_waiting_call_says_why_and_goes_through_when_the_lock_is_cancelled() {
     assert_eq!(net.json(&format!("status {first}"))["result"], "1");
     assert_eq!(net.json(&format!("status {lock}"))["failure"]["code"], "cancelled");
     assert_eq!(net.json(&format!("cancel {lock}"))["cancelled"], true);
+}
+
+#[test]
+fn a_deployment_says_which_of_its_reads_cannot_be_checked() {
+    let net = Network::start(&plan(1, 0));
+    let deploy = |section: &str, reads: &str| {
+        let module = format!(r#"(module (memory (export "memory") 1) (@custom "{section}" ""))"#);
+        std::fs::write(net.dir.path().join("m.wasm"), wat::parse_str(module).unwrap()).unwrap();
+        net.json(&format!("contract deploy m.wasm {reads}"))
+    };
+    let [typed, bare] = ["marrowgate.types", "other"].map(|it| deploy(it, "")["address"].take());
+    let reads = format!("--reads {} --reads {}", text(&typed), text(&bare));
+    assert_eq!(deploy("marrowgate.types", &reads)["unchecked_reads"], json!([bare]));
+    assert_eq!(deploy("other", &reads)["unchecked_reads"], json!([typed, bare]));
 }
 
 #[test]

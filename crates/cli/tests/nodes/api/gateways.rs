@@ -182,7 +182,7 @@ fn a_transfer_that_one_node_took_and_another_found_too_dear_is_not_made_again() 
     first.assert_error("a second node says");
     let id = first.err.lines().find_map(|it| it.strip_prefix("sending transaction ")).unwrap();
     block_on(net.client(0).wait(id.parse().unwrap(), FINAL, |_| {})).unwrap();
-    let again = net.json(&pay);
+    let again = net.json(&format!("{pay} --id {}", net.run(&pay).advised_name()));
     assert!(again["id"] == id && again["sent_before"] == true, "{again}");
     assert_eq!(net.json(&format!("balance {shop}"))["balance"], "10000000");
 }

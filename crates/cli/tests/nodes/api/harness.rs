@@ -23,6 +23,14 @@ impl Ran {
     pub(crate) fn assert_error(&self, words: &str) {
         assert!(!self.succeeded && self.err.contains(words), "{}{}", self.out, self.err);
     }
+
+    /// The name of the earlier payment for which this command was refused.
+    #[track_caller]
+    pub(crate) fn advised_name(&self) -> &str {
+        self.assert_error("give --id and a new name");
+        let rest = self.err.split_once("run this command with --id ").unwrap().1;
+        rest.split_whitespace().next().unwrap()
+    }
 }
 
 pub(crate) fn plan(producers: usize, followers: usize) -> Plan {

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use marrowgate_testkit::devnet::Plan;
 use marrowgate_treasury::likeness;
-use marrowgate_types::{Address, Amount, Hash, Transaction, TxId, encode};
+use marrowgate_types::{Action, Address, Amount, Hash, Timestamp, Transaction, TxId, encode};
 use serde_json::json;
 
 use super::harness::{FINAL, plan, user};
@@ -13,6 +13,11 @@ use crate::program::Ran;
 use crate::support::{Network, Running, block_on};
 
 impl Network {
+    /// Gives `address` one base unit, so that a node which is not current takes payments to it.
+    fn introduce(&self, address: Address) {
+        block_on(self.send(super::harness::pay(address, 1)));
+    }
+
     fn coins(&self, address: Address) -> u128 {
         let Amount(units) = block_on(self.client(0).account(address)).unwrap().balance;
         units / 1_000_000
@@ -53,7 +58,9 @@ fn a_transfer_whose_outcome_is_unknown_is_not_made_again() {
     block_on(net.client(0).wait(id, FINAL, |_| {})).unwrap();
     // Whoever looks the payment up may not be whoever runs the command again.
     assert_eq!(net.json(&format!("status {id}"))["final"], true);
-    let again = net.json(&pay);
+    let refused = net.run(&pay);
+    assert_eq!(net.run(&pay).advised_name(), word_after(&first, "add --id"));
+    let again = net.json(&format!("{pay} --id {}", refused.advised_name()));
     assert_eq!((&again["id"], &again["sent_before"]), (&json!(id), &json!(true)));
     assert_eq!(net.coins(shop), 11);
     assert_ne!(net.json(&pay)["id"], id.to_string());
@@ -94,6 +101,7 @@ fn a_cancel_in_a_halt_says_that_it_may_lose_and_is_paid_from_what_it_frees() {
     let (net, shop) = (Network::start(&plan(3, 0)), user(1).address());
     let payer = net.json("key new payer.json")["address"].take();
     net.json(&format!("transfer {} 100", payer.as_str().unwrap()));
+    net.introduce(shop);
     [1, 2].iter().for_each(|&node| net.devnet.node(node).kill().unwrap());
     block_on(net.until_cut_off(0));
     let sent = net.json(&format!("transfer {shop} 99.999945 --key payer.json --wait none"));
@@ -153,7 +161,7 @@ fn a_transfer_whose_result_could_not_be_printed_is_not_made_again() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
     let (pay, full) = (format!("transfer {shop} 10"), std::fs::File::create("/dev/full").unwrap());
     Ran::of(net.command(&pay).stdout(full)).assert_error("standard output");
-    net.json(&pay);
+    net.run(&pay).assert_error("has not been shown");
     assert_eq!(net.coins(shop), 10);
 }
 
@@ -162,7 +170,94 @@ fn a_transfer_whose_caller_has_died_is_not_made_again() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
     let (pay, (_, nobody)) = (format!("transfer {shop} 10"), std::io::pipe().unwrap());
     Ran::of(net.command(&pay).stdout(nobody)).assert_error("standard output");
-    assert_eq!(net.json(&pay)["sent_before"], true);
+    let refused = net.run(&pay);
+    let (rerun, (_, nobody)) =
+        (format!("{pay} --id {}", refused.advised_name()), std::io::pipe().unwrap());
+    Ran::of(net.command(&rerun).stdout(nobody)).assert_error("standard output");
+    assert_eq!(net.run(&pay).advised_name(), refused.advised_name());
+    assert_eq!(net.json(&rerun)["sent_before"], true);
+    assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+fn the_name_that_a_transfer_prints_first_finishes_it_from_another_machine() {
+    let (net, shop) = (cut_off_follower(), user(1).address());
+    let pay = format!("transfer {shop} 10 --json");
+    let first = net.run(&format!("{pay} --timeout 2s --api {}", net.apis(&[1])));
+    let mut elsewhere = net.command(&format!("{pay} --id {}", word_after(&first, "add --id")));
+    Ran::success(elsewhere.env("XDG_STATE_HOME", net.dir.path().join("elsewhere")));
+    net.devnet.heal();
+    let id = word_after(&first, "sending transaction").parse().unwrap();
+    block_on(net.client(1).wait(id, FINAL, |_| {})).unwrap();
+    // The first transaction has lost its nonce, but its payment was made.
+    net.run(&pay).assert_error("has not been shown");
+    assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+fn of_like_transfers_that_are_started_together_on_one_machine_only_one_is_sent() {
+    let (net, shop) = (cut_off_follower(), user(1).address());
+    let pay = format!("transfer {shop} 10 --wait none --api {}", net.apis(&[1]));
+    let runs = std::thread::scope(|scope| {
+        [(); 8].map(|()| scope.spawn(|| net.run(&pay))).map(|it| it.join().unwrap())
+    });
+    let (sent, refused): (Vec<_>, Vec<_>) = runs.iter().partition(|it| it.succeeded);
+    assert_eq!(sent.len(), 1);
+    for run in refused {
+        assert_eq!(run.advised_name(), word_after(sent[0], "add --id"));
+    }
+}
+
+#[test]
+fn a_call_with_money_follows_the_rule_of_a_transfer() {
+    let net = Network::start(&plan(1, 0));
+    let code = r#"(module (memory (export "memory") 1) (func (export "dues")))"#;
+    let deploy = Action::Deploy { code: wat::parse_str(code).unwrap(), reads: Vec::new() };
+    let contract = block_on(net.send(deploy)).contract.unwrap();
+    let (pay, (_, nobody)) =
+        (format!("contract call {contract} dues --value 10"), std::io::pipe().unwrap());
+    Ran::of(net.command(&pay).stdout(nobody));
+    let name = net.run(&pay).advised_name().to_owned();
+    let again = net.json(&format!("{pay} --id {name} --max-units 5000"));
+    assert_eq!((&again["sent_before"], net.coins(contract)), (&json!(true), 10));
+    net.run(&format!("{pay}0 --id {name}")).assert_error("belongs to another");
+
+    let ids = std::thread::scope(|scope| {
+        let run = |units| net.json(&format!("{pay} --id dues --max-units {units}"))["id"].take();
+        [1_000, 2_000, 3_000].map(|it| scope.spawn(move || run(it))).map(|it| it.join().unwrap())
+    });
+    assert!(ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+    net.json(&pay);
+    assert_eq!(net.coins(contract), 30);
+}
+
+#[test]
+fn a_command_whose_standard_error_is_closed_does_its_work() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let treasury = new_treasury(&net)["treasury"].take();
+    let treasury = treasury.as_str().unwrap();
+    for words in [
+        format!("transfer {treasury} 5"),
+        format!("treasury dividend {treasury} 5 --id q1"),
+        format!("treasury export {treasury} --id q1"),
+    ] {
+        Ran::success(net.command(&words).stderr(std::io::pipe().unwrap().1));
+    }
+    assert_eq!(net.coins(shop), 5);
+}
+
+#[test]
+fn the_note_of_an_earlier_release_stops_a_like_transfer() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let sent = block_on(net.send(super::harness::pay(shop, 10_000_000)));
+    let (chain, intent) = (net.devnet.genesis().chain(), format!("transfer 10.000000 to {shop}"));
+    let note = json!({
+        "id": sent.id, "chain": chain, "sender": sent.sender, "nonce": sent.nonce, "intent": intent
+    });
+    let folder = net.dir.path().join("state/marrowgate/unresolved");
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join(format!("{}.json", sent.id)), note.to_string()).unwrap();
+    net.run(&format!("transfer {shop} 10")).assert_error("and then delete");
     assert_eq!(net.coins(shop), 10);
 }
 
@@ -186,15 +281,19 @@ fn a_cancel_whose_outcome_is_unknown_advises_the_same_cancel_and_not_its_own() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_takes_a_payment_to_a_key_but_none_to_a_register_that_it_has_missed() {
+fn a_node_that_is_cut_off_takes_a_payment_only_to_an_address_that_it_knows() {
     let net = Network::start(&Plan { relays: true, ..plan(1, 1) });
+    let known = user(2).address();
+    net.json(&format!("transfer {known} 1 --api {}", net.apis(&[1])));
     net.devnet.partition(&[&[0], &[1]]);
     let register = new_treasury(&net)["register"].take();
     block_on(net.until_cut_off(1));
     let hasty = format!("1 --wait none --timeout 1s --api {}", net.apis(&[1]));
-    net.run(&format!("transfer {} {hasty}", register.as_str().unwrap()))
-        .assert_error("nothing was sent");
-    net.json(&format!("transfer {} {hasty}", user(1).address()));
+    // To this node a new key's address is like that of a register which it has missed.
+    for unknown in [register.as_str().unwrap(), &user(1).address().to_string()] {
+        net.run(&format!("transfer {unknown} {hasty}")).assert_error("only a current node knows");
+    }
+    net.json(&format!("transfer {known} {hasty}"));
 }
 
 /// The transfer of 10 coins that releases before 0.3.0 make for this name.
@@ -204,43 +303,50 @@ fn as_released(net: &Network, name: &str, to: Address) -> Transaction {
     net.sign_with_nonce(1 << 52 | draw >> 12, super::harness::pay(to, 10_000_000))
 }
 
-#[test]
-fn a_name_pays_once_in_any_spelling_and_with_any_release() {
-    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
-    let was_paid =
-        |name| net.json(&format!("transfer {shop} 10 --id {name}"))["sent_before"].take();
-    let released = |name| block_on(net.client.send(&as_released(&net, name, shop), FINAL, |_| {}));
-    assert_eq!(["Straße", "STRASSE", "straße"].map(was_paid), [false, true, true]);
-    assert!(released("strasse").is_err());
-    for name in ["Maß", "rent"] {
-        released(name).unwrap();
-        assert_eq!(was_paid(name), true);
-    }
-    assert_eq!(net.coins(shop), 30);
+/// The stub with which 0.3.0 used the nonce of `key` to say `message`.
+fn stub_as_released(net: &Network, key: &str, message: u64) -> Transaction {
+    let sender = net.signer.address();
+    let nonce = as_released(net, key, sender).body().nonce;
+    net.signer.sign_until(nonce, Some(Timestamp(message)), super::harness::pay(sender, 0)).unwrap()
 }
 
 #[test]
-fn a_named_payment_is_the_transaction_that_earlier_releases_look_for() {
-    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
-    for name in ["rent", "Straße", "2027 Q1", "Maß 2"] {
-        let mut pay = net.command(&format!("transfer {shop} 10 --json --id"));
-        let paid = Ran::success(pay.arg(name)).json();
-        assert_eq!(paid["id"], json!(as_released(&net, name, shop).id()), "{name}");
-    }
-}
-
-#[test]
-fn a_name_in_another_spacing_is_neither_paid_nor_called_paid() {
+fn a_new_name_is_plain_and_other_words_go_in_the_title() {
     let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
     let pay = |name| Ran::of(net.command(&format!("transfer {shop} 10 --json --id")).arg(name));
-    for (first, twin) in
-        [("2027 Q1", "2027Q1"), ("2027Q2", "2027 q2"), ("1 23", "12 3"), ("Maß1", "MASS 1")]
-    {
-        assert_eq!(pay(first).json()["sent_before"], false);
-        pay(twin).assert_error("only in its spaces");
-        assert_eq!(pay(first).json()["sent_before"], true);
+    for name in ["2027 Q1", "Straße", "MA\u{4AE}-2027", "2027/1"] {
+        pay(name).assert_error("--title");
     }
-    assert_eq!(net.coins(shop), 40);
+    assert_eq!(net.coins(shop), 0);
+    let paid = net.json(&format!("transfer {shop} 10 --id MAY-2027 --title Straße"));
+    assert_eq!((&paid["name"], &paid["title"]), (&json!("MAY-2027"), &json!("Straße")));
+    assert_eq!(paid["id"], json!(as_released(&net, "may-2027", shop).id()));
+    pay("MA\u{4AE}-2027").assert_error("--title");
+    assert_eq!(net.coins(shop), 10);
+}
+
+#[test]
+fn what_the_third_release_paid_is_found_by_its_stubs() {
+    let (net, shop) = (Network::start(&plan(1, 0)), user(1).address());
+    let pay = |name| Ran::of(net.command(&format!("transfer {shop} 10 --json --id")).arg(name));
+    let (ligature, spaced) = ("O\u{FB03}ce", "rent of the hall for the month of May");
+    let (first, bare) = (as_released(&net, ligature, shop), spaced.replace(' ', ""));
+    for sent in [
+        stub_as_released(&net, "office", first.body().nonce.0),
+        first,
+        stub_as_released(&net, &bare, 1 << 47),
+        as_released(&net, spaced, shop),
+    ] {
+        block_on(net.client.send(&sent, FINAL, |_| {})).unwrap();
+    }
+    for name in [ligature, "OFFICE", spaced] {
+        assert_eq!(pay(name).json()["sent_before"], true, "{name}");
+    }
+    let hyphened = spaced.replace(' ', "-");
+    for twin in [&bare, &hyphened] {
+        pay(twin).assert_error("only in its spaces");
+    }
+    assert_eq!(net.coins(shop), 20);
 }
 
 #[test]
@@ -285,12 +391,12 @@ fn a_payment_that_is_refused_for_want_of_money_leaves_its_name_free() {
             net.command(&format!("transfer {shop} {coins} --key payer.json --json --id")).arg(name),
         )
     };
-    pay(10, "rent May").assert_error("too few coins");
+    pay(10, "rentMay").assert_error("too few coins");
     assert_eq!(pay(1, "rentMay").json()["sent_before"], false);
 }
 
 #[test]
-fn a_transfer_that_was_not_waited_for_is_not_made_again_until_it_has_ended() {
+fn a_transfer_that_was_not_waited_for_is_not_made_again_until_its_outcome_is_shown() {
     let (net, shop) = (cut_off_follower(), user(1).address());
     let pay = format!("transfer {shop} 10 --wait none");
     let id = net.json(&format!("{pay} --api {}", net.apis(&[1])))["id"].take();
@@ -299,9 +405,10 @@ fn a_transfer_that_was_not_waited_for_is_not_made_again_until_it_has_ended() {
     again.assert_error("--id");
     net.devnet.heal();
     block_on(net.client(0).wait(id.as_str().unwrap().parse().unwrap(), FINAL, |_| {})).unwrap();
-    net.json(&pay);
+    net.run(&pay).assert_error("has not been shown");
+    net.json(&format!("status {}", id.as_str().unwrap()));
     net.json(&format!("transfer {shop} 10"));
-    assert_eq!(net.coins(shop), 30);
+    assert_eq!(net.coins(shop), 20);
 }
 
 #[test]

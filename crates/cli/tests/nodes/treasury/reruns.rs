@@ -266,26 +266,31 @@ fn an_approval_that_was_not_the_last_says_when_run_again_that_another_has_finish
 }
 
 #[test]
-fn the_rerun_of_an_unnamed_withdrawal_says_what_has_become_of_it_since() {
+fn the_rerun_of_an_unnamed_withdrawal_is_refused_and_its_name_carries_it_on() {
     let office = Office::on(Network::launch(1, 0, |_| ()));
     let (treasury, shop) = (office.create(&members(2)), office.address("member"));
     pair(&office, treasury);
     let (withdraw, client) =
         (format!("treasury withdraw {treasury} {shop} 1"), office.network.client(0));
+    // Gives the last result, and the command that the refusal of a rerun advises.
     let lands_unseen_and_then = |key, verb| {
         block_on(client.send(&office.intercept("ann", &withdraw), Wait::FINAL, |_| {})).unwrap();
         let listed = office.run("bob", &format!("treasury proposals {treasury}"));
         let proposal = listed["proposals"][0]["proposal"].as_str().unwrap();
-        office.run(key, &format!("treasury {verb} {treasury} {proposal}"))
+        let last = office.run(key, &format!("treasury {verb} {treasury} {proposal}"));
+        let refused = Ran::of(&mut command(office.dir(), &office.words("ann", &withdraw)));
+        (last, format!("{withdraw} --id {}", refused.advised_name()))
     };
-    let (paid, again) = (lands_unseen_and_then("bob", "approve"), office.run("ann", &withdraw));
+    let (paid, rerun) = lands_unseen_and_then("bob", "approve");
+    let again = office.run("ann", &rerun);
     assert_eq!((&again["decision"], &again["id"]), (&json!("already_done"), &paid["id"]));
-    lands_unseen_and_then("ann", "revoke");
-    let again = Ran::of(&mut command(office.dir(), &office.words("ann", &withdraw)));
-    assert!(again.err.contains("has lapsed or was revoked"), "{}", again.err);
-    lands_unseen_and_then("ann", "approve");
-    let again = office.run("ann", &withdraw);
-    assert_eq!((&again["decision"], &again["sent_before"]), (&json!("pending"), &json!(true)));
+    let (pending, rerun) = lands_unseen_and_then("ann", "approve");
+    let again = office.run("ann", &rerun);
+    assert_eq!((&again["decision"], &again["proposal"]), (&json!("pending"), &pending["proposal"]));
+    office
+        .run("ann", &format!("treasury revoke {treasury} {}", again["proposal"].as_str().unwrap()));
+    let (_, rerun) = lands_unseen_and_then("ann", "revoke");
+    assert_eq!(office.run("ann", &rerun)["decision"], "pending");
     assert_eq!(office.balance(shop), Amount(1_000_000));
 }
 
