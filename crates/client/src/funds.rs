@@ -17,15 +17,16 @@ const CHECK_TIME: Duration = Duration::from_secs(5);
 
 /// What the sender must hold at least, if the nonce costs `nonce_units`.
 fn cost(transaction: &Transaction, unit_price: Amount, nonce_units: Units) -> Option<Amount> {
-    let moved = match &transaction.body().action {
-        Action::Transfer { amount, .. } => *amount,
-        Action::Call(call) => {
-            let prepaid = unit_price.checked_add(call.tip)?.checked_times(call.max_units)?;
-            prepaid.checked_add(call.value)?
-        }
+    let body = transaction.body();
+    if body.payer() != body.sender {
+        return Some(body.action.value());
+    }
+    let prepaid = match &body.action {
+        Action::Call(call) => unit_price.checked_add(call.tip)?.checked_times(call.max_units)?,
         _ => Amount::ZERO,
     };
-    unit_price.checked_times(transaction.size_units() + nonce_units)?.checked_add(moved)
+    let for_size = unit_price.checked_times(transaction.size_units() + nonce_units)?;
+    for_size.checked_add(prepaid)?.checked_add(body.action.value())
 }
 
 impl Client {

@@ -60,13 +60,18 @@ pub struct Receipt {
     pub status: Status,
     /// The units charged so far, for its size, nonce words and execution.
     pub units: Units,
-    /// What those units cost the sender.
+    /// What those units cost the [payer](Self::payer).
     pub fee: Amount,
     /// What is particular to its action.
     pub kind: Kind,
 }
 
 impl Receipt {
+    /// The account that paid the fee, and got any refund.
+    pub fn payer(&self) -> Address {
+        self.sender
+    }
+
     /// The part of the prepaid fee that came back.
     pub fn refund(&self) -> Amount {
         self.call().map_or(Amount::ZERO, |call| call.refund)
@@ -211,7 +216,7 @@ pub struct CallReceipt {
     pub steps: u64,
     /// The units of execution alone, which `max_units` bounds.
     pub used: Units,
-    /// What the sender paid ahead, without the attached value. In the end it is fee plus refund.
+    /// What the payer paid ahead, without the attached value. In the end it is fee plus refund.
     pub prepaid: Amount,
     /// What came back of it.
     pub refund: Amount,

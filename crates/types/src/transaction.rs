@@ -1,5 +1,14 @@
 //! Transactions: what a sender signs.
 //!
+//! A transaction has three parties, which today are always the same address. Ask for the one that
+//! you mean:
+//!
+//! | Party | Role |
+//! | --- | --- |
+//! | [`Body::sender`] | the account that acts: its nonce is used, its money moves, and a contract sees it as the caller |
+//! | [`Body::signer`] | the key that signs |
+//! | [`Body::payer`] | the account that pays the fees, and gets the unused ones back |
+//!
 //! A [`Transaction`] that exists is within the size limits, whether it was signed here or decoded.
 //! Its signature and chain id are checked separately, by whoever receives it.
 
@@ -124,7 +133,7 @@ pub enum Action {
 pub struct Body {
     /// The chain that it is meant for.
     pub chain: ChainId,
-    /// Who signs and pays.
+    /// The account that acts.
     pub sender: Address,
     /// Of all the sender's transactions with this nonce, only the first in a block counts.
     pub nonce: Nonce,
@@ -145,6 +154,21 @@ pub struct Oversized {
 }
 
 impl Action {
+    /// The sender's money that it moves: a transfer's amount, or what is attached to a call.
+    pub fn value(&self) -> Amount {
+        match self {
+            Action::Transfer { amount, .. } => *amount,
+            Action::Call(call) => call.value,
+            Action::Deploy { .. }
+            | Action::Cancel { .. }
+            | Action::TopUp { .. }
+            | Action::Stop { .. }
+            | Action::Reserve { .. }
+            | Action::Unreserve { .. }
+            | Action::SetAuthority { .. } => Amount::ZERO,
+        }
+    }
+
     fn check_size(&self) -> Result<(), Oversized> {
         let within = |part, measure, size, limit| {
             if size <= limit { Ok(()) } else { Err(Oversized { part, measure, size, limit }) }
@@ -172,7 +196,17 @@ impl Action {
 }
 
 impl Body {
-    /// Signs the body. `key` must be the sender's, or no node accepts the result.
+    /// The public key that must sign it. Finding that needs no state.
+    pub fn signer(&self) -> Address {
+        self.sender
+    }
+
+    /// The account that pays its fees, a call's prepaid units and tip included.
+    pub fn payer(&self) -> Address {
+        self.sender
+    }
+
+    /// Signs the body. `key` must be the [signer](Self::signer)'s, or no node accepts the result.
     pub fn sign(self, key: &SecretKey) -> Result<Transaction, Oversized> {
         let mut transaction = Transaction::new(self, Signature::ZERO)?;
         transaction.signature = key.sign(&transaction.claim().statement);
@@ -244,11 +278,11 @@ impl Transaction {
         self.handling().min(params.ordinary_units)
     }
 
-    /// The claim that the sender signed this transaction.
+    /// The claim that its signer signed this transaction.
     pub fn claim(&self) -> Claim {
         // With this short namespace, Ed25519's inner hash takes one SHA-512 block.
         let statement = Statement::of_digest("marrowgate.tx", self.id.0);
-        Claim { signer: self.body.sender, statement, signature: self.signature }
+        Claim { signer: self.body.signer(), statement, signature: self.signature }
     }
 }
 

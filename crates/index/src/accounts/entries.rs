@@ -72,7 +72,8 @@ pub(super) fn changes(
             .into_iter()
             .flatten()
             .map(|(at, it, other)| (at, (Reason::Transfer, it, Some(other))));
-        let all = [(sender, (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
+        let all =
+            [(receipt.payer(), (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
         all.map(move |(address, moved)| (ordinal, address, moved))
     };
     let all = ended().flat_map(of_receipt).chain([(receipts.len(), fee_account, fees)]);

@@ -213,7 +213,7 @@ impl Block {
         Ok(())
     }
 
-    /// Splits the prepaid units between the fee account and the sender.
+    /// Splits the prepaid units between the fee account and the payer.
     fn settle(
         &mut self,
         call: &Prepaid,
@@ -223,7 +223,7 @@ impl Block {
     ) -> Result<&mut Receipt> {
         let (genesis, used) = (self.ledger.genesis(), progress.fuel.to_units());
         self.fees += call.cost(genesis, used);
-        self.world.accounts.credit(call.sender, call.cost(genesis, call.max_units - used))?;
+        self.world.accounts.credit(call.payer(), call.cost(genesis, call.max_units - used))?;
         Ok(self.report(call, entry, status, progress))
     }
 

@@ -4,6 +4,7 @@
 //! it through its [`Procedures`](procedures::Procedures).
 
 mod authority;
+pub(crate) mod bill;
 pub(crate) mod block;
 mod calls;
 mod cancels;

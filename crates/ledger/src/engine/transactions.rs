@@ -1,80 +1,24 @@
 //! A transaction's first block: its nonce, its fee, and its action.
 //!
 //! One whose nonce is used has no effect, though a large one pays once for its size. Any other uses
-//! up its nonce and pays for its size, as far as its sender can, whatever else becomes of it.
+//! up its nonce and pays for its size, as far as its payer can, whatever else becomes of it.
 
 use marrowgate_state::Value;
-use marrowgate_types::{Action, Address, Amount, Genesis, Hash, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Hash, Nonce, Transaction, Units};
 
 use crate::engine::authority::Verdict;
+use crate::engine::bill::Bill;
 use crate::engine::block::Block;
 use crate::rules::costs::FREE_LOSER_BYTES;
-use crate::world::accounts::{NonceUse, share_word};
+use crate::world::Location;
+use crate::world::accounts::NonceUse;
 use crate::world::contracts::{Code, ContractRow};
 use crate::world::lines::Lane;
-use crate::world::prepaid::{Prepaid, plain_fee, reserve};
+use crate::world::prepaid::{Prepaid, plain_fee};
 use crate::world::rows::WARMED_ROWS;
 use crate::world::storage::Space;
-use crate::world::table::numbered;
 use crate::world::terms::TYPES_KEY;
-use crate::world::{Location, World};
-use crate::{CallReceipt, Cause, Entry, Kind, NONCE_WORD_UNITS, Receipt, Repeat, Result, Status};
-
-/// What a transaction costs before its action runs.
-pub(crate) struct Bill {
-    /// For its size and nonce words.
-    units: Units,
-    pub(crate) fee: Amount,
-    /// The fee and all that the action moves or reserves, unless that overflows.
-    pub(crate) total: Option<Amount>,
-}
-
-impl Bill {
-    /// The bill, unless the transaction's nonce is used.
-    pub(crate) fn of(
-        genesis: &Genesis,
-        world: &mut World,
-        transaction: &Transaction,
-    ) -> Result<Option<Self>> {
-        let (body, charter) = (transaction.body(), &world.charter);
-        let unit_price = charter.params.unit_price;
-        let mut units = match world.accounts.nonce(body.sender, body.nonce)? {
-            NonceUse::Used => return Ok(None),
-            NonceUse::Unused => transaction.size_units(),
-            NonceUse::OpensWord => transaction.size_units() + NONCE_WORD_UNITS,
-        };
-        let moved = match &body.action {
-            Action::Transfer { amount, .. } => Some(*amount),
-            Action::Deploy { .. }
-            | Action::Stop { .. }
-            | Action::Reserve { .. }
-            | Action::Unreserve { .. }
-            | Action::SetAuthority { .. } => Some(Amount::ZERO),
-            &Action::TopUp { nonce, max_units, tip } => {
-                match world.open_call(body.sender, nonce)? {
-                    Some(call) => call.raised(genesis, max_units, tip).map(|(_, added)| added),
-                    None => Some(Amount::ZERO),
-                }
-            }
-            Action::Call(call) => reserve(unit_price, call),
-            Action::Cancel { nonce } => {
-                let opens_word = world.accounts.nonce(body.sender, *nonce)? == NonceUse::OpensWord;
-                if opens_word && !share_word(*nonce, body.nonce) {
-                    units += NONCE_WORD_UNITS;
-                }
-                // A sender whose money is all reserved must be able to get it back, so a cancel
-                // that ends a call pays afterwards, out of the refund.
-                if world.open_calls.get(numbered(body.sender, nonce.0))?.is_some() {
-                    let fee = plain_fee(unit_price, units);
-                    return Ok(Some(Self { units, fee, total: Some(Amount::ZERO) }));
-                }
-                Some(Amount::ZERO)
-            }
-        };
-        let fee = plain_fee(unit_price, units);
-        Ok(Some(Self { units, fee, total: moved.and_then(|moved| moved.checked_add(fee)) }))
-    }
-}
+use crate::{CallReceipt, Cause, Entry, Kind, Receipt, Repeat, Result, Status};
 
 /// The sender, and the recipient if it is a transfer.
 fn accounts_of(transaction: &Transaction) -> [Address; 2] {
@@ -115,7 +59,7 @@ impl Block {
         let mut kind = None;
         let verdict = match (self.take_payment(transaction, &bill)?, &body.action) {
             (Some(cause), _) => {
-                fee = self.world.accounts.debit_up_to(sender, fee)?;
+                fee = self.world.accounts.debit_up_to(body.payer(), fee)?;
                 Err(cause)
             }
             (None, Action::Transfer { to, amount }) => {
@@ -134,7 +78,7 @@ impl Block {
                 let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
                 kind = Some(Kind::Cancel { nonce: named, ended });
                 if ended.is_some() {
-                    fee = self.world.accounts.debit_up_to(sender, fee)?;
+                    fee = self.world.accounts.debit_up_to(body.payer(), fee)?;
                     Ok(())
                 } else {
                     self.use_up(sender, named, nonce)?
@@ -177,7 +121,7 @@ impl Block {
         self.world.paid.record(id)?;
         let units = transaction.size_units();
         let price = plain_fee(self.world.charter.params.unit_price, units);
-        let fee = self.world.accounts.debit_up_to(sender, price)?;
+        let fee = self.world.accounts.debit_up_to(body.payer(), price)?;
         self.fees += fee;
         let (entry, status) = (Entry::Included, Status::failed(Cause::NonceUsed));
         let kind = self.kind_at_first(transaction, fee);
@@ -191,9 +135,8 @@ impl Block {
         if let Some(at) = body.expires.filter(|&at| self.world.time > at) {
             return Ok(Some(Cause::Expired { at }));
         }
-        let Some(needed) = bill.total else { return Ok(Some(Cause::AmountOverflow)) };
-        let short = self.world.accounts.try_debit(body.sender, needed)?;
-        Ok(short.map(|available| Cause::CannotPay { needed, available }))
+        let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
+        debits.take(&mut self.world.accounts)
     }
 
     /// What its receipt says before its action has done anything.

@@ -6,7 +6,7 @@ use marrowgate_types::{
     Action, Address, Amount, ChainId, MAX_CODE_BYTES, Nonce, Timestamp, Transaction,
 };
 
-use crate::engine::transactions::Bill;
+use crate::engine::bill::Bill;
 use crate::world::World;
 use crate::{BadModule, Result, State};
 
@@ -151,13 +151,18 @@ impl Admission {
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
         }
-        let Some(needed) = bill.total else { return Ok(Err(Refusal::AmountOverflow)) };
-        let needed = if gets_no_refund { needed.max(bill.fee) } else { needed };
-        let accounts = &mut self.world.accounts;
-        if accounts.row(body.sender)?.base.saturating_sub(reserved) < needed {
-            let available = accounts.balance(body.sender)?.saturating_sub(reserved);
-            if available < needed {
-                return Ok(Err(Refusal::CannotPay { needed, available }));
+        let Some(mut debits) = bill.debits else { return Ok(Err(Refusal::AmountOverflow)) };
+        if gets_no_refund {
+            debits.raise_fees_to(bill.fee);
+        }
+        let (accounts, payer) =
+            (&mut self.world.accounts, debits.payer.map(|it| (it, Amount::ZERO)));
+        for ((account, needed), reserved) in [(debits.sender, reserved)].into_iter().chain(payer) {
+            if accounts.row(account)?.base.saturating_sub(reserved) < needed {
+                let available = accounts.balance(account)?.saturating_sub(reserved);
+                if available < needed {
+                    return Ok(Err(Refusal::CannotPay { needed, available }));
+                }
             }
         }
         if let Action::Deploy { code, .. } = &body.action
@@ -167,7 +172,7 @@ impl Admission {
             self.refused_code_bytes += code.len();
             return Ok(Err(Refusal::BadModule(error)));
         }
-        Ok(Ok(needed))
+        Ok(Ok(debits.sender.1))
     }
 }
 

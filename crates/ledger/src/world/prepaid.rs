@@ -19,9 +19,9 @@ pub(crate) fn plain_fee(unit_price: Amount, units: Units) -> Amount {
     Amount(unit_price.0.strict_mul(units.0.into()))
 }
 
-/// The attached value and the price of all of `max_units`, unless that overflows.
-pub(crate) fn reserve(unit_price: Amount, call: &Call) -> Option<Amount> {
-    unit_price.checked_add(call.tip)?.checked_times(call.max_units)?.checked_add(call.value)
+/// The price of all of `max_units`, unless that overflows.
+pub(crate) fn prepayment(unit_price: Amount, call: &Call) -> Option<Amount> {
+    unit_price.checked_add(call.tip)?.checked_times(call.max_units)
 }
 
 /// A tip may have moved a call up a queue, so it pays for its module's size even if it cannot start.
@@ -56,7 +56,8 @@ pub(crate) struct Pins {
 /// When a call came: its block, and its position there.
 pub(crate) type Arrival = (Height, u32);
 
-/// A call, without its input, whose [`reserve`] has been taken.
+/// A call, without its input, whose value and [`prepayment`] have been taken. Together they are its
+/// *reserve*.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Prepaid {
     pub(crate) id: TxId,
@@ -98,6 +99,11 @@ impl Prepaid {
             held_at,
             pins: None,
         }
+    }
+
+    /// Who prepaid its units, and gets the unused ones back.
+    pub(crate) fn payer(&self) -> Address {
+        self.sender
     }
 
     pub(crate) fn arrival(&self) -> Arrival {

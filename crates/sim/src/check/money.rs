@@ -158,14 +158,15 @@ impl Money {
                     tip: tip.max(old.tip),
                     ..old.clone()
                 };
-                self.add(body.sender, self.reserve(&new) - self.reserve(&old), -1);
+                self.add(body.payer(), self.reserve(&new) - self.reserve(&old), -1);
                 self.open.insert(id, new);
             }
             (Action::Call(call), Kind::Call(details))
                 if details.started.is_some() || !receipt.ended() =>
             {
                 fee = details.prepaid - self.reserve(call);
-                self.add(body.sender, self.reserve(call) + call.value, -1);
+                self.add(body.payer(), self.reserve(call), -1);
+                self.add(body.sender, call.value, -1);
                 self.open.insert(receipt.id, call.clone());
                 self.calls.insert((body.sender, body.nonce), receipt.id);
                 for (payee, _) in self.credits(call) {
@@ -174,7 +175,7 @@ impl Money {
             }
             _ => {}
         }
-        self.transfer(body.sender, self.fee_account, fee);
+        self.transfer(body.payer(), self.fee_account, fee);
     }
 
     /// Enters the end of a call, and says whether it had anyone to pay.
@@ -191,7 +192,7 @@ impl Money {
             details.refund
         );
         self.add(self.fee_account, used, 1);
-        self.add(receipt.sender, details.refund, 1);
+        self.add(receipt.payer(), details.refund, 1);
         self.check_result(call, receipt, details)?;
         let credits = self.credits(call);
         let pays = !credits.is_empty();

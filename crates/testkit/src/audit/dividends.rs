@@ -173,10 +173,10 @@ impl Dividends {
 fn add_fees_and_transfers(moves: &mut Moves, transactions: &[&Transaction], outcome: &Outcome) {
     let actions: BTreeMap<_, _> =
         transactions.iter().map(|it| (it.id(), &it.body().action)).collect();
-    for Receipt { id, sender, fee, status, kind, .. } in
+    for receipt @ Receipt { id, sender, fee, status, kind, .. } in
         outcome.receipts.iter().filter(|it| it.ended())
     {
-        moves.take(*sender, *fee);
+        moves.take(receipt.payer(), *fee);
         if let (Kind::Transfer, Status::Succeeded, Some(&&Action::Transfer { to, amount })) =
             (kind, status, actions.get(id))
         {
