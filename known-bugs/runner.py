@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from collections import Counter
@@ -18,14 +19,10 @@ from enum import StrEnum
 from functools import cache
 from pathlib import Path
 
+from releases import RELEASES, TARGET, provide
+
 HERE = Path(__file__).resolve().parent
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")).resolve()
 LIMIT_S = 1800
-RELEASES = {
-    "format-1": ("MARROWGATE_FORMAT_1", "7e425a6"),
-    "format-2": ("MARROWGATE_FORMAT_2", "96606b1"),
-    "format-3": ("MARROWGATE_FORMAT_3", "9a1b8d2"),
-}
 NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
@@ -52,6 +49,7 @@ class Case:
     reason: str
     needs: str = ""
     by_hand: str = ""
+    seconds: int = 0
 
     def __post_init__(self) -> None:
         if self.state not in ("open", "fixed", "unshown"):
@@ -60,6 +58,10 @@ class Case:
     @property
     def script(self) -> Path:
         return HERE / "cases" / f"{self.name.split()[0]}.py"
+
+    @property
+    def is_quick(self) -> bool:
+        return not self.seconds and RELEASES.keys().isdisjoint(self.needs.split())
 
 
 def table() -> list[Case]:
@@ -82,39 +84,26 @@ def succeeds(*command: str | Path) -> bool:
     return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
 
 
-def build_release(commit: str, binary: Path) -> None:
-    print(f"Building commit {commit}, once", flush=True)
-    with tempfile.TemporaryDirectory(dir=binary.parent) as source:
-        archive = subprocess.check_output(["git", "-C", HERE.parent, "archive", commit])
-        subprocess.run(["tar", "-xC", source], input=archive, check=True)
-        build = ["cargo", "build", "--release", "--locked", "-p", "marrowgate", "--target-dir", "target"]
-        subprocess.run(build, cwd=source, check=True)
-        os.replace(Path(source) / "target/release/marrowgate", binary)
-
-
 @cache
 def lack(need: str) -> str:
     """Why a need is not met, or nothing. A released binary is built from git history if it must be."""
     if need in RELEASES:
-        variable, commit = RELEASES[need]
-        binary = Path(os.environ.get(variable, TARGET / f"known-bugs/marrowgate-{commit}")).resolve()
-        if not binary.exists():
-            if not succeeds("git", "-C", HERE, "cat-file", "-e", commit):
-                return f"git history lacks commit {commit}, and {variable} names no binary"
-            build_release(commit, binary)
-        os.environ[variable] = str(binary)
-        return ""
+        return provide(need)
     if need == "root":
         return "" if succeeds(*NAMESPACES, "true") else "no network and mount namespaces, which take root"
     if need == "loop":
         return "" if succeeds("losetup", "--find") else "no loop device"
     if need == "web":
-        return "" if (HERE.parent / "web/dist/client/index.js").exists() else "web/ci has not built web/dist"
+        is_built = (HERE.parent / "web/dist/client/index.js").exists()
+        return "" if is_built else "there is no web/dist: run `.ci/run web-lint`"
     return "" if shutil.which(need) else f"{need} is not installed"
 
 
-def execute(case: Case, log: Path) -> int:
-    """Runs a script in a process group of its own, and leaves nothing of that running."""
+def execute(case: Case, log: Path) -> tuple[int, float]:
+    """Runs a script in a process group of its own, and leaves nothing of that running.
+
+    Returns its exit status, and the seconds of processor time that it and its nodes took.
+    """
     is_apart = not lack("root") and "cargo" not in case.needs.split()  # cargo needs its registry.
     command = [*NAMESPACES * is_apart, sys.executable, str(case.script), *case.name.split()[1:]]
     with open(log, "w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as work:
@@ -129,11 +118,18 @@ def execute(case: Case, log: Path) -> int:
             stderr=out,
             start_new_session=True,
         )
-        with suppress(subprocess.TimeoutExpired):
-            child.wait(LIMIT_S)
-        with suppress(ProcessLookupError):
-            os.killpg(child.pid, signal.SIGKILL)
-        return child.wait()
+
+        def end_group() -> None:
+            with suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
+
+        limit = threading.Timer(LIMIT_S, end_group)
+        limit.start()
+        _, status, usage = os.wait4(child.pid, 0)
+        limit.cancel()
+        end_group()
+        child.returncode = os.waitstatus_to_exitcode(status)
+        return child.returncode, usage.ru_utime + usage.ru_stime
 
 
 def run(case: Case, logs: Path) -> End:
@@ -141,18 +137,22 @@ def run(case: Case, logs: Path) -> End:
         print(f"{End.SKIPPED:19} {case.bug:5} {case.name}: {lacks}", flush=True)
         return End.SKIPPED
     log, began = logs / (re.sub(r"[/ ]", "-", case.name) + ".log"), time.time()
-    status = execute(case, log)
+    status, busy_s = execute(case, log)
     output = log.read_text(errors="replace")
     end = judge(case, status, output)
     shown = "".join(output.splitlines()[-1:])[:150] if end in GOOD else f"\n{output[-3000:]}"
-    print(f"{end:19} {case.bug:5} {case.name} ({time.time() - began:.0f} s): {shown}", flush=True)
+    took = f"{time.time() - began:.0f} s, {busy_s:.0f} s of processor"
+    print(f"{end:19} {case.bug:5} {case.name} ({took}): {shown}", flush=True)
     return end
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="known-bugs/run", description=__doc__)
     parser.add_argument("wanted", nargs="*", help="bugs such as F40, or starts of names; by default all")
-    parser.add_argument("--ci", action="store_true", help="leave out the cases that are run by hand")
+    part = parser.add_mutually_exclusive_group()
+    part.add_argument("--ci", action="store_true", help="leave out the cases that are run by hand")
+    part.add_argument("--by-hand", action="store_true", help="run only those")
+    parser.add_argument("--quick", action="store_true", help="leave out what is slow or needs a release")
     parser.add_argument(
         "--control", action="store_true", help="leave each trigger out, so that all must pass"
     )
@@ -164,7 +164,9 @@ def main() -> bool:
     given = parser.parse_args()
     wanted = tuple(given.wanted)
     cases = [it for it in table() if not wanted or it.bug in wanted or it.name.startswith(wanted)]
-    cases = [it for it in cases if not (given.ci and it.by_hand)]
+    cases = [it for it in cases if not (given.ci if it.by_hand else given.by_hand)]
+    cases = [it for it in cases if it.is_quick or not given.quick]
+    cases.sort(key=lambda it: -it.seconds)
     if not cases or not given.binary.exists():
         parser.error(f"there is no {given.binary}: run `cargo build`" if cases else "no case matches")
     if given.control:
@@ -178,7 +180,8 @@ def main() -> bool:
         lack(need)
     with ThreadPoolExecutor(given.j) as pool:
         ends = Counter(pool.map(lambda it: run(it, given.logs), cases))
-    print(", ".join(f"{count} {end}" for end, count in ends.items()), f"(outputs are in {given.logs})")
+    counts = ", ".join(f"{ends[end]} {end}" for end in End if ends[end])
+    print(f"{counts} (outputs are in {given.logs})")
     return ends.keys() <= GOOD
 
 

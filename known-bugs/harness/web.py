@@ -1,4 +1,4 @@
-"""The TypeScript client and the console's test tools, as web/ci has compiled them."""
+"""The TypeScript client and the console's test tools, as `.ci/run web-lint` has compiled them."""
 
 import json
 import subprocess

@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-from runner import HERE, RELEASES, Case, End, judge, table
+from releases import RELEASES
+from runner import HERE, Case, End, judge, table
 
 
 @pytest.mark.parametrize(
@@ -34,5 +35,5 @@ def test_no_reason_fits_a_bare_verdict() -> None:
     assert [it.name for it in table() if re.search(it.reason, "BUG: ")] == []
 
 
-def test_ci_builds_no_release() -> None:
-    assert [it.name for it in table() if not it.by_hand and RELEASES.keys() & it.needs.split()] == []
+def test_a_small_machine_builds_no_release() -> None:
+    assert [it.name for it in table() if it.is_quick and RELEASES.keys() & it.needs.split()] == []
