@@ -54,7 +54,10 @@ async fn each_bad_transaction_gets_its_own_verdict_and_the_good_one_goes_through
     let (status, reply) = net.http("/v1/transactions", Some(all.to_string())).await;
     let verdicts = reply["transactions"].as_array().unwrap();
     assert_eq!((status, verdicts.len()), (200, cases.len() + 1));
-    assert_eq!(verdicts[cases.len()], json!({ "id": good.id(), "verdict": "accepted" }));
+    assert_eq!(
+        verdicts[cases.len()],
+        json!({ "id": good.id(), "verdict": "accepted", "holders": 1 })
+    );
     for ((transaction, code, word), verdict) in cases.iter().zip(verdicts) {
         assert!(
             verdict["code"] == *code && verdict["message"].to_string().contains(word),
