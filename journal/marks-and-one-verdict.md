@@ -33,7 +33,7 @@ An earlier release's `UNUSED-KEY` is now ignored. That of 0.1.0 and 0.2.0 named 
 | what it holds | a count of saves; the last vote and ask | the vote and ask. A copy that only waits also saves, so a count would condemn the real disk when the operator puts it back, which is what the log tells them to do |
 | when it is written | before, beside or after the record | after the record's sync and before the vote leaves. Any earlier, and a crash makes a sound disk look old. If that hit a majority, every power cut could halt the chain |
 | whether a vote waits for its sync | yes; no | no. A block has three votes in a row, and the second disk is the system's, which nobody chose for its speed. A thread syncs each second. The cost is one blind spot: a snapshot taken in the last second before a power cut |
-| whether it only rises | yes; no | no. After `--trust-disk` the chain goes on from an earlier round, and a mark that stayed high would demand the option at every later start. The first mark of a run is synced for that reason |
+| whether it only rises | yes; no | only within an *era*, which a start on an old disk or with `--trust-disk` ends. The chain may then go on from an earlier round, and a mark that stayed high would demand the option at every later start. My first version just overwrote the mark. But an operator gives the option by hand, with another folder than the service has, and the service's mark then condemned the disk again, with no way out. So the era is saved with the record, and is the time of that start |
 | what names it | chain and key; those and the home's path; an id inside the data | chain, key, and the home's path or its folder's identity. With chain and key alone, rehearsing an upgrade on a copy condemns the real home, and so does each test that copies stored data. The path alone misses a snapshot that is mounted elsewhere. An id inside the data is absent from the copies that matter most |
 | what says where it is | a setting; an option | an option and a variable. The settings are rolled back with the home |
 | if it cannot be written | stop; warn | warn for the default folder, because the unit file of earlier releases forbids it and the upgrade must not stop those nodes. A folder that the operator names must work at the start |

@@ -20,6 +20,7 @@ use marrowgate_disk::{COPY_MARK, Disk};
 use marrowgate_types::{Address, BlockRef, Genesis, Hash, Timestamp, encode};
 
 use self::claim::Claim;
+pub(crate) use self::mark::Era;
 pub use self::mark::MarkPlace;
 use self::mark::Marks;
 use crate::votes::{self, Saved, VoteFile};
@@ -112,7 +113,10 @@ impl Votes {
     /// Makes `record` durable. The marks follow, so a crash never leaves one ahead of the record.
     pub fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         self.file.save(record)?;
-        record.progress().into_iter().for_each(|progress| self.marks.note(progress));
+        record
+            .progress()
+            .into_iter()
+            .for_each(|progress| self.marks.note((self.file.era, progress)));
         Ok(())
     }
 }
@@ -140,14 +144,19 @@ pub fn judge_producer(
         if file.is_readable() {
             remove_copy_mark(&**disk)?;
         }
+        file.era = marks.era_after(file.era, start.now);
         let votes = Votes { file, marks };
         return Ok(ProducerDisk { trust: Trust::Old(Sign::Empty), record: None, votes });
     };
-    let (mut trust, mut record) = match find_sign(&**disk, start, &saved, &marks)? {
+    let is_rolled_back = marks.are_ahead_of(file.era, &saved.record);
+    let (mut trust, mut record) = match find_sign(&**disk, start, &saved, is_rolled_back)? {
         Some(sign) => (Trust::Old(sign), saved.record.clone().copied()),
         None if saved.is_proven || start.trust_disk => (Trust::Sound, saved.record.clone()),
         None => (Trust::Unproven, saved.record.clone().unproven()),
     };
+    if record.is_behind() || start.trust_disk {
+        file.era = marks.era_after(file.era, start.now);
+    }
     // The verdict is saved in one step, since any write to the file changes its times.
     if saved.differs_from(&record) {
         file.replace(&record)?;
@@ -171,7 +180,7 @@ fn find_sign(
     disk: &dyn Disk,
     start: &Start<'_>,
     saved: &Saved,
-    marks: &Marks,
+    is_rolled_back: bool,
 ) -> Result<Option<Sign>, StoreError> {
     let record = &saved.record;
     // A record names no file before its first start, or in disk format 1.
@@ -183,7 +192,7 @@ fn find_sign(
     let signs = [
         (is_marked_as_copy(disk)?, Sign::Marked),
         (has_moved && start.recognise_copies, Sign::Moved),
-        (marks.found().any(|progress| record.lacks(progress)), Sign::RolledBack),
+        (is_rolled_back, Sign::RolledBack),
         (is_late && !record.may_have_voted(), Sign::LateStart),
         (record.is_behind(), Sign::Remembered),
     ];

@@ -21,7 +21,7 @@ use marrowgate_disk::{
 use marrowgate_types::{BlockHash, Genesis, encode};
 
 use crate::segments::ASIDE;
-use crate::trust::remove_copy_mark;
+use crate::trust::{Era, remove_copy_mark};
 use crate::{LogError, StoreError};
 
 const NAME: &str = "votes";
@@ -35,17 +35,21 @@ struct Origin {
     /// The file that it was written to. A new home's names none, and can be copied to its machine.
     file: Option<Identity>,
     is_proven: bool,
+    era: Era,
 }
 
 impl Origin {
-    fn of(record: &Record, file: Option<Identity>) -> Self {
-        Self { file, is_proven: !record.is_unproven() }
+    fn of(record: &Record, file: Option<Identity>, era: Era) -> Self {
+        Self { file, is_proven: !record.is_unproven(), era }
     }
 
-    /// Disk format 2 has just the file or nothing, and format 1 nothing.
+    /// Disk format 3 has no era, format 2 just the file or nothing, and format 1 nothing.
     fn decode(bytes: &[u8]) -> Self {
-        let named = borsh::from_slice(bytes).map(|file| Self { file: Some(file), is_proven: true });
-        named.or_else(|_| borsh::from_slice(bytes)).unwrap_or_default()
+        let earlier = borsh::from_slice(bytes).map(|file| (Some(file), true));
+        let earlier = earlier.or_else(|_| borsh::from_slice(bytes));
+        let earlier =
+            earlier.map(|(file, is_proven)| Self { file, is_proven, era: Era::default() });
+        earlier.or_else(|_| borsh::from_slice(bytes)).unwrap_or_default()
     }
 }
 
@@ -65,7 +69,7 @@ pub(crate) fn create(
     if last_saved(disk, genesis)?.is_some() {
         return Err(StoreError::AlreadyCreated);
     }
-    let bytes = encode(&(genesis.hash(), record, Origin::of(record, None)));
+    let bytes = encode(&(genesis.hash(), record, Origin::of(record, None, Era::default())));
     Ok(save_record(disk, NAME, FORMAT, &bytes)?)
 }
 
@@ -109,8 +113,8 @@ fn is_younger_than_its_votes(reader: &RecordReader, genesis: &Genesis) -> Result
     Ok(reader.time_in_use()?.is_some_and(|time| time < least))
 }
 
-fn stored(genesis: BlockHash, record: &Record, file: Identity) -> Vec<u8> {
-    encode(&(genesis, record, Origin::of(record, Some(file))))
+fn stored(genesis: BlockHash, record: &Record, file: Identity, era: Era) -> Vec<u8> {
+    encode(&(genesis, record, Origin::of(record, Some(file), era)))
 }
 
 /// The record that a start finds.
@@ -139,6 +143,8 @@ impl Saved {
 pub(crate) struct VoteFile {
     disk: Arc<dyn Disk>,
     genesis: BlockHash,
+    /// It is saved with each record.
+    pub(crate) era: Era,
     /// `None` while the file is one that could not be read, or is yet to be replaced.
     writer: Option<(Identity, RecordWriter)>,
 }
@@ -156,15 +162,15 @@ impl VoteFile {
             }
             last => (last?, true),
         };
-        let mut saved = None;
-        if let Some((record, Origin { file, is_proven })) = last {
+        let (mut saved, era) = (None, last.as_ref().map(|it| it.1.era).unwrap_or_default());
+        if let Some((record, Origin { file, is_proven, .. })) = last {
             let reader = RecordReader::open(&*disk, NAME, FORMAT)?;
             let identity = reader.identity()?;
             let was_written_at_once = file.is_none() && is_younger_than_its_votes(&reader, chain)?;
             let is_in_its_file = file.map(|file| file == identity);
             saved = Some(Saved { record, is_in_its_file, was_written_at_once, is_proven });
         }
-        let mut file = Self { disk, genesis: chain.hash(), writer: None };
+        let mut file = Self { disk, genesis: chain.hash(), era, writer: None };
         // Opening the writer may cut a torn tail, which would spoil the times of a file that is
         // judged by them. Such a file is replaced before anything is added to it.
         if is_readable && saved.as_ref().is_none_or(|it| it.is_in_its_file.is_some()) {
@@ -186,7 +192,9 @@ impl VoteFile {
 
     /// Replaces the file by one that holds only `record`.
     pub(crate) fn replace(&mut self, record: &Record) -> Result<(), StoreError> {
-        save_record_with(&*self.disk, NAME, FORMAT, |file| stored(self.genesis, record, file))?;
+        save_record_with(&*self.disk, NAME, FORMAT, |file| {
+            stored(self.genesis, record, file, self.era)
+        })?;
         self.open_writer()
     }
 
@@ -194,7 +202,7 @@ impl VoteFile {
     pub(crate) fn save(&mut self, record: &Record) -> Result<(), StoreError> {
         match &mut self.writer {
             Some((identity, writer)) if writer.size() < COMPACT_BYTES => {
-                writer.append(&stored(self.genesis, record, *identity));
+                writer.append(&stored(self.genesis, record, *identity, self.era));
                 return Ok(writer.sync()?);
             }
             Some(_) => {}

@@ -10,13 +10,26 @@
 use std::io;
 use std::sync::Arc;
 
-use marrowgate_consensus::Progress;
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_consensus::{Progress, Record};
 use marrowgate_disk::{Disk, DiskError, Format, RecordReader, RecordWriter, Scanned, save_record};
-use marrowgate_types::{Hash, encode};
+use marrowgate_types::{Hash, Timestamp, encode};
 
 const FORMAT: Format = Format { magic: *b"MGMK", version: 1 };
 /// At this size the file is replaced by one that holds only the last mark.
 const COMPACT_BYTES: u64 = 64 << 10;
+
+/// A stretch of a producer's life in which its votes only move forward. A new one begins at a start
+/// on an old disk or on the operator's word, after which the chain may go on from an earlier round.
+///
+/// It is numbered by the clock, and not counted, because such a start may not see every mark: one
+/// that is made by hand has other folders than the service.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Era(u64);
+
+type Mark = (Era, Progress);
 
 /// A file in which a producer marks how far it has voted.
 #[derive(Debug, Clone)]
@@ -36,15 +49,15 @@ impl MarkPlace {
     }
 
     /// The last mark in the file `name` that is of this key on this chain.
-    fn read(&self, name: &str, owner: Hash) -> Result<Option<Progress>, DiskError> {
+    fn read(&self, name: &str, owner: Hash) -> Result<Option<Mark>, DiskError> {
         let Some(reader) = RecordReader::find(&*self.disk, name, FORMAT)? else { return Ok(None) };
         let mut last = None;
         reader.scan(|scanned| {
             if let Scanned::Record(_, bytes) = scanned
-                && let Ok((of, progress)) = borsh::from_slice::<(Hash, Progress)>(bytes)
+                && let Ok((of, mark)) = borsh::from_slice::<(Hash, Mark)>(bytes)
                 && of == owner
             {
-                last = Some(progress);
+                last = Some(mark);
             }
         })?;
         Ok(last)
@@ -60,8 +73,6 @@ struct MarkFile {
 }
 
 impl MarkFile {
-    /// The first mark of a run is synced. After a recovery on the operator's word it may be lower
-    /// than the last, which a power cut must not bring back.
     fn write(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
         if let Some(mut writer) = self.writer.take().filter(|it| it.size() < COMPACT_BYTES) {
             writer.append(bytes);
@@ -84,7 +95,7 @@ impl MarkFile {
 pub(super) struct Marks {
     /// The hash of the chain and the key.
     owner: Hash,
-    found: Vec<Progress>,
+    found: Vec<Mark>,
     files: Vec<MarkFile>,
 }
 
@@ -94,7 +105,7 @@ impl Marks {
         for place in places {
             for name in place.earlier_names.iter().chain([&place.name]) {
                 match place.read(name, owner) {
-                    Ok(progress) => found.extend(progress),
+                    Ok(mark) => found.extend(mark),
                     Err(error) => tracing::warn!(%error, "starting without a mark of votes"),
                 }
             }
@@ -103,13 +114,19 @@ impl Marks {
         Self { owner, found, files: places.iter().cloned().map(file).collect() }
     }
 
-    /// The marks that were there at the start.
-    pub(super) fn found(&self) -> impl Iterator<Item = Progress> {
-        self.found.iter().copied()
+    /// Whether a mark that was there at the start is ahead of `record`, which was saved in `era`.
+    pub(super) fn are_ahead_of(&self, era: Era, record: &Record) -> bool {
+        self.found.iter().any(|&(of, progress)| of > era || of == era && record.lacks(progress))
     }
 
-    pub(super) fn note(&mut self, progress: Progress) {
-        let bytes = encode(&(self.owner, progress));
+    /// An era that follows `era` and that of every mark.
+    pub(super) fn era_after(&self, era: Era, now: Timestamp) -> Era {
+        let latest = self.found.iter().fold(era, |latest, mark| latest.max(mark.0));
+        Era(now.0.max(latest.0.saturating_add(1)))
+    }
+
+    pub(super) fn note(&mut self, mark: Mark) {
+        let bytes = encode(&(self.owner, mark));
         for file in &mut self.files {
             if let Err(error) = file.write(&bytes)
                 && !std::mem::replace(&mut file.has_warned, true)

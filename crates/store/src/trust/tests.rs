@@ -31,6 +31,7 @@ struct Machine {
     other: MemDisk,
     now: Timestamp,
     has_started: bool,
+    trust_disk: bool,
     recognise_copies: bool,
 }
 
@@ -45,7 +46,15 @@ impl Machine {
             allocations: Vec::new(),
         };
         let (data, other, now) = (MemDisk::new(), MemDisk::new(), Timestamp::ZERO);
-        Self { genesis, data, other, now, has_started: false, recognise_copies: true }
+        Self {
+            genesis,
+            data,
+            other,
+            now,
+            has_started: false,
+            trust_disk: false,
+            recognise_copies: true,
+        }
     }
 
     /// A producer's, before its first start.
@@ -68,7 +77,7 @@ impl Machine {
             now: self.now,
             marks: &[MarkPlace { disk, name: "mark".into(), earlier_names: vec![] }],
             has_started: self.has_started,
-            trust_disk: false,
+            trust_disk: self.trust_disk,
             recognise_copies: self.recognise_copies,
         })
     }
@@ -201,7 +210,7 @@ fn a_copy_that_has_not_voted_casts_no_doubt_on_the_original_and_one_that_has_doe
 }
 
 #[test]
-fn a_chain_that_goes_on_from_an_earlier_round_lowers_the_mark_for_good() {
+fn a_chain_that_goes_on_from_an_earlier_round_is_not_doubted_again() {
     let machine = Machine::joined();
     let snapshot = machine.with(machine.data.snapshot());
     machine.start().votes.save(&voted(500)).unwrap();
@@ -209,6 +218,34 @@ fn a_chain_that_goes_on_from_an_earlier_round_lowers_the_mark_for_good() {
     for seed in 0..20 {
         let other = machine.other.crash(seed);
         assert_eq!(Machine { other, ..snapshot.clone() }.trust(), Trust::Sound);
+    }
+}
+
+#[test]
+fn the_operators_word_also_voids_a_mark_that_its_start_did_not_see() {
+    let service = Machine::joined();
+    service.start().votes.save(&voted(1)).unwrap();
+    let snapshot = service.data.snapshot();
+    service.start().votes.save(&voted(500)).unwrap();
+    for hour in 1..3 {
+        let (restored, now) = (service.with(snapshot.snapshot()), Timestamp(hour * 3_600_000));
+        let by_hand = Machine { other: MemDisk::new(), trust_disk: true, now, ..restored.clone() };
+        by_hand.start().votes.save(&voted(2)).unwrap();
+        let mut judged = restored.start();
+        assert_eq!(judged.trust, Trust::Sound);
+        judged.votes.save(&voted(500)).unwrap();
+    }
+    assert_eq!(service.trust(), Trust::Old(Sign::RolledBack));
+}
+
+#[test]
+fn a_record_of_format_3_keeps_what_it_says_of_itself() {
+    for (is_proven, trust) in [(true, Trust::Sound), (false, Trust::Unproven)] {
+        let machine = Machine::empty();
+        let old = |file| encode(&(machine.genesis.hash(), voted(3), Some(file), is_proven));
+        save_record_with(&machine.data, "votes", VOTES, old).unwrap();
+        assert_eq!(machine.with(machine.data.copy()).trust(), Trust::Old(Sign::Moved));
+        assert_eq!(machine.trust(), trust);
     }
 }
 
