@@ -61,8 +61,7 @@ pub(super) enum Noted {
 
 /// Where notes are kept: with the user's other state, or beside the key for one who has no home.
 fn folders(global: &Global) -> impl Iterator<Item = PathBuf> {
-    let named = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-    let state = named.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    let state = marrowgate_disk::user_state_folder();
     let beside_key = global.key.as_ref().map(|key| key.with_added_extension("unresolved"));
     state.map(|state| state.join("marrowgate/unresolved")).into_iter().chain(beside_key)
 }
