@@ -232,7 +232,7 @@ pub struct Counters {
     pub fetched_batches: u64,
     /// Blocks that had to be asked for.
     pub fetched_blocks: u64,
-    /// CheckpointList written.
+    /// Checkpoints written.
     pub checkpoints: u64,
     /// State syncs finished.
     pub state_syncs: u64,
