@@ -83,12 +83,17 @@ pub struct Outcome {
     /// The fee paid so far.
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,
+    /// Present and true if this comes from an old receipt that nothing but a checksum, or too few
+    /// producers, vouch for. The binary encoding leaves it out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[borsh(skip)]
+    pub unverified: bool,
 }
 
 impl Outcome {
     /// That of a transaction that no block has charged.
     pub fn unpaid(id: TxId, status: TxStatus, r#final: bool) -> Self {
-        Self { id, status, r#final, units: Units::ZERO, fee: Amount::ZERO }
+        Self { id, status, r#final, units: Units::ZERO, fee: Amount::ZERO, unverified: false }
     }
 
     /// Whether it has ended in a block that has reached `level`.
@@ -145,6 +150,10 @@ pub struct TransactionInfo {
     /// The fee paid so far.
     #[schema(value_type = schema::Amount)]
     pub fee: Amount,
+    /// Present and true if this comes from an old receipt that nothing but a checksum, or too few
+    /// producers, vouch for. The transaction itself is proved by its block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unverified: bool,
     /// The part of the prepaid fee that was returned when it ended.
     #[schema(value_type = schema::Amount)]
     pub refund: Amount,
@@ -189,7 +198,7 @@ pub struct StopCount {
 impl TransactionInfo {
     /// A status at `height` that tells no more than `outcome`.
     pub fn bare(outcome: Outcome, sender: Address, nonce: Nonce, height: Height) -> Self {
-        let Outcome { id, status, r#final, units, fee } = outcome;
+        let Outcome { id, status, r#final, units, fee, unverified } = outcome;
         Self {
             id,
             height,
@@ -199,6 +208,7 @@ impl TransactionInfo {
             nonce,
             units,
             fee,
+            unverified,
             refund: Amount::ZERO,
             started_height: None,
             ended_height: None,
@@ -227,8 +237,8 @@ impl TransactionInfo {
 
     /// The short form.
     pub fn outcome(&self) -> Outcome {
-        let Self { id, status, r#final, units, fee, .. } = *self;
-        Outcome { id, status, r#final, units, fee }
+        let Self { id, status, r#final, units, fee, unverified, .. } = *self;
+        Outcome { id, status, r#final, units, fee, unverified }
     }
 }
 

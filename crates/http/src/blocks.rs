@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::response::IntoResponse;
-use marrowgate_api::{BlockInfo, BlockOutcomes, BlockSummary, ErrorCode, Level, RawBlock};
+use marrowgate_api::{BlockInfo, BlockOutcomes, BlockSummary, ErrorCode, Level, Outcome, RawBlock};
 use marrowgate_index::{BlockGuard, Snapshot, summarize};
+use marrowgate_ledger::Receipt;
 use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height, ProducerId, Round};
 
@@ -178,6 +179,17 @@ pub(super) fn records(block: &Summary) -> usize {
     block.outcome.receipts.len() + block.outcome.repeats.len()
 }
 
+/// The changes of status among some of `block`'s receipts, each marked if those are unverified.
+pub(super) fn marked_changes(
+    block: &Summary,
+    receipts: &[Receipt],
+    is_final: bool,
+) -> Vec<Outcome> {
+    let mut changes = describe::changes(receipts, is_final);
+    changes.iter_mut().for_each(|change| change.unverified = block.is_unverified);
+    changes
+}
+
 /// A `range` of a block's receipts, which come first, and its repeats.
 ///
 /// Telling a nonce's loser from a copy takes earlier blocks, which not every node has. So a repeat
@@ -194,7 +206,7 @@ pub(super) fn some_outcomes(
         block: summarize(block),
         producer: block.block.producer,
         continuations: if start == 0 { block.block.continuations.clone() } else { Vec::new() },
-        outcomes: describe::changes(receipts, is_final),
+        outcomes: marked_changes(block, receipts, is_final),
         repeats: repeats.iter().map(|repeat| repeat.id).collect(),
     }
 }

@@ -26,7 +26,14 @@ pub(super) fn outcome(receipt: &Receipt, block_is_final: bool) -> api::Outcome {
         Status::Failed(_) => api::TxStatus::Failed,
     };
     let r#final = block_is_final && status.has_ended();
-    api::Outcome { id: receipt.id, status, r#final, units: receipt.units, fee: receipt.fee }
+    api::Outcome {
+        id: receipt.id,
+        status,
+        r#final,
+        units: receipt.units,
+        fee: receipt.fee,
+        unverified: false,
+    }
 }
 
 pub(super) fn failure(failure: &Failure, step: Option<u64>) -> api::Failure {

@@ -207,7 +207,7 @@ impl Chosen {
         let all = &block.outcome;
         for position in positions {
             match all.receipts.get(position..=position) {
-                Some(receipt) => outcomes.extend(describe::changes(receipt, true)),
+                Some(receipt) => outcomes.extend(blocks::marked_changes(block, receipt, true)),
                 None => repeats.push(all.repeats[position - all.receipts.len()].id),
             }
         }

@@ -44,8 +44,7 @@ impl Retries {
 fn give_up(api: &Api, height: Height) -> Refused {
     if api.node.blocks().store.is_held_back(height) {
         let cause = format!(
-            "the node holds block {height} back until it has proved a correction to it, which needs \
-             a peer's copy or room on its disk to run the chain again"
+            "the node's copy of block {height} had to be corrected, and it is waiting for a peer's"
         );
         return freshness::not_ready(&cause).into();
     }

@@ -26,7 +26,9 @@ pub(super) async fn signed(api: App, Path(id): Path<TxId>) -> Reply {
 fn logged(api: &Api, snapshot: &Snapshot, id: TxId) -> Reply<Transaction> {
     let held: Option<Height> = match snapshot.find(id)? {
         Found::Open(receipt) => receipt.call().map(|call| call.held),
-        Found::Ended { receipt, height } => Some(receipt.call().map_or(height, |call| call.held)),
+        Found::Ended { receipt, height, .. } => {
+            Some(receipt.call().map_or(height, |call| call.held))
+        }
         Found::Lost { height, .. } => Some(height),
         Found::Forgotten => None,
         Found::Nothing => {

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::{Kind, Outcome, Receipt, State};
 use marrowgate_replica::{Branch, Summary, Tip};
-use marrowgate_types::{BlockRef, ChainId, Height, Nonce, TxId};
+use marrowgate_types::{BlockRef, ChainId, Height, Nonce, Ranges, TxId};
 
-use super::gaps::Gaps;
 use super::index::{Index, Key, Keys};
 use super::recent::Recent;
 use super::snapshot::{Shared, Snapshot, summarize};
@@ -46,7 +45,7 @@ pub(super) struct Indexer {
     /// Every block up to here is final as well.
     settled: Height,
     /// The exceptions, and the height from which to look for them next, downward.
-    gaps: Gaps,
+    gaps: Ranges,
     next_probe: Height,
     /// Consecutive blocks that end at `top`, and include all those above `settled`.
     recent: Recent,
@@ -173,7 +172,8 @@ impl Indexer {
     fn close_gaps(&mut self) -> Result<bool, IndexError> {
         let (blocks, oldest) = (self.shared.blocks.clone(), self.shared.blocks.oldest());
         let from = if self.next_probe < oldest { self.settled } else { self.next_probe };
-        let missing = self.gaps.downward(from).take_while(|&height| height >= oldest);
+        let missing = self.gaps.clone().within(&(oldest.0..=from.0).into());
+        let missing = missing.iter().rev().map(Height);
         let missing: Vec<_> = missing.take(GAP_PROBES).collect();
         let (mut records, mut is_last) = (0, missing.len() < GAP_PROBES);
         for height in missing {
@@ -186,7 +186,7 @@ impl Indexer {
                 && let Some(block) = blocks.summary(height)?
             {
                 records += block.outcome.receipts.len() + GAP_RECORDS / BLOCKS_PER_CALL;
-                self.gaps.remove(height);
+                self.gaps.set(height.0, false);
                 self.index.add_block(height, block.outcome);
                 self.maintain()?;
             }
@@ -222,7 +222,7 @@ impl Indexer {
     fn push(&mut self, block: Summary) {
         let summary = summarize(&block);
         self.top = summary.height;
-        self.gaps.remove(self.top);
+        self.gaps.set(self.top.0, false);
         self.index.add_block(self.top, block.outcome.clone());
         if self.open_calls_known {
             let mut open = self.shared.open_calls.write();

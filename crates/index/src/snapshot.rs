@@ -10,11 +10,10 @@ use std::sync::Arc;
 use marrowgate_api::{BlockSummary, Level};
 use marrowgate_ledger::{Receipt, Repeat};
 use marrowgate_replica::{Branch, Summary, Tip};
-use marrowgate_types::{Address, Height, Nonce, TxId};
+use marrowgate_types::{Address, Height, Nonce, Ranges, TxId};
 use parking_lot::RwLock;
 
 use super::cache::BlockCache;
-use super::gaps::Gaps;
 use super::index::{Hints, Key, Location};
 use super::indexer::nonces_used;
 use super::permit::{BlockGuard, LARGE_BYTES, ReadPermit, heap_bytes};
@@ -43,14 +42,21 @@ impl Shared {
 pub enum Found {
     /// It waits or runs.
     Open(Receipt),
-    /// It ended in the block at `height`.
-    Ended { receipt: Receipt, height: Height },
+    /// It ended in the block at `height`, whose receipts may be [unverified](Summary::is_unverified).
+    Ended { receipt: Receipt, height: Height, is_unverified: bool },
     /// The block at `height` was the first to hold it, after `winner` had used its nonce.
     Lost { repeat: Repeat, height: Height, winner: TxId },
     /// A block holds it, but its outcome lies in one that this node lacks.
     Forgotten,
     /// No block that this node has holds it.
     Nothing,
+}
+
+/// A receipt, and the block that has it.
+struct Located {
+    receipt: Receipt,
+    height: Height,
+    is_unverified: bool,
 }
 
 /// The chain and its index at one moment. Every answer from one snapshot agrees with the others.
@@ -62,7 +68,8 @@ pub struct Snapshot {
     /// Which history they belong to. A cache that outlasts a snapshot must be keyed by this.
     pub branch: Branch,
     pub(super) recent: Recent,
-    pub(super) gaps: Gaps,
+    /// The final blocks that the index lacks: skipped by a state sync, damaged, or dropped as too old.
+    pub(super) gaps: Ranges,
     pub(super) hints: Hints,
     pub(super) shared: Arc<Shared>,
 }
@@ -93,7 +100,7 @@ impl Snapshot {
 
     /// The first block from which the index lacks none.
     pub fn first_height(&self) -> Height {
-        self.gaps.end().max(self.shared.blocks.oldest())
+        Height(self.gaps.last().map_or(1, |last| last + 1)).max(self.shared.blocks.oldest())
     }
 
     /// A block that is not final yet or has just become so, without reading the disk.
@@ -121,7 +128,7 @@ impl Snapshot {
         let is_ours = |block: &Summary| hash.is_none_or(|hash| hash == block.reference.hash);
         let block = self.shared.blocks.summary(height)?.filter(is_ours).map(Arc::new);
         // To pass over a block that has been damaged would deny what it did.
-        let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height);
+        let is_kept = || height >= self.shared.blocks.oldest() && !self.gaps.contains(height.0);
         if block.is_none() && self.is_final(height) && is_kept() {
             return self.recall(height);
         }
@@ -153,7 +160,7 @@ impl Snapshot {
             return Ok(Found::Open(call));
         }
         match self.latest_receipt(Key::Receipt(id), |receipt| receipt.id == id)? {
-            Some((receipt, height)) => self.resolve(receipt, height),
+            Some(located) => self.resolve(located),
             None => self.first_repeat(id),
         }
     }
@@ -167,7 +174,7 @@ impl Snapshot {
             return Ok(Found::Open(call));
         }
         self.nonce_receipt(sender, nonce)?
-            .map_or(Ok(Found::Forgotten), |(receipt, height)| self.resolve(receipt, height))
+            .map_or(Ok(Found::Forgotten), |located| self.resolve(located))
     }
 
     /// The id of the transaction that used a nonce, if this node can name it.
@@ -180,7 +187,7 @@ impl Snapshot {
         let since =
             |receipt: Receipt, height| (receipt.id, receipt.call().map_or(height, |it| it.held));
         Ok(match self.nonce_receipt(sender, nonce)? {
-            Some((receipt, height)) => Some(since(receipt, height)),
+            Some(Located { receipt, height, .. }) => Some(since(receipt, height)),
             None => {
                 let open = self.confirmed.state.open_receipt(sender, nonce)?;
                 open.map(|call| since(call, Height::ZERO))
@@ -189,19 +196,19 @@ impl Snapshot {
     }
 
     fn lacks_none(&self, first: Height, last: Height) -> bool {
-        first >= self.shared.blocks.oldest() && self.gaps.downward(last).next() < Some(first)
+        first >= self.shared.blocks.oldest() && !self.gaps.overlaps(first.0..=last.0)
     }
 
     /// A receipt of an open call is only as new as its block, so the state has the last word.
-    fn resolve(&self, receipt: Receipt, height: Height) -> Result<Found> {
+    fn resolve(&self, Located { receipt, height, is_unverified }: Located) -> Result<Found> {
         if receipt.ended() {
-            return Ok(Found::Ended { receipt, height });
+            return Ok(Found::Ended { receipt, height, is_unverified });
         }
         let open = self.confirmed.state.open_receipt(receipt.sender, receipt.nonce)?;
         Ok(open.map_or(Found::Forgotten, Found::Open))
     }
 
-    fn nonce_receipt(&self, sender: Address, nonce: Nonce) -> Result<Option<(Receipt, Height)>> {
+    fn nonce_receipt(&self, sender: Address, nonce: Nonce) -> Result<Option<Located>> {
         self.latest_receipt(Key::Nonce(sender, nonce), |receipt| {
             receipt.sender == sender && nonces_used(receipt).any(|used| used == nonce)
         })
@@ -211,14 +218,14 @@ impl Snapshot {
         &self,
         key: Key,
         is_it: impl Fn(&Receipt) -> bool,
-    ) -> Result<Option<(Receipt, Height)>> {
+    ) -> Result<Option<Located>> {
         // A gap is closed out of order. Only a receipt that ends a transaction is sure to be its last.
         let mut open = None;
         for place in self.hints.find(key) {
             let Location { height, ordinal } = place?;
-            match self.receipt(height, ordinal)?.filter(&is_it) {
-                Some(receipt) if receipt.ended() => return Ok(Some((receipt, height))),
-                Some(receipt) => _ = open.get_or_insert((receipt, height)),
+            match self.receipt(height, ordinal)?.filter(|it| is_it(&it.receipt)) {
+                Some(found) if found.receipt.ended() => return Ok(Some(found)),
+                Some(found) => _ = open.get_or_insert(found),
                 None => {}
             }
         }
@@ -226,16 +233,19 @@ impl Snapshot {
     }
 
     /// A receipt of this chain's block at `height`. A large block is not decoded for the sake of one.
-    fn receipt(&self, height: Height, ordinal: usize) -> Result<Option<Receipt>> {
+    fn receipt(&self, height: Height, ordinal: usize) -> Result<Option<Located>> {
         let ours = self.recent(height).map(|block| block.hash);
         if self.is_in_range(height)
             && self.shared.cache.should_read_alone((height, ours))
             && let Some((hash, receipt)) = self.shared.blocks.receipt(height, ordinal)?
             && ours.is_none_or(|ours| ours == hash)
         {
-            return Ok(receipt);
+            return Ok(receipt.map(|receipt| Located { receipt, height, is_unverified: false }));
         }
-        Ok(self.block(height)?.and_then(|block| block.outcome.receipts.get(ordinal).cloned()))
+        Ok(self.block(height)?.and_then(|block| {
+            let receipt = block.outcome.receipts.get(ordinal)?.clone();
+            Some(Located { receipt, height, is_unverified: block.is_unverified })
+        }))
     }
 
     fn is_in_range(&self, height: Height) -> bool {

@@ -148,7 +148,8 @@ impl World {
         });
         let (reference, outcome) = (block.reference(state.root()), Arc::new(outcome));
         self.chain.push((Tip { block: reference, state, certificate: None }, outcome.clone()));
-        let summary = Summary { reference, block, outcome, certificate: None };
+        let summary =
+            Summary { reference, block, outcome, certificate: None, is_unverified: false };
         self.log.0.lock().0.insert(reference.height, summary);
     }
 
@@ -228,7 +229,10 @@ impl World {
                 if let Some(call) = self.tip().state.open_call(FAUCET, receipt.nonce).unwrap() {
                     found.insert(receipt.id, Found::Open(call.receipt));
                 } else if is_held && receipt.ended() {
-                    found.insert(receipt.id, Found::Ended { receipt: receipt.clone(), height });
+                    found.insert(
+                        receipt.id,
+                        Found::Ended { receipt: receipt.clone(), height, is_unverified: false },
+                    );
                 } else if is_held {
                     found.insert(receipt.id, Found::Forgotten);
                 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use marrowgate_state::Options;
+use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Genesis, SecretKey, Timestamp};
+use marrowgate_types::{Epochs, Genesis, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Endpoint;
+use crate::{Endpoint, archive};
 
 /// Part of the archive's format.
 const SEGMENT_BLOCKS: u64 = 64;
@@ -63,6 +64,21 @@ impl Config {
             has_started: self.has_started,
             trust_disk: self.trust_disk,
             recognise_copies: self.settings.recognise_copies,
+        }
+    }
+
+    /// What the node keeps of history.
+    pub fn archive_options(&self) -> archive::Options {
+        let (committee, settings) =
+            (Epochs::new(&self.genesis).committee().clone(), &self.settings);
+        archive::Options {
+            me: committee.id_of(self.key.address()),
+            committee,
+            is_archive: settings.archive == Some(true),
+            segment_blocks: self.segment_blocks,
+            window: settings
+                .keep_blocks
+                .map_or(Window::Bytes(settings.window_bytes), Window::Blocks),
         }
     }
 

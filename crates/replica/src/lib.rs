@@ -21,7 +21,7 @@
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
-mod archive;
+pub mod archive;
 mod batches;
 mod catch_up;
 mod chain;
@@ -52,8 +52,8 @@ mod vitals;
 mod vouching;
 
 pub use archive::{
-    BlockStore, Fetch, Holding, Incomplete, Item, Lookup, Need, Seal, Supply, Talk, complete_copy,
-    has_pieces,
+    BlockStore, Fetch, Holding, Holdings, Incomplete, Item, Lookup, Need, Report as HistoryReport,
+    Seal, Supply, Talk, complete_copy, has_pieces,
 };
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};

@@ -126,12 +126,8 @@ pub struct Status {
     pub leads_to_archive: bool,
     /// Whether it is a producer that has yet to get its share of history back.
     pub is_rebuilding: bool,
-    /// Where the blocks on its own disk begin, behind its log too.
-    pub first_held: Height,
-    /// How many of the chain's first segments may have been deleted for good under disk format 1.
-    pub forgone_below: u64,
-    /// The first segment that it knows to have a seal. No later one was deleted in that way.
-    pub first_sealed: Option<u64>,
+    /// The history that it holds.
+    pub holdings: crate::Holdings,
     /// Whether it is a producer that is about to go on from an old or empty disk.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.

@@ -75,7 +75,7 @@ pub(crate) fn recover(
     if saved.is_none() && log.is_partial() {
         return Err(unread());
     }
-    let blocks = BlockStore::open(disk, log.clone(), config)?;
+    let blocks = BlockStore::open(disk, log.clone(), &config.archive_options())?;
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
     let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };

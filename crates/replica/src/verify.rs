@@ -72,6 +72,7 @@ impl Verifier {
                     status.path.len().max(status.outlet.len()) <= MAX_DEPTH,
                     "a path is too long",
                 )?;
+                require(status.holdings.is_within_limits(), "too many ranges of history")?;
                 short(&status.endpoint)?;
             }
             Message::Batches(batches) => {

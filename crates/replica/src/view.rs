@@ -43,8 +43,8 @@ pub struct View {
     pub doubts_time: bool,
     /// Whether it is a follower that has for a while met only nodes that are full.
     pub lacks_place: bool,
-    /// Whether it is a producer that has yet to get its share of history back.
-    pub is_rebuilding: bool,
+    /// What it holds and lacks of the chain's history.
+    pub history: crate::HistoryReport,
     /// Its id, if it is a producer.
     pub producer: Option<ProducerId>,
     /// Whether its votes are reaching the latest blocks, and count in full.
@@ -246,16 +246,6 @@ pub struct Counters {
     pub held_batch_bytes: u64,
     /// The heaviest block that the producers can run in time, as far as a producer knows.
     pub capacity_units: u64,
-    /// The segments of history of which this node lacks its share.
-    pub lacking_segments: u64,
-    /// Beside those, the segments that it lacks because disk format 1 left too few copies to seal.
-    pub forgone_segments: u64,
-    /// The first block that is known to have a seal, or 0.
-    pub sealed_blocks_from: u64,
-    /// Where the blocks on another producer's disk begin, if that is before this node's. Otherwise 0.
-    pub older_blocks_from: u64,
-    /// Those of which it does not know every piece to be held.
-    pub unshared_segments: u64,
     /// The encoded size of the transactions that have yet to be sealed or forwarded.
     pub outbox_bytes: u64,
 }

@@ -32,8 +32,8 @@ impl From<DiskError> for StoreError {
 pub enum LogError {
     #[error(transparent)]
     Disk(#[from] DiskError),
-    #[error("a bit of block {0} was corrected, and disk format 1 has nothing to check that by")]
-    Doubtful(Height),
+    #[error("nothing but a checksum vouches for this copy of the receipts of block {0}")]
+    Unverified(Height),
 }
 
 impl LogError {

@@ -1,8 +1,6 @@
 //! The producers of one epoch, and how many of them make each quorum.
 
-use std::sync::Arc;
-
-use crate::{Address, BlockRef, ChainId, Genesis, Params, Phase, Producer, ProducerId};
+use crate::{Address, ChainId, Genesis, Params, Phase, Producer, ProducerId};
 
 /// Everything needed to check a vote or a certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -11,27 +9,6 @@ pub struct Committee {
     keys: Vec<Address>,
     names: Vec<String>,
     final_quorum: usize,
-}
-
-/// The one source of committees. No seat changes yet, so every block has that of the genesis.
-#[derive(Debug, Clone)]
-pub struct Seats(Arc<Committee>);
-
-impl Seats {
-    /// The seats of the chain that starts at `genesis`.
-    pub fn new(genesis: &Genesis) -> Self {
-        Self(Arc::new(Committee::new(genesis)))
-    }
-
-    /// The producers whose votes count for `block`. Every certificate is checked against these.
-    pub fn of(&self, _block: &BlockRef) -> &Arc<Committee> {
-        &self.0
-    }
-
-    /// The producers who vote on the next block, and so must be linked.
-    pub fn latest(&self) -> &Arc<Committee> {
-        &self.0
-    }
 }
 
 pub(crate) fn majority(producers: usize) -> usize {

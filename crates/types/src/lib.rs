@@ -15,6 +15,7 @@ mod hash;
 pub mod json_number;
 mod lanes;
 mod numbers;
+mod ranges;
 mod signature;
 mod transaction;
 mod vote;
@@ -23,7 +24,7 @@ pub use address::{Address, ParseAddressError};
 pub use amount::{Amount, MAX_DECIMALS, ParseAmountError};
 pub use batch::{Batch, BatchKind};
 pub use block::{Block, BlockRef, Continuation, MAX_EXTENSIONS, Rules};
-pub use committee::{Committee, Seats};
+pub use committee::Committee;
 pub use epoch::{Epoch, Epochs, Handover, SharedEpochs, Slots};
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
@@ -32,6 +33,7 @@ pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
     ProducerId, Round, Timestamp, Units,
 };
+pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{
     Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_METHOD_BYTES,

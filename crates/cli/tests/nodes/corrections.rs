@@ -2,10 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use marrowgate_client::api::ErrorCode;
-use marrowgate_types::{Amount, Height, TxId};
+use marrowgate_types::{Amount, TxId};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -22,7 +20,6 @@ const LIKE_ONE_BIT: u128 = 0xdb71_0641;
 struct Paid {
     id: TxId,
     fee: Amount,
-    ended_height: Height,
 }
 
 impl Paid {
@@ -48,32 +45,32 @@ fn chain_of(devnet: &Path, node: usize) -> PathBuf {
     devnet.join(format!("node{node}/data/chain"))
 }
 
-/// Flips these `bits` of a fee on the `damaged` nodes, and demands that node 0 serves no other fee
-/// than the right one.
-fn assert_fee_outlasts(bits: u128, damaged: &[usize]) {
+/// Flips these `bits` of a fee on the `damaged` nodes, and gives the first fee that node 0 then
+/// serves, and whether that is marked as unverified.
+fn served_after(bits: u128, damaged: &[usize]) -> (Amount, bool) {
     let paid = Paid::first();
     let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
         damaged.iter().for_each(|&node| paid.damage(&chain_of(dir, node), bits));
     });
     let client = client(devnet.node(0).api());
     let served = until("the receipt", || block_on(client.transaction(paid.id)).ok()?);
-    assert_eq!(served.fee, paid.fee);
     assert!(devnet.node(0).log().contains("corrected a flipped bit"));
+    (served.fee, served.unverified)
 }
 
 #[test]
 fn wide_damage_that_passes_for_one_bit_is_mended_from_the_peers() {
-    assert_fee_outlasts(LIKE_ONE_BIT, &[0]);
+    assert_eq!(served_after(LIKE_ONE_BIT, &[0]), (Paid::first().fee, false));
 }
 
 #[test]
-fn a_flipped_bit_is_corrected_where_no_peer_has_a_better_copy() {
-    assert_fee_outlasts(1, &[0, 1, 2, 3]);
+fn a_flipped_bit_is_corrected_and_marked_where_no_peer_has_a_better_copy() {
+    assert_eq!(served_after(1, &[0, 1, 2, 3]), (Paid::first().fee, true));
 }
 
 #[test]
-fn wide_damage_that_passes_for_one_bit_is_mended_by_a_rerun_where_no_peer_has_a_better_copy() {
-    assert_fee_outlasts(LIKE_ONE_BIT, &[0, 1, 2, 3]);
+fn wide_damage_that_passes_for_one_bit_is_marked_where_no_peer_has_a_better_copy() {
+    assert!(served_after(LIKE_ONE_BIT, &[0, 1, 2, 3]).1);
 }
 
 #[test]
@@ -83,23 +80,4 @@ fn a_segment_is_shared_out_though_every_copy_has_a_flipped_bit() {
     });
     let seal = chain_of(scratch.path(), 0).join("shared-000000000");
     until("its seal", || seal.try_exists().unwrap().then_some(()));
-}
-
-#[test]
-fn a_block_whose_correction_cannot_be_proved_yet_is_not_called_gone() {
-    let paid = Paid::first();
-    let (_scratch, devnet) = start_changed_copy(FOLDER, |dir| {
-        for chain in (0..4).map(|node| chain_of(dir, node)) {
-            paid.damage(&chain, 1);
-            // No second state can be made, as on a tight disk.
-            fs::create_dir(chain.join("doubts-state-manifest.partial")).unwrap();
-        }
-    });
-    let client = client(devnet.node(0).api()).with_patience(Duration::ZERO);
-    until("the rerun to fail", || {
-        devnet.node(0).log().contains("running the old chain again has failed").then_some(())
-    });
-    let refusal = block_on(client.block(paid.ended_height)).unwrap_err();
-    assert_eq!(refusal.code(), Some(ErrorCode::NotReady), "{refusal}");
-    assert!(refusal.to_string().contains("proved a correction"), "{refusal}");
 }

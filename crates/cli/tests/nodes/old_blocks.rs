@@ -25,8 +25,6 @@ fn one_copy_is_enough_for_producers_that_were_started_once_before_their_operator
     }
     for node in &nodes[1..] {
         node.wipe().unwrap();
-        // No second state can be made, so nothing is salvaged.
-        fs::create_dir_all(node.home().join("data/chain/salvage-state-manifest.partial")).unwrap();
     }
     devnet.start_all().unwrap();
     for node in &nodes[1..] {

@@ -13,12 +13,11 @@ use marrowgate_disk::Disk;
 use marrowgate_ledger::{Landing, Ledger, Outcome, State};
 use marrowgate_replica::{BlockStore, LoggedBlock, Lookup};
 use marrowgate_state::{Options, Store, Tree, Value};
-use marrowgate_types::{BlockRef, Genesis, Height, encode};
+use marrowgate_types::{BlockRef, Genesis, Height, Ranges, encode};
 use parking_lot::Mutex;
 
 use super::entries::{Statements, changes, landed, payment_key};
 use crate::IndexError;
-use crate::gaps::Gaps;
 use crate::index::{Index, Key, Location};
 
 /// The key in the tree of payments under which the last block is. No account's key is so short. It
@@ -157,7 +156,7 @@ impl Replayer {
         self.note_payments(height, &outcome)?;
         self.index.add_block(height, keys);
         (self.tip, self.state, self.is_checked) = (logged.reference, state, true);
-        self.index.maintain(height, &Gaps::default(), Height(1))?;
+        self.index.maintain(height, &Ranges::default(), Height(1))?;
         if self.ledger.store().dirty_bytes() >= DIRTY_BYTES || height.0.is_multiple_of(SAVE_BLOCKS)
         {
             self.save()?;

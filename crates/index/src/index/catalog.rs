@@ -10,12 +10,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use marrowgate_disk::{Disk, DiskError, Format, load_record, save_record};
-use marrowgate_types::{ChainId, Height, encode};
+use marrowgate_types::{ChainId, Height, Ranges, encode};
 use parking_lot::Mutex;
 
 use super::part::{Part, Salt};
 use super::run::{Entry, Label, Run};
-use crate::gaps::Gaps;
 
 const NAME: &str = "catalog";
 const FORMAT: Format = Format { magic: *b"mgic", version: 4 };
@@ -31,7 +30,7 @@ struct Listing {
     /// Every block up to this height is final, and its entries are in the runs.
     settled: Height,
     /// The exceptions.
-    gaps: Gaps,
+    gaps: Ranges,
     labels: Vec<Label>,
 }
 
@@ -50,7 +49,7 @@ impl Catalog {
     pub(super) fn open(
         disk: Arc<dyn Disk>,
         chain: ChainId,
-    ) -> Result<(Self, Height, Gaps), DiskError> {
+    ) -> Result<(Self, Height, Ranges), DiskError> {
         // Another version's index is made again, as a lost one is.
         let saved = match load_record(&*disk, NAME, FORMAT) {
             Err(DiskError::Version { .. }) => None,
@@ -66,7 +65,7 @@ impl Catalog {
                     chain,
                     salt,
                     settled: Height::ZERO,
-                    gaps: Gaps::default(),
+                    gaps: Ranges::default(),
                     labels: Vec::new(),
                 }
             });
@@ -101,7 +100,7 @@ impl Catalog {
     pub(super) fn add(
         &self,
         parts: &[Part],
-        covered: (Height, Gaps),
+        covered: (Height, Ranges),
         floor: u64,
     ) -> Result<(), DiskError> {
         let lowest = parts.iter().map(|part| part.height.0).min();
@@ -164,7 +163,7 @@ impl Catalog {
 
     fn change(
         &self,
-        covered: Option<(Height, Gaps)>,
+        covered: Option<(Height, Ranges)>,
         edit: impl FnOnce(&mut Vec<Run>),
     ) -> Result<(), DiskError> {
         let mut listing = self.listing.lock();

@@ -17,13 +17,12 @@ use std::thread::{self, JoinHandle};
 
 use itertools::Itertools;
 use marrowgate_disk::{Disk, DiskError};
-use marrowgate_types::{Address, ChainId, Height, Nonce, TxId};
+use marrowgate_types::{Address, ChainId, Height, Nonce, Ranges, TxId};
 
 use self::catalog::Catalog;
 pub(super) use self::part::Keys;
 use self::part::{Part, Salt};
 use self::run::Run;
-use super::gaps::Gaps;
 
 /// The entries in memory become a run at this many (2 MiB), or after this many blocks, which
 /// bounds what a restart reads again.
@@ -85,7 +84,7 @@ impl Index {
     pub(super) fn open(
         disk: Arc<dyn Disk>,
         chain: ChainId,
-    ) -> Result<(Self, Height, Gaps), DiskError> {
+    ) -> Result<(Self, Height, Ranges), DiskError> {
         let (catalog, settled, gaps) = Catalog::open(disk, chain)?;
         let (catalog, (memory, entries_in_memory, blocks_in_memory, flushing, merging)) =
             (Arc::new(catalog), Default::default());
@@ -114,7 +113,7 @@ impl Index {
     pub(super) fn maintain(
         &mut self,
         settled: Height,
-        gaps: &Gaps,
+        gaps: &Ranges,
         oldest: Height,
     ) -> Result<(), DiskError> {
         let full = self.entries_in_memory >= FLUSH_ENTRIES || self.blocks_in_memory >= FLUSH_BLOCKS;
@@ -142,7 +141,7 @@ impl Index {
     /// Makes every hint durable, in an index that has no gaps and drops nothing.
     pub(super) fn flush(&mut self, settled: Height) -> Result<(), DiskError> {
         self.blocks_in_memory = FLUSH_BLOCKS;
-        self.maintain(settled, &Gaps::default(), Height(1))?;
+        self.maintain(settled, &Ranges::default(), Height(1))?;
         self.flushing.take().map_or(Ok(()), |(_, job)| finish(job))
     }
 

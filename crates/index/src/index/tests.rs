@@ -22,7 +22,7 @@ fn extend(index: &mut Index, after: u64, last: u64, keep: u64) -> Result<(), Dis
             Height(height),
             (0..KEYS_PER_BLOCK).map(|n| (key(height, n), n)).collect_vec(),
         );
-        index.maintain(Height(height), &Gaps::default(), Height(height.saturating_sub(keep)))?;
+        index.maintain(Height(height), &Ranges::default(), Height(height.saturating_sub(keep)))?;
     }
     Ok(())
 }

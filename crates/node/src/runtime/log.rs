@@ -1,10 +1,10 @@
-//! Telling the operator when the chain stands still, and nothing while all is well.
+//! Telling the operator when the chain stands still or old blocks are missing, and nothing while all is well.
 
 use std::time::{Duration, Instant};
 
 use marrowgate_http::{NO_PLACE, early_start};
 use marrowgate_replica::{Relation, Tip, Update, View};
-use marrowgate_types::Height;
+use marrowgate_types::{Height, Ranges};
 
 use crate::now;
 
@@ -12,12 +12,15 @@ use crate::now;
 const PATIENT_SLOTS: u32 = 5;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const REMINDER_GAP: Duration = Duration::from_secs(30);
+const MISSING_REMINDER_GAP: Duration = Duration::from_secs(3_600);
 
 /// Watches the views go by.
 pub(super) struct Narrator {
     confirmed: Progress,
     finalized: Progress,
     last_warning: Option<Instant>,
+    /// The old blocks that no holder has, and when to say so next.
+    missing: (Ranges, Instant),
 }
 
 struct Progress {
@@ -38,7 +41,8 @@ impl Progress {
 impl Narrator {
     pub(super) fn new() -> Self {
         let progress = || Progress { height: Height::ZERO, since: Instant::now() };
-        Self { confirmed: progress(), finalized: progress(), last_warning: None }
+        let missing = (Ranges::default(), Instant::now());
+        Self { confirmed: progress(), finalized: progress(), last_warning: None, missing }
     }
 
     pub(super) fn observe(&mut self, view: &View, updates: &[Update]) {
@@ -58,6 +62,21 @@ impl Narrator {
             }
         }
         self.warn_of_waits(view);
+        self.warn_of_missing_blocks(view);
+    }
+
+    fn warn_of_missing_blocks(&mut self, view: &View) {
+        let (missing, due) = &mut self.missing;
+        if *missing != view.history.missing {
+            (*missing, *due) = (view.history.missing.clone(), Instant::now() + LEAST_PATIENCE);
+        } else if !missing.is_empty() && *due <= Instant::now() {
+            *due += MISSING_REMINDER_GAP;
+            tracing::warn!(
+                "no producer or linked archive can give all of blocks {missing}. If a backup or a \
+                 follower's disk has them, `marrowgate restore` brings them back. If they are gone for \
+                 good, say so with `marrowgate history forget`"
+            );
+        }
     }
 
     fn warn_of_waits(&mut self, view: &View) {

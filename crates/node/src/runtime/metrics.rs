@@ -38,7 +38,7 @@ impl Gauges {
             (
                 "ready",
                 "1 while the node is current and, if it is a producer, has its share of history",
-                (view.activity == Activity::Current && !view.is_rebuilding).into(),
+                (view.activity == Activity::Current && !view.history.is_rebuilding).into(),
             ),
             ("producer", "1 if the node is a producer", view.producer.is_some().into()),
             ("voting", "1 while its votes reach the latest blocks", view.voting.into()),
@@ -63,27 +63,27 @@ impl Gauges {
             (
                 "lacking_segments",
                 "Segments of history that this node has yet to get its share of",
-                counters.lacking_segments,
+                view.history.lacking_segments,
             ),
             (
                 "sealed_blocks_from",
                 "The first block that is known to have a seal, or 0",
-                counters.sealed_blocks_from,
+                view.history.first_sealed.map_or(0, |it| it.0),
             ),
             (
                 "forgone_segments",
-                "Segments that it lacks for good, since too few producers kept them under 0.1.0",
-                counters.forgone_segments,
+                "Segments that it lacks, and that its operator has given up with `history forget`",
+                view.history.forgotten_segments,
             ),
             (
                 "older_blocks_from",
                 "The first block on another producer's disk if this one's begins later, or 0",
-                counters.older_blocks_from,
+                view.history.first_elsewhere.map_or(0, |it| it.0),
             ),
             (
                 "unshared_segments",
                 "Segments kept whole until every piece is held",
-                counters.unshared_segments,
+                view.history.unshared_segments,
             ),
             (
                 "capacity_units",

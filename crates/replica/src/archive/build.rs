@@ -2,7 +2,7 @@
 
 use marrowgate_store::intact;
 use marrowgate_store::packing::{packed_len, unpack};
-use marrowgate_types::{Block, BlockHash, Height, encode};
+use marrowgate_types::{Block, BlockHash, Height, Rules, encode};
 
 use super::code::{STRIPE_BYTES, Seal, Stripe, Table};
 use super::files::{Part, Partial, Stage, scan_whole};
@@ -57,6 +57,8 @@ pub(super) struct Draft {
     /// Less than a stripe.
     unwritten: Vec<u8>,
     last: Option<BlockHash>,
+    /// Whether this node vouches for every receipt so far.
+    pub(super) is_verified: bool,
 }
 
 impl Draft {
@@ -68,7 +70,7 @@ impl Draft {
         }
         let table = Table { segment, ends: Vec::new(), stripes: Vec::new() };
         let output = Output::begin(shelf, segment, parts)?;
-        Ok(Self { output, table, unwritten: Vec::new(), last: None })
+        Ok(Self { output, table, unwritten: Vec::new(), last: None, is_verified: true })
     }
 
     /// How many blocks have been added.
@@ -109,14 +111,14 @@ impl Draft {
             }
             let read = store.log.packed(height, |bytes| self.extend(shelf, bytes));
             let read = match read {
-                Err(LogError::Doubtful(_)) => {
-                    shelf.doubt(segment);
+                Err(LogError::Unverified(_)) => {
+                    shelf.note_unverified(segment);
                     None
                 }
                 read => intact(read)?,
             };
             if read.is_none() {
-                shelf.miss(segment);
+                shelf.want(segment, Part::Whole);
             }
             if read.flatten().is_none_or(|block| !self.end_block(&block)) {
                 return self.discard(shelf).map(|()| None);
@@ -136,6 +138,8 @@ impl Draft {
                 let packed: Vec<_> = unread.drain(..len).collect();
                 let block = unpack(shelf.chain, &packed).ok().map(|it| it.block);
                 let block = block.filter(|it| heights.next() == Some(it.height.0));
+                // The lost table may have said that receipts of disk format 1 are unverified.
+                self.is_verified &= block.as_ref().is_none_or(|it| it.rules > Rules::FIRST);
                 is_sound = self
                     .extend(shelf, &packed)
                     .map(|()| block.is_some_and(|it| self.end_block(&it)));
@@ -146,15 +150,18 @@ impl Draft {
 
     /// Keeps the files, unless a seal says otherwise of the segment.
     pub(super) fn finish(self, shelf: &Shelf) -> Result<(), LogError> {
-        let Self { mut output, mut table, unwritten, .. } = self;
+        let Self { mut output, mut table, unwritten, is_verified, .. } = self;
         if !unwritten.is_empty() {
             table.stripes.push(output.append(shelf, &unwritten)?);
         }
         let (seal, stage) = match shelf.own_seal(table.segment) {
             // A whole is made again only after some loss, so it stays until the pieces are counted anew.
-            Some((seal, stage)) if seal.table == table => (seal, stage.min(Stage::Sealed)),
+            Some((seal, stage)) if seal.table == table => {
+                let is_verified_here = seal.is_verified_here || is_verified;
+                (Seal { is_verified_here, ..seal }, stage.min(Stage::Sealed))
+            }
             _ if shelf.sound_stage(table.segment) < Some(Stage::Sealed) => {
-                (Seal { table, signatures: Default::default() }, Stage::Tabled)
+                (Seal::unsigned(table, is_verified), Stage::Tabled)
             }
             _ => return output.discard(shelf),
         };

@@ -37,7 +37,7 @@ pub struct Piece {
 
 /// What a table says of a stripe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stripe {
+pub(super) struct Stripe {
     pub(super) len: u32,
     pub(super) hash: Hash,
     pieces: Hash,
@@ -58,6 +58,20 @@ pub(super) struct Table {
 pub struct Seal {
     pub(super) table: Table,
     pub(super) signatures: BTreeMap<ProducerId, Signature>,
+    /// What the signers vouch for.
+    pub(super) signed: Assurance,
+    /// Whether this node itself vouches for the receipts, whatever the signers do.
+    #[borsh(skip)]
+    pub(super) is_verified_here: bool,
+}
+
+/// How much of a segment a producer vouches for. No hash covers a block's receipts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Assurance {
+    /// It has checked the blocks and their transactions by their hashes. The receipts are *unverified*.
+    Blocks,
+    /// The receipts too: it has run the blocks, or enough producers who have did agree.
+    Receipts,
 }
 
 /// Whether these producers keep pieces of old blocks. If not, each keeps them whole.
@@ -171,24 +185,37 @@ impl Table {
 }
 
 /// What a producer signs: that a segment of the final chain has the table with this digest.
-pub(super) fn statement(chain: ChainId, digest: Hash) -> Statement {
-    Statement::new("marrowgate.segment", chain, &digest)
+pub(super) fn statement(chain: ChainId, digest: Hash, assurance: Assurance) -> Statement {
+    match assurance {
+        Assurance::Receipts => Statement::new("marrowgate.segment", chain, &digest),
+        Assurance::Blocks => Statement::new("marrowgate.segment-blocks", chain, &digest),
+    }
 }
 
 pub(super) fn claim(
     committee: &Committee,
-    digest: Hash,
+    (digest, assurance): (Hash, Assurance),
     (signer, signature): (ProducerId, Signature),
 ) -> Option<Claim> {
-    let statement = statement(committee.chain(), digest);
+    let statement = statement(committee.chain(), digest, assurance);
     Some(Claim { signer: committee.key(signer)?, statement, signature })
 }
 
 impl Seal {
+    /// A table that this node has just made.
+    pub(super) fn unsigned(table: Table, is_verified_here: bool) -> Self {
+        Self { table, signatures: BTreeMap::new(), signed: Assurance::Blocks, is_verified_here }
+    }
+
+    /// What this node knows of the segment, from the signers or by itself.
+    pub(super) fn assurance(&self) -> Assurance {
+        if self.is_verified_here { Assurance::Receipts } else { self.signed }
+    }
+
     /// The signatures to check, if there are enough and all name producers.
     pub(super) fn claims(&self, committee: &Committee) -> Option<Vec<Claim>> {
-        let digest = self.table.digest();
-        let claims = self.signatures.iter().map(|(&id, &it)| claim(committee, digest, (id, it)));
+        let signed = (self.table.digest(), self.signed);
+        let claims = self.signatures.iter().map(|(&id, &it)| claim(committee, signed, (id, it)));
         (self.signatures.len() >= Code::new(committee).vouchers).then(|| claims.collect())?
     }
 }

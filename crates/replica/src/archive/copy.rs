@@ -66,13 +66,13 @@ pub fn complete_copy(
     if last < due {
         return Err(Incomplete::Short { last, due });
     }
-    let store = BlockStore::open(disk, log, config)?;
+    let store = BlockStore::open(disk, log, &config.archive_options())?;
     let shelf = &store.shelf;
     // The newest first, so that each segment's last hash is known from the next.
     for segment in (0..last.0.div_ceil(shelf.segment_blocks)).rev() {
         let ends = Height(*shelf.heights_of(segment).end());
         // The copy has the bytes as they are, so a node that starts on it has the same doubts.
-        shelf.concede(segment);
+        shelf.serve_unverified(segment);
         if let Some(height) = last_lacking(&store, segment, last)? {
             if ends > last {
                 return Err(Incomplete::TooEarly { height, ends });
@@ -98,7 +98,6 @@ pub fn complete_copy(
                 None => {}
             }
         }
-        super::headers::save(&store, segment)?;
         // Others may be restored from older copies, so the blocks stay until the pieces are counted anew.
         if let Some((seal, Stage::Shared)) = shelf.own_seal(segment) {
             shelf.save_seal(&seal, Stage::Sealed)?;
@@ -106,9 +105,7 @@ pub fn complete_copy(
     }
     // A start replays these from the log alone.
     for height in (saved.0 + 1..=last.0).map(Height) {
-        intact(store.log.corrected_block(height))?
-            .flatten()
-            .ok_or(Incomplete::Unreplayable(height))?;
+        intact(store.log.any_block(height))?.flatten().ok_or(Incomplete::Unreplayable(height))?;
     }
     Ok(first..=last)
 }
@@ -136,7 +133,7 @@ fn packed_or_fetched(
     height: Height,
     fetch: Fetch<'_>,
 ) -> Result<Option<Vec<u8>>, Incomplete> {
-    let packed = store.packed(height)?.map_or_else(|| fetch(height), |it| Ok(Some(it)));
+    let packed = store.packed(height)?.map_or_else(|| fetch(height), |it| Ok(Some(it.bytes)));
     packed.map_err(|cause| Incomplete::Unfetched { height, cause })
 }
 

@@ -14,7 +14,7 @@ use marrowgate_disk::{
 };
 use marrowgate_types::{ProducerId, encode};
 
-use super::code::{STRIPE_BYTES, Seal};
+use super::code::{Assurance, STRIPE_BYTES, Seal};
 use super::dictionary::Numbering;
 use super::shelf::Shelf;
 use crate::LogError;
@@ -91,14 +91,29 @@ fn damaged(name: String) -> LogError {
 pub(super) fn read_seal(disk: &dyn Disk, segment: u64, stage: Stage) -> Read<Seal> {
     let name = Part::Seal(stage).name(segment);
     let Some(file) = RecordReader::find(disk, &name, SEAL)? else { return Err(damaged(name)) };
-    let seal = borsh::from_slice::<Seal>(&file.read_only_record()?).ok();
+    let seal = decode_seal(&file.read_only_record()?);
     let seal = seal.filter(|seal| seal.table.segment == segment).ok_or_else(|| damaged(name))?;
     Ok((seal, file.has_corrected()))
 }
 
+/// A seal that vouches for the receipts ends with its signatures. Any other goes on to say so.
+fn decode_seal(bytes: &[u8]) -> Option<Seal> {
+    if let Ok((table, signatures)) = borsh::from_slice(bytes) {
+        let signed = Assurance::Receipts;
+        return Some(Seal { table, signatures, signed, is_verified_here: true });
+    }
+    let (seal, is_verified_here) = borsh::from_slice(bytes).ok()?;
+    Some(Seal { is_verified_here, ..seal })
+}
+
 pub(super) fn write_seal(disk: &dyn Disk, seal: &Seal, stage: Stage) -> Result<(), LogError> {
     let name = Part::Seal(stage).name(seal.table.segment);
-    Ok(marrowgate_disk::save_record(disk, &name, SEAL, &encode(seal))?)
+    let bytes =
+        match seal.signed == Assurance::Receipts || seal.is_verified_here && !stage.is_sealed() {
+            true => encode(&(&seal.table, &seal.signatures)),
+            false => encode(&(seal, seal.is_verified_here)),
+        };
+    Ok(marrowgate_disk::save_record(disk, &name, SEAL, &bytes)?)
 }
 
 /// The record of stripe number `index`, which is `len` bytes long, in a whole or a piece.

@@ -20,10 +20,10 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::code::STRIPE_BYTES;
+use super::context::{Context, TaskKind};
 use super::shelf::{Item, Need, Shelf};
 use super::talk::{Supply, Talk};
-use crate::io::Io;
-use crate::{Allowance, JobKind, Message, Peer};
+use crate::{Allowance, Peer};
 
 const MAX_WANTS: usize = 256;
 /// How many wants are worked on at once.
@@ -135,7 +135,8 @@ impl Gatherer {
                     admitted
                 });
             }
-            _ => return false,
+            // An honest producer's unverified copy of a block may differ from the agreed one.
+            _ => return item.block.is_some(),
         }
         self.met.insert(item);
         true
@@ -143,7 +144,7 @@ impl Gatherer {
 
     pub(super) fn pass(
         &mut self,
-        io: &mut Io<'_>,
+        io: &mut Context,
         shelf: &Arc<Shelf>,
         (sources, below): (&[Peer], &[Peer]),
         random: &mut ChaCha8Rng,
@@ -197,7 +198,7 @@ impl Gatherer {
 
 impl Want {
     /// Restores the stripe once there are enough pieces, this node's own among them.
-    fn join(&mut self, io: &mut Io<'_>, shelf: &Arc<Shelf>) {
+    fn join(&mut self, io: &mut Context, shelf: &Arc<Shelf>) {
         let (need, Some(stripe)) = (self.need, self.need.stripe) else { return };
         if self.joining || self.pieces.is_empty() || self.missing(shelf) > 0 {
             return;
@@ -211,7 +212,7 @@ impl Want {
             Ok(())
         };
         // If this node's own piece was damaged, the next want knows, and asks for one more.
-        super::run(io, JobKind::Recall, work, move |archive, ()| {
+        io.run(TaskKind::Read, work, move |archive, ()| {
             archive.gatherer.met.insert(need.item);
         });
     }
@@ -224,7 +225,7 @@ impl Want {
     }
 
     /// Those of a follower's upstream and spares whose turn has come.
-    fn in_turn<'a>(&self, io: &mut Io<'_>, sources: &'a [Peer]) -> &'a [Peer] {
+    fn in_turn<'a>(&self, io: &mut Context, sources: &'a [Peer]) -> &'a [Peer] {
         let (begun_ms, gap_ms) =
             (self.begun_ms.unwrap_or(0), if self.urgent { URGENT_SPARE_MS } else { SPARE_MS });
         let count =
@@ -232,18 +233,18 @@ impl Want {
         &sources[..count]
     }
 
-    fn ask_below(&mut self, io: &mut Io<'_>, below: &[Peer]) {
+    fn ask_below(&mut self, io: &mut Context, below: &[Peer]) {
         let has_no_other_source = self.rounds > 0 || self.wanted_here_ms <= io.uptime_ms;
         if has_no_other_source && !self.joining && self.need.item.block.is_none() {
             let is_due = |peer: &Peer| self.asked_below.get(peer).is_none_or(|&ms| io.reached(ms));
             let to: Vec<_> = below.iter().copied().filter(is_due).collect();
             self.asked_below.extend(to.iter().map(|&it| (it, io.uptime_ms + UPSTREAM_TIMEOUT_MS)));
             let (item, urgent) = (self.need.item, self.urgent);
-            io.send(to, &Message::Archive(Talk::Ask { item, whole: true, urgent }));
+            io.send(to, Talk::Ask { item, whole: true, urgent });
         }
     }
 
-    fn ask(&mut self, io: &mut Io<'_>, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
+    fn ask(&mut self, io: &mut Context, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
         if self.joining || self.wanted_here_ms <= io.uptime_ms || !io.reached(self.next_round_ms) {
             return;
         }
@@ -274,6 +275,6 @@ impl Want {
         io.reached(until_ms);
         // Too few pieces came in the last round, but somebody may still have the whole.
         let (item, whole, urgent) = (self.need.item, self.rounds > 0, self.urgent);
-        io.send(to, &Message::Archive(Talk::Ask { item, whole, urgent }));
+        io.send(to, Talk::Ask { item, whole, urgent });
     }
 }

@@ -16,25 +16,21 @@
 //!   block's segment.
 //! - A producer deletes its last copy of a segment only once every piece is held. It never deletes a piece.
 //! - Nothing is served or stored unless it matches a table that this node made, or that is sealed.
+//! - Receipts that neither this node nor enough producers vouch for are marked as unverified.
 //!
 //! No block, vote or answer waits for any of this.
 
 mod build;
 mod cache;
 mod code;
+mod context;
 mod copy;
 mod dictionary;
-mod doubts;
-mod download;
 mod files;
-mod forgone;
+mod fill;
+mod forget;
 mod gather;
-mod headers;
-mod notes;
-mod rebuild;
-mod rerun;
-mod salvage;
-mod scratch;
+mod holdings;
 mod share;
 mod shelf;
 mod store;
@@ -46,70 +42,78 @@ mod upkeep;
 
 use std::collections::BTreeMap;
 
-use marrowgate_types::{Hash, Height, Seats, SecretKey, encode};
+use marrowgate_types::{Hash, Height, Ranges, SecretKey, encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::code::{Seal, has_pieces};
+pub use self::context::{Context, Links, Output, Task, TaskKind, TaskResult};
 pub use self::copy::{Fetch, Incomplete, complete_copy};
-use self::doubts::Doubts;
 use self::files::{Part, Stage};
+use self::fill::Fills;
 use self::gather::Gatherer;
-use self::salvage::Salvage;
+use self::holdings::Holders;
+pub use self::holdings::{Holdings, Report};
 use self::share::{Judge, Sharing};
 pub use self::shelf::{Item, Need};
-pub use self::store::{BlockStore, Lookup};
+pub use self::store::{BlockStore, Lookup, Options};
+pub use self::survey::Outline;
 pub use self::talk::{Holding, Supply, Talk};
 use self::upkeep::Upkeep;
-use crate::io::Io;
-use crate::peers::Peers;
-use crate::{Action, Allowance, Config, Halt, Job, JobKind, Message, Peer, Place};
+use crate::{Allowance, LogError, Peer};
 
 /// The most questions of one peer, and of all followers, that are being answered.
 const MAX_PEER_READS: usize = gather::MOST_STRIPES;
 const MAX_FOLLOWER_READS: usize = gather::MOST_STRIPES;
 /// What all followers together are sent of old blocks.
 const FOLLOWER_BYTES_PER_S: u64 = 64 << 20;
+/// How often a node that lacks a segment looks whether its operator has given that up.
+const FORGOTTEN_POLL_MS: u64 = 1_000;
 
-/// The part of a replica that looks after the archive.
-pub(crate) struct Archive {
-    pub(crate) store: BlockStore,
+/// The part of a node that looks after its share of history.
+pub struct Archive {
+    store: BlockStore,
     /// Only a producer has one.
     judge: Option<Judge>,
     upkeep: Upkeep,
+    fills: Fills,
     sharing: Sharing,
     gatherer: Gatherer,
-    doubts: Doubts,
-    salvage: Salvage,
+    holders: Holders,
+    /// Whether a holder's sealed segments have changed since the shared ones were worked out.
+    is_shared_stale: bool,
+    /// The segments that the operator has given up, and when to read those again unless a task does.
+    forgotten: Ranges,
+    forgotten_due_ms: Option<u64>,
     random: ChaCha8Rng,
     /// The uptime at the last pass.
     now_ms: u64,
     /// The segments below this are final.
     frontier: u64,
-    /// The first that this node, or one that it gets history from, has a seal of.
-    first_sealed: Option<u64>,
     questions: Vec<(Peer, Talk)>,
     reads: BTreeMap<Peer, usize>,
     answers: Vec<(Peer, Talk)>,
     served: Allowance,
 }
 
-/// Runs a job whose result comes back to the archive.
-fn run<T: Send + 'static>(
-    io: &mut Io<'_>,
-    kind: JobKind,
-    work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
-    then: impl FnOnce(&mut Archive, T) + Send + 'static,
-) {
-    io.act(Action::Run(Job::new(kind, work, |replica, done| then(&mut replica.archive, done))));
+/// What a node gives its archive, beside the [`Options`] of its store.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The key with which a producer signs tables. Only a simulator that checks no signature has none.
+    pub key: Option<SecretKey>,
+    /// How many producers make a block final.
+    pub final_quorum: usize,
+    /// The size of the log's window, which says how long an absent producer is waited for.
+    pub window_bytes: u64,
+    /// Randomness that is fresh on every start.
+    pub entropy: [u8; 32],
 }
 
 impl Archive {
-    pub(crate) fn new(store: BlockStore, config: &Config) -> Self {
-        let mut random = ChaCha8Rng::from_seed(Hash::of(&encode(&("archive", config.entropy))).0);
-        let key: Option<SecretKey> = config.sign_votes.then(|| config.key.clone());
-        let final_quorum = Seats::new(&config.genesis).latest().final_quorum();
-        let window_bytes = config.settings.window_bytes;
+    /// Starts on `store`, whose blocks up to `finalized` are final. This reads the disk.
+    pub fn open(store: BlockStore, config: Config, finalized: Height) -> Result<Self, LogError> {
+        let Config { key, final_quorum, window_bytes, entropy } = config;
+        let mut random = ChaCha8Rng::from_seed(Hash::of(&encode(&("archive", entropy))).0);
         let judge = store.shelf.me.map(|me| Judge {
             store: store.clone(),
             me,
@@ -119,57 +123,50 @@ impl Archive {
         });
         let segments = store.shelf.segment_of(*store.log.heights().end()) + 1;
         let mut archive = Self {
-            upkeep: Upkeep::new(random.next_u64() % segments, &store),
+            upkeep: Upkeep::new(random.next_u64() % segments),
+            forgotten: forget::load(&*store.shelf.disk)?,
+            forgotten_due_ms: Some(FORGOTTEN_POLL_MS),
+            frontier: store.shelf.segment_of(finalized.next()),
             store,
             judge,
             random,
+            fills: Fills::default(),
             sharing: Sharing::default(),
             gatherer: Gatherer::default(),
-            doubts: Doubts::new(),
-            salvage: Salvage::new(),
+            holders: Holders::default(),
+            is_shared_stale: true,
             now_ms: 0,
-            frontier: 0,
-            first_sealed: None,
             questions: Vec::new(),
             reads: BTreeMap::new(),
             answers: Vec::new(),
             served: Allowance::default(),
         };
         archive.store.shelf.unshared().into_iter().for_each(|it| archive.share_if_unshared(it));
-        archive
+        Ok(archive)
     }
 
-    /// The segments of which this node lacks its share, and those that wait for others' shares.
-    /// Until it has `caught_up` it cannot know that it lacks none.
-    pub(crate) fn backlog(&self, caught_up: bool) -> (u64, u64) {
-        // Blocks that a state sync has just skipped come only once their segment is complete.
-        let (shelf, first_logged) = (&self.store.shelf, self.store.log.heights().start().0);
-        let skipped = first_logged > *shelf.heights_of(self.frontier).start();
-        let lacking = self.upkeep.lacking()
-            + usize::from((skipped || !caught_up) && shelf.share().count() > 0);
-        // A forgone segment still counts while there is hope for it.
-        let lacking = lacking.max(self.salvage.is_hopeful().into());
-        (lacking as u64, self.sharing.count() as u64)
+    /// Every block of the chain: the log's, and those behind it.
+    pub fn store(&self) -> &BlockStore {
+        &self.store
     }
 
     /// Fetches what a client is waiting for.
-    pub(crate) fn recall(&mut self, needs: Vec<Need>, uptime_ms: u64) {
+    pub fn recall(&mut self, needs: Vec<Need>, uptime_ms: u64) {
         for need in needs.into_iter().filter(|need| !self.store.shelf.cache.has(need.item)) {
             self.gatherer.want(need, true, uptime_ms);
         }
     }
 
     /// Takes in a message, and says whether it could have come from an honest peer.
-    pub(crate) fn receive(&mut self, from: Peer, talk: Talk) -> bool {
+    pub fn receive(&mut self, from: Peer, talk: Talk) -> bool {
         match talk {
             Talk::Holding(segment, holding) => self.sharing.take(from, segment, holding),
             Talk::Outlines(segment, outlines) => {
-                if let Some(survey) = &mut self.upkeep.survey {
+                if let Some(survey) = &mut self.fills.survey {
                     survey.take(from, segment, outlines);
                 }
             }
             Talk::Answer(item, it) => {
-                self.salvage.take(from, item, &it);
                 return self.gatherer.take(&self.store.shelf, from, (item, it), self.now_ms);
             }
             question => self.questions.push((from, question)),
@@ -178,55 +175,48 @@ impl Archive {
     }
 
     /// Does what is due. Only a node that has `caught_up` spends its links on its past.
-    pub(crate) fn pass(
-        &mut self,
-        io: &mut Io<'_>,
-        peers: &Peers,
-        finalized: Height,
-        caught_up: bool,
-    ) {
+    pub fn pass(&mut self, io: &mut Context, links: &Links, finalized: Height, caught_up: bool) {
         (self.now_ms, self.frontier) =
             (io.uptime_ms, self.store.shelf.segment_of(finalized.next()));
         for (from, question) in std::mem::take(&mut self.questions) {
-            self.answer(io, peers, from, question);
+            self.answer(io, links, from, question);
         }
-        for (to, answer) in self.answers.drain(..).filter(|(to, _)| peers.links.contains_key(to)) {
-            io.send(vec![to], &Message::Archive(answer));
-        }
-        let sources = match self.judge {
-            Some(_) => peers.producers(),
-            None => [Place::Fed, Place::Spare]
-                .map(|it| peers.matching(|_, link| link.gets == it))
-                .concat(),
-        };
-        self.upkeep.seal(io, &self.store, finalized);
-        self.hear_of_forgone(io, peers);
-        self.settle_doubts(io, finalized, caught_up && !sources.is_empty());
+        self.answers.drain(..).for_each(|(to, answer)| io.send(vec![to], answer));
+        self.update_shared(links.upstream);
+        self.upkeep.seal(io, &self.store, &mut self.fills, finalized);
+        self.read_forgotten(io);
         if caught_up {
-            self.upkeep.fill(io, &self.store, &mut self.gatherer, &sources, self.first_sealed);
+            self.release_held_back(io);
+            self.fill(io, &links.sources);
             self.upkeep.scrub(io, &self.store);
         }
-        if caught_up && self.judge.is_some() {
-            self.salvage(io, peers);
-        }
-        self.upkeep.rebuild.save(io, &self.store);
         if let Some(judge) = &self.judge {
-            self.sharing.pass(io, judge, &sources);
-            if let Some(survey) = self.upkeep.survey.take_if(|survey| survey.has_ended(io)) {
-                survey.conclude(io, judge);
-            }
+            self.sharing.pass(io, judge, &links.sources);
         }
-        self.gatherer.pass(
-            io,
-            &self.store.shelf,
-            (&sources, &peers.toward_archives()),
-            &mut self.random,
-        );
+        self.conclude_survey(io);
+        let peers = (&links.sources[..], &links.toward_archives[..]);
+        self.gatherer.pass(io, &self.store.shelf, peers, &mut self.random);
+    }
+
+    /// Takes in what `history forget` has written since the start.
+    fn read_forgotten(&mut self, io: &mut Context) {
+        let lacks_any = !self.fills.segments.clone().without(&self.forgotten).is_empty();
+        if lacks_any && self.forgotten_due_ms.take_if(|due_ms| io.reached(*due_ms)).is_some() {
+            let disk = self.store.shelf.disk.clone();
+            io.run(
+                TaskKind::Upkeep,
+                move || forget::load(&*disk),
+                |archive, forgotten| {
+                    archive.forgotten = forgotten;
+                    archive.forgotten_due_ms = Some(archive.now_ms + FORGOTTEN_POLL_MS);
+                },
+            );
+        }
     }
 
     /// Goes on with a segment whose files a job has tried to write.
     fn wrote(&mut self, segment: u64) {
-        self.upkeep.fill_if_lacking(&self.store, segment);
+        self.fills.set(segment, self.store.shelf.lacks_any(segment));
         self.share_if_unshared(segment);
     }
 
@@ -244,13 +234,10 @@ impl Archive {
         }
     }
 
-    fn answer(&mut self, io: &mut Io<'_>, peers: &Peers, from: Peer, question: Talk) {
+    fn answer(&mut self, io: &mut Context, links: &Links, from: Peer, question: Talk) {
         let is_colleague = self.judge.is_some() && from.producer().is_some();
-        let is_above = peers.upstream().is_some_and(|(upstream, _)| upstream == from);
-        let has_place = peers.links.get(&from).is_some_and(|link| {
-            link.gives != Place::None || link.gets != Place::None && from.producer().is_some()
-        });
-        let has_place = is_above || has_place;
+        let is_above = links.upstream == Some(from);
+        let has_place = is_above || links.served.contains(&from);
         let followers = self.reads.iter().filter(|(peer, _)| peer.producer().is_none());
         let has_turn = is_colleague
             || has_place
@@ -271,12 +258,12 @@ impl Archive {
             shelf.want(segment, Part::Whole);
         }
         *self.reads.entry(from).or_default() += 1;
-        let is_last_resort = matches!(question, Talk::Ask { whole: true, .. })
-            && !peers.toward_archives().is_empty();
+        let is_last_resort =
+            matches!(question, Talk::Ask { whole: true, .. }) && !links.toward_archives.is_empty();
         let key = self.judge.as_ref().and_then(|judge| judge.key.clone());
         // A survey may pack a whole segment, which no client is to wait behind.
         let kind =
-            if matches!(question, Talk::Survey(_)) { JobKind::Archive } else { JobKind::Recall };
+            if matches!(question, Talk::Survey(_)) { TaskKind::Upkeep } else { TaskKind::Read };
         let store = self.store.clone();
         let work = move || {
             Ok(match question {
@@ -301,7 +288,7 @@ impl Archive {
                 _ => (Talk::Holding(segment, talk::holding(&shelf, key.as_ref(), segment)), None),
             })
         };
-        run(io, kind, work, move |archive, (answer, lacking)| {
+        io.run(kind, work, move |archive, (answer, lacking)| {
             archive.reads.entry(from).and_modify(|reads| *reads -= 1);
             archive.reads.retain(|_, reads| *reads > 0);
             if !is_colleague {

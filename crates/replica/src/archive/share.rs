@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{ProducerId, SecretKey};
 
-use super::code::Code;
+use super::code::{Assurance, Code};
+use super::context::{Context, TaskKind};
 use super::files::{Part, Stage};
 use super::store::BlockStore;
 use super::talk::{Holding, Talk, holding};
-use crate::io::Io;
-use crate::{JobKind, LogError, Message, Peer};
+use crate::{LogError, Peer};
 
 /// How long a poll waits for its last answers.
 const POLL_MS: u64 = 2_000;
@@ -86,12 +86,12 @@ impl Sharing {
         }
     }
 
-    pub(super) fn pass(&mut self, io: &mut Io<'_>, judge: &Judge, others: &[Peer]) {
+    pub(super) fn pass(&mut self, io: &mut Context, judge: &Judge, others: &[Peer]) {
         if self.poll.is_none() && !self.judging && io.reached(self.idle_until_ms) {
             let next = self.pending.iter().min_by_key(|(_, pending)| pending.due_ms);
             self.idle_until_ms = next.map_or(u64::MAX, |(_, pending)| pending.due_ms);
             if let Some((&segment, _)) = next.filter(|_| io.reached(self.idle_until_ms)) {
-                io.send(others.to_vec(), &Message::Archive(Talk::Poll(segment)));
+                io.send(others.to_vec(), Talk::Poll(segment));
                 let (awaited, until_ms) =
                     (others.iter().copied().collect(), io.uptime_ms + POLL_MS);
                 self.poll = Some(Poll { segment, awaited, until_ms, answers: Answers::new() });
@@ -99,7 +99,7 @@ impl Sharing {
         }
         let ended = |poll: &mut Poll| poll.awaited.is_empty() || io.reached(poll.until_ms);
         let Some(Poll { segment, answers, .. }) = self.poll.take_if(ended) else { return };
-        let (now_ms, slot_ms) = (io.uptime_ms, io.params.block_time_ms);
+        let (now_ms, slot_ms) = (io.uptime_ms, io.block_time_ms);
         let segment_ms = judge.store.shelf.segment_blocks * slot_ms;
         let waited_ms = self.pending[&segment].quorate_ms.map_or(0, |since_ms| now_ms - since_ms);
         let judge = judge.clone();
@@ -110,7 +110,7 @@ impl Sharing {
                 (waited_ms / (PATIENCE_SEGMENTS * segment_ms)).max((waited_ms >= first_ms).into());
             Ok((judge.judge(segment, answers, turns)?, first_ms))
         };
-        super::run(io, JobKind::Archive, work, move |archive, (verdict, first_ms)| {
+        io.run(TaskKind::Upkeep, work, move |archive, (verdict, first_ms)| {
             let Self { pending, judging, .. } = &mut archive.sharing;
             *judging = false;
             let Some(it) = pending.get_mut(&segment) else { return };
@@ -147,11 +147,17 @@ impl Judge {
         }
         answers.insert(self.me, own);
         if was == Stage::Tabled {
-            let signatures = answers.iter().map(|(&id, answer)| (id, answer.signature));
-            seal.signatures = signatures.take(shelf.code.vouchers).collect();
-            if seal.signatures.len() < shelf.code.vouchers {
+            let signed = |assurance| {
+                let alike = answers.iter().filter(|(_, answer)| answer.assurance == assurance);
+                let signatures = alike.map(|(&id, answer)| (id, answer.signature));
+                let signatures: BTreeMap<_, _> = signatures.take(shelf.code.vouchers).collect();
+                (signatures.len() == shelf.code.vouchers).then_some((assurance, signatures))
+            };
+            let Some(best) = signed(Assurance::Receipts).or_else(|| signed(Assurance::Blocks))
+            else {
                 return Ok(Verdict::TooFew);
-            }
+            };
+            (seal.signed, seal.signatures) = best;
         }
         let present = answers.iter().filter(|(id, answer)| answer.pieces.contains(id));
         let present: Vec<_> = present.map(|(&id, _)| id).collect();

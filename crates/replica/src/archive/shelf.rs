@@ -9,15 +9,15 @@ use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_store::segments::ASIDE;
-use marrowgate_types::{ChainId, Height, ProducerId, Seats};
+use marrowgate_types::{ChainId, Height, ProducerId, Ranges};
 use parking_lot::Mutex;
 
 use super::cache::Cache;
 use super::code::{Code, Piece, Seal, Stripe};
 use super::dictionary::{self, Dictionaries};
 use super::files::{self, PARTIAL, Part, Read, Stage};
-use super::store::Lookup;
-use crate::{Config, LogError};
+use super::store::{Lookup, Options};
+use crate::LogError;
 
 /// Something that this node lacks, and can ask its peers for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,13 +44,6 @@ pub struct Item {
     /// The block's place in a segment that has no seal.
     pub(super) block: Option<u32>,
     pub(super) stripe: Option<u32>,
-}
-
-impl Item {
-    /// The first stripe of a segment's headers, which are asked for as the block after its last.
-    pub(super) fn headers(shelf: &Shelf, segment: u64) -> Self {
-        Self { segment, block: Some(shelf.segment_blocks as u32), stripe: Some(0) }
-    }
 }
 
 impl Need {
@@ -82,20 +75,35 @@ struct Catalog {
     extra: BTreeSet<(u64, Part)>,
     /// The segments that have come to lack something since this was last taken.
     changed: BTreeSet<u64>,
-    /// The segments with a [doubtful](super::doubts) block, and whether the node has conceded.
-    doubts: BTreeMap<u64, bool>,
-    /// The segments of which a follower may have the last copy, in its log.
-    kept: BTreeSet<u64>,
-    first_sealed: Option<u64>,
+    /// The segments with a block whose copy in the log is unverified, and whether it is served yet.
+    unverified: BTreeMap<u64, bool>,
+    /// What follows from `files`: the segments with a whole, with this node's share, and with a seal
+    /// beside a piece or the whole.
+    wholes: Ranges,
+    own_shares: Ranges,
+    sealed: Ranges,
+    /// Whether `sealed` has changed since this was last taken.
+    is_resealed: bool,
+    /// The segments that enough producers are known to hold.
+    shared: Ranges,
 }
 
 impl Catalog {
-    fn add(&mut self, segment: u64, part: Part) {
-        self.files.insert((segment, part));
+    fn set(&mut self, me: Option<ProducerId>, segment: u64, part: Part, is_here: bool) {
+        _ = if is_here {
+            self.files.insert((segment, part))
+        } else {
+            self.files.remove(&(segment, part))
+        };
         self.spoilt.remove(&(segment, part));
-        if matches!(part, Part::Seal(stage) if stage.is_sealed()) {
-            self.first_sealed = self.first_sealed.into_iter().chain([segment]).min();
-        }
+        let has = |wanted: &dyn Fn(Part) -> bool| parts(&self.files, segment).any(wanted);
+        let has_whole = has(&|it| it == Part::Whole);
+        let is_sealed = has(&|it| matches!(it, Part::Seal(stage) if stage.is_sealed()))
+            && has(&|it| !matches!(it, Part::Seal(_)));
+        self.own_shares.set(segment, has_whole || has(&|it| Some(it) == me.map(Part::Piece)));
+        self.wholes.set(segment, has_whole);
+        self.is_resealed |= is_sealed != self.sealed.contains(segment);
+        self.sealed.set(segment, is_sealed);
     }
 }
 
@@ -117,24 +125,25 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub(super) fn open(disk: Arc<dyn Disk>, config: &Config) -> Result<Self, LogError> {
+    pub(super) fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self, LogError> {
         let mut catalog = Catalog::default();
         let names = disk.list().map_err(LogError::io("the archive"))?;
         let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
         for name in &names {
-            Part::parse(name).into_iter().for_each(|(segment, part)| catalog.add(segment, part));
+            Part::parse(name)
+                .into_iter()
+                .for_each(|(segment, part)| catalog.set(options.me, segment, part, true));
             if name.ends_with(PARTIAL) || name.starts_with(dictionary::PREFIX) && !has_wholes {
                 disk.remove(name).map_err(LogError::io(name))?;
             }
         }
-        let committee = Seats::new(&config.genesis).latest().clone();
         Ok(Self {
             disk,
-            chain: committee.chain(),
-            code: Code::new(&committee),
-            me: committee.id_of(config.key.address()),
-            is_archive: config.settings.archive == Some(true),
-            segment_blocks: config.segment_blocks,
+            chain: options.committee.chain(),
+            code: Code::new(&options.committee),
+            me: options.me,
+            is_archive: options.is_archive,
+            segment_blocks: options.segment_blocks,
             cache: Cache::default(),
             dictionaries: Dictionaries::after(&names),
             catalog: Mutex::new(catalog),
@@ -147,6 +156,21 @@ impl Shelf {
 
     pub(super) fn heights_of(&self, segment: u64) -> RangeInclusive<u64> {
         segment * self.segment_blocks + 1..=(segment + 1) * self.segment_blocks
+    }
+
+    /// The heights of the blocks of `segments`.
+    pub(super) fn heights_in(&self, segments: &Ranges) -> Ranges {
+        let end = |segment: u64| segment.saturating_mul(self.segment_blocks);
+        segments.ranges().map(|it| end(*it.start()).saturating_add(1)..=end(it.end() + 1)).collect()
+    }
+
+    /// The segments that have all their blocks among `heights`.
+    pub(super) fn complete_in(&self, heights: &Ranges) -> Ranges {
+        let complete = |heights: RangeInclusive<u64>| {
+            let first = heights.start().saturating_sub(1).div_ceil(self.segment_blocks);
+            Some(first..=(heights.end() / self.segment_blocks).checked_sub(1)?)
+        };
+        heights.ranges().filter_map(complete).collect()
     }
 
     /// The files of a segment, spoilt ones included.
@@ -177,14 +201,32 @@ impl Shelf {
     }
 
     /// The segments whose whole is on disk.
-    pub(super) fn wholes(&self) -> Vec<u64> {
-        let files = &self.catalog.lock().files;
-        files.iter().filter(|(_, part)| *part == Part::Whole).map(|&(segment, _)| segment).collect()
+    pub(super) fn wholes(&self) -> Ranges {
+        self.catalog.lock().wholes.clone()
     }
 
-    /// The first segment that has any file, if its whole is among them.
-    pub(super) fn first_if_whole(&self) -> Option<u64> {
-        self.catalog.lock().files.first().filter(|it| it.1 == Part::Whole).map(|it| it.0)
+    /// The segments whose whole is on disk, or this producer's own piece.
+    pub(super) fn own_shares(&self) -> Ranges {
+        self.catalog.lock().own_shares.clone()
+    }
+
+    /// The segments whose seal is on disk, beside a piece or the whole.
+    pub(super) fn sealed(&self) -> Ranges {
+        self.catalog.lock().sealed.clone()
+    }
+
+    /// Whether those have changed since the last call.
+    pub(super) fn take_resealed(&self) -> bool {
+        std::mem::take(&mut self.catalog.lock().is_resealed)
+    }
+
+    /// The segments that a final quorum of producers are known to hold.
+    pub(super) fn shared(&self) -> Ranges {
+        self.catalog.lock().shared.clone()
+    }
+
+    pub(super) fn set_shared(&self, segments: Ranges) {
+        self.catalog.lock().shared = segments;
     }
 
     /// The segments that have a table, and are not known to be shared.
@@ -199,11 +241,6 @@ impl Shelf {
     pub(super) fn next_held(&self, segment: u64) -> Option<u64> {
         let files = &self.catalog.lock().files;
         Some(files.range((segment, Part::Whole)..).next().or(files.first())?.0)
-    }
-
-    /// The first segment that this node knows to have a seal.
-    pub(super) fn first_sealed(&self) -> Option<u64> {
-        self.catalog.lock().first_sealed
     }
 
     /// Whether this is its chain's only producer.
@@ -247,7 +284,7 @@ impl Shelf {
         let mut catalog = self.catalog.lock();
         let files = catalog.files.split_off(&(first, Part::Whole));
         catalog.changed.extend(files.iter().map(|&(segment, _)| segment));
-        catalog.first_sealed = catalog.first_sealed.filter(|&it| it < first);
+        files.iter().for_each(|&(segment, part)| catalog.set(self.me, segment, part, false));
         drop(catalog);
         self.cache.clear();
         if !files.is_empty() {
@@ -274,60 +311,34 @@ impl Shelf {
         self.catalog.lock().extra.contains(&(segment, part))
     }
 
-    pub(super) fn doubt(&self, segment: u64) {
-        self.catalog.lock().doubts.entry(segment).or_default();
+    /// Notes that the log's copy of some block of a segment is unverified, and says whether to serve it.
+    /// A lone producer has no peer with a better one.
+    pub(super) fn note_unverified(&self, segment: u64) -> bool {
+        *self.catalog.lock().unverified.entry(segment).or_insert(self.is_alone())
     }
 
-    /// The segments in doubt for which the node has not conceded.
-    pub(super) fn doubted(&self) -> Vec<u64> {
-        let doubts = &self.catalog.lock().doubts;
-        doubts.iter().filter(|(_, conceded)| !**conceded).map(|(&segment, _)| segment).collect()
+    /// The segments whose unverified blocks are held back, since a better copy may come.
+    pub(super) fn held_back(&self) -> Vec<u64> {
+        let unverified = &self.catalog.lock().unverified;
+        unverified
+            .iter()
+            .filter(|(_, is_served)| !**is_served)
+            .map(|(&segment, _)| segment)
+            .collect()
     }
 
-    pub(super) fn end_doubt(&self, segment: u64) {
-        self.catalog.lock().doubts.remove(&segment);
+    pub(super) fn serve_unverified(&self, segment: u64) {
+        self.catalog.lock().unverified.insert(segment, true);
     }
 
-    /// Has a segment that was in doubt made from the log after all.
-    pub(super) fn settle_doubt(&self, segment: u64) {
-        let mut catalog = self.catalog.lock();
-        if catalog.doubts.remove(&segment).is_some() {
-            catalog.extra.remove(&(segment, Part::Whole));
-            catalog.changed.insert(segment);
-        }
-    }
-
-    /// Has a follower make a segment's whole before its log drops the blocks.
-    pub(super) fn keep(&self, segment: u64) {
-        if !self.is_wanted(segment, Part::Whole) {
-            self.catalog.lock().kept.insert(segment);
-            self.want(segment, Part::Whole);
-        }
-    }
-
-    pub(super) fn is_kept(&self, segment: u64) -> bool {
-        self.catalog.lock().kept.contains(&segment)
-    }
-
-    /// Notes that the log cannot give a segment, which is therefore to be fetched.
-    pub(super) fn miss(&self, segment: u64) {
-        self.catalog.lock().kept.remove(&segment);
-        self.want(segment, Part::Whole);
-    }
-
-    pub(super) fn concede(&self, segment: u64) {
-        self.catalog.lock().doubts.insert(segment, true);
-    }
-
-    pub(super) fn has_conceded(&self, segment: u64) -> bool {
-        self.catalog.lock().doubts.get(&segment) == Some(&true)
+    pub(super) fn serves_unverified(&self, segment: u64) -> bool {
+        self.catalog.lock().unverified.get(&segment) == Some(&true)
     }
 
     /// Stops wanting the wholes that stood in for the log's blocks before `segment`.
     pub(super) fn unwant_wholes_before(&self, segment: u64) {
         let mut catalog = self.catalog.lock();
         catalog.extra.retain(|&(at, part)| at >= segment || part != Part::Whole);
-        catalog.kept.retain(|&at| at >= segment);
     }
 
     pub(super) fn take_changed(&self) -> BTreeSet<u64> {
@@ -336,14 +347,11 @@ impl Shelf {
 
     /// Notes a file that has just been given its name.
     pub(super) fn add(&self, segment: u64, part: Part) {
-        self.catalog.lock().add(segment, part);
+        self.catalog.lock().set(self.me, segment, part, true);
     }
 
     pub(super) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {
-        let mut catalog = self.catalog.lock();
-        catalog.files.remove(&(segment, part));
-        catalog.spoilt.remove(&(segment, part));
-        drop(catalog);
+        self.catalog.lock().set(self.me, segment, part, false);
         let name = part.name(segment);
         self.disk.remove(&name).map_err(LogError::io(&name))
     }
@@ -356,18 +364,6 @@ impl Shelf {
         let others = self.parts(segment).into_iter();
         let mut others = others.filter(|&it| matches!(it, Part::Seal(other) if other != stage));
         others.try_for_each(|part| self.remove(segment, part))
-    }
-
-    /// Makes every seal count as a mere table, until it has been fetched again. The signatures stay.
-    pub(super) fn unseal(&self) -> Result<(), LogError> {
-        let is_seal = |part| matches!(part, Part::Seal(stage) if stage.is_sealed());
-        let sealed: Vec<_> =
-            self.catalog.lock().files.iter().filter(|it| is_seal(it.1)).map(|it| it.0).collect();
-        for (seal, _) in sealed.into_iter().filter_map(|segment| self.own_seal(segment)) {
-            self.save_seal(&seal, Stage::Tabled)?;
-        }
-        self.catalog.lock().first_sealed = None;
-        Ok(())
     }
 
     /// What was read of a file, if it could be. Any trouble with a file spoils it.
@@ -396,6 +392,12 @@ impl Shelf {
     pub(super) fn seal(&self, segment: u64) -> Result<Arc<Seal>, Need> {
         let own = || self.own_seal(segment).map(|(seal, _)| Arc::new(seal));
         self.cache.seal(segment).or_else(own).ok_or(Need::seal(segment))
+    }
+
+    /// The same, if enough producers have signed it.
+    pub(super) fn signed_seal(&self, segment: u64) -> Option<Arc<Seal>> {
+        let own = || self.own_seal(segment).filter(|(_, stage)| stage.is_sealed());
+        self.cache.seal(segment).or_else(|| Some(Arc::new(own()?.0)))
     }
 
     /// A stripe, from the whole or from what has been fetched.

@@ -1,28 +1,49 @@
 //! Every block of the chain, wherever this node has it, and deleting what it need not keep.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use marrowgate_disk::{COPY_MARK, Disk};
+use marrowgate_disk::Disk;
 use marrowgate_store::CheckpointList;
 use marrowgate_store::packing::{pack, unpack};
 use marrowgate_store::{Window, intact};
-use marrowgate_types::{Block, BlockHash, Genesis, Hash, Height, encode};
+use marrowgate_types::{BlockHash, Committee, Hash, Height, ProducerId, Ranges, encode};
 use parking_lot::Mutex;
 
-use super::code::{STRIPE_BYTES, Seal};
+use super::code::{Assurance, STRIPE_BYTES, Seal};
 use super::files::{Part, Stage};
+use super::holdings::Holdings;
 use super::shelf::{Need, Shelf};
-use crate::{BlockLog, Config, LogError, LoggedBlock, Summary};
+use crate::{BlockLog, LogError, LoggedBlock, Summary};
 
 /// A segment that outlasts the window while some piece is not held stays in the log, which takes no
 /// more room than its whole. Up to this size it is mostly certificates there, so the whole is made.
 const LIGHT_BYTES: u64 = 4 << 20;
 /// With less room than this, segments are sealed one at a time, and no such whole is made.
 const TIGHT_BYTES: u64 = 256 << 20;
-/// A file that says that this producer's disk began empty. It takes the second name at a start with
-/// `--trust-disk`. Fetching all history may take more than one start.
-const EMPTY_MARK: &str = "began-empty";
-const TRUSTED_MARK: &str = "began-trusting";
+
+/// Whose archive it is, and how much that node keeps.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The producers, among whom history is shared.
+    pub committee: Committee,
+    /// Which of them this node is, if any.
+    pub me: Option<ProducerId>,
+    /// Whether it keeps every segment whole.
+    pub is_archive: bool,
+    /// The blocks in a segment.
+    pub segment_blocks: u64,
+    /// How much of the log it keeps.
+    pub window: Window,
+}
+
+/// A final block's bytes in its segment.
+#[derive(Debug, Clone)]
+pub(super) struct Packed {
+    pub(super) bytes: Vec<u8>,
+    /// Whether this node vouches for the receipts among them.
+    pub(super) is_verified: bool,
+}
 
 /// The result of looking for a block.
 #[derive(Debug)]
@@ -48,9 +69,6 @@ impl<T> Lookup<T> {
 pub struct BlockStore {
     pub(super) log: BlockLog,
     pub(super) shelf: Arc<Shelf>,
-    pub(super) genesis: Arc<Genesis>,
-    /// Whether the operator has vouched for whatever the other producers were restored from.
-    pub(super) trusts_copies: bool,
     window: Window,
     /// The first block and the first file of the log that were needed at the last checkpoint.
     base: Arc<Mutex<Option<Base>>>,
@@ -68,29 +86,13 @@ struct Base {
 }
 
 impl BlockStore {
-    pub(crate) fn open(
-        disk: &Arc<dyn Disk>,
-        log: BlockLog,
-        config: &Config,
-    ) -> Result<Self, LogError> {
-        let settings = &config.settings;
-        let window =
-            settings.keep_blocks.map_or(Window::Bytes(settings.window_bytes), Window::Blocks);
-        let shelf = Arc::new(Shelf::open(disk.clone(), config)?);
-        let is_marked = |mark| disk.find(mark).map(|it| it.is_some()).map_err(LogError::io(mark));
-        let is_empty = shelf.me.is_some() && *log.heights().end() == Height::ZERO;
-        if is_empty && !is_marked(EMPTY_MARK)? {
-            disk.replace(EMPTY_MARK, &[]).map_err(LogError::io(EMPTY_MARK))?;
-        }
-        if config.trust_disk && is_marked(EMPTY_MARK)? {
-            disk.rename(EMPTY_MARK, TRUSTED_MARK).map_err(LogError::io(TRUSTED_MARK))?;
-        }
+    /// Opens the archive that lies behind `log`.
+    pub fn open(disk: &Arc<dyn Disk>, log: BlockLog, options: &Options) -> Result<Self, LogError> {
+        let shelf = Arc::new(Shelf::open(disk.clone(), options)?);
         Ok(Self {
-            trusts_copies: is_marked(TRUSTED_MARK)?,
             log,
             shelf,
-            genesis: config.genesis.clone(),
-            window,
+            window: options.window,
             base: Arc::default(),
             outside: Arc::default(),
         })
@@ -126,11 +128,23 @@ impl BlockStore {
         if self.is_archive() { Height(1) } else { self.log.oldest().max(outside.next()) }
     }
 
-    /// Where the blocks on this node's own disk begin.
-    pub(crate) fn first_held(&self) -> Height {
-        let whole =
-            self.shelf.first_if_whole().map(|it| Height(*self.shelf.heights_of(it).start()));
-        whole.into_iter().fold(self.log.oldest(), Height::min)
+    /// The heights of the blocks that are on this node's own disk in full.
+    pub(super) fn held(&self) -> Ranges {
+        self.shelf.heights_in(&self.shelf.wholes()).with(&self.log.held())
+    }
+
+    /// Whether the blocks at `heights` all lie in segments of which `holdings` has the seal.
+    pub fn are_sealed_in(&self, holdings: &Holdings, heights: RangeInclusive<Height>) -> bool {
+        let segment = |height: &Height| self.shelf.segment_of(*height);
+        holdings.sealed.covers(segment(heights.start())..=segment(heights.end()))
+    }
+
+    /// The seal of the segment with the block at `height`.
+    pub fn seal(&self, height: Height) -> Lookup<Arc<Seal>> {
+        let segment = self.shelf.segment_of(height);
+        self.shelf
+            .signed_seal(segment)
+            .map_or(Lookup::Elsewhere(vec![Need::seal(segment)]), Lookup::Found)
     }
 
     /// Whether the block at `height` is on this node's own disk.
@@ -138,12 +152,13 @@ impl BlockStore {
         let segment = self.shelf.segment_of(height);
         self.shelf.holds(segment, Part::Whole) && self.shelf.stage(segment).is_some()
             || self.log.holds(height)
-                && (!self.shelf.is_wanted(segment, Part::Whole) || self.shelf.has_conceded(segment))
+                && (!self.shelf.is_wanted(segment, Part::Whole)
+                    || self.shelf.serves_unverified(segment))
     }
 
-    /// Whether the block at `height` is here, but its segment waits for a correction to be proved.
+    /// Whether the block at `height` is here, but is unverified and waits for a peer's copy.
     pub fn is_held_back(&self, height: Height) -> bool {
-        self.log.holds(height) && self.shelf.doubted().contains(&self.shelf.segment_of(height))
+        self.log.holds(height) && self.shelf.held_back().contains(&self.shelf.segment_of(height))
     }
 
     /// The confirmed block at `height`. One that has left the log has no certificate.
@@ -159,8 +174,8 @@ impl BlockStore {
     /// The same without its batches, which is quicker while it is in the log.
     pub fn summary(&self, height: Height) -> Result<Lookup<Summary>, LogError> {
         self.find(height, self.log.summary(height), |logged| {
-            let LoggedBlock { reference, block, outcome, certificate, .. } = logged;
-            Summary { reference, block, outcome, certificate }
+            let LoggedBlock { reference, block, outcome, certificate, is_unverified, .. } = logged;
+            Summary { reference, block, outcome, certificate, is_unverified }
         })
     }
 
@@ -172,27 +187,6 @@ impl BlockStore {
         }
     }
 
-    /// A segment's blocks without their batches, if this node has them all.
-    pub(super) fn headers(&self, segment: u64) -> Result<Option<Vec<Arc<Block>>>, LogError> {
-        let header = |height| {
-            let logged = intact(self.log.header(height))?.flatten().map(|it| it.block);
-            Ok(logged.or_else(|| self.archived(height).ok().map(|it| it.block)))
-        };
-        self.shelf.heights_of(segment).map(Height).map(header).collect()
-    }
-
-    /// Has a follower keep the segments from `first` on that are in its log, until they have a seal.
-    /// Producers that are being restored may have no other copy of them.
-    pub(crate) fn keep_from(&self, first: Height) {
-        let logged = self.log.heights();
-        if first <= *logged.end() && !self.is_archive() && !self.is_tight() {
-            let [first, last] =
-                [first.max(*logged.start()), *logged.end()].map(|it| self.shelf.segment_of(it));
-            let is_logged = |&it: &u64| *self.shelf.heights_of(it).start() >= logged.start().0;
-            (first..=last).filter(is_logged).for_each(|segment| self.shelf.keep(segment));
-        }
-    }
-
     fn find<T>(
         &self,
         height: Height,
@@ -200,19 +194,14 @@ impl BlockStore {
         convert: impl FnOnce(LoggedBlock) -> T,
     ) -> Result<Lookup<T>, LogError> {
         let segment = self.shelf.segment_of(height);
-        let is_doubtful = matches!(logged, Err(LogError::Doubtful(_)));
+        let is_unverified = matches!(logged, Err(LogError::Unverified(_)));
         match logged {
             Ok(Some(found)) => return Ok(Lookup::Found(found)),
             Ok(None) => {}
             Err(error) if !error.is_damage() => return Err(error),
             Err(_) if self.shelf.is_wanted(segment, Part::Whole) => {}
             Err(error) => {
-                match is_doubtful {
-                    true => tracing::warn!(%error, "holding a block back until it is proved"),
-                    false => {
-                        tracing::warn!(%error, %height, "mending a damaged block from the archive")
-                    }
-                }
+                tracing::warn!(%error, %height, "seeking a better copy of a block");
                 self.shelf.want(segment, Part::Whole);
             }
         }
@@ -220,24 +209,24 @@ impl BlockStore {
             Ok(block) => return Ok(Lookup::Found(convert(block))),
             Err(needs) => needs,
         };
-        if is_doubtful {
-            self.shelf.doubt(segment);
-            if self.shelf.has_conceded(segment)
-                && let Some(block) = intact(self.log.corrected_block(height))?.flatten()
-            {
-                return Ok(Lookup::Found(convert(block)));
-            }
+        if is_unverified
+            && self.shelf.note_unverified(segment)
+            && let Some(block) = intact(self.log.any_block(height))?.flatten()
+        {
+            return Ok(Lookup::Found(convert(block)));
         }
         Ok(Lookup::Elsewhere(needs))
     }
 
     /// A final block from behind the log, or what is needed to read it.
     pub(crate) fn archived(&self, height: Height) -> Result<LoggedBlock, Vec<Need>> {
-        let block = unpack(self.shelf.chain, &self.archived_bytes(height)?).ok();
+        let Packed { bytes, is_verified } = self.archived_bytes(height)?;
+        let block = unpack(self.shelf.chain, &bytes).ok();
+        let block = block.map(|block| LoggedBlock { is_unverified: !is_verified, ..block });
         block.filter(|block| block.reference.height == height).ok_or_else(Vec::new)
     }
 
-    fn archived_bytes(&self, height: Height) -> Result<Vec<u8>, Vec<Need>> {
+    pub(super) fn archived_bytes(&self, height: Height) -> Result<Packed, Vec<Need>> {
         let shelf = &self.shelf;
         let segment = shelf.segment_of(height);
         let seal = shelf.seal(segment).map_err(|need| vec![need])?;
@@ -251,18 +240,29 @@ impl BlockStore {
         };
         bytes.drain(..bytes.len().min(span.start % STRIPE_BYTES));
         bytes.truncate(span.len());
-        Ok(bytes)
+        Ok(Packed { bytes, is_verified: seal.assurance() == Assurance::Receipts })
     }
 
-    /// A final block's bytes in its segment, if this node has the block.
-    pub(super) fn packed(&self, height: Height) -> Result<Option<Vec<u8>>, LogError> {
-        self.archived_bytes(height).map(Some).or_else(|_| {
-            let mut bytes = Vec::new();
-            let take = |part: &[u8]| {
-                bytes.extend_from_slice(part);
-                Ok(())
-            };
-            Ok(intact(self.log.packed(height, take))?.flatten().map(|_| bytes))
+    /// A final block's bytes in its segment, if this node has the block. A verified copy comes first.
+    pub(super) fn packed(&self, height: Height) -> Result<Option<Packed>, LogError> {
+        let archived = self.archived_bytes(height).ok();
+        if archived.as_ref().is_some_and(|it| it.is_verified) {
+            return Ok(archived);
+        }
+        let mut bytes = Vec::new();
+        let take = |part: &[u8]| {
+            bytes.extend_from_slice(part);
+            Ok(())
+        };
+        Ok(match self.log.packed(height, take) {
+            Err(LogError::Unverified(_)) if archived.is_none() => {
+                let block = intact(self.log.any_block(height))?.flatten();
+                block.map(|block| Packed { bytes: self.pack(&block), is_verified: false })
+            }
+            Err(LogError::Unverified(_)) => archived,
+            read => {
+                intact(read)?.flatten().map(|_| Packed { bytes, is_verified: true }).or(archived)
+            }
         })
     }
 
@@ -275,18 +275,11 @@ impl BlockStore {
         self.is_tight() && self.shelf.unshared().iter().any(waits)
     }
 
-    /// Old blocks are salvaged only with room that the chain itself does not need.
-    pub(super) fn has_room_to_salvage(&self) -> bool {
-        self.shelf.disk.free_bytes().is_none_or(|free| free >= 2 * TIGHT_BYTES)
-    }
-
-    /// On a tight disk a node fetches only what mends its files, or lets it delete some of its log.
-    pub(super) fn has_room_to_fetch(&self, segment: u64) -> bool {
-        let shelf = &self.shelf;
-        let is_logged = |height| self.log.holds(Height(height));
-        !self.is_tight()
-            || !shelf.parts(segment).is_empty()
-            || shelf.heights_of(segment).any(is_logged)
+    /// Whether fetching a segment would mend this node's files, or let it delete some of its log. On a
+    /// tight disk it fetches no other.
+    pub(super) fn has_part_of(&self, segment: u64) -> bool {
+        !self.shelf.parts(segment).is_empty()
+            || self.log.held().overlaps(self.shelf.heights_of(segment))
     }
 
     pub(super) fn is_tight(&self) -> bool {
@@ -295,25 +288,18 @@ impl BlockStore {
 
     /// Whether the log has all of a segment's blocks.
     pub(super) fn is_logged(&self, segment: u64) -> bool {
-        self.shelf.heights_of(segment).all(|height| self.log.holds(Height(height)))
+        self.log.held().covers(self.shelf.heights_of(segment))
     }
 
     /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
     /// The blocks after a `leased` state stay for a while longer, if there is room. It writes nothing,
-    /// so it works on a full disk, unless that is a backup.
+    /// so it works on a full disk.
     pub(crate) fn make_room(
         &self,
         manifest: &CheckpointList,
         leased: Option<Height>,
     ) -> Result<(), LogError> {
         let shelf = &self.shelf;
-        // The producers' disks may be lost, seals or not. Their status will say what it must keep.
-        if self.is_follower_on_backup()? {
-            shelf.unseal()?;
-            if !self.is_tight() {
-                return Ok(());
-            }
-        }
         let leased = leased.filter(|_| !self.is_tight());
         *self.base.lock() = manifest.finals.first().map(|oldest| Base {
             height: oldest.block.height,
@@ -322,14 +308,8 @@ impl BlockStore {
         });
         self.trim_log()?;
         shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
-        let wholes = if shelf.keeps_wholes() { Vec::new() } else { shelf.wholes() };
-        wholes.into_iter().try_for_each(|segment| self.release(segment))
-    }
-
-    /// Whether this node keeps no share of history, and has not caught up since it was restored.
-    fn is_follower_on_backup(&self) -> Result<bool, LogError> {
-        let mark = || self.shelf.disk.find(COPY_MARK).map_err(LogError::io(COPY_MARK));
-        Ok(self.shelf.share().next().is_none() && mark()?.is_some())
+        let wholes = if shelf.keeps_wholes() { Ranges::default() } else { shelf.wholes() };
+        wholes.iter().try_for_each(|segment| self.release(segment))
     }
 
     /// Deletes what the log need not keep. Doing so after each seal keeps a long log of disk format 1
@@ -358,8 +338,7 @@ impl BlockStore {
         {
             shelf.want(segment, Part::Whole);
         }
-        let is_due = shelf.me.is_some() || shelf.is_kept(segment);
-        let whole = is_last_copy || is_due && shelf.is_wanted(segment, Part::Whole);
+        let whole = is_last_copy || shelf.me.is_some() && shelf.is_wanted(segment, Part::Whole);
         let mut parts = shelf.share().chain(whole.then_some(Part::Whole));
         parts.all(|part| stage.is_some() && shelf.holds(segment, part))
     }
@@ -367,12 +346,18 @@ impl BlockStore {
     /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.
     pub(super) fn release(&self, segment: u64) -> Result<(), LogError> {
         let shelf = &self.shelf;
-        let safe = if shelf.me.is_some() { Stage::Shared } else { Stage::Sealed };
-        let done = shelf.sound_stage(segment) >= Some(safe)
-            && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
+        let is_safe = match shelf.me {
+            Some(_) => shelf.sound_stage(segment) >= Some(Stage::Shared),
+            // A seal says that the producers once had the segment, and not that they still do. But a
+            // follower is no holder, and does not fill its disk for them.
+            None => {
+                shelf.shared().contains(segment)
+                    || shelf.sound_stage(segment) >= Some(Stage::Sealed) && self.is_tight()
+            }
+        };
+        let done = is_safe && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
         let is_spare = shelf.parts(segment).contains(&Part::Whole) && !shelf.keeps_wholes();
         if done && is_spare && !shelf.is_wanted(segment, Part::Whole) {
-            super::headers::remove(shelf, segment)?;
             shelf.remove(segment, Part::Whole)?;
         }
         Ok(())

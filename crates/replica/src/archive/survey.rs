@@ -4,33 +4,49 @@
 //! hashes of its packed bytes, outcome and state root included. It fetches those that they agree on,
 //! makes the table itself, and can then sign it.
 //!
-//! They agree on a block if as many as make a seal give one outline. They also agree if a final
-//! quorum has answered and all who have the block give the same. A final quorum ran that block, so
-//! the two have an honest producer in common unless lies and lost disks are more than finality
-//! survives. Disk format 1 let honest producers delete blocks, so its segments need the first rule,
-//! except at a producer that began on an empty disk with its operator's word for the others'.
-//! What too few have is also left to [salvage](super::salvage).
+//! Blocks prove themselves by their hashes, but receipts do not. So the receipts count as verified only
+//! if as many producers as make a seal vouch for one outline. Fewer will do once a final quorum has
+//! answered, among them all who claim any of the blocks, and nobody disagrees. The segment is then
+//! shared all the same, and its receipts are marked as unverified.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_store::packing::unpack;
-use marrowgate_types::{Height, ProducerId, Rules};
+use marrowgate_types::{Height, ProducerId};
 
 use super::build::Draft;
 use super::code::{STRIPE_BYTES, Stripe};
+use super::context::{Context, TaskKind};
 use super::files::{Part, Stage};
+use super::holdings::Holders;
 use super::share::Judge;
 use super::shelf::Need;
-use super::store::{BlockStore, Lookup};
+use super::store::{BlockStore, Lookup, Packed};
 use super::talk::Talk;
-use crate::io::Io;
-use crate::{JobKind, LogError, LoggedBlock, Message, Peer};
+use crate::{LogError, LoggedBlock, Peer};
 
 /// How long a survey waits for its last answers. Each may have to pack a whole segment.
 const SURVEY_MS: u64 = 30_000;
 
-/// The outline of each block of a segment, which is empty where the block is lacking.
-pub(super) type Outlines = Vec<Vec<Stripe>>;
+/// What a producer has of one block.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    /// The hashes of its packed bytes. There are none if it lacks the block.
+    stripes: Vec<Stripe>,
+    /// Whether it vouches for the receipts.
+    is_verified: bool,
+}
+
+impl Outline {
+    fn of(packed: &Packed) -> Self {
+        let stripes = packed.bytes.chunks(STRIPE_BYTES).map(Stripe::uncoded).collect();
+        Self { stripes, is_verified: packed.is_verified }
+    }
+}
+
+/// The outline of each block of a segment.
+pub(super) type Outlines = Vec<Outline>;
 
 /// What this producer has of a final segment. One that is sealed, or that its log is about to give
 /// a table, needs no survey.
@@ -41,24 +57,22 @@ pub(super) fn outlines(store: &BlockStore, segment: u64) -> Result<Option<Outlin
     if shelf.stage(segment).map_or(awaits_table, Stage::is_sealed) {
         return Ok(None);
     }
-    let outline = |height| {
-        let packed = store.packed(Height(height))?.unwrap_or_default();
-        Ok(packed.chunks(STRIPE_BYTES).map(Stripe::uncoded).collect())
-    };
+    let outline =
+        |height| Ok(store.packed(Height(height))?.map(|it| Outline::of(&it)).unwrap_or_default());
     shelf.heights_of(segment).map(outline).collect::<Result<_, _>>().map(Some)
 }
 
 /// One segment's question to all, while it waits for their answers.
 pub(super) struct Survey {
-    segment: u64,
+    pub(super) segment: u64,
     awaited: BTreeSet<Peer>,
     until_ms: u64,
     answers: BTreeMap<ProducerId, Outlines>,
 }
 
 impl Survey {
-    pub(super) fn begin(io: &mut Io<'_>, segment: u64, others: &[Peer]) -> Self {
-        io.send(others.to_vec(), &Message::Archive(Talk::Survey(segment)));
+    pub(super) fn begin(io: &mut Context, segment: u64, others: &[Peer]) -> Self {
+        io.send(others.to_vec(), Talk::Survey(segment));
         let (awaited, until_ms) = (others.iter().copied().collect(), io.uptime_ms + SURVEY_MS);
         Self { segment, awaited, until_ms, answers: BTreeMap::new() }
     }
@@ -69,78 +83,65 @@ impl Survey {
         }
     }
 
-    pub(super) fn has_ended(&self, io: &mut Io<'_>) -> bool {
+    pub(super) fn has_ended(&self, io: &mut Context) -> bool {
         self.awaited.is_empty() || io.reached(self.until_ms)
     }
 
-    /// Has the segment patched, if the answers agree on every block. It is forgone if all have answered,
-    /// and disk format 1 has left too few copies of some block.
-    pub(super) fn conclude(self, io: &mut Io<'_>, judge: &Judge) {
+    /// Has the segment patched, if the answers agree on every block.
+    pub(super) fn conclude(self, io: &mut Context, judge: &Judge, holders: &Holders) {
         let (Self { segment, mut answers, .. }, judge) = (self, judge.clone());
+        let heights = judge.store.shelf.heights_of(segment);
+        let claimants = holders.0.iter().filter(|(_, it)| it.blocks.overlaps(heights.clone()));
+        let have_all_answered =
+            claimants.filter_map(|(peer, _)| peer.producer()).all(|id| answers.contains_key(&id));
         let work = move || {
             answers.extend(outlines(&judge.store, segment)?.map(|own| (judge.me, own)));
-            let patch = Patch::agreed(&judge, segment, &answers);
-            let (seats, is_short) =
-                (judge.store.shelf.code.pieces, patch.as_ref().is_none_or(|patch| patch.is_thin));
-            let has_too_few = is_short && answers.len() == seats;
-            let is_forgone = has_too_few.then(|| began_in_format_1(&judge.store, segment));
-            Ok((patch, is_short && answers.len() > seats / 2, is_forgone.transpose()?))
+            let may_be_few = have_all_answered && answers.len() >= judge.final_quorum;
+            Ok(Patch::agreed(&judge, segment, &answers, may_be_few))
         };
-        super::run(io, JobKind::Archive, work, move |archive, (patch, is_short, is_forgone)| {
-            if is_short {
-                archive.salvage.extend(segment + 1);
-            }
-            patch.into_iter().for_each(|patch| archive.upkeep.patch(segment, patch));
-            match is_forgone {
-                Some(Lookup::Found(true)) => archive.upkeep.forgone.note(segment),
-                // The next survey finds it here.
-                Some(Lookup::Elsewhere(needs)) => archive.recall(needs, archive.now_ms),
-                Some(Lookup::Found(false)) | None => {}
-            }
+        io.run(TaskKind::Upkeep, work, move |archive, patch| {
+            patch.into_iter().for_each(|patch| archive.fills.patch(segment, patch));
         });
     }
-}
-
-/// Whether the first block that this node has in `segment`, or else the next, has the first rules.
-fn began_in_format_1(store: &BlockStore, segment: u64) -> Result<Lookup<bool>, LogError> {
-    let heights = store.shelf.heights_of(segment);
-    let next = Height(heights.end() + 1);
-    let height = heights.map(Height).find(|&height| store.holds(height)).unwrap_or(next);
-    Ok(store.summary(height)?.map(|it| it.block.rules == Rules::FIRST))
 }
 
 /// Making a segment's files from blocks that come one by one.
 pub(super) struct Patch {
     segment: u64,
+    /// The agreed ones. One is verified if as many producers as make a seal vouch for it.
     outlines: Outlines,
-    /// Whether fewer than make a seal stand behind some block, and the operator does not either.
-    is_thin: bool,
     draft: Option<Draft>,
 }
 
 impl Patch {
+    /// The blocks that `answers` agree on, if that is all of them. With `may_be_few`, one producer's
+    /// copy is enough unless an equally good one differs.
     fn agreed(
         judge: &Judge,
         segment: u64,
         answers: &BTreeMap<ProducerId, Outlines>,
+        may_be_few: bool,
     ) -> Option<Self> {
-        let (shelf, mut is_thin) = (&judge.store.shelf, false);
+        let shelf = &judge.store.shelf;
         let agreed = |index: usize| {
-            let given =
-                || answers.values().filter_map(|it| it.get(index).filter(|it| !it.is_empty()));
-            let backers = |outline| given().filter(|&it| it == outline).count();
-            given().find(|&it| backers(it) >= shelf.code.vouchers).cloned().or_else(|| {
-                is_thin = !judge.store.trusts_copies;
-                let is_undisputed = |&it: &_| backers(it) == given().count();
-                given()
-                    .next()
-                    .filter(is_undisputed)
-                    .filter(|_| answers.len() >= judge.final_quorum)
-                    .cloned()
-            })
+            let given = answers.values().filter_map(|it| it.get(index));
+            let mut given: Vec<_> = given.filter(|it| !it.stripes.is_empty()).collect();
+            if given.iter().any(|it| it.is_verified) {
+                given.retain(|it| it.is_verified);
+            }
+            let backers = |outline| given.iter().filter(|&it| it == outline).count();
+            given
+                .iter()
+                .find(|&it| backers(it) >= shelf.code.vouchers)
+                .map(|&it| it.clone())
+                .or_else(|| {
+                    let only =
+                        given.first().filter(|&it| may_be_few && backers(it) == given.len())?;
+                    Some(Outline { stripes: only.stripes.clone(), is_verified: false })
+                })
         };
         let outlines = (0..shelf.segment_blocks as usize).map(agreed).collect::<Option<_>>()?;
-        Some(Self { segment, outlines, is_thin, draft: None })
+        Some(Self { segment, outlines, draft: None })
     }
 
     /// Writes the next block if it is at hand, and says what is needed next. `None` is the end.
@@ -159,7 +160,10 @@ impl Patch {
             Lookup::Elsewhere(needs) => return Ok(Some(needs)),
         };
         let mut draft = self.draft.take().expect("it was begun above");
-        found.iter().try_for_each(|(_, packed)| draft.extend(shelf, packed))?;
+        if let Some((_, packed)) = &found {
+            draft.extend(shelf, &packed.bytes)?;
+            draft.is_verified &= packed.is_verified;
+        }
         if found.is_none_or(|(block, _)| !draft.end_block(&block.block)) {
             return draft.discard(shelf).map(|()| None);
         }
@@ -174,18 +178,16 @@ impl Patch {
         self.draft.map_or(Ok(()), |draft| draft.discard(&store.shelf))
     }
 
-    /// Whether the last block is the one that this node's chain goes on from, and may be taken.
+    /// Whether the last block is the one that this node's chain goes on from.
     fn is_anchored(&self, store: &BlockStore) -> Result<Lookup<bool>, LogError> {
         let height = Height(*store.shelf.heights_of(self.segment).end());
         let ours = match store.hash(height)? {
             Lookup::Found(hash) => hash,
             Lookup::Elsewhere(needs) => return Ok(Lookup::Elsewhere(needs)),
         };
-        Ok(self.block(store, self.outlines.len() - 1)?.map(|last| {
-            last.is_some_and(|(last, _)| {
-                last.reference.hash == ours && (last.block.rules > Rules::FIRST || !self.is_thin)
-            })
-        }))
+        Ok(self
+            .block(store, self.outlines.len() - 1)?
+            .map(|last| last.is_some_and(|(last, _)| last.reference.hash == ours)))
     }
 
     /// The segment's block number `index` and its bytes, unless they make no block.
@@ -197,19 +199,19 @@ impl Patch {
         let (shelf, outline) = (&store.shelf, &self.outlines[index]);
         let height = Height(shelf.heights_of(self.segment).start() + index as u64);
         let need = |(part, &stripe)| Need::loose(self.segment, index as u32, part, stripe);
-        let needs: Vec<_> = (0..).zip(outline).map(need).collect();
-        let packed = match store.packed(height)? {
+        let own = store.packed(height)?.filter(|own| Outline::of(own).stripes == outline.stripes);
+        let mut packed = match own {
             Some(own) => own,
-            None => match shelf.gather(needs.iter().copied()) {
-                Lookup::Found(fetched) => fetched,
+            None => match shelf.gather((0..).zip(&outline.stripes).map(need)) {
+                Lookup::Found(bytes) => Packed { bytes, is_verified: false },
                 Lookup::Elsewhere(needs) => return Ok(Lookup::Elsewhere(needs)),
             },
         };
-        let is_agreed =
-            packed.chunks(STRIPE_BYTES).map(Stripe::uncoded).eq(outline.iter().copied());
-        let block = is_agreed.then(|| unpack(shelf.chain, &packed).ok()).flatten();
+        packed.is_verified |= outline.is_verified;
+        let is_agreed = Outline::of(&packed).stripes == outline.stripes;
+        let block = is_agreed.then(|| unpack(shelf.chain, &packed.bytes).ok()).flatten();
         Ok(Lookup::Found(block.map(|block| (block, packed))))
     }
 }
 
-type Unpacked = (LoggedBlock, Vec<u8>);
+type Unpacked = (LoggedBlock, Packed);

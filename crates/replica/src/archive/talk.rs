@@ -6,10 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature};
 
-use super::code::{self, Piece, STRIPE_BYTES, Seal, Stripe};
-use super::files::Stage;
+use super::code::{self, Assurance, Piece, STRIPE_BYTES, Seal};
 use super::shelf::{Item, Need, Shelf};
 use super::store::BlockStore;
+use super::survey::Outline;
 use crate::limits::fill_message;
 use crate::{BadMessage, LogError, Peer};
 
@@ -24,7 +24,7 @@ pub enum Talk {
     /// Between producers: which blocks do you have of this segment, which has no seal?
     Survey(u64),
     /// The hashes of each block's stripes, unless the sender cannot say yet or has a seal.
-    Outlines(u64, Option<Vec<Vec<Stripe>>>),
+    Outlines(u64, Option<Vec<Outline>>),
     /// Asks for a seal or a stripe. A producer gets pieces unless it asks for the `whole`. A follower
     /// gets what its upstream holds or can fetch, and sooner if a client is waiting.
     Ask { item: Item, whole: bool, urgent: bool },
@@ -36,6 +36,7 @@ pub enum Talk {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Holding {
     pub(super) digest: Hash,
+    pub(super) assurance: Assurance,
     pub(super) signature: Signature,
     /// The pieces that are durable on its disk.
     pub pieces: BTreeSet<ProducerId>,
@@ -64,14 +65,15 @@ impl Talk {
     ) -> Result<Vec<Claim>, BadMessage> {
         let colleague = from.producer().filter(|_| is_producer);
         let claims = match self {
-            Self::Poll(_) | Self::Holding(_, None) | Self::Survey(_) | Self::Outlines(..) => {
-                colleague.map(|_| Vec::new())
-            }
-            Self::Ask { item: Item { block: Some(_), .. }, .. } => {
-                from.producer().map(|_| Vec::new())
-            }
-            Self::Holding(_, Some(Holding { digest, signature, .. })) => colleague
-                .and_then(|signer| code::claim(committee, *digest, (signer, *signature)))
+            Self::Poll(_)
+            | Self::Holding(_, None)
+            | Self::Survey(_)
+            | Self::Outlines(..)
+            | Self::Ask { item: Item { block: Some(_), .. }, .. } => colleague.map(|_| Vec::new()),
+            Self::Holding(_, Some(Holding { digest, assurance, signature, .. })) => colleague
+                .and_then(|signer| {
+                    code::claim(committee, (*digest, *assurance), (signer, *signature))
+                })
                 .map(|claim| vec![claim]),
             Self::Answer(item, Supply::Seal(seal)) => {
                 seal.claims(committee).filter(|_| Need::seal(seal.table.segment).item == *item)
@@ -95,35 +97,40 @@ impl Talk {
 
 /// This producer's word on a segment. Without a `key` it is unsigned, as only a simulator allows.
 pub(super) fn holding(shelf: &Shelf, key: Option<&SecretKey>, segment: u64) -> Option<Holding> {
-    let digest = shelf.own_seal(segment)?.0.table.digest();
-    let signature =
-        key.map_or(Signature::ZERO, |key| key.sign(&code::statement(shelf.chain, digest)));
-    Some(Holding { digest, signature, pieces: shelf.sound_pieces(segment) })
+    let (seal, _) = shelf.own_seal(segment)?;
+    let (digest, assurance) = (seal.table.digest(), seal.assurance());
+    let signature = key
+        .map_or(Signature::ZERO, |key| key.sign(&code::statement(shelf.chain, digest, assurance)));
+    Some(Holding { digest, assurance, signature, pieces: shelf.sound_pieces(segment) })
 }
 
-/// A stripe of one block, or of a segment's headers. The others are kept for the questions that follow.
+/// A stripe of one block. Its other stripes are kept for the questions that follow, unless this
+/// node's copy is unverified and a better one may come.
 pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, LogError> {
     let shelf = &store.shelf;
-    if let Some(index) = item.block.filter(|_| !shelf.cache.has(item)) {
-        let packed = match shelf.heights_of(item.segment).nth(index as usize) {
-            Some(height) => store.packed(Height(height))?,
-            None => super::headers::read(store, item.segment)?,
-        };
-        let packed = packed.unwrap_or_default();
-        shelf.cache.make_room_for_block(packed.len().div_ceil(STRIPE_BYTES));
-        for (index, bytes) in (0..).zip(packed.chunks(STRIPE_BYTES)) {
-            shelf.cache.keep_stripe(Item { stripe: Some(index), ..item }, Arc::new(bytes.to_vec()));
+    if let Some(stripe) = shelf.cache.stripe(item) {
+        return Ok(Supply::Whole(stripe));
+    }
+    let height = item.block.and_then(|index| shelf.heights_of(item.segment).nth(index as usize));
+    let Some(packed) = height.map(|it| store.packed(Height(it))).transpose()?.flatten() else {
+        return Ok(Supply::Nothing);
+    };
+    let stripes: Vec<_> =
+        packed.bytes.chunks(STRIPE_BYTES).map(|it| Arc::new(it.to_vec())).collect();
+    if packed.is_verified {
+        shelf.cache.make_room_for_block(stripes.len());
+        for (index, bytes) in (0..).zip(&stripes) {
+            shelf.cache.keep_stripe(Item { stripe: Some(index), ..item }, bytes.clone());
         }
     }
-    Ok(shelf.cache.stripe(item).map_or(Supply::Nothing, Supply::Whole))
+    let asked = item.stripe.and_then(|index| stripes.get(index as usize));
+    Ok(asked.cloned().map_or(Supply::Nothing, Supply::Whole))
 }
 
 /// What this node can supply of `item`, or else what it would have to fetch first.
 pub(super) fn supply(shelf: &Shelf, item: Item, whole: bool, pieces: bool) -> Result<Supply, Need> {
     let Some(index) = item.stripe else {
-        let own = || shelf.own_seal(item.segment).filter(|(_, stage)| *stage >= Stage::Sealed);
-        let seal = shelf.cache.seal(item.segment).or_else(|| Some(Arc::new(own()?.0)));
-        return seal.map(Supply::Seal).ok_or(Need::seal(item.segment));
+        return shelf.signed_seal(item.segment).map(Supply::Seal).ok_or(Need::seal(item.segment));
     };
     let Some(need) = Need::stripe(&*shelf.seal(item.segment)?, index) else {
         return Ok(Supply::Nothing);

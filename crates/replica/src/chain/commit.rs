@@ -101,7 +101,14 @@ impl Chain {
             let (round, height, state_root) = (block.round, block.height, state.root());
             let reference = BlockRef { round, height, hash, state_root };
             let (batches, outcome) = (batches.clone(), outcome.clone());
-            let logged = LoggedBlock { reference, block, batches, outcome, certificate };
+            let logged = LoggedBlock {
+                reference,
+                block,
+                batches,
+                outcome,
+                certificate,
+                is_unverified: false,
+            };
             blocks.push((Arc::new(logged), state.clone(), body));
         }
         let (last, state, _) = blocks.first()?;

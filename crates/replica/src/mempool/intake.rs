@@ -169,7 +169,7 @@ impl Mempool {
         if std::mem::replace(&mut self.intake.undoing, Undoing::Storing) != Undoing::Storing {
             let (inbox, log) = (self.intake.inbox.clone(), log.clone());
             let blocks = heights.filter_map(move |height| {
-                intact(log.corrected_block(Height(height))).map(Option::flatten).transpose()
+                intact(log.any_block(Height(height))).map(Option::flatten).transpose()
             });
             let store = move || inbox.lock().store_undone(blocks);
             around.run(JobKind::Settle, store, move |mempool, around, ()| {

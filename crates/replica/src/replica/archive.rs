@@ -1,26 +1,77 @@
 //! Where the archive meets the rest of the node.
 
 use super::Replica;
-use crate::{BlockStore, Peer, Talk};
+use crate::archive::{self, Archive, Context, Links, Output, TaskKind};
+use crate::{Action, BlockStore, Config, Halt, Job, JobKind, Message, Peer, Place, Talk};
+use marrowgate_types::Height;
+
+pub(super) fn open(config: &Config, store: BlockStore, finalized: Height) -> Result<Archive, Halt> {
+    let settings = archive::Config {
+        key: config.sign_votes.then(|| config.key.clone()),
+        final_quorum: config.archive_options().committee.final_quorum(),
+        window_bytes: config.settings.window_bytes,
+        entropy: config.entropy,
+    };
+    Ok(Archive::open(store, settings, finalized)?)
+}
 
 impl Replica {
     /// Every block of the chain: the log's, and those behind it.
     pub fn block_store(&self) -> BlockStore {
-        self.archive.store.clone()
+        self.archive.store().clone()
     }
 
     pub(super) fn tend_archive(&mut self) {
-        let finalized = self.chain.finalized().block.height;
-        self.archive.pass(&mut io!(self), &self.peers, finalized, self.readiness.ready);
-        (self.counters.lacking_segments, self.counters.unshared_segments) =
-            self.archive.backlog(self.readiness.ready);
-        self.counters.forgone_segments = self.archive.forgone().count() as u64;
-        self.counters.sealed_blocks_from = self.archive.first_sealed().map_or(0, |it| it.0);
-        let producers =
-            self.peers.links.iter().filter(|(peer, it)| peer.producer().is_some() && it.has_spoken);
-        let first = producers.map(|(_, link)| link.status.first_held).min();
-        self.counters.older_blocks_from =
-            first.filter(|&it| it < self.archive.store.first_held()).map_or(0, |it| it.0);
+        let mut context = Context {
+            uptime_ms: self.uptime_ms,
+            block_time_ms: self.epoch.params.block_time_ms,
+            wake_ms: self.wake_ms,
+            outputs: Vec::new(),
+        };
+        let (links, finalized) = (self.archive_links(), self.chain.finalized().block.height);
+        self.archive.pass(&mut context, &links, finalized, self.readiness.ready);
+        self.wake_ms = context.wake_ms;
+        for output in context.outputs {
+            match output {
+                Output::Send(mut to, message) => {
+                    to.retain(|peer| self.peers.links.contains_key(peer));
+                    self.send(to, &Message::Archive(message));
+                }
+                Output::Run(kind, task) => {
+                    let kind = match kind {
+                        TaskKind::Upkeep => JobKind::Archive,
+                        TaskKind::Read => JobKind::Recall,
+                    };
+                    let job = Job::new(kind, || Ok(task()?), |it, result| result(&mut it.archive));
+                    self.act(Action::Run(job));
+                }
+            }
+        }
+    }
+
+    fn archive_links(&self) -> Links {
+        let peers = &self.peers;
+        let giving = |place| peers.matching(|_, link| link.gets == place);
+        Links {
+            sources: match self.role.is_producer() {
+                true => peers.producers(),
+                false => [Place::Fed, Place::Spare].map(giving).concat(),
+            },
+            toward_archives: peers.toward_archives(),
+            upstream: peers.upstream().map(|(peer, _)| peer),
+            served: peers.matching(|peer, link| {
+                link.gives != Place::None || link.gets != Place::None && peer.producer().is_some()
+            }),
+        }
+    }
+
+    /// Tells the archive what a peer has just said that it holds, if that counts for anything.
+    pub(super) fn note_holdings(&mut self, from: Peer) {
+        let counts = |link: &&crate::peers::Link| {
+            from.producer().is_some() || link.gets == Place::Fed || link.status.leads_to_archive
+        };
+        let link = self.peers.links.get(&from).filter(counts);
+        self.archive.hear(from, link.map(|link| &link.status.holdings));
     }
 
     pub(super) fn hear_of_archive(&mut self, from: Peer, talk: Talk) {

@@ -181,7 +181,7 @@ impl Replica {
             Fitness::Recovering => Condition::Recovering,
             Fitness::Behind => Condition::Behind,
             _ if is_me && !self.readiness.ready => Condition::Behind,
-            _ if is_me && self.archive.is_rebuilding(&self.peers) => Condition::Rebuilding,
+            _ if is_me && self.archive.is_rebuilding() => Condition::Rebuilding,
             _ if link.is_some_and(|it| it.status.is_rebuilding) => Condition::Rebuilding,
             Fitness::Silent | Fitness::Benched => Condition::Slow,
             Fitness::Fit if is_hung || vote_delay_ms > Some(slow_ms) => Condition::Slow,

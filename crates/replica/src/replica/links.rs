@@ -49,6 +49,7 @@ impl Replica {
     pub(super) fn disconnected(&mut self, peer: Peer) {
         if self.peers.links.remove(&peer).is_some() {
             self.fetcher.forget(peer, self.uptime_ms);
+            self.archive.hear(peer, None);
             if let (Some(producer), Some(peer)) = (self.role.producer_mut(), peer.producer()) {
                 producer.consensus.lost(peer);
             }
@@ -80,12 +81,10 @@ impl Replica {
             path: self.position().path(),
             outlet: self.position().outlet(),
             refuses_cancels: self.refuses_cancels(),
-            leads_to_archive: self.archive.store.is_archive()
+            leads_to_archive: self.archive.acts_as_archive()
                 || !self.peers.toward_archives().is_empty(),
-            is_rebuilding: self.archive.is_rebuilding(&self.peers),
-            first_held: self.archive.store.first_held(),
-            forgone_below: self.archive.forgone().below(),
-            first_sealed: self.archive.first_sealed_told(),
+            is_rebuilding: self.archive.is_rebuilding(),
+            holdings: self.archive.holdings(),
             seeks_chain: self.seeks_chain(),
             way_ms: self
                 .peers

@@ -95,7 +95,7 @@ pub struct Replica {
     batches: Batches,
     peers: Peers,
     mempool: Mempool,
-    pub(crate) archive: Archive,
+    archive: Archive,
     feed: Feed,
     service: serve::Service,
     fetcher: fetch::Fetcher,
@@ -144,7 +144,7 @@ impl Replica {
                 checked: batches.checked(),
             },
             mempool,
-            archive: Archive::new(blocks, &config),
+            archive: archive::open(&config, blocks, tree.trunk.finalized().block.height)?,
             batches,
             chain: Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes),
             random: ChaCha8Rng::from_seed(config.entropy),
@@ -244,7 +244,7 @@ impl Replica {
             final_as_of: self.pulses.final_as_of,
             doubts_time: self.doubts_time(),
             lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.uptime_ms)),
-            is_rebuilding: self.archive.is_rebuilding(&self.peers),
+            history: self.archive.report(self.readiness.ready),
             producer: self.me.producer(),
             voting: self.is_voting(),
             producers: self.producer_views(),
@@ -338,6 +338,7 @@ impl Replica {
             }
             Message::Status(status) => {
                 link.status = status;
+                self.note_holdings(from);
                 self.offer_chain(from);
             }
             Message::Pulse(pulse) => {

@@ -1,18 +1,22 @@
-//! Getting the chain back from a follower, when the producers go on from old or empty disks.
+//! The guard against going on from old or empty disks while a follower holds later blocks.
 //!
 //! A producer on `--trust-disk` *seeks* the chain until it votes, and says so in its status. A follower
 //! that hears this shows its last certificates and keeps the link. If they are of later blocks, the
-//! producer takes it as a spare, and passes them to consensus, which goes on from nothing earlier.
-//! Blocks and states prove themselves, so the follower need not be trusted.
+//! producer passes them to consensus, which goes on from nothing earlier.
+//!
+//! The producer then catches up from that follower as from any peer, but never in a way that skips a
+//! block which nobody could fetch later. Otherwise it waits, and the follower keeps its blocks since the
+//! chain stands still, until the operator has brought them over with `backup` and `restore`.
 
 use std::sync::Arc;
 
-use marrowgate_types::Certificate;
+use marrowgate_types::{Certificate, Height};
 
 use super::Replica;
 use crate::limits::heartbeat_ms;
 use crate::overlay::LONGEST_PAUSE_BEATS;
-use crate::{Message, Peer, Place};
+use crate::peers::Link;
+use crate::{Message, Peer, Place, Status};
 
 impl Replica {
     pub(super) fn seeks_chain(&self) -> bool {
@@ -43,9 +47,6 @@ impl Replica {
         let shown = tips.into_iter().filter(|_| link.status.seeks_chain);
         let shown: Vec<_> = shown.filter_map(|tip| tip.certificate.clone()).collect();
         link.gives = if shown.is_empty() { Place::None } else { Place::Spare };
-        if link.status.seeks_chain {
-            self.archive.store.keep_from(link.status.confirmed.next());
-        }
         for certificate in shown {
             self.send(vec![to], &Message::Certified { certificate, block: None });
         }
@@ -64,8 +65,10 @@ impl Replica {
             && std::mem::replace(&mut link.gets, Place::Spare) == Place::None
         {
             tracing::warn!(
-                "{from} holds block {} ({}), which this disk lacks, so the chain goes on \
-                 from no earlier one. To do without it, stop that follower and restart the producers",
+                "{from} holds block {} ({}), which this disk lacks, so the chain goes on from no \
+                 earlier one. If this producer does not catch up, make a `backup --partial` of that \
+                 follower and `restore` it here together with your latest full backup. To give those \
+                 blocks up, start the producers with --ignore-followers",
                 theirs.height,
                 theirs.hash,
             );
@@ -76,8 +79,7 @@ impl Replica {
         }
     }
 
-    /// Whether this producer can run a follower's blocks. It then skips none, since what a follower
-    /// gives back later without a seal is proved only by running the whole chain again.
+    /// Whether this producer can run a follower's blocks. It then skips none.
     pub(super) fn can_run_followers_blocks(&self) -> bool {
         let next = self.chain.confirmed().block.height.next();
         self.seeks_chain()
@@ -85,5 +87,16 @@ impl Replica {
                 .peers
                 .sources(true)
                 .any(|(peer, link)| peer.producer().is_none() && link.status.has_logged(next))
+    }
+
+    /// The height of the state that this node could fetch from `peer`. A producer takes a follower's
+    /// only if it can then get every block that it has skipped.
+    pub(super) fn state_offered_by(&self, peer: Peer, link: &Link) -> Height {
+        let Status { checkpoint, holdings, .. } = &link.status;
+        let skipped = self.chain.finalized().block.height.next()..=*checkpoint;
+        let is_lossless = !self.role.is_producer()
+            || peer.producer().is_some()
+            || self.archive.store().are_sealed_in(holdings, skipped);
+        if is_lossless { *checkpoint } else { Height::ZERO }
     }
 }

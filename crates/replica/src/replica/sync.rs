@@ -117,7 +117,10 @@ impl Replica {
     /// The peers that may have the state at `height`.
     fn state_sources(&self, height: Height) -> Vec<Peer> {
         let sources = self.peers.sources(self.role.is_producer());
-        sources.filter(|(_, link)| link.status.checkpoint >= height).map(|(peer, _)| peer).collect()
+        sources
+            .filter(|&(peer, link)| self.state_offered_by(peer, link) >= height)
+            .map(|(peer, _)| peer)
+            .collect()
     }
 
     /// Whether to start towards a final state, or turn to it because the present one has stalled.
@@ -149,7 +152,7 @@ impl Replica {
         }
         let mut offers = BTreeMap::<Height, Vec<Peer>>::new();
         for (peer, link) in self.peers.sources(self.role.is_producer()) {
-            offers.entry(link.status.checkpoint).or_default().push(peer);
+            offers.entry(self.state_offered_by(peer, link)).or_default().push(peer);
         }
         offers.retain(|&height, _| self.sync.is_under_way() || self.is_worth_syncing(height));
         let offers: Vec<_> = offers.into_values().collect();

@@ -53,7 +53,7 @@ pub(crate) fn recall_all(net: &mut Net, at: usize, last: u64) {
 }
 
 pub(crate) fn until_settled(net: &mut Net, at: usize) {
-    let has_share = |net: &Net| net.view(at).ready && net.view(at).counters.lacking_segments == 0;
+    let has_share = |net: &Net| net.view(at).ready && net.view(at).history.lacking_segments == 0;
     net.until("it is ready", 30_000, |net| net.view(at).ready);
     net.run_slots(1);
     net.until("it has its share", 120_000, has_share);
@@ -160,7 +160,7 @@ fn a_stand_in_comes_soon_where_segments_are_as_large_as_the_window() {
         net.pay(0, ALICE, 100);
         net.run_slots(1);
     }
-    assert!((0..3).all(|at| net.view(at).counters.unshared_segments <= 2));
+    assert!((0..3).all(|at| net.view(at).history.unshared_segments <= 2));
     assert_eq!((0..3).map(|at| count(&net, at, "piece-000000002-3")).sum::<usize>(), 1);
 }
 

@@ -13,13 +13,13 @@ mod forks;
 mod freshness;
 mod halts;
 mod health;
+mod holders;
 mod messages;
 mod net;
 mod rebuilding;
 mod restored_archives;
 mod restored_followers;
 mod restores;
-mod salvage;
 mod seeds;
 mod unreadable;
 

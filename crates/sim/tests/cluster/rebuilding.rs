@@ -1,7 +1,7 @@
 //! Producers that get their share of history back, and what they say meanwhile.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Condition, Message, Relation, Response, Status, Talk};
+use marrowgate_replica::{Condition, Message, Relation, Response, Talk};
 use marrowgate_types::Height;
 
 use crate::ALICE;
@@ -30,7 +30,9 @@ fn producers_that_are_wiped_as_soon_as_the_last_is_healthy_lose_no_block() {
         net.tamper = None;
         net.kill(at);
         net.start(at);
-        net.until("it is ready", 60_000, |net| net.view(at).ready && !net.view(at).is_rebuilding);
+        net.until("it is ready", 60_000, |net| {
+            net.view(at).ready && !net.view(at).history.is_rebuilding
+        });
     }
     recall_all(&mut net, 0, last);
 }
@@ -45,49 +47,10 @@ fn producers_that_are_wiped_in_turn_within_one_segment_lose_no_block() {
     net.run_slots(12);
     for at in 0..4 {
         wipe(&mut net, at);
-        net.until("it is ready", 120_000, |net| !net.view(at).is_rebuilding);
+        net.until("it is ready", 120_000, |net| !net.view(at).history.is_rebuilding);
     }
     until_settled(&mut net, 3);
     recall_all(&mut net, 3, 128);
-}
-
-#[test]
-fn a_producer_does_not_wait_for_ever_for_a_share_that_nobody_has() {
-    let mut net = frugal(4, 0);
-    net.kill(0);
-    (1..4).for_each(|at| net.nodes[at].disk.remove(&format!("piece-000000001-{at}")).unwrap());
-    wipe(&mut net, 0);
-    assert!(net.view(0).is_rebuilding);
-    net.until("it has given up", 90_000, |net| !net.view(0).is_rebuilding);
-    assert!(net.view(0).counters.lacking_segments > 0);
-}
-
-#[test]
-fn a_producer_does_not_wait_again_at_each_start_for_a_share_that_it_has_given_up() {
-    let mut net = frugal(4, 0);
-    net.kill(0);
-    (1..4).for_each(|at| net.nodes[at].disk.remove(&format!("piece-000000001-{at}")).unwrap());
-    wipe(&mut net, 0);
-    net.until("it has given up", 90_000, |net| !net.view(0).is_rebuilding);
-    net.run_slots(1);
-    net.kill(0);
-    net.start(0);
-    net.until("it is ready", 4_000, |net| net.view(0).ready && !net.view(0).is_rebuilding);
-    assert!(net.view(0).counters.lacking_segments > 0);
-}
-
-#[test]
-fn a_wiped_producer_waits_for_sealed_segments_even_if_a_later_one_is_called_forgone() {
-    let mut net = frugal(4, 0);
-    net.tamper = Some(Box::new(|_, _, message| match message {
-        Message::Status(status) => Some(Message::Status(Status { forgone_below: 4, ..status })),
-        Message::Archive(Talk::Answer(..)) => None,
-        other => Some(other),
-    }));
-    wipe(&mut net, 0);
-    net.run_slots(4);
-    let view = net.view(0);
-    assert_eq!((view.is_rebuilding, view.counters.forgone_segments), (true, 0));
 }
 
 #[test]
@@ -103,7 +66,7 @@ fn a_wiped_producer_gets_the_sealed_segments_before_a_long_hole_before_it_is_rea
     (0..4).for_each(|at| net.start(at));
     net.run_slots(10);
     wipe(&mut net, 0);
-    net.until("it is ready", 90_000, |net| net.view(0).ready && !net.view(0).is_rebuilding);
+    net.until("it is ready", 90_000, |net| net.view(0).ready && !net.view(0).history.is_rebuilding);
     assert!((0..3).all(|it| net.files(0, &format!("piece-{it:09}-0")).len() == 1));
 }
 
@@ -181,38 +144,7 @@ fn a_lone_producer_does_not_wait_for_history_that_nobody_could_give() {
     net.audit.damaged(0);
     net.start(0);
     net.run_slots(3);
-    assert!(net.view(0).counters.lacking_segments > 0 && !net.view(0).is_rebuilding);
-}
-
-#[test]
-fn a_producer_waits_at_no_start_for_segments_that_enough_others_call_forgone() {
-    let mut net = frugal(4, 0);
-    for at in 0..4 {
-        net.kill(at);
-        let files = ["piece", "whole", "seal", "shared"]
-            .map(|it| net.files(at, &format!("{it}-000000000")));
-        files.concat().iter().for_each(|it| net.nodes[at].disk.remove(it).unwrap());
-    }
-    (0..4).for_each(|at| net.start(at));
-    let counts = |net: &Net| {
-        let view = net.view(0);
-        (view.is_rebuilding, view.counters.lacking_segments, view.counters.forgone_segments)
-    };
-    for (claimants, expected) in [(1, (true, 1, 0)), (2, (false, 0, 1))] {
-        net.tamper = Some(Box::new(move |from, to, message| match message {
-            Message::Status(status) if to == 0 && from <= claimants => {
-                Some(Message::Status(Status { forgone_below: 1, ..status }))
-            }
-            other => Some(other),
-        }));
-        net.until("the word has come", 4_000, |net| net.view(0).ready && counts(net) == expected);
-        net.run_slots(2);
-        assert_eq!(counts(&net), expected);
-    }
-    net.tamper = None;
-    net.kill(0);
-    net.start(0);
-    net.until("it is ready", 4_000, |net| net.view(0).ready && counts(net) == (false, 0, 1));
+    assert!(net.view(0).history.lacking_segments > 0 && !net.view(0).history.is_rebuilding);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Old blocks on disks that are restored from copies, or wiped.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Lookup, Message, Supply, Talk};
-use marrowgate_types::{Action, Amount, Block, Body, Height, Nonce};
+use marrowgate_replica::{Lookup, Message, Talk};
+use marrowgate_types::{Action, Amount, Body, Height, Nonce};
 
 use crate::ALICE;
 use crate::archive::recall_all;
@@ -35,7 +35,7 @@ fn blocks_in_the_last_sound_producers_log_outlive_the_restoring_of_the_rest() {
     assert!(matches!(intact, Ok(Lookup::Found(_))));
     net.run_slots(300);
     (1..4).for_each(|at| recall_all(&mut net, at, height));
-    assert!(net.views().all(|view| view.counters.lacking_segments == 0));
+    assert!(net.views().all(|view| view.history.lacking_segments == 0));
     recall_all(&mut net, 0, height + 60);
 }
 
@@ -55,7 +55,7 @@ fn a_copy_that_fetches_a_state_keeps_no_segment_of_a_lost_branch() {
     net.start(3);
     net.until("it votes", 60_000, |net| net.view(3).voting);
     net.run_slots(200);
-    assert_eq!(net.view(3).counters.lacking_segments, 0);
+    assert_eq!(net.view(3).history.lacking_segments, 0);
     recall_all(&mut net, 3, restored + 12);
 }
 
@@ -92,7 +92,7 @@ fn a_wiped_producer_does_not_say_that_it_lacks_nothing_while_it_catches_up() {
     net.nodes[3].job_ms = 300;
     net.start(3);
     let began_ms = net.now_ms();
-    net.until("it lacks some", 60_000, |net| net.view(3).counters.lacking_segments > 0);
+    net.until("it lacks some", 60_000, |net| net.view(3).history.lacking_segments > 0);
     let wrong_ms = net.now_ms() - began_ms;
     assert!(wrong_ms < 100, "it lacked {pieces} pieces, and said 0 for {wrong_ms} ms");
 }
@@ -146,15 +146,10 @@ fn a_segment_is_sealed_though_no_producer_has_all_of_it() {
     recall_all(&mut net, 2, 128);
 }
 
-/// Producer 3 disputes a block that only producer 0 has. Without its headers nobody can prove it either.
-fn disputed(has_headers: bool) -> Net {
+/// Producer 3 disputes a block that only producer 0 has.
+fn disputed() -> Net {
     let mut net = wiped_within_a_segment(4, 1..4);
     net.tamper = Some(Box::new(move |from, to, message| match message {
-        Message::Archive(Talk::Answer(item, Supply::Whole(bytes)))
-            if !has_headers && borsh::from_slice::<Vec<Block>>(&bytes).is_ok() =>
-        {
-            Some(Message::Archive(Talk::Answer(item, Supply::Nothing)))
-        }
         Message::Archive(Talk::Outlines(segment, Some(mut outlines))) if from == 3 => {
             outlines[4] = outlines[127].clone();
             Some(Message::Archive(Talk::Outlines(segment, Some(outlines))))
@@ -169,16 +164,8 @@ fn disputed(has_headers: bool) -> Net {
 }
 
 #[test]
-fn a_disputed_block_is_proved_by_running_the_chain_again() {
-    let mut net = disputed(true);
-    until_first_segment_is_shared(&mut net);
-    net.kill(0);
-    recall_all(&mut net, 1, 128);
-}
-
-#[test]
 fn nobody_signs_for_a_block_on_one_word_that_another_disputes() {
-    let mut net = disputed(false);
+    let mut net = disputed();
     net.run_slots(250);
     assert!((1..3).all(|at| net.files(at, "piece-000000000").is_empty()));
     assert_eq!(net.files(0, "whole-000000000").len(), 1);

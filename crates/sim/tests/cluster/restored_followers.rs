@@ -1,13 +1,10 @@
 //! A chain whose only copy is at a follower.
 
-use std::sync::Arc;
-
 use marrowgate_disk::MemDisk;
-use marrowgate_replica::{Lookup, Message, Supply, Talk};
 use marrowgate_types::Height;
 
 use crate::ALICE;
-use crate::archive::{recall_all, recall_ms, until_settled};
+use crate::archive::{recall_all, until_settled};
 use crate::net::Net;
 
 fn lose_producers(net: &mut Net, producers: usize) {
@@ -113,59 +110,4 @@ fn a_follower_finds_the_restored_producers_among_many_seeds_that_are_gone() {
     net.run_ms(30_000);
     (0..4).for_each(|at| net.start(at));
     net.until_paid(ALICE, 50);
-}
-
-/// Every producer loses its disk, and one gets an old copy. Only the followers, which are no archives,
-/// have the blocks since, in a window that soon moves on. The last of them, if there are two, changes
-/// the byte at `lie` of whatever it gives.
-fn restore_from_followers_logs(followers: usize, lie: fn(usize) -> usize) {
-    let mut net = Net::set_up(4, followers, |setup| {
-        (setup.segment_blocks, setup.settings.checkpoint_blocks) = (8, 8);
-        (setup.settings.keep_blocks, setup.settings.sync_gap_blocks) = (Some(40), 4);
-    });
-    net.run_slots(40);
-    let old_copy = net.nodes[0].disk.copy();
-    net.pay(0, ALICE, 50);
-    net.run_slots(24);
-    net.mid_slot();
-    let last = net.final_height(4);
-    let packed = |net: &Net, at: usize, height| {
-        let store = net.replica(at).block_store();
-        let Ok(Lookup::Found(block)) = store.block(Height(height)) else { panic!("no {height}") };
-        store.pack(&block)
-    };
-    let blocks: Vec<_> = (41..=last).map(|height| packed(&net, 4, height)).collect();
-    lose_producers(&mut net, 4);
-    net.tamper = Some(Box::new(move |from, _, message| match message {
-        Message::Archive(Talk::Answer(item, Supply::Whole(mut bytes))) if from == 5 => {
-            let at = lie(bytes.len());
-            Arc::make_mut(&mut bytes)[at] ^= 1;
-            Some(Message::Archive(Talk::Answer(item, Supply::Whole(bytes))))
-        }
-        other => Some(other),
-    }));
-    (1..4).for_each(|at| net.start(at));
-    net.until_paid(ALICE, 50);
-    net.until("the window has moved on", 300_000, |net| {
-        net.replica(4).block_log().oldest().0 > last
-    });
-    net.replace_disk(0, old_copy);
-    net.start(0);
-    (0..4).for_each(|at| until_settled(&mut net, at));
-    (4..4 + followers).for_each(|at| net.kill(at));
-    for (height, block) in (41..).zip(blocks) {
-        recall_ms(&mut net, 1, height);
-        assert_eq!(packed(&net, 1, height), block);
-    }
-}
-
-#[test]
-fn producers_get_the_blocks_of_a_follower_that_is_no_archive_though_its_window_moves_on() {
-    restore_from_followers_logs(1, |_| 0);
-}
-
-#[test]
-fn a_follower_that_lies_about_old_blocks_or_their_outcomes_changes_nothing() {
-    restore_from_followers_logs(2, |length| length / 2);
-    restore_from_followers_logs(2, |length| length - 1);
 }

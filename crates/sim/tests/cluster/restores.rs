@@ -146,5 +146,5 @@ fn where_nobody_can_show_that_a_node_jumps_and_sets_aside_what_no_peer_shares() 
     assert!(branch.0.is_some() && net.view(5).branch == branch, "its indexes must be made again");
     net.pay(0, ALICE, 1);
     net.until_paid(ALICE, 1);
-    net.until("it has its share", 600_000, |net| net.view(5).counters.lacking_segments == 0);
+    net.until("it has its share", 600_000, |net| net.view(5).history.lacking_segments == 0);
 }

@@ -147,8 +147,8 @@ fn a_lone_producer_seals_a_segment_once_a_read_error_has_passed() {
     net.start(0);
     net.nodes[0].disk.fail_reads(&net.files(0, "blocks-")[0], 12..u64::MAX);
     net.run_slots(30);
-    assert!(net.view(0).counters.lacking_segments > 0);
+    assert!(net.view(0).history.lacking_segments > 0);
     net.nodes[0].disk.mend_reads();
-    net.until("it lacks nothing", 30_000, |net| net.view(0).counters.lacking_segments == 0);
+    net.until("it lacks nothing", 30_000, |net| net.view(0).history.lacking_segments == 0);
     assert_eq!(net.files(0, "whole-000000000").len(), 1);
 }

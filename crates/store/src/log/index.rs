@@ -9,7 +9,7 @@ mod entries;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Block, BlockHash, BlockRef, Height, Timestamp};
+use marrowgate_types::{Block, BlockHash, BlockRef, Height, Ranges, Timestamp};
 
 use self::entries::Entries;
 use crate::segments::Location;
@@ -67,6 +67,10 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn heights(&self) -> RangeInclusive<Height> {
         self.gap.next()..=self.head
+    }
+
+    pub(super) fn held(&self) -> Ranges {
+        self.entries.heights.clone()
     }
 
     pub(super) fn oldest(&self) -> Height {

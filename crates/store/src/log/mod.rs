@@ -24,7 +24,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_disk::{Disk, Format, Position};
 use marrowgate_ledger::Outcome;
 use marrowgate_types::{
-    Block, BlockHash, BlockRef, Certificate, ChainId, Hash, Height, Round, Timestamp, Transaction,
+    Block, BlockHash, BlockRef, Certificate, ChainId, Hash, Height, Ranges, Round, Timestamp,
+    Transaction,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -32,7 +33,6 @@ use self::hashes::Hashes;
 pub use self::index::Entry;
 use self::index::Index;
 use self::listing::{Listing, Mark};
-pub use self::read::Runnable;
 use self::window::Extent;
 pub use self::window::Window;
 use self::write::Writer;
@@ -63,6 +63,8 @@ pub struct LoggedBlock {
     pub outcome: Arc<Outcome>,
     /// Its confirm or finalize certificate, unless only a descendant had one.
     pub certificate: Option<Arc<Certificate>>,
+    /// Whether nothing but a checksum, or the word of too few producers, vouches for its outcome.
+    pub is_unverified: bool,
 }
 
 impl LoggedBlock {
@@ -83,6 +85,8 @@ pub struct Summary {
     pub outcome: Arc<Outcome>,
     /// As in [`LoggedBlock`].
     pub certificate: Option<Arc<Certificate>>,
+    /// As in [`LoggedBlock`].
+    pub is_unverified: bool,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -116,6 +120,8 @@ mod tag {
     pub(super) const BATCH: u8 = 5;
     pub(super) const OUTCOME: u8 = 6;
     pub(super) const COUNTS: u8 = 7;
+    /// A packed outcome that a restore could not verify.
+    pub(super) const UNVERIFIED_OUTCOME: u8 = 8;
 }
 
 /// The block log. Reading blocks, so do it off the replica's thread.
@@ -125,8 +131,6 @@ pub struct BlockLog(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     chain: ChainId,
-    /// The outcomes that stand in for those of [doubtful](LogError::Doubtful) blocks.
-    settled: Mutex<BTreeMap<BlockHash, Arc<Outcome>>>,
     segments: Segments,
     listings: Numbered,
     hashes: Hashes,
@@ -179,7 +183,7 @@ impl BlockLog {
         Ok((
             Self(Arc::new(Shared {
                 chain,
-                settled: Mutex::default(),
+
                 segments,
                 listings,
                 hashes,
@@ -202,6 +206,11 @@ impl BlockLog {
     /// state sync has skipped some of them.
     pub fn oldest(&self) -> Height {
         self.0.index.read().oldest()
+    }
+
+    /// The heights of all the confirmed blocks that it has, some of which may be damaged.
+    pub fn held(&self) -> Ranges {
+        self.0.index.read().held()
     }
 
     /// Whether the log has a confirmed block at `height`, which may yet turn out to be damaged.
@@ -261,7 +270,12 @@ impl BlockLog {
 
     /// The block's own final certificate, if it has one that can be read.
     pub fn final_certificate(&self, entry: Entry) -> Result<Option<Arc<Certificate>>, LogError> {
-        entry.finality.map_or(Ok(None), |at| intact(self.read(at)))
+        let Some(at) = entry.finality else { return Ok(None) };
+        match self.read(at) {
+            // The certificate lay in a later file than its block, and that file has left the window.
+            Err(_) if !self.0.segments.files.list()?.contains(&at.segment) => Ok(None),
+            read => intact(read),
+        }
     }
 
     /// The best certificate that the block itself has.

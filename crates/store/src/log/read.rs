@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use marrowgate_disk::Position;
 use marrowgate_ledger::{Outcome, Receipt};
-use marrowgate_types::{Batch, Block, BlockHash, BlockRef, ChainId, Height};
+use marrowgate_types::{Batch, Block, BlockHash, ChainId, Height};
 
 use super::{BlockLog, Body, Confirmation, Entry, LogError, LoggedBlock, Summary, intact, tag};
 use crate::HeldBatch;
@@ -53,13 +53,11 @@ impl Opened {
     }
 }
 
-/// What it takes to execute a block again and check its root.
-pub type Runnable = (BlockRef, Arc<Block>, Vec<HeldBatch>);
-
 /// An outcome's bytes, as they were read.
 struct Stored {
     is_plain: bool,
-    is_corrected: bool,
+    /// It is of disk format 1 and a bit had to be corrected, or it was stored as unverified.
+    is_unverified: bool,
     bytes: Vec<u8>,
 }
 
@@ -78,36 +76,22 @@ impl BlockLog {
         self.read_block(height, false)
     }
 
-    /// The same, even if it is [doubtful](LogError::Doubtful).
-    pub fn corrected_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
+    /// The same, even if its outcome is [unverified](LogError::Unverified).
+    pub fn any_block(&self, height: Height) -> Result<Option<LoggedBlock>, LogError> {
         self.read_block(height, true)
-    }
-
-    /// Takes `block`'s outcome in place of the stored one, should that be doubtful.
-    pub fn settle(&self, block: &LoggedBlock) {
-        self.0.settled.lock().insert(block.reference.hash, block.outcome.clone());
-    }
-
-    /// What it takes to run the confirmed block at `height` again, if that much is here and sound.
-    pub fn without_outcome(&self, height: Height) -> Result<Option<Runnable>, LogError> {
-        let read = |entry: Entry| {
-            let opened = self.confirmed_body(entry)?;
-            Ok((entry.block, opened.body.block.clone(), opened.batches()?))
-        };
-        Ok(intact(self.with_entry(height, read))?.flatten())
     }
 
     fn read_block(
         &self,
         height: Height,
-        despite_doubt: bool,
+        takes_unverified: bool,
     ) -> Result<Option<LoggedBlock>, LogError> {
         self.with_entry(height, |entry| {
             let opened = self.confirmed_body(entry)?;
             let batches = opened.batches()?;
-            let Summary { reference, block, outcome, certificate } =
-                self.summarise(entry, &opened, Some(&batches), despite_doubt)?;
-            Ok(LoggedBlock { reference, block, batches, outcome, certificate })
+            let Summary { reference, block, outcome, certificate, is_unverified } =
+                self.summarise(entry, &opened, Some(&batches), takes_unverified)?;
+            Ok(LoggedBlock { reference, block, batches, outcome, certificate, is_unverified })
         })
     }
 
@@ -154,6 +138,9 @@ impl BlockLog {
         self.with_entry(height, |entry| {
             let Opened { chain, segment, body } = self.confirmed_body(entry)?;
             let outcome = self.stored_outcome(entry, &self.read(entry.confirmation)?)?;
+            if outcome.is_unverified {
+                return Err(LogError::Unverified(height));
+            }
             let mut batches = body.batches.iter().map(|&at| segment.read_bytes(at)).peekable();
             let is_plain = |it: &Vec<u8>| it.first() == Some(&tag::PLAIN_BATCH);
             if outcome.is_plain || batches.peek().is_some_and(|it| it.as_ref().is_ok_and(is_plain))
@@ -216,22 +203,22 @@ impl BlockLog {
         entry: Entry,
         opened: &Opened,
         batches: Option<&[HeldBatch]>,
-        despite_doubt: bool,
+        takes_unverified: bool,
     ) -> Result<Summary, LogError> {
         let confirmation: Confirmation = self.read(entry.confirmation)?;
         let newest = self.0.newest.lock().clone().filter(|(at, _)| *at == entry.confirmation);
-        let outcome = match (newest, batches) {
-            (Some((_, outcome)), _) => outcome,
+        let (outcome, is_unverified) = match (newest, batches) {
+            (Some((_, outcome)), _) => (outcome, false),
             (None, Some(batches)) => {
                 let held = batches.iter().flat_map(|batch| batch.transactions()).map(Named::of);
-                self.outcome(entry, &confirmation, &held.collect::<Vec<_>>(), despite_doubt)?
+                self.outcome(entry, &confirmation, &held.collect::<Vec<_>>(), takes_unverified)?
             }
             (None, None) => {
                 let mut held = Vec::new();
                 for index in 0..opened.body.batches.len() {
                     held.append(&mut opened.named(index)?);
                 }
-                self.outcome(entry, &confirmation, &held, despite_doubt)?
+                self.outcome(entry, &confirmation, &held, takes_unverified)?
             }
         };
         let certificate = self.final_certificate(entry)?.or(confirmation.certificate);
@@ -240,6 +227,7 @@ impl BlockLog {
             block: opened.body.block.clone(),
             outcome,
             certificate,
+            is_unverified,
         })
     }
 
@@ -249,17 +237,19 @@ impl BlockLog {
         confirmation: &Confirmation,
     ) -> Result<Stored, LogError> {
         let segment = self.0.segments.open(entry.confirmation.segment)?;
-        let (mut is_plain, mut bytes) = (false, Vec::new());
+        let (mut kind, mut bytes) = (tag::OUTCOME, Vec::new());
         for &piece in &confirmation.outcome {
             let (tag, mut piece) = segment.read::<(u8, Vec<u8>)>(piece)?;
-            is_plain = tag == tag::PLAIN_OUTCOME;
+            kind = tag;
             bytes.append(&mut piece);
         }
+        let is_plain = kind == tag::PLAIN_OUTCOME;
         if is_plain {
             // The state root and the certificate have no second check either.
             segment.read_bytes(entry.confirmation.position)?;
         }
-        Ok(Stored { is_plain, is_corrected: segment.has_corrected(), bytes })
+        let is_unverified = kind == tag::UNVERIFIED_OUTCOME || is_plain && segment.has_corrected();
+        Ok(Stored { is_plain, is_unverified, bytes })
     }
 
     fn outcome(
@@ -267,23 +257,20 @@ impl BlockLog {
         entry: Entry,
         confirmation: &Confirmation,
         held: &[Named],
-        despite_doubt: bool,
-    ) -> Result<Arc<Outcome>, LogError> {
-        let Stored { is_plain, is_corrected, bytes } = self.stored_outcome(entry, confirmation)?;
-        if is_plain && is_corrected {
-            match self.0.settled.lock().get(&entry.block.hash) {
-                Some(settled) => return Ok(settled.clone()),
-                None if despite_doubt => {}
-                None => return Err(LogError::Doubtful(entry.block.height)),
-            }
+        takes_unverified: bool,
+    ) -> Result<(Arc<Outcome>, bool), LogError> {
+        let Stored { is_plain, is_unverified, bytes } = self.stored_outcome(entry, confirmation)?;
+        if is_unverified && !takes_unverified {
+            return Err(LogError::Unverified(entry.block.height));
         }
         let outcome = match is_plain {
             // No hash covers it, so one that was corrected is held against its block.
-            true => borsh::from_slice(&bytes).ok().filter(|it| !is_corrected || is_of(it, held)),
+            true => borsh::from_slice(&bytes).ok().filter(|it| !is_unverified || is_of(it, held)),
             false => unpack_outcome(&bytes, held).ok(),
         };
         let Location { segment, position } = entry.confirmation;
-        outcome.map(Arc::new).ok_or_else(|| self.0.segments.damaged(segment, position.offset))
+        let outcome = outcome.ok_or_else(|| self.0.segments.damaged(segment, position.offset))?;
+        Ok((Arc::new(outcome), is_unverified))
     }
 }
 
@@ -328,11 +315,11 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_in_an_outcome_of_format_1_is_doubted_until_it_is_settled() {
+    fn a_flipped_bit_in_an_outcome_of_format_1_is_given_only_with_a_mark() {
         for log in [flipped(1).unwrap(), flipped(4).unwrap()] {
-            assert!(matches!(log.block(Height(1)), Err(LogError::Doubtful(_))));
-            log.settle(&log.corrected_block(Height(1)).unwrap().unwrap());
-            assert!(matches!(log.block(Height(1)), Ok(Some(_))));
+            assert!(matches!(log.block(Height(1)), Err(LogError::Unverified(_))));
+            assert!(matches!(log.packed(Height(1), |_| Ok(())), Err(LogError::Unverified(_))));
+            assert!(log.any_block(Height(1)).unwrap().unwrap().is_unverified);
         }
     }
 }

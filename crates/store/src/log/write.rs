@@ -60,19 +60,20 @@ impl BlockLog {
         let mut encoded = Vec::new();
         pack_outcome(&block.outcome, &block.transactions().collect::<Vec<_>>(), &mut encoded);
         let Writer { appender, marks } = &mut *self.0.writer.lock();
+        let kind = if block.is_unverified { tag::UNVERIFIED_OUTCOME } else { tag::OUTCOME };
         let pieces = encoded.chunks(OUTCOME_PIECE_BYTES);
-        let outcome = pieces.map(|piece| Ok(appender.append(&(tag::OUTCOME, piece))?.position));
+        let outcome = pieces.map(|piece| Ok(appender.append(&(kind, piece))?.position));
         let outcome = outcome.collect::<Result<_, LogError>>()?;
         let counts: Vec<_> =
             block.batches.iter().map(|it| it.transactions().len() as u32).collect();
-        let is_large = counts.iter().sum::<u32>() >= LARGE_BLOCK;
+        let is_large = counts.iter().sum::<u32>() >= LARGE_BLOCK && !block.is_unverified;
         let counts = is_large.then(|| appender.append(&(tag::COUNTS, counts))).transpose()?;
         let (reference, certificate) = (block.reference, block.certificate.clone());
         let record = Confirmation { block: reference, certificate, body, outcome, counts };
         let confirmation = appender.append(&(tag::CONFIRMATION, record))?;
         appender.flush()?;
-        let _freed_outside_the_lock =
-            self.0.newest.lock().replace((confirmation, block.outcome.clone()));
+        let newest = (!block.is_unverified).then(|| (confirmation, block.outcome.clone()));
+        let _freed_outside_the_lock = std::mem::replace(&mut *self.0.newest.lock(), newest);
         let entry = Entry::new(&block.block, reference, body, confirmation);
         marks.push(Mark::Confirmed(entry));
         self.0.index.write().confirm(entry);

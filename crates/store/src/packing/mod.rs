@@ -71,5 +71,5 @@ pub fn unpack(chain: ChainId, mut bytes: &[u8]) -> io::Result<LoggedBlock> {
     let held: Vec<_> = batches.iter().flat_map(|it| it.transactions()).map(Named::of).collect();
     let outcome = Arc::new(unpack_outcome(bytes, &held)?);
     let (reference, block) = (block.reference(state_root), Arc::new(block));
-    Ok(LoggedBlock { reference, block, batches, outcome, certificate: None })
+    Ok(LoggedBlock { reference, block, batches, outcome, certificate: None, is_unverified: false })
 }

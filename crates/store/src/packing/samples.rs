@@ -41,7 +41,7 @@ pub(super) fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlo
         batches: batches.iter().map(|batch| batch.hash()).collect(),
     });
     let (reference, outcome) = (block.reference(Hash([2; 32])), Arc::new(outcome));
-    LoggedBlock { reference, block, batches, outcome, certificate: None }
+    LoggedBlock { reference, block, batches, outcome, certificate: None, is_unverified: false }
 }
 
 /// A block with every form of transaction and receipt, chosen by `picks`.

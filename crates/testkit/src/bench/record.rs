@@ -367,7 +367,7 @@ mod tests {
         let [refused, strangers] = [1, 2].map(|byte| TxId([byte; 32]));
         record.give_up(refused);
         let (status, units, fee) = (TxStatus::Succeeded, Units::ZERO, Amount::ZERO);
-        let paid = |id| Outcome { id, status, r#final: true, units, fee };
+        let paid = |id| Outcome { id, status, r#final: true, units, fee, unverified: false };
         let (height, hash, state_root) = (Height(1), BlockHash::ZERO, Hash::ZERO);
         let block = BlockOutcomes {
             block: BlockSummary { height, hash, state_root, time: Timestamp(0) },

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use marrowgate_disk::Position;
-use marrowgate_types::{BlockHash, BlockRef, Hash, Height, Round, Timestamp};
+use marrowgate_types::{BlockHash, BlockRef, Hash, Height, Ranges, Round, Timestamp};
 
 use super::Entry;
 use crate::segments::Location;
@@ -65,18 +65,23 @@ impl Slot {
 
 /// No page is empty.
 #[derive(Debug, Default)]
-pub(super) struct Entries(BTreeMap<u64, Box<[Option<Slot>; PAGE_BLOCKS as usize]>>);
+pub(super) struct Entries {
+    pages: BTreeMap<u64, Box<[Option<Slot>; PAGE_BLOCKS as usize]>>,
+    /// The heights that have an entry.
+    pub(super) heights: Ranges,
+}
 
 impl Entries {
     pub(super) fn get(&self, height: Height) -> Option<Entry> {
-        let page = self.0.get(&(height.0 / PAGE_BLOCKS))?;
+        let page = self.pages.get(&(height.0 / PAGE_BLOCKS))?;
         Some(page[(height.0 % PAGE_BLOCKS) as usize]?.entry(height))
     }
 
     pub(super) fn insert(&mut self, entry: Entry) {
         let height = entry.block.height.0;
-        let page = self.0.entry(height / PAGE_BLOCKS).or_insert_with(|| Box::new([None; _]));
+        let page = self.pages.entry(height / PAGE_BLOCKS).or_insert_with(|| Box::new([None; _]));
         page[(height % PAGE_BLOCKS) as usize] = Slot::new(entry);
+        self.heights.set(height, page[(height % PAGE_BLOCKS) as usize].is_some());
     }
 
     /// The entries at `heights`, the lowest first.
@@ -85,7 +90,7 @@ impl Entries {
         heights: RangeInclusive<Height>,
     ) -> impl DoubleEndedIterator<Item = Entry> {
         let (first, last) = (heights.start().0, heights.end().0);
-        let pages = self.0.range(first / PAGE_BLOCKS..=first.max(last) / PAGE_BLOCKS);
+        let pages = self.pages.range(first / PAGE_BLOCKS..=first.max(last) / PAGE_BLOCKS);
         pages.flat_map(move |(&number, page)| {
             let held = (number * PAGE_BLOCKS).max(first)
                 ..=(number * PAGE_BLOCKS + (PAGE_BLOCKS - 1)).min(last);
@@ -101,10 +106,11 @@ impl Entries {
     ) -> Vec<Height> {
         let gone: Vec<_> = self.range(heights).filter(matches).map(|it| it.block.height).collect();
         for Height(height) in &gone {
-            let page = self.0.get_mut(&(height / PAGE_BLOCKS)).expect("it was just listed");
+            self.heights.set(*height, false);
+            let page = self.pages.get_mut(&(height / PAGE_BLOCKS)).expect("it was just listed");
             page[(height % PAGE_BLOCKS) as usize] = None;
             if page.iter().all(Option::is_none) {
-                self.0.remove(&(height / PAGE_BLOCKS));
+                self.pages.remove(&(height / PAGE_BLOCKS));
             }
         }
         gone

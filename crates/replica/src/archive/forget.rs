@@ -1,0 +1,17 @@
+//! The segments that a node's operator has given up with `history forget`.
+//!
+//! Nothing is deleted. The node only stops waiting for them and counting them as lacking, and a
+//! backup may have holes there. A running node reads the file again while it lacks anything.
+
+use marrowgate_disk::{Disk, Format, load_record};
+use marrowgate_store::{LogError, intact};
+use marrowgate_types::Ranges;
+
+const NAME: &str = "forgotten";
+const FORMAT: Format = Format { magic: *b"MGFO", version: 1 };
+
+/// The forgotten segments. If the file is damaged there are none, and the operator is asked again.
+pub(super) fn load(disk: &dyn Disk) -> Result<Ranges, LogError> {
+    let saved = intact(load_record(disk, NAME, FORMAT).map_err(LogError::from))?.flatten();
+    Ok(saved.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
+}

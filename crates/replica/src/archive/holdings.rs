@@ -1,0 +1,227 @@
+//! Who holds which history, and what follows for this node.
+//!
+//! Each node works out the ranges that it holds from its files, and tells its peers. Only producers
+//! and archives count as *holders*. Their word decides what to fetch first, whether a producer that
+//! lacks its share is still *rebuilding*, and when a follower may delete a segment. No time-out does.
+//!
+//! That word is unproven. A liar can keep a producer waiting for a segment that it lacks anyway, but
+//! cannot end the wait while an honest producer has any of it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Height, Ranges};
+
+use super::Archive;
+use super::shelf::Shelf;
+use crate::Peer;
+
+/// The most ranges of one kind that a node tells its peers. With more, it claims its narrowest gaps
+/// too, which only makes them wait longer.
+const MAX_RANGES: usize = 64;
+
+/// What a node tells its peers of the history that it holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    /// The heights of the blocks that it has in full.
+    pub blocks: Ranges,
+    /// The segments of which it has the seal, and a piece or the whole.
+    pub sealed: Ranges,
+    /// The segments that a final quorum of producers hold in that way, as far as it knows.
+    pub shared: Ranges,
+}
+
+impl Holdings {
+    /// Whether an honest node could have sent this.
+    pub fn is_within_limits(&self) -> bool {
+        [&self.blocks, &self.sealed, &self.shared].iter().all(|it| it.ranges().len() <= MAX_RANGES)
+    }
+}
+
+/// How a node stands with the final chain's history.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Report {
+    /// Whether it is a producer that lacks some of its share, and may yet get that from a holder.
+    pub is_rebuilding: bool,
+    /// The segments of which it lacks its share, but for forgotten ones. Until it has caught up it
+    /// cannot know that there are none.
+    pub lacking_segments: u64,
+    /// Those that it lacks and that its operator has given up.
+    pub forgotten_segments: u64,
+    /// The segments of which some piece is not known to be held.
+    pub unshared_segments: u64,
+    /// The heights of the blocks that it has in full.
+    pub blocks: Ranges,
+    /// The heights of the segments of which it has the seal, and a piece or the whole.
+    pub sealed: Ranges,
+    /// The heights of the segments that it lacks, and that no holder can give. On a producer this is
+    /// empty until every other producer has been heard. On a follower it is always empty.
+    pub missing: Ranges,
+    /// The heights of the segments that it lacks and that its operator has given up.
+    pub forgotten: Ranges,
+    /// The first block that this node or a holder has a seal of.
+    pub first_sealed: Option<Height>,
+    /// The first block on another producer's disk, if this node's blocks begin later.
+    pub first_elsewhere: Option<Height>,
+}
+
+/// What the linked holders have said last, and a follower's upstream.
+#[derive(Debug, Default)]
+pub(super) struct Holders(pub(super) BTreeMap<Peer, Holdings>);
+
+impl Holders {
+    fn producers(&self) -> impl Iterator<Item = &Holdings> {
+        self.0.iter().filter(|(peer, _)| peer.producer().is_some()).map(|(_, holdings)| holdings)
+    }
+
+    /// The segments that some holder has with their seal.
+    pub(super) fn sealed(&self) -> Ranges {
+        Ranges::common_to(1, self.0.values().map(|it| &it.sealed))
+    }
+
+    /// The segments that enough holders have a piece of, or that one has whole with its seal.
+    pub(super) fn restorable(&self, shelf: &Shelf) -> Ranges {
+        let pieces = Ranges::common_to(shelf.code.needed, self.0.values().map(|it| &it.sealed));
+        let wholes = self.0.values().map(|it| shelf.complete_in(&it.blocks).within(&it.sealed));
+        wholes.fold(pieces, |all, wholes| all.with(&wholes))
+    }
+
+    /// The heights of the blocks that at least `least` other producers have in full.
+    pub(super) fn blocks(&self, least: usize) -> Ranges {
+        Ranges::common_to(least, self.producers().map(|it| &it.blocks))
+    }
+}
+
+impl Archive {
+    /// Takes a peer's word on what it holds. `None` is for a peer that has gone, or is no holder.
+    pub fn hear(&mut self, from: Peer, holdings: Option<&Holdings>) {
+        let before = match holdings {
+            Some(holdings) => self.holders.0.insert(from, holdings.clone()),
+            None => self.holders.0.remove(&from),
+        };
+        if let Some(Holdings { sealed, .. }) = holdings
+            && before.as_ref().is_none_or(|before| before.sealed != *sealed)
+        {
+            self.fills.hurry(&sealed.clone().without(&before.unwrap_or_default().sealed));
+            self.is_shared_stale = true;
+        }
+    }
+
+    /// What to tell the peers.
+    pub fn holdings(&self) -> Holdings {
+        let [blocks, sealed, shared] =
+            [self.store.held(), self.store.shelf.sealed(), self.store.shelf.shared()]
+                .map(|it| it.coarsened(MAX_RANGES));
+        Holdings { blocks, sealed, shared }
+    }
+
+    /// Whether this node has whole segments that the producers may need: it is an archive, or was
+    /// started on a backup.
+    pub fn acts_as_archive(&self) -> bool {
+        let shelf = &self.store.shelf;
+        shelf.is_archive
+            || shelf.me.is_none() && !shelf.sealed().without(&shelf.shared()).is_empty()
+    }
+
+    /// Works out again which segments enough producers hold. A follower takes its upstream's word.
+    pub(super) fn update_shared(&mut self, upstream: Option<Peer>) {
+        let shelf = &self.store.shelf;
+        match &self.judge {
+            Some(judge) if std::mem::take(&mut self.is_shared_stale) || shelf.take_resealed() => {
+                let own = shelf.sealed();
+                let all = self.holders.producers().map(|it| &it.sealed).chain([&own]);
+                let shared = Ranges::common_to(judge.final_quorum, all);
+                // To claim a gap here would let a follower delete what may be the last copy.
+                shelf.set_shared(shared.ranges().rev().take(MAX_RANGES).collect());
+            }
+            Some(_) => {}
+            None => {
+                let heard = upstream.and_then(|it| self.holders.0.get(&it));
+                shelf.set_shared(heard.map(|it| it.shared.clone()).unwrap_or_default());
+            }
+        }
+    }
+
+    /// The final segments of which this node has neither its share nor all the blocks.
+    fn absent(&self) -> Ranges {
+        let shelf = &self.store.shelf;
+        let last = self.frontier.checked_sub(1).filter(|_| shelf.share().next().is_some());
+        let all: Ranges = last.map(|last| 0..=last).into_iter().collect();
+        all.without(&shelf.own_shares()).without(&shelf.complete_in(&self.store.log.held()))
+    }
+
+    /// The segments of which a holder has a sealed piece or the whole, or whose blocks the producers
+    /// have between them.
+    pub(super) fn obtainable(&self) -> Ranges {
+        let blocks = self.holders.blocks(1).with(&self.store.held());
+        self.holders.sealed().with(&self.store.shelf.complete_in(&blocks))
+    }
+
+    /// Those of the `absent` segments that every producer has said that it cannot give.
+    fn missing(&self, absent: &Ranges) -> Ranges {
+        let shelf = &self.store.shelf;
+        let has_heard_all = self.holders.producers().count() + 1 == shelf.code.pieces;
+        match shelf.me.is_some() && has_heard_all && !absent.is_empty() {
+            true => absent.clone().without(&self.obtainable()),
+            false => Ranges::default(),
+        }
+    }
+
+    /// Whether this is a producer that lacks some of its share, and may yet get it.
+    pub fn is_rebuilding(&self) -> bool {
+        let shelf = &self.store.shelf;
+        if shelf.me.is_none() {
+            return false;
+        }
+        let absent = self.absent().without(&self.forgotten);
+        let mut awaited = absent.clone().without(&self.missing(&absent));
+        awaited.set(self.frontier, self.has_skipped() && shelf.code.pieces > 1);
+        // The newest blocks can be fetched only once their segment is sealed. They are safe meanwhile
+        // if as many other producers have them as make a seal, and more than one.
+        let is_safe = |segment: u64| {
+            let first = *shelf.heights_of(segment).start();
+            segment + 1 >= self.frontier
+                && self.holders.blocks(shelf.code.vouchers.max(2)).contains(first)
+        };
+        !awaited.iter().all(is_safe)
+    }
+
+    /// Whether a state sync has skipped some blocks of the segment that is not complete yet.
+    fn has_skipped(&self) -> bool {
+        self.store.log.heights().start().0 > *self.store.shelf.heights_of(self.frontier).start()
+    }
+
+    /// How this node stands, given whether it has `caught_up` with the chain.
+    pub fn report(&self, caught_up: bool) -> Report {
+        let (shelf, absent) = (&self.store.shelf, self.absent());
+        let forgotten = absent.clone().within(&self.forgotten);
+        let may_lack_more = (self.has_skipped() || !caught_up) && shelf.share().next().is_some();
+        let lacking = self
+            .upkeep
+            .lacking()
+            .with(&self.fills.segments)
+            .with(&absent)
+            .without(&forgotten)
+            .count();
+        let (blocks, sealed) = (self.store.held(), shelf.sealed());
+        let first_sealed = self.holders.0.values().map(|it| &it.sealed).chain([&sealed]);
+        let first_sealed = first_sealed.filter_map(Ranges::first).min();
+        let first_elsewhere = self.holders.producers().filter_map(|it| it.blocks.first()).min();
+        Report {
+            is_rebuilding: self.is_rebuilding(),
+            lacking_segments: lacking + u64::from(may_lack_more),
+            forgotten_segments: forgotten.count(),
+            unshared_segments: self.sharing.count() as u64,
+            missing: shelf.heights_in(&self.missing(&absent.without(&forgotten))),
+            forgotten: shelf.heights_in(&forgotten),
+            sealed: shelf.heights_in(&sealed),
+            first_sealed: first_sealed
+                .filter(|&it| it < self.frontier)
+                .map(|it| Height(*shelf.heights_of(it).start())),
+            first_elsewhere: first_elsewhere
+                .filter(|&it| blocks.first().is_none_or(|own| it < own))
+                .map(Height),
+            blocks,
+        }
+    }
+}
