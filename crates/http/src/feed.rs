@@ -20,7 +20,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use super::reply::Reply;
-use super::{Api, blocks, describe};
+use super::{Api, blocks};
 
 const RECORDS_PER_EVENT: usize = 250;
 /// How many further events are made on one trip to a thread, which is slow on a busy node.

@@ -131,7 +131,8 @@ fn copy_in_full(home: &Home, folder: &Path, due: Height, fetch: Fetch<'_>) -> Re
     let config = Config::new(Arc::new(home.genesis()?), marrowgate_keyfile::generate(), [0; 32]);
     let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
     let is_upgraded = home.is_marked_upgraded()?;
-    let mut held = complete_copy(&disk, &config, is_upgraded, due, fetch);
+    let mut held =
+        complete_copy(&disk, &config.genesis, &config.archive_options(), is_upgraded, due, fetch);
     if let Err(Incomplete::TooEarly { height, ends }) = held {
         tracing::info!(
             "block {height} is skipped or damaged, so the backup waits for block {ends}"
@@ -142,7 +143,14 @@ fn copy_in_full(home: &Home, folder: &Path, due: Height, fetch: Fetch<'_>) -> Re
             if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
         }
         copy = copy_files(&home.data(), folder)?;
-        held = complete_copy(&disk, &config, is_upgraded, due, fetch);
+        held = complete_copy(
+            &disk,
+            &config.genesis,
+            &config.archive_options(),
+            is_upgraded,
+            due,
+            fetch,
+        );
     }
     let (first, last) = held.map_err(BackupError::Incomplete)?.into_inner();
     Ok(Backup { first_height: Some(first), final_height: Some(last), ..copy })

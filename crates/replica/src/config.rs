@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use marrowgate_archive as archive;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
 use marrowgate_types::{Epochs, Genesis, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, archive};
+use crate::Endpoint;
 
 /// Part of the archive's format.
 const SEGMENT_BLOCKS: u64 = 64;

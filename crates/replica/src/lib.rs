@@ -16,12 +16,10 @@
 //! | `tree` | the confirmed chain and the blocks that may yet join it |
 //! | `freshness` | how old this node's knowledge of the chain may be |
 //! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
-//! | `archive` | the blocks that are older than the log's window, shared among the producers |
 //! | `checkpoints`, `recovery` | writing a checkpoint, and starting from a disk |
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
-pub mod archive;
 mod batches;
 mod catch_up;
 mod chain;
@@ -51,26 +49,27 @@ mod view;
 mod vitals;
 mod vouching;
 
-pub use archive::{
-    BlockStore, Fetch, Holding, Holdings, Incomplete, Item, Lookup, Need, Report as HistoryReport,
-    Seal, Supply, Talk, complete_copy, has_pieces,
-};
 pub use config::{Config, Settings};
 pub use error::{BadMessage, Halt, Refusal};
-pub use event::{Action, Endpoint, Event, Peer};
+pub use event::{Action, Endpoint, Event};
 pub use freshness::{AsOf, Moment, Now, Pulse, window_ms};
 pub use inbox::{Pool, has_unreadable_inbox};
 pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
+pub use marrowgate_archive::{
+    ArchiveMessage, BlockStore, Fetch, Holding, Holdings, Incomplete, Item, Lookup, Need,
+    Report as HistoryReport, Seal, Supply, complete_copy, has_pieces,
+};
 pub use marrowgate_consensus::Hindrance;
 pub use marrowgate_store::{
     BlockLog, Branch, Header, HeldBatch, LogError, LoggedBlock, StoreError, Summary,
     create_producer, trust,
 };
+pub use marrowgate_types::{Allowance, Peer};
 pub use mempool::Exchange;
 pub use message::{Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status};
 pub use overlay::Tending;
-pub use pace::{Allowance, Pace, wide_connections};
+pub use pace::{Pace, wide_connections};
 pub use replica::Replica;
 pub use stages::{Lap, StageTimes, WaitStage};
 pub use verify::Verifier;

@@ -88,7 +88,7 @@ pub enum Message {
     /// Between producers, and both ways along a feed: what dates a node's knowledge.
     Pulse(Pulse),
     /// Between archives.
-    Archive(crate::Talk),
+    Archive(crate::ArchiveMessage),
     /// Between producers: the sender has itself checked these batches' signatures. The driver takes it.
     Vouched(Vec<BatchHash>),
     /// Along a link of the follower tree.
@@ -127,7 +127,7 @@ pub struct Status {
     /// Whether it is a producer that has yet to get its share of history back.
     pub is_rebuilding: bool,
     /// The history that it holds.
-    pub holdings: crate::Holdings,
+    pub holdings: Box<crate::Holdings>,
     /// Whether it is a producer that is about to go on from an old or empty disk.
     pub seeks_chain: bool,
     /// The sum of the round trips of the far links on that path.

@@ -105,8 +105,11 @@ impl Verifier {
             Message::Flush { .. } | Message::Flushed(_) => {
                 require(self.is_producer && from.producer().is_some(), "only producers flush")?;
             }
-            Message::Archive(talk) => {
-                return talk.claims(&self.epochs.current().committee, from, self.is_producer);
+            Message::Archive(message) => {
+                let claims =
+                    message.claims(&self.epochs.current().committee, from, self.is_producer);
+                return claims
+                    .ok_or(BadMessage::Malformed("a message about old blocks is not in order"));
             }
             Message::Join(_) | Message::Tending(Tending::Move) => {
                 require(from.producer().is_none(), "only followers join")?

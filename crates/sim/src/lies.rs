@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use marrowgate_consensus::{self as consensus, Answer, Message as Consensus, Proposal, Summary};
-use marrowgate_replica::{Exchange, Header, HeldBatch, Message, Response, Status, Supply, Talk};
+use marrowgate_replica::{
+    ArchiveMessage, Exchange, Header, HeldBatch, Message, Response, Status, Supply,
+};
 use marrowgate_types::{Batch, Block, Continuation, Height, MAX_EXTENSIONS, Round};
 
 use crate::{Audit, Seen};
@@ -179,14 +181,14 @@ fn boast(status: &Status) -> Message {
 }
 
 fn spoil(message: &Message) -> Option<Message> {
-    if let Message::Archive(Talk::Answer(item, supply)) = message {
+    if let Message::Archive(ArchiveMessage::Answer(item, supply)) = message {
         let mut supply = supply.clone();
         match &mut supply {
             Supply::Whole(bytes) => *Arc::make_mut(bytes).last_mut()? ^= 1,
             Supply::Pieces(pieces) => pieces.values_mut().for_each(|piece| piece.bytes[0] ^= 1),
             Supply::Seal(_) | Supply::Nothing => supply = Supply::Nothing,
         }
-        return Some(Message::Archive(Talk::Answer(*item, supply)));
+        return Some(Message::Archive(ArchiveMessage::Answer(*item, supply)));
     }
     let Message::Reply { id, response } = message else { return None };
     let mut response = response.clone();

@@ -15,6 +15,7 @@ fn step(number: u8) -> Continuation {
 fn check(steps: &[(u64, Continuation)]) -> Vec<StepViolation> {
     let mut checker = Steps::new(&Params::default());
     let started = Outcome {
+        unverified: false,
         id: ID,
         status: TxStatus::Running,
         r#final: true,

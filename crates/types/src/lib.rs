@@ -5,6 +5,7 @@
 
 mod action_tag;
 mod address;
+mod allowance;
 mod amount;
 mod batch;
 mod block;
@@ -15,12 +16,14 @@ mod hash;
 pub mod json_number;
 mod lanes;
 mod numbers;
+mod peer;
 mod ranges;
 mod signature;
 mod transaction;
 mod vote;
 
 pub use address::{Address, ParseAddressError};
+pub use allowance::Allowance;
 pub use amount::{Amount, MAX_DECIMALS, ParseAmountError};
 pub use batch::{Batch, BatchKind};
 pub use block::{Block, BlockRef, Continuation, MAX_EXTENSIONS, Rules};
@@ -33,6 +36,7 @@ pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
     ProducerId, Round, Timestamp, Units,
 };
+pub use peer::Peer;
 pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{

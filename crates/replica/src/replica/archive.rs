@@ -1,9 +1,10 @@
 //! Where the archive meets the rest of the node.
 
-use super::Replica;
-use crate::archive::{self, Archive, Context, Links, Output, TaskKind};
-use crate::{Action, BlockStore, Config, Halt, Job, JobKind, Message, Peer, Place, Talk};
+use marrowgate_archive::{self as archive, Archive, Context, Links, Output, TaskKind};
 use marrowgate_types::Height;
+
+use super::Replica;
+use crate::{Action, ArchiveMessage, BlockStore, Config, Halt, Job, JobKind, Message, Peer, Place};
 
 pub(super) fn open(config: &Config, store: BlockStore, finalized: Height) -> Result<Archive, Halt> {
     let settings = archive::Config {
@@ -71,11 +72,11 @@ impl Replica {
             from.producer().is_some() || link.gets == Place::Fed || link.status.leads_to_archive
         };
         let link = self.peers.links.get(&from).filter(counts);
-        self.archive.hear(from, link.map(|link| &link.status.holdings));
+        self.archive.hear(from, link.map(|link| &*link.status.holdings));
     }
 
-    pub(super) fn hear_of_archive(&mut self, from: Peer, talk: Talk) {
-        if !self.archive.receive(from, talk) {
+    pub(super) fn hear_of_archive(&mut self, from: Peer, message: ArchiveMessage) {
+        if !self.archive.receive(from, message) {
             self.shun(from, "it sent a wrong part of an old block");
         }
     }

@@ -107,7 +107,7 @@ impl Replica {
                 counters: &mut self.counters,
             };
             let (settings, leased) = (&self.config.settings, self.service.leases.lowest());
-            self.chain.checkpoint(around, settings, &self.disk, &self.archive.store(), leased);
+            self.chain.checkpoint(around, settings, &self.disk, self.archive.store(), leased);
         }
     }
 }

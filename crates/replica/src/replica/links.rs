@@ -84,7 +84,7 @@ impl Replica {
             leads_to_archive: self.archive.acts_as_archive()
                 || !self.peers.toward_archives().is_empty(),
             is_rebuilding: self.archive.is_rebuilding(),
-            holdings: self.archive.holdings(),
+            holdings: self.archive.holdings().into(),
             seeks_chain: self.seeks_chain(),
             way_ms: self
                 .peers

@@ -41,6 +41,7 @@ mod sync;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
 use marrowgate_store::Branch;
@@ -50,7 +51,6 @@ use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::flush::Flushes;
 use self::role::Role;
-use crate::archive::Archive;
 use crate::batches::Batches;
 use crate::chain::Chain;
 use crate::inbox::Source;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{BlockStore, Lookup, Message, Supply, Talk};
+use marrowgate_replica::{ArchiveMessage, BlockStore, Lookup, Message, Supply};
 use marrowgate_sim::{Lie, Line};
 use marrowgate_types::{Height, Units};
 
@@ -169,14 +169,14 @@ fn a_liar_that_claims_every_piece_makes_nobody_delete_a_block() {
     let mut net = frugal(4, 0);
     let first = net.final_height(0) / 4 + 1;
     net.tamper = Some(Box::new(|from, _, message| match message {
-        Message::Archive(Talk::Holding(segment, mut holding)) if from == 3 => {
+        Message::Archive(ArchiveMessage::Holding(segment, mut holding)) if from == 3 => {
             holding
                 .iter_mut()
                 .for_each(|it| it.pieces.extend((0..4).map(marrowgate_types::ProducerId)));
-            Some(Message::Archive(Talk::Holding(segment, holding)))
+            Some(Message::Archive(ArchiveMessage::Holding(segment, holding)))
         }
-        Message::Archive(Talk::Holding(segment, _)) => {
-            Some(Message::Archive(Talk::Holding(segment, None)))
+        Message::Archive(ArchiveMessage::Holding(segment, _)) => {
+            Some(Message::Archive(ArchiveMessage::Holding(segment, None)))
         }
         other => Some(other),
     }));
@@ -213,10 +213,13 @@ fn a_new_archive_gets_the_whole_history_through_a_follower_that_keeps_none() {
     // The first answer for each stripe is a wrong one.
     let mut lied = std::collections::BTreeSet::new();
     net.tamper = Some(Box::new(move |_, to, message| match message {
-        Message::Archive(Talk::Answer(item, Supply::Whole(_)))
+        Message::Archive(ArchiveMessage::Answer(item, Supply::Whole(_)))
             if to == 5 && lied.len() < 2 && lied.insert(item) =>
         {
-            Some(Message::Archive(Talk::Answer(item, Supply::Whole(Arc::new(vec![0; 9])))))
+            Some(Message::Archive(ArchiveMessage::Answer(
+                item,
+                Supply::Whole(Arc::new(vec![0; 9])),
+            )))
         }
         other => Some(other),
     }));

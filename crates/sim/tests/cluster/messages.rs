@@ -129,6 +129,6 @@ fn the_encoding_of_messages_is_pinned() {
     messages.extend(responses.map(|response| Message::Reply { id: 2, response }));
     assert_eq!(
         Hash::of(&encode(&messages)).to_string(),
-        "f662bf2e9ab3a844927afade6dace9534c72a54c0feadae90f5e1a767351b4a3"
+        "acfac45eb6c703d8997ac7eaddd1f91a3ac86938d991b910b4e49c220d5e3798"
     );
 }

@@ -1,7 +1,7 @@
 //! Producers that get their share of history back, and what they say meanwhile.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Condition, Message, Relation, Response, Talk};
+use marrowgate_replica::{ArchiveMessage, Condition, Message, Relation, Response};
 use marrowgate_types::Height;
 
 use crate::ALICE;
@@ -22,7 +22,7 @@ fn producers_that_are_wiped_as_soon_as_the_last_is_healthy_lose_no_block() {
     let last = net.final_height(0);
     for at in 0..4 {
         net.tamper = Some(Box::new(|_, _, it| {
-            (!matches!(it, Message::Archive(Talk::Answer(..)))).then_some(it)
+            (!matches!(it, Message::Archive(ArchiveMessage::Answer(..)))).then_some(it)
         }));
         wipe(&mut net, at);
         net.run_slots(2);

@@ -1,7 +1,7 @@
 //! Old blocks on disks that are restored from copies, or wiped.
 
 use marrowgate_disk::{Disk, MemDisk};
-use marrowgate_replica::{Lookup, Message, Talk};
+use marrowgate_replica::{ArchiveMessage, Lookup, Message};
 use marrowgate_types::{Action, Amount, Body, Height, Nonce};
 
 use crate::ALICE;
@@ -150,13 +150,13 @@ fn a_segment_is_sealed_though_no_producer_has_all_of_it() {
 fn disputed() -> Net {
     let mut net = wiped_within_a_segment(4, 1..4);
     net.tamper = Some(Box::new(move |from, to, message| match message {
-        Message::Archive(Talk::Outlines(segment, Some(mut outlines))) if from == 3 => {
+        Message::Archive(ArchiveMessage::Outlines(segment, Some(mut outlines))) if from == 3 => {
             outlines[4] = outlines[127].clone();
-            Some(Message::Archive(Talk::Outlines(segment, Some(outlines))))
+            Some(Message::Archive(ArchiveMessage::Outlines(segment, Some(outlines))))
         }
         // The liar itself stays without the segment.
-        Message::Archive(Talk::Outlines(segment, _)) if to == 3 => {
-            Some(Message::Archive(Talk::Outlines(segment, None)))
+        Message::Archive(ArchiveMessage::Outlines(segment, _)) if to == 3 => {
+            Some(Message::Archive(ArchiveMessage::Outlines(segment, None)))
         }
         other => Some(other),
     }));

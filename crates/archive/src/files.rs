@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `whole-S` | segment `S`, a stripe to a record. With a [dictionary](super::dictionary), a list of the records follows, and then where that is |
+//! | `whole-S` | segment `S`, a stripe to a record. With a [dictionary](crate::dictionary), a list of the records follows, and then where that is |
 //! | `piece-S-I` | piece `I` of each of its stripes |
 //! | `table-S`, then `seal-S`, then `shared-S` | its [`Seal`]. The name says its [`Stage`] |
 //!
@@ -12,21 +12,21 @@
 use marrowgate_disk::{
     Disk, DiskError, Format, PACED_SYNC_BYTES, Position, RecordReader, RecordWriter, Scanned,
 };
+use marrowgate_store::LogError;
 use marrowgate_types::{ProducerId, encode};
 
-use super::code::{Assurance, STRIPE_BYTES, Seal};
-use super::dictionary::Numbering;
-use super::shelf::Shelf;
-use crate::LogError;
+use crate::code::{Assurance, STRIPE_BYTES, Seal};
+use crate::dictionary::Numbering;
+use crate::segments::SegmentStore;
 
 const DATA: Format = Format { magic: *b"MGAD", version: 1 };
 const NUMBERED: Format = Format { version: 2, ..DATA };
 const SEAL: Format = Format { magic: *b"MGAS", version: 1 };
-pub(super) const PARTIAL: &str = ".partial";
+pub(crate) const PARTIAL: &str = ".partial";
 
 /// How far a segment has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// This node has made its table.
     Tabled,
     /// Enough producers have signed that.
@@ -36,25 +36,25 @@ pub(super) enum Stage {
 }
 
 impl Stage {
-    pub(super) fn is_sealed(self) -> bool {
+    pub(crate) fn is_sealed(self) -> bool {
         self >= Self::Sealed
     }
 }
 
 /// One of a segment's files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Part {
+pub(crate) enum Part {
     Whole,
     Piece(ProducerId),
     Seal(Stage),
 }
 
 impl Part {
-    pub(super) fn piece(self) -> Option<ProducerId> {
+    pub(crate) fn piece(self) -> Option<ProducerId> {
         if let Self::Piece(id) = self { Some(id) } else { None }
     }
 
-    pub(super) fn name(self, segment: u64) -> String {
+    pub(crate) fn name(self, segment: u64) -> String {
         match self {
             Self::Whole => format!("whole-{segment:09}"),
             Self::Piece(id) => format!("piece-{segment:09}-{}", id.0),
@@ -64,7 +64,7 @@ impl Part {
         }
     }
 
-    pub(super) fn parse(name: &str) -> Option<(u64, Self)> {
+    pub(crate) fn parse(name: &str) -> Option<(u64, Self)> {
         let (kind, rest) = name.split_once('-')?;
         let (segment, part) = match kind {
             "whole" => (rest, Self::Whole),
@@ -82,13 +82,13 @@ impl Part {
 }
 
 /// What was read, and whether a bit of it had to be corrected.
-pub(super) type Read<T> = Result<(T, bool), LogError>;
+pub(crate) type Read<T> = Result<(T, bool), LogError>;
 
 fn damaged(name: String) -> LogError {
     DiskError::Damaged { name, offset: 0 }.into()
 }
 
-pub(super) fn read_seal(disk: &dyn Disk, segment: u64, stage: Stage) -> Read<Seal> {
+pub(crate) fn read_seal(disk: &dyn Disk, segment: u64, stage: Stage) -> Read<Seal> {
     let name = Part::Seal(stage).name(segment);
     let Some(file) = RecordReader::find(disk, &name, SEAL)? else { return Err(damaged(name)) };
     let seal = decode_seal(&file.read_only_record()?);
@@ -106,7 +106,7 @@ fn decode_seal(bytes: &[u8]) -> Option<Seal> {
     Some(Seal { is_verified_here, ..seal })
 }
 
-pub(super) fn write_seal(disk: &dyn Disk, seal: &Seal, stage: Stage) -> Result<(), LogError> {
+pub(crate) fn write_seal(disk: &dyn Disk, seal: &Seal, stage: Stage) -> Result<(), LogError> {
     let name = Part::Seal(stage).name(seal.table.segment);
     let bytes =
         match seal.signed == Assurance::Receipts || seal.is_verified_here && !stage.is_sealed() {
@@ -117,23 +117,24 @@ pub(super) fn write_seal(disk: &dyn Disk, seal: &Seal, stage: Stage) -> Result<(
 }
 
 /// The record of stripe number `index`, which is `len` bytes long, in a whole or a piece.
-pub(super) fn read_stripe(
-    shelf: &Shelf,
+pub(crate) fn read_stripe(
+    segment_store: &SegmentStore,
     (segment, part): (u64, Part),
     index: u32,
     len: u32,
 ) -> Read<Vec<u8>> {
     let name = part.name(segment);
-    let (file, is_numbered) = match RecordReader::find(&*shelf.disk, &name, DATA) {
+    let (file, is_numbered) = match RecordReader::find(&*segment_store.disk, &name, DATA) {
         Err(DiskError::Version { .. }) => {
-            (RecordReader::find(&*shelf.disk, &name, NUMBERED)?, true)
+            (RecordReader::find(&*segment_store.disk, &name, NUMBERED)?, true)
         }
         found => (found?, false),
     };
     let Some(file) = file else { return Err(damaged(name)) };
-    let size = |len| if part == Part::Whole { len } else { shelf.code.encoded_piece_bytes(len) };
+    let size =
+        |len| if part == Part::Whole { len } else { segment_store.code.encoded_piece_bytes(len) };
     let record = match is_numbered {
-        true => read_numbered(shelf, &file, index)?.ok_or_else(|| damaged(name))?,
+        true => read_numbered(segment_store, &file, index)?.ok_or_else(|| damaged(name))?,
         false => {
             file.read(Position::after(index.into(), size(STRIPE_BYTES), size(len as usize)))?
         }
@@ -142,7 +143,7 @@ pub(super) fn read_stripe(
 }
 
 /// Visits the stripes of a whole that has no dictionary, up to the first that is lost. It needs no seal.
-pub(super) fn scan_whole(
+pub(crate) fn scan_whole(
     disk: &dyn Disk,
     segment: u64,
     mut visit: impl FnMut(&[u8]),
@@ -160,7 +161,7 @@ pub(super) fn scan_whole(
 }
 
 fn read_numbered(
-    shelf: &Shelf,
+    segment_store: &SegmentStore,
     file: &RecordReader,
     index: u32,
 ) -> Result<Option<Vec<u8>>, LogError> {
@@ -170,27 +171,32 @@ fn read_numbered(
     let list = borsh::from_slice::<(u64, Vec<Position>)>(&file.read(list)?).ok();
     let found = list.and_then(|(dictionary, all)| Some((dictionary, *all.get(index as usize)?)));
     let Some((dictionary, at)) = found else { return Ok(None) };
-    Ok(shelf.dictionaries.expand(&*shelf.disk, dictionary, &file.read(at)?))
+    Ok(segment_store.dictionaries.expand(&*segment_store.disk, dictionary, &file.read(at)?))
 }
 
 /// A whole or a piece that is being written.
-pub(super) struct Partial {
+pub(crate) struct Partial {
     name: String,
     writer: RecordWriter,
     numbered: Option<(Numbering, Vec<Position>)>,
 }
 
 impl Partial {
-    pub(super) fn begin(shelf: &Shelf, segment: u64, part: Part) -> Result<Self, LogError> {
-        let (disk, name) = (&*shelf.disk, part.name(segment) + PARTIAL);
+    pub(crate) fn begin(
+        segment_store: &SegmentStore,
+        segment: u64,
+        part: Part,
+    ) -> Result<Self, LogError> {
+        let (disk, name) = (&*segment_store.disk, part.name(segment) + PARTIAL);
         disk.remove(&name).map_err(LogError::io(&name))?;
-        let is_numbered = part == Part::Whole && shelf.is_archive && shelf.code.divides();
-        let numbered = is_numbered.then(|| (shelf.dictionaries.numbering(), Vec::new()));
+        let is_numbered =
+            part == Part::Whole && segment_store.is_archive && segment_store.code.divides();
+        let numbered = is_numbered.then(|| (segment_store.dictionaries.numbering(), Vec::new()));
         let format = if is_numbered { NUMBERED } else { DATA };
         Ok(Self { writer: RecordWriter::open(disk, &name, format, |_| {})?, name, numbered })
     }
 
-    pub(super) fn append(&mut self, record: &[u8]) -> Result<(), LogError> {
+    pub(crate) fn append(&mut self, record: &[u8]) -> Result<(), LogError> {
         match &mut self.numbered {
             Some((numbering, list)) => list.push(self.writer.append(&numbering.shorten(record))),
             None => _ = self.writer.append(record),
@@ -201,7 +207,7 @@ impl Partial {
         Ok(())
     }
 
-    pub(super) fn finish(mut self, disk: &dyn Disk) -> Result<(), LogError> {
+    pub(crate) fn finish(mut self, disk: &dyn Disk) -> Result<(), LogError> {
         if let Some((numbering, list)) = &self.numbered {
             let list = self.writer.append(&encode(&(numbering.save(disk)?, list)));
             self.writer.append(&encode(&list));
@@ -211,7 +217,7 @@ impl Partial {
         disk.rename(&self.name, name).map_err(LogError::io(name))
     }
 
-    pub(super) fn discard(self, disk: &dyn Disk) -> Result<(), LogError> {
+    pub(crate) fn discard(self, disk: &dyn Disk) -> Result<(), LogError> {
         disk.remove(&self.name).map_err(LogError::io(&self.name))
     }
 }

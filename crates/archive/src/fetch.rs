@@ -15,15 +15,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use marrowgate_types::ProducerId;
+use marrowgate_types::{Allowance, Peer, ProducerId};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::code::STRIPE_BYTES;
-use super::context::{Context, TaskKind};
-use super::shelf::{Item, Need, Shelf};
-use super::talk::{Supply, Talk};
-use crate::{Allowance, Peer};
+use crate::code::STRIPE_BYTES;
+use crate::context::{Context, TaskKind};
+use crate::message::{ArchiveMessage, Supply};
+use crate::segments::{Item, Need, SegmentStore};
 
 const MAX_WANTS: usize = 256;
 /// How many wants are worked on at once.
@@ -35,7 +34,7 @@ const PRODUCER_QUICK_MS: u64 = 200;
 const FOLLOWER_QUICK_MS: u64 = 1_000;
 /// With this many more at once the link carries 150 Mbit/s or more, and a producer does not rest.
 const AMPLE_EXTRA: usize = 10;
-pub(super) const MOST_STRIPES: usize = 64;
+pub(crate) const MOST_STRIPES: usize = 64;
 /// How long a want lasts after it was last renewed.
 const LAPSE_MS: u64 = 3_000;
 /// How long a peer has to answer before another is asked. A late answer still counts.
@@ -74,7 +73,7 @@ struct Want {
 }
 
 #[derive(Default)]
-pub(super) struct Gatherer {
+pub(crate) struct Fetcher {
     wants: BTreeMap<Item, Want>,
     urgent: Allowance,
     rested_ms: u64,
@@ -84,14 +83,14 @@ pub(super) struct Gatherer {
     met: BTreeSet<Item>,
 }
 
-impl Gatherer {
-    pub(super) fn want(&mut self, need: Need, urgent: bool, now_ms: u64) {
+impl Fetcher {
+    pub(crate) fn want(&mut self, need: Need, urgent: bool, now_ms: u64) {
         self.want_from_below(need, urgent, now_ms);
         self.wants.entry(need.item).and_modify(|want| want.wanted_here_ms = want.lapses_ms);
     }
 
     /// Wants it only of the followers that lead to an archive.
-    pub(super) fn want_from_below(&mut self, need: Need, urgent: bool, now_ms: u64) {
+    pub(crate) fn want_from_below(&mut self, need: Need, urgent: bool, now_ms: u64) {
         if self.wants.len() < MAX_WANTS || self.wants.contains_key(&need.item) {
             let want = self.wants.entry(need.item).or_insert_with(|| Want {
                 need,
@@ -111,9 +110,9 @@ impl Gatherer {
     }
 
     /// Takes in an answer, and says whether it could have come from an honest peer.
-    pub(super) fn take(
+    pub(crate) fn take(
         &mut self,
-        shelf: &Shelf,
+        segment_store: &SegmentStore,
         from: Peer,
         (item, supply): (Item, Supply),
         now_ms: u64,
@@ -123,14 +122,14 @@ impl Gatherer {
         want.asked_below.entry(from).and_modify(|due_ms| *due_ms = now_ms + BELOW_PAUSE_MS);
         match (supply, want.need.stripe) {
             (Supply::Nothing, _) => return true,
-            (Supply::Seal(seal), None) => shelf.cache.keep_seal(seal),
+            (Supply::Seal(seal), None) => segment_store.cache.keep_seal(seal),
             (Supply::Whole(bytes), Some(stripe)) if stripe.is(&bytes) => {
-                shelf.cache.keep_stripe(item, bytes);
+                segment_store.cache.keep_stripe(item, bytes);
             }
             (Supply::Pieces(_), Some(_)) if want.joining => return true,
             (Supply::Pieces(pieces), Some(stripe)) => {
                 return pieces.into_iter().all(|(id, piece)| {
-                    let admitted = shelf.code.admits(stripe, id, &piece);
+                    let admitted = segment_store.code.admits(stripe, id, &piece);
                     want.pieces.extend(admitted.then_some((id, piece.bytes)));
                     admitted
                 });
@@ -142,14 +141,14 @@ impl Gatherer {
         true
     }
 
-    pub(super) fn pass(
+    pub(crate) fn pass(
         &mut self,
-        io: &mut Context,
-        shelf: &Arc<Shelf>,
+        context: &mut Context,
+        segment_store: &Arc<SegmentStore>,
         (sources, below): (&[Peer], &[Peer]),
         random: &mut ChaCha8Rng,
     ) {
-        let (now_ms, is_producer) = (io.uptime_ms, shelf.me.is_some());
+        let (now_ms, is_producer) = (context.uptime_ms, segment_store.me.is_some());
         let (usual, quick_ms) = match is_producer {
             true => (PRODUCER_WANTS, PRODUCER_QUICK_MS),
             false => (FOLLOWER_WANTS, FOLLOWER_QUICK_MS),
@@ -178,19 +177,22 @@ impl Gatherer {
             };
             for want in wants.into_iter().take(most) {
                 if want.begun_ms.is_none() && is_producer {
-                    if !io.reached(if want.urgent { self.urgent.due_ms() } else { self.rested_ms })
-                    {
+                    if !context.reached(if want.urgent {
+                        self.urgent.due_ms()
+                    } else {
+                        self.rested_ms
+                    }) {
                         break;
                     }
                     let cost = want.need.stripe.map_or(0, |it| it.len).max(LEAST_COST_BYTES);
-                    let sent = cost as usize * sources.len() / shelf.code.needed;
+                    let sent = cost as usize * sources.len() / segment_store.code.needed;
                     let cost = if want.urgent { sent as u64 } else { 0 };
                     self.urgent.spend(now_ms, cost, URGENT_BYTES_PER_S);
                 }
                 want.begun_ms.get_or_insert(now_ms);
-                want.join(io, shelf);
-                want.ask(io, shelf, sources, random);
-                want.ask_below(io, below);
+                want.join(context, segment_store);
+                want.ask(context, segment_store, sources, random);
+                want.ask_below(context, below);
             }
         }
     }
@@ -198,83 +200,101 @@ impl Gatherer {
 
 impl Want {
     /// Restores the stripe once there are enough pieces, this node's own among them.
-    fn join(&mut self, io: &mut Context, shelf: &Arc<Shelf>) {
+    fn join(&mut self, context: &mut Context, segment_store: &Arc<SegmentStore>) {
         let (need, Some(stripe)) = (self.need, self.need.stripe) else { return };
-        if self.joining || self.pieces.is_empty() || self.missing(shelf) > 0 {
+        if self.joining || self.pieces.is_empty() || self.missing(segment_store) > 0 {
             return;
         }
         self.joining = true;
-        let (shelf, mut pieces) = (shelf.clone(), std::mem::take(&mut self.pieces));
+        let (segment_store, mut pieces) = (segment_store.clone(), std::mem::take(&mut self.pieces));
         let work = move || {
-            pieces.extend(shelf.pieces(need).into_iter().map(|(id, piece)| (id, piece.bytes)));
-            let bytes = shelf.code.join(stripe, pieces);
-            bytes.into_iter().for_each(|it| shelf.cache.keep_stripe(need.item, Arc::new(it)));
+            pieces.extend(
+                segment_store.pieces(need).into_iter().map(|(id, piece)| (id, piece.bytes)),
+            );
+            let bytes = segment_store.code.join(stripe, pieces);
+            bytes
+                .into_iter()
+                .for_each(|it| segment_store.cache.keep_stripe(need.item, Arc::new(it)));
             Ok(())
         };
         // If this node's own piece was damaged, the next want knows, and asks for one more.
-        io.run(TaskKind::Read, work, move |archive, ()| {
-            archive.gatherer.met.insert(need.item);
+        context.run(TaskKind::Read, work, move |archive, ()| {
+            archive.fetcher.met.insert(need.item);
         });
     }
 
     /// How many more pieces are needed.
-    fn missing(&self, shelf: &Shelf) -> usize {
-        let own = shelf.sound_pieces(self.need.item.segment);
+    fn missing(&self, segment_store: &SegmentStore) -> usize {
+        let own = segment_store.sound_pieces(self.need.item.segment);
         let own = own.iter().filter(|id| !self.pieces.contains_key(id)).count();
-        shelf.code.needed.saturating_sub(self.pieces.len() + own)
+        segment_store.code.needed.saturating_sub(self.pieces.len() + own)
     }
 
     /// Those of a follower's upstream and spares whose turn has come.
-    fn in_turn<'a>(&self, io: &mut Context, sources: &'a [Peer]) -> &'a [Peer] {
+    fn in_turn<'a>(&self, context: &mut Context, sources: &'a [Peer]) -> &'a [Peer] {
         let (begun_ms, gap_ms) =
             (self.begun_ms.unwrap_or(0), if self.urgent { URGENT_SPARE_MS } else { SPARE_MS });
-        let count =
-            (0..sources.len() as u64).take_while(|it| io.reached(begun_ms + it * gap_ms)).count();
+        let count = (0..sources.len() as u64)
+            .take_while(|it| context.reached(begun_ms + it * gap_ms))
+            .count();
         &sources[..count]
     }
 
-    fn ask_below(&mut self, io: &mut Context, below: &[Peer]) {
-        let has_no_other_source = self.rounds > 0 || self.wanted_here_ms <= io.uptime_ms;
+    fn ask_below(&mut self, context: &mut Context, below: &[Peer]) {
+        let has_no_other_source = self.rounds > 0 || self.wanted_here_ms <= context.uptime_ms;
         if has_no_other_source && !self.joining && self.need.item.block.is_none() {
-            let is_due = |peer: &Peer| self.asked_below.get(peer).is_none_or(|&ms| io.reached(ms));
+            let is_due =
+                |peer: &Peer| self.asked_below.get(peer).is_none_or(|&ms| context.reached(ms));
             let to: Vec<_> = below.iter().copied().filter(is_due).collect();
-            self.asked_below.extend(to.iter().map(|&it| (it, io.uptime_ms + UPSTREAM_TIMEOUT_MS)));
+            self.asked_below
+                .extend(to.iter().map(|&it| (it, context.uptime_ms + UPSTREAM_TIMEOUT_MS)));
             let (item, urgent) = (self.need.item, self.urgent);
-            io.send(to, Talk::Ask { item, whole: true, urgent });
+            context.send(to, ArchiveMessage::Ask { item, whole: true, urgent });
         }
     }
 
-    fn ask(&mut self, io: &mut Context, shelf: &Shelf, sources: &[Peer], random: &mut ChaCha8Rng) {
-        if self.joining || self.wanted_here_ms <= io.uptime_ms || !io.reached(self.next_round_ms) {
+    fn ask(
+        &mut self,
+        context: &mut Context,
+        segment_store: &SegmentStore,
+        sources: &[Peer],
+        random: &mut ChaCha8Rng,
+    ) {
+        if self.joining
+            || self.wanted_here_ms <= context.uptime_ms
+            || !context.reached(self.next_round_ms)
+        {
             return;
         }
-        let is_follower = shelf.me.is_none();
-        let sources = if is_follower { self.in_turn(io, sources) } else { sources };
+        let is_follower = segment_store.me.is_none();
+        let sources = if is_follower { self.in_turn(context, sources) } else { sources };
         let awaited = self.asked.iter().filter(|(peer, _)| sources.contains(peer));
-        let awaited = awaited.filter(|&(_, &until_ms)| !io.reached(until_ms)).count();
+        let awaited = awaited.filter(|&(_, &until_ms)| !context.reached(until_ms)).count();
         let mut unasked: Vec<_> =
             sources.iter().filter(|it| !self.asked.contains_key(it)).collect();
         // One who is fetching for a follower is asked again, whether or not the others answer.
         if unasked.is_empty() && (awaited == 0 || is_follower && awaited < sources.len()) {
-            self.asked.retain(|peer, until_ms| sources.contains(peer) && *until_ms > io.uptime_ms);
+            self.asked
+                .retain(|peer, until_ms| sources.contains(peer) && *until_ms > context.uptime_ms);
             self.rounds += 1;
-            self.next_round_ms = io.uptime_ms + (self.rounds * PAUSE_MS).min(LONGEST_PAUSE_MS);
-            io.reached(self.next_round_ms);
+            self.next_round_ms = context.uptime_ms + (self.rounds * PAUSE_MS).min(LONGEST_PAUSE_MS);
+            context.reached(self.next_round_ms);
             return;
         }
         let at_once = match self.need.stripe {
             _ if self.urgent || is_follower => sources.len(),
             None => SEAL_ASKS,
             Some(_) if self.need.item.block.is_some() => 1,
-            Some(_) => self.missing(shelf).max(1),
+            Some(_) => self.missing(segment_store).max(1),
         };
         let count = at_once.saturating_sub(awaited).min(unasked.len());
         let to: Vec<_> = unasked.partial_shuffle(random, count).0.iter().map(|&&it| it).collect();
-        let until_ms = io.uptime_ms + if is_follower { UPSTREAM_TIMEOUT_MS } else { TIMEOUT_MS };
+        let until_ms =
+            context.uptime_ms + if is_follower { UPSTREAM_TIMEOUT_MS } else { TIMEOUT_MS };
         self.asked.extend(to.iter().map(|&peer| (peer, until_ms)));
-        io.reached(until_ms);
+        context.reached(until_ms);
         // Too few pieces came in the last round, but somebody may still have the whole.
         let (item, whole, urgent) = (self.need.item, self.rounds > 0, self.urgent);
-        io.send(to, Talk::Ask { item, whole, urgent });
+        context.send(to, ArchiveMessage::Ask { item, whole, urgent });
     }
 }

@@ -4,17 +4,15 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_disk::Disk;
-use marrowgate_store::CheckpointList;
 use marrowgate_store::packing::{pack, unpack};
-use marrowgate_store::{Window, intact};
+use marrowgate_store::{BlockLog, CheckpointList, LogError, LoggedBlock, Summary, Window, intact};
 use marrowgate_types::{BlockHash, Committee, Hash, Height, ProducerId, Ranges, encode};
 use parking_lot::Mutex;
 
-use super::code::{Assurance, STRIPE_BYTES, Seal};
-use super::files::{Part, Stage};
-use super::holdings::Holdings;
-use super::shelf::{Need, Shelf};
-use crate::{BlockLog, LogError, LoggedBlock, Summary};
+use crate::code::{Assurance, STRIPE_BYTES, Seal};
+use crate::files::{Part, Stage};
+use crate::holdings::Holdings;
+use crate::segments::{Need, SegmentStore};
 
 /// A segment that outlasts the window while some piece is not held stays in the log, which takes no
 /// more room than its whole. Up to this size it is mostly certificates there, so the whole is made.
@@ -39,10 +37,10 @@ pub struct Options {
 
 /// A final block's bytes in its segment.
 #[derive(Debug, Clone)]
-pub(super) struct Packed {
-    pub(super) bytes: Vec<u8>,
+pub(crate) struct Packed {
+    pub(crate) bytes: Vec<u8>,
     /// Whether this node vouches for the receipts among them.
-    pub(super) is_verified: bool,
+    pub(crate) is_verified: bool,
 }
 
 /// The result of looking for a block.
@@ -56,7 +54,7 @@ pub enum Lookup<T> {
 }
 
 impl<T> Lookup<T> {
-    pub(super) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Lookup<U> {
+    pub(crate) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Lookup<U> {
         match self {
             Self::Found(found) => Lookup::Found(convert(found)),
             Self::Elsewhere(needs) => Lookup::Elsewhere(needs),
@@ -67,8 +65,8 @@ impl<T> Lookup<T> {
 /// The block log, and the archive behind it. Reading blocks, so do it off the replica's thread.
 #[derive(Debug, Clone)]
 pub struct BlockStore {
-    pub(super) log: BlockLog,
-    pub(super) shelf: Arc<Shelf>,
+    pub(crate) log: BlockLog,
+    pub(crate) segment_store: Arc<SegmentStore>,
     window: Window,
     /// The first block and the first file of the log that were needed at the last checkpoint.
     base: Arc<Mutex<Option<Base>>>,
@@ -88,10 +86,10 @@ struct Base {
 impl BlockStore {
     /// Opens the archive that lies behind `log`.
     pub fn open(disk: &Arc<dyn Disk>, log: BlockLog, options: &Options) -> Result<Self, LogError> {
-        let shelf = Arc::new(Shelf::open(disk.clone(), options)?);
+        let segment_store = Arc::new(SegmentStore::open(disk.clone(), options)?);
         Ok(Self {
             log,
-            shelf,
+            segment_store,
             window: options.window,
             base: Arc::default(),
             outside: Arc::default(),
@@ -100,15 +98,15 @@ impl BlockStore {
 
     /// Stops counting on what lies beyond the last block that is known to be final. A copy of a
     /// running node may have that, and a chain that is restored from copies may go on differently.
-    pub(crate) fn doubt_above(&self, finalized: Height) -> Result<(), LogError> {
-        self.shelf.set_aside_from(self.shelf.segment_of(finalized.next()))
+    pub fn doubt_above(&self, finalized: Height) -> Result<(), LogError> {
+        self.segment_store.set_aside_from(self.segment_store.segment_of(finalized.next()))
     }
 
     /// The hash of this node's own table of the last segment that ends at `height` or before. Nodes
     /// that agree on it agree on all segments up to that one.
-    pub(crate) fn last_table(&self, height: Height) -> Option<Hash> {
-        let segment = (height.0 / self.shelf.segment_blocks).checked_sub(1)?;
-        self.shelf.own_seal(segment).map(|(seal, _)| Hash::of(&encode(&seal.table)))
+    pub fn last_table(&self, height: Height) -> Option<Hash> {
+        let segment = (height.0 / self.segment_store.segment_blocks).checked_sub(1)?;
+        self.segment_store.own_seal(segment).map(|(seal, _)| Hash::of(&encode(&seal.table)))
     }
 
     /// The recent blocks alone.
@@ -118,7 +116,7 @@ impl BlockStore {
 
     /// Whether this node is to keep every block.
     pub fn is_archive(&self) -> bool {
-        self.shelf.is_archive
+        self.segment_store.is_archive
     }
 
     /// The first block that is worth indexing. Earlier ones may wait in the log for their seal, and
@@ -129,36 +127,38 @@ impl BlockStore {
     }
 
     /// The heights of the blocks that are on this node's own disk in full.
-    pub(super) fn held(&self) -> Ranges {
-        self.shelf.heights_in(&self.shelf.wholes()).with(&self.log.held())
+    pub(crate) fn held(&self) -> Ranges {
+        self.segment_store.heights_in(&self.segment_store.wholes()).with(&self.log.held())
     }
 
     /// Whether the blocks at `heights` all lie in segments of which `holdings` has the seal.
     pub fn are_sealed_in(&self, holdings: &Holdings, heights: RangeInclusive<Height>) -> bool {
-        let segment = |height: &Height| self.shelf.segment_of(*height);
+        let segment = |height: &Height| self.segment_store.segment_of(*height);
         holdings.sealed.covers(segment(heights.start())..=segment(heights.end()))
     }
 
     /// The seal of the segment with the block at `height`.
     pub fn seal(&self, height: Height) -> Lookup<Arc<Seal>> {
-        let segment = self.shelf.segment_of(height);
-        self.shelf
+        let segment = self.segment_store.segment_of(height);
+        self.segment_store
             .signed_seal(segment)
             .map_or(Lookup::Elsewhere(vec![Need::seal(segment)]), Lookup::Found)
     }
 
     /// Whether the block at `height` is on this node's own disk.
     pub fn holds(&self, height: Height) -> bool {
-        let segment = self.shelf.segment_of(height);
-        self.shelf.holds(segment, Part::Whole) && self.shelf.stage(segment).is_some()
+        let segment = self.segment_store.segment_of(height);
+        self.segment_store.holds(segment, Part::Whole)
+            && self.segment_store.stage(segment).is_some()
             || self.log.holds(height)
-                && (!self.shelf.is_wanted(segment, Part::Whole)
-                    || self.shelf.serves_unverified(segment))
+                && (!self.segment_store.is_wanted(segment, Part::Whole)
+                    || self.segment_store.serves_unverified(segment))
     }
 
     /// Whether the block at `height` is here, but is unverified and waits for a peer's copy.
     pub fn is_held_back(&self, height: Height) -> bool {
-        self.log.holds(height) && self.shelf.held_back().contains(&self.shelf.segment_of(height))
+        self.log.holds(height)
+            && self.segment_store.held_back().contains(&self.segment_store.segment_of(height))
     }
 
     /// The confirmed block at `height`. One that has left the log has no certificate.
@@ -168,7 +168,7 @@ impl BlockStore {
 
     /// A block's bytes in its segment, with its outcome.
     pub fn pack(&self, block: &LoggedBlock) -> Vec<u8> {
-        pack(self.shelf.chain, block)
+        pack(self.segment_store.chain, block)
     }
 
     /// The same without its batches, which is quicker while it is in the log.
@@ -180,7 +180,7 @@ impl BlockStore {
     }
 
     /// The hash of the final block at `height`, which its child may have to give.
-    pub(super) fn hash(&self, height: Height) -> Result<Lookup<BlockHash>, LogError> {
+    pub(crate) fn hash(&self, height: Height) -> Result<Lookup<BlockHash>, LogError> {
         match self.log.hash(height) {
             Some(hash) => Ok(Lookup::Found(hash)),
             None => Ok(self.summary(height.next())?.map(|child| child.block.parent)),
@@ -193,16 +193,16 @@ impl BlockStore {
         logged: Result<Option<T>, LogError>,
         convert: impl FnOnce(LoggedBlock) -> T,
     ) -> Result<Lookup<T>, LogError> {
-        let segment = self.shelf.segment_of(height);
+        let segment = self.segment_store.segment_of(height);
         let is_unverified = matches!(logged, Err(LogError::Unverified(_)));
         match logged {
             Ok(Some(found)) => return Ok(Lookup::Found(found)),
             Ok(None) => {}
             Err(error) if !error.is_damage() => return Err(error),
-            Err(_) if self.shelf.is_wanted(segment, Part::Whole) => {}
+            Err(_) if self.segment_store.is_wanted(segment, Part::Whole) => {}
             Err(error) => {
                 tracing::warn!(%error, %height, "seeking a better copy of a block");
-                self.shelf.want(segment, Part::Whole);
+                self.segment_store.want(segment, Part::Whole);
             }
         }
         let needs = match self.archived(height) {
@@ -210,7 +210,7 @@ impl BlockStore {
             Err(needs) => needs,
         };
         if is_unverified
-            && self.shelf.note_unverified(segment)
+            && self.segment_store.note_unverified(segment)
             && let Some(block) = intact(self.log.any_block(height))?.flatten()
         {
             return Ok(Lookup::Found(convert(block)));
@@ -219,32 +219,32 @@ impl BlockStore {
     }
 
     /// A final block from behind the log, or what is needed to read it.
-    pub(crate) fn archived(&self, height: Height) -> Result<LoggedBlock, Vec<Need>> {
+    pub fn archived(&self, height: Height) -> Result<LoggedBlock, Vec<Need>> {
         let Packed { bytes, is_verified } = self.archived_bytes(height)?;
-        let block = unpack(self.shelf.chain, &bytes).ok();
+        let block = unpack(self.segment_store.chain, &bytes).ok();
         let block = block.map(|block| LoggedBlock { is_unverified: !is_verified, ..block });
         block.filter(|block| block.reference.height == height).ok_or_else(Vec::new)
     }
 
-    pub(super) fn archived_bytes(&self, height: Height) -> Result<Packed, Vec<Need>> {
-        let shelf = &self.shelf;
-        let segment = shelf.segment_of(height);
-        let seal = shelf.seal(segment).map_err(|need| vec![need])?;
-        let index = height.0.checked_sub(*shelf.heights_of(segment).start());
+    pub(crate) fn archived_bytes(&self, height: Height) -> Result<Packed, Vec<Need>> {
+        let segment_store = &self.segment_store;
+        let segment = segment_store.segment_of(height);
+        let seal = segment_store.seal(segment).map_err(|need| vec![need])?;
+        let index = height.0.checked_sub(*segment_store.heights_of(segment).start());
         let span = index.and_then(|index| seal.table.span(index as usize)).ok_or_else(Vec::new)?;
         let stripes = span.start / STRIPE_BYTES..span.end.div_ceil(STRIPE_BYTES);
-        let mut bytes = match shelf.gather(stripes.filter_map(|it| Need::stripe(&seal, it as u32)))
-        {
-            Lookup::Found(bytes) => bytes,
-            Lookup::Elsewhere(needs) => return Err(needs),
-        };
+        let mut bytes =
+            match segment_store.gather(stripes.filter_map(|it| Need::stripe(&seal, it as u32))) {
+                Lookup::Found(bytes) => bytes,
+                Lookup::Elsewhere(needs) => return Err(needs),
+            };
         bytes.drain(..bytes.len().min(span.start % STRIPE_BYTES));
         bytes.truncate(span.len());
         Ok(Packed { bytes, is_verified: seal.assurance() == Assurance::Receipts })
     }
 
     /// A final block's bytes in its segment, if this node has the block. A verified copy comes first.
-    pub(super) fn packed(&self, height: Height) -> Result<Option<Packed>, LogError> {
+    pub(crate) fn packed(&self, height: Height) -> Result<Option<Packed>, LogError> {
         let archived = self.archived_bytes(height).ok();
         if archived.as_ref().is_some_and(|it| it.is_verified) {
             return Ok(archived);
@@ -268,38 +268,38 @@ impl BlockStore {
 
     /// Whether sealing `segment` must wait. On a full disk, the room for it comes from deleting the
     /// blocks of earlier ones, so they are to be shared first.
-    pub(super) fn is_too_tight_for(&self, segment: u64) -> bool {
+    pub(crate) fn is_too_tight_for(&self, segment: u64) -> bool {
         let waits = |&earlier: &u64| {
             earlier < segment && self.is_logged(earlier) && !self.is_behind_log(earlier)
         };
-        self.is_tight() && self.shelf.unshared().iter().any(waits)
+        self.is_tight() && self.segment_store.unshared().iter().any(waits)
     }
 
     /// Whether fetching a segment would mend this node's files, or let it delete some of its log. On a
     /// tight disk it fetches no other.
-    pub(super) fn has_part_of(&self, segment: u64) -> bool {
-        !self.shelf.parts(segment).is_empty()
-            || self.log.held().overlaps(self.shelf.heights_of(segment))
+    pub(crate) fn has_part_of(&self, segment: u64) -> bool {
+        !self.segment_store.parts(segment).is_empty()
+            || self.log.held().overlaps(self.segment_store.heights_of(segment))
     }
 
-    pub(super) fn is_tight(&self) -> bool {
-        self.shelf.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
+    pub(crate) fn is_tight(&self) -> bool {
+        self.segment_store.disk.free_bytes().is_some_and(|free| free < TIGHT_BYTES)
     }
 
     /// Whether the log has all of a segment's blocks.
-    pub(super) fn is_logged(&self, segment: u64) -> bool {
-        self.log.held().covers(self.shelf.heights_of(segment))
+    pub(crate) fn is_logged(&self, segment: u64) -> bool {
+        self.log.held().covers(self.segment_store.heights_of(segment))
     }
 
     /// Deletes the files of the log that lie outside the window, and the wholes that are shared.
     /// The blocks after a `leased` state stay for a while longer, if there is room. It writes nothing,
     /// so it works on a full disk.
-    pub(crate) fn make_room(
+    pub fn make_room(
         &self,
         manifest: &CheckpointList,
         leased: Option<Height>,
     ) -> Result<(), LogError> {
-        let shelf = &self.shelf;
+        let segment_store = &self.segment_store;
         let leased = leased.filter(|_| !self.is_tight());
         *self.base.lock() = manifest.finals.first().map(|oldest| Base {
             height: oldest.block.height,
@@ -307,18 +307,19 @@ impl BlockStore {
             leased,
         });
         self.trim_log()?;
-        shelf.unwant_wholes_before(shelf.segment_of(self.log.oldest()));
-        let wholes = if shelf.keeps_wholes() { Ranges::default() } else { shelf.wholes() };
+        segment_store.unwant_wholes_before(segment_store.segment_of(self.log.oldest()));
+        let wholes =
+            if segment_store.keeps_wholes() { Ranges::default() } else { segment_store.wholes() };
         wholes.iter().try_for_each(|segment| self.release(segment))
     }
 
     /// Deletes what the log need not keep. Doing so after each seal keeps a long log of disk format 1
     /// from needing room for itself and all its segments at once.
-    pub(super) fn trim_log(&self) -> Result<(), LogError> {
+    pub(crate) fn trim_log(&self) -> Result<(), LogError> {
         let Some(Base { height, file, leased }) = *self.base.lock() else { return Ok(()) };
         let outside = self.log.trim(self.window, height, file, leased, |heights| {
             let [first, last] =
-                [*heights.start(), *heights.end()].map(|it| self.shelf.segment_of(it));
+                [*heights.start(), *heights.end()].map(|it| self.segment_store.segment_of(it));
             (first..=last).all(|segment| self.is_behind_log(segment))
         })?;
         self.outside.get_or_init(|| outside);
@@ -327,38 +328,41 @@ impl BlockStore {
 
     /// Whether this node does its part for a segment without the log. Followers seldom have any.
     fn is_behind_log(&self, segment: u64) -> bool {
-        let (shelf, stage) = (&self.shelf, self.shelf.sound_stage(segment));
+        let (segment_store, stage) = (&self.segment_store, self.segment_store.sound_stage(segment));
         let is_last_copy =
-            shelf.me.is_some() && stage < Some(Stage::Shared) && self.is_logged(segment);
+            segment_store.me.is_some() && stage < Some(Stage::Shared) && self.is_logged(segment);
         let is_light = |(seal, _): (Seal, _)| seal.table.ends.last() <= Some(&LIGHT_BYTES);
         if is_last_copy
-            && !shelf.holds(segment, Part::Whole)
-            && shelf.own_seal(segment).is_some_and(is_light)
+            && !segment_store.holds(segment, Part::Whole)
+            && segment_store.own_seal(segment).is_some_and(is_light)
             && !self.is_tight()
         {
-            shelf.want(segment, Part::Whole);
+            segment_store.want(segment, Part::Whole);
         }
-        let whole = is_last_copy || shelf.me.is_some() && shelf.is_wanted(segment, Part::Whole);
-        let mut parts = shelf.share().chain(whole.then_some(Part::Whole));
-        parts.all(|part| stage.is_some() && shelf.holds(segment, part))
+        let whole = is_last_copy
+            || segment_store.me.is_some() && segment_store.is_wanted(segment, Part::Whole);
+        let mut parts = segment_store.share().chain(whole.then_some(Part::Whole));
+        parts.all(|part| stage.is_some() && segment_store.holds(segment, part))
     }
 
     /// Deletes a segment's whole, if this node has no use for it and it is safe elsewhere.
-    pub(super) fn release(&self, segment: u64) -> Result<(), LogError> {
-        let shelf = &self.shelf;
-        let is_safe = match shelf.me {
-            Some(_) => shelf.sound_stage(segment) >= Some(Stage::Shared),
+    pub(crate) fn release(&self, segment: u64) -> Result<(), LogError> {
+        let segment_store = &self.segment_store;
+        let is_safe = match segment_store.me {
+            Some(_) => segment_store.sound_stage(segment) >= Some(Stage::Shared),
             // A seal says that the producers once had the segment, and not that they still do. But a
             // follower is no holder, and does not fill its disk for them.
             None => {
-                shelf.shared().contains(segment)
-                    || shelf.sound_stage(segment) >= Some(Stage::Sealed) && self.is_tight()
+                segment_store.shared().contains(segment)
+                    || segment_store.sound_stage(segment) >= Some(Stage::Sealed) && self.is_tight()
             }
         };
-        let done = is_safe && shelf.lacking(segment).iter().all(|&part| part == Part::Whole);
-        let is_spare = shelf.parts(segment).contains(&Part::Whole) && !shelf.keeps_wholes();
-        if done && is_spare && !shelf.is_wanted(segment, Part::Whole) {
-            shelf.remove(segment, Part::Whole)?;
+        let done =
+            is_safe && segment_store.lacking(segment).iter().all(|&part| part == Part::Whole);
+        let is_spare =
+            segment_store.parts(segment).contains(&Part::Whole) && !segment_store.keeps_wholes();
+        if done && is_spare && !segment_store.is_wanted(segment, Part::Whole) {
+            segment_store.remove(segment, Part::Whole)?;
         }
         Ok(())
     }

@@ -4,21 +4,21 @@
 //! and among them the ones that have failed least, the newest first. So a segment that nobody can
 //! give never holds up one that somebody can. The others are still asked for now and then, since an
 //! archive far down the tree may have them. Where there is no seal to fetch by, a producer patches
-//! the segment together after a [survey](super::survey).
+//! the segment together after a [survey](crate::survey).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use marrowgate_types::Ranges;
+use marrowgate_store::LogError;
+use marrowgate_types::{Peer, Ranges};
 
-use super::Archive;
-use super::build::{Fill, table_from_whole};
-use super::context::{Context, TaskKind};
-use super::gather::MOST_STRIPES;
-use super::shelf::Need;
-use super::store::BlockStore;
-use super::survey::{Patch, Survey};
-use crate::{LogError, Peer};
+use crate::Archive;
+use crate::blocks::BlockStore;
+use crate::build::{Fill, table_from_whole};
+use crate::context::{Context, TaskKind};
+use crate::fetch::MOST_STRIPES;
+use crate::segments::Need;
+use crate::survey::{Patch, Survey};
 
 /// How long a fill waits for a seal, and for a stripe.
 const SEAL_PATIENCE_MS: u64 = 3_000;
@@ -47,16 +47,16 @@ impl Retry {
 }
 
 /// A way to a segment's files.
-enum Way {
+enum Method {
     Fill(Fill),
     Patch(Patch),
 }
 
-impl Way {
+impl Method {
     /// Unless this step is the last, it gives itself back, with what it needs next.
     fn step(mut self, store: &BlockStore) -> Result<Option<(Self, Vec<Need>)>, LogError> {
         let needs = match &mut self {
-            Self::Fill(fill) => fill.step(&store.shelf)?,
+            Self::Fill(fill) => fill.step(&store.segment_store)?,
             Self::Patch(patch) => patch.step(store)?,
         };
         Ok(needs.map(|needs| (self, needs)))
@@ -64,7 +64,7 @@ impl Way {
 
     fn abandon(self, store: &BlockStore) -> Result<(), LogError> {
         match self {
-            Self::Fill(fill) => fill.abandon(&store.shelf),
+            Self::Fill(fill) => fill.abandon(&store.segment_store),
             Self::Patch(patch) => patch.abandon(store),
         }
     }
@@ -73,17 +73,17 @@ impl Way {
 struct Filling {
     segment: u64,
     /// Absent while a task has it.
-    waiting: Option<(Way, Vec<Need>)>,
+    waiting: Option<(Method, Vec<Need>)>,
     progress_ms: u64,
 }
 
 #[derive(Default)]
-pub(super) struct Fills {
+pub(crate) struct Fills {
     unfilled: BTreeMap<u64, Retry>,
     /// The same segments.
-    pub(super) segments: Ranges,
+    pub(crate) segments: Ranges,
     filling: Option<Filling>,
-    pub(super) survey: Option<Survey>,
+    pub(crate) survey: Option<Survey>,
     /// No fill is due before this.
     idle_until_ms: u64,
     no_room_until_ms: u64,
@@ -91,12 +91,12 @@ pub(super) struct Fills {
 
 impl Fills {
     /// The segment whose files a fill is writing.
-    pub(super) fn under_way(&self) -> Option<u64> {
+    pub(crate) fn under_way(&self) -> Option<u64> {
         self.filling.as_ref().map(|it| it.segment)
     }
 
     /// Notes whether a segment is to be fetched.
-    pub(super) fn set(&mut self, segment: u64, is_wanted: bool) {
+    pub(crate) fn set(&mut self, segment: u64, is_wanted: bool) {
         self.segments.set(segment, is_wanted);
         if is_wanted {
             self.unfilled.entry(segment).or_default();
@@ -107,7 +107,7 @@ impl Fills {
     }
 
     /// Ends the wait of the `segments` that a holder has just come to offer.
-    pub(super) fn hurry(&mut self, segments: &Ranges) {
+    pub(crate) fn hurry(&mut self, segments: &Ranges) {
         for range in segments.ranges() {
             for (_, retry) in self.unfilled.range_mut(range) {
                 (retry.due_ms, self.idle_until_ms) = (0, 0);
@@ -115,7 +115,7 @@ impl Fills {
         }
     }
 
-    pub(super) fn patch(&mut self, segment: u64, patch: Patch) {
+    pub(crate) fn patch(&mut self, segment: u64, patch: Patch) {
         if let Some(retry) = self.unfilled.get_mut(&segment) {
             (retry.patch, retry.due_ms, self.idle_until_ms) = (Some(patch), 0, 0);
         }
@@ -145,45 +145,49 @@ impl Fills {
 
 impl Archive {
     /// Begins or goes on with a fill. `sources` are the peers that a producer may survey.
-    pub(super) fn fill(&mut self, io: &mut Context, sources: &[Peer]) {
-        if self.fills.filling.is_none() && io.reached(self.fills.idle_until_ms) {
-            self.begin_fill(io, sources);
+    pub(crate) fn fill(&mut self, context: &mut Context, sources: &[Peer]) {
+        if self.fills.filling.is_none() && context.reached(self.fills.idle_until_ms) {
+            self.begin_fill(context, sources);
         }
         let Some(Filling { segment, waiting, progress_ms }) = &mut self.fills.filling else {
             return;
         };
-        let Some((way, needs)) = waiting.take() else { return };
+        let Some((method, needs)) = waiting.take() else { return };
         let (segment, store) = (*segment, self.store.clone());
-        let Some(&next) = needs.first().filter(|next| !store.shelf.cache.has(next.item)) else {
-            *progress_ms = io.uptime_ms;
-            return step(io, store, segment, way);
+        let Some(&next) = needs.first().filter(|next| !store.segment_store.cache.has(next.item))
+        else {
+            *progress_ms = context.uptime_ms;
+            return step(context, store, segment, method);
         };
         let since_ms = *progress_ms;
         let has_failed = match next.stripe {
-            None => io.reached(since_ms + SEAL_PATIENCE_MS),
+            None => context.reached(since_ms + SEAL_PATIENCE_MS),
             Some(_) => {
-                io.reached(since_ms + STRIPE_PATIENCE_MS)
-                    || io.reached(since_ms + TURN_MS)
-                        && self.has_untried_offer(segment, io.uptime_ms)
+                context.reached(since_ms + STRIPE_PATIENCE_MS)
+                    || context.reached(since_ms + TURN_MS)
+                        && self.has_untried_offer(segment, context.uptime_ms)
             }
         };
         if !has_failed {
-            self.ask_for(segment, &needs, io.uptime_ms);
-            self.fills.filling.as_mut().expect("it was there above").waiting = Some((way, needs));
+            self.ask_for(segment, &needs, context.uptime_ms);
+            self.fills.filling.as_mut().expect("it was there above").waiting =
+                Some((method, needs));
             return;
         }
-        self.fills.unfilled.entry(segment).or_default().fail(io.uptime_ms);
+        self.fills.unfilled.entry(segment).or_default().fail(context.uptime_ms);
         if next.stripe.is_none() {
-            self.begin_survey(io, segment, sources);
+            self.begin_survey(context, segment, sources);
         }
-        let work =
-            move || way.abandon(&store).and_then(|()| table_from_whole(&store.shelf, segment));
-        io.run(TaskKind::Upkeep, work, move |archive, ()| archive.stepped(segment, None));
+        let work = move || {
+            method.abandon(&store).and_then(|()| table_from_whole(&store.segment_store, segment))
+        };
+        context.run(TaskKind::Upkeep, work, move |archive, ()| archive.stepped(segment, None));
     }
 
-    fn begin_fill(&mut self, io: &mut Context, sources: &[Peer]) {
-        let (now_ms, shelf, fills) = (io.uptime_ms, &self.store.shelf, &self.fills);
-        let restorable = self.holders.restorable(shelf).with(&shelf.own_shares());
+    fn begin_fill(&mut self, context: &mut Context, sources: &[Peer]) {
+        let (now_ms, segment_store, fills) =
+            (context.uptime_ms, &self.store.segment_store, &self.fills);
+        let restorable = self.holders.restorable(segment_store).with(&segment_store.own_shares());
         let offered = fills.best(&self.store, &restorable, now_ms);
         let unsealed = self.obtainable().without(&self.holders.sealed()).without(&restorable);
         let scattered =
@@ -194,49 +198,49 @@ impl Archive {
             let dues = fills.unfilled.values().map(|retry| retry.due_ms).filter(|&it| it > now_ms);
             let room_ms = Some(fills.no_room_until_ms).filter(|&it| it > now_ms);
             self.fills.idle_until_ms = dues.chain(room_ms).min().unwrap_or(u64::MAX);
-            io.reached(self.fills.idle_until_ms);
+            context.reached(self.fills.idle_until_ms);
             return;
         };
         let retry = self.fills.unfilled.get_mut(&segment).expect("it was just chosen");
         let patch = retry.patch.take();
         // A seal of one of the newest segments may be on its way. For an older one that is no use waiting.
         let is_old = segment + 2 < self.frontier && retry.failures == 0 && patch.is_none();
-        if is_old && scattered.is_some() && self.judge.is_some() {
+        if is_old && scattered.is_some() && self.signer.is_some() {
             if self.fills.survey.is_none() {
                 retry.fail(now_ms + SEAL_PATIENCE_MS);
-                self.begin_survey(io, segment, sources);
+                self.begin_survey(context, segment, sources);
             }
             return;
         }
-        let way = patch.map_or(Way::Fill(Fill::new(segment)), Way::Patch);
+        let method = patch.map_or(Method::Fill(Fill::new(segment)), Method::Patch);
         self.fills.filling =
-            Some(Filling { segment, waiting: Some((way, Vec::new())), progress_ms: now_ms });
+            Some(Filling { segment, waiting: Some((method, Vec::new())), progress_ms: now_ms });
     }
 
     /// Asks which blocks of a segment each producer has, if they have all of them between them.
-    fn begin_survey(&mut self, io: &mut Context, segment: u64, sources: &[Peer]) {
-        if self.judge.is_some()
+    fn begin_survey(&mut self, context: &mut Context, segment: u64, sources: &[Peer]) {
+        if self.signer.is_some()
             && self.fills.survey.is_none()
             && self.obtainable().contains(segment)
         {
-            self.fills.survey = Some(Survey::begin(io, segment, sources));
+            self.fills.survey = Some(Survey::begin(context, segment, sources));
         }
     }
 
     /// Ends a survey that has its answers.
-    pub(super) fn conclude_survey(&mut self, io: &mut Context) {
-        if let Some(judge) = &self.judge
-            && let Some(survey) = self.fills.survey.take_if(|survey| survey.has_ended(io))
+    pub(crate) fn conclude_survey(&mut self, context: &mut Context) {
+        if let Some(signer) = &self.signer
+            && let Some(survey) = self.fills.survey.take_if(|survey| survey.has_ended(context))
         {
-            survey.conclude(io, judge, &self.holders);
+            survey.conclude(context, signer, &self.holders);
             self.fills.idle_until_ms = 0;
-            io.wake_ms = io.uptime_ms;
+            context.wake_ms = context.uptime_ms;
         }
     }
 
     /// Whether the holders can give a segment other than `stalled` that has not been tried yet.
     fn has_untried_offer(&self, stalled: u64, now_ms: u64) -> bool {
-        let mut others = self.holders.restorable(&self.store.shelf);
+        let mut others = self.holders.restorable(&self.store.segment_store);
         others.set(stalled, false);
         let best = self.fills.best(&self.store, &others, now_ms);
         best.is_some_and(|it| self.fills.unfilled[&it].failures == 0)
@@ -245,7 +249,7 @@ impl Archive {
     /// Asks for a fill's `needs`. The next segment's seal and first stripes come meanwhile, so that
     /// the link never idles.
     fn ask_for(&mut self, segment: u64, needs: &[Need], now_ms: u64) {
-        let cache = &self.store.shelf.cache;
+        let cache = &self.store.segment_store.cache;
         let next = self.fills.unfilled.range(..segment).next_back();
         let next = next.filter(|(_, retry)| retry.failures == 0 && needs[0].stripe.is_some());
         let ahead = next.map_or_else(Vec::new, |(&next, _)| match cache.seal(next) {
@@ -256,11 +260,11 @@ impl Archive {
             None => vec![Need::seal(next)],
         });
         for &need in needs.iter().chain(&ahead).filter(|need| !cache.has(need.item)) {
-            self.gatherer.want(need, false, now_ms);
+            self.fetcher.want(need, false, now_ms);
         }
     }
 
-    fn stepped(&mut self, segment: u64, unfinished: Option<(Way, Vec<Need>)>) {
+    fn stepped(&mut self, segment: u64, unfinished: Option<(Method, Vec<Need>)>) {
         match (&mut self.fills.filling, unfinished) {
             (Some(filling), Some(waiting)) => filling.waiting = Some(waiting),
             (filling, _) => {
@@ -272,12 +276,12 @@ impl Archive {
 }
 
 /// Has a task write what is at hand of a segment, if there is room for it.
-fn step(io: &mut Context, store: BlockStore, segment: u64, way: Way) {
+fn step(context: &mut Context, store: BlockStore, segment: u64, method: Method) {
     let work = move || match store.is_tight() && !store.has_part_of(segment) {
-        true => way.abandon(&store).map(|()| None),
-        false => way.step(&store).map(Some),
+        true => method.abandon(&store).map(|()| None),
+        false => method.step(&store).map(Some),
     };
-    io.run(TaskKind::Upkeep, work, move |archive, stepped| {
+    context.run(TaskKind::Upkeep, work, move |archive, stepped| {
         if stepped.is_none() {
             tracing::warn!(
                 segment,

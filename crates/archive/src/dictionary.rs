@@ -19,12 +19,11 @@ use indexmap::IndexSet;
 use marrowgate_disk::{
     Disk, DiskError, Format, load_record, push_number, save_record, take_number,
 };
+use marrowgate_store::LogError;
 use marrowgate_store::packing::Scanner;
 use parking_lot::{Mutex, RwLock};
 
-use crate::LogError;
-
-pub(super) const PREFIX: &str = "addresses-";
+pub(crate) const PREFIX: &str = "addresses-";
 const FORMAT: Format = Format { magic: *b"MGAA", version: 1 };
 /// A segment begins a new dictionary at this size. One that has begun may take it to the second,
 /// which is 100 MB of memory and the most that three bytes can number.
@@ -54,7 +53,7 @@ fn mend(disk: &dyn Disk, name: &str, addresses: &[u8]) {
 
 /// The dictionaries that are in memory.
 #[derive(Debug)]
-pub(super) struct Dictionaries(Mutex<Open>);
+pub(crate) struct Dictionaries(Mutex<Open>);
 
 #[derive(Debug)]
 struct Open {
@@ -74,7 +73,7 @@ impl Open {
 
 impl Dictionaries {
     /// Begins one that none of the files `names` belongs to.
-    pub(super) fn after(names: &[String]) -> Self {
+    pub(crate) fn after(names: &[String]) -> Self {
         let number = |it: &String| it.strip_prefix(PREFIX)?.split_once('-')?.0.parse::<u64>().ok();
         let mut open = Open { all: BTreeMap::new(), newest: Arc::default(), _last_loaded: None };
         open.begin(names.iter().filter_map(number).max().map_or(0, |last| last + 1));
@@ -82,7 +81,7 @@ impl Dictionaries {
     }
 
     /// What numbers the addresses of one whole.
-    pub(super) fn numbering(&self) -> Numbering {
+    pub(crate) fn numbering(&self) -> Numbering {
         let mut open = self.0.lock();
         if open.newest.addresses.read().len() >= LARGE {
             let next = open.newest.number + 1;
@@ -92,7 +91,7 @@ impl Dictionaries {
     }
 
     /// The stripe that was shortened to `bytes`, unless its dictionary lacks an address.
-    pub(super) fn expand(&self, disk: &dyn Disk, number: u64, mut bytes: &[u8]) -> Option<Vec<u8>> {
+    pub(crate) fn expand(&self, disk: &dyn Disk, number: u64, mut bytes: &[u8]) -> Option<Vec<u8>> {
         let dictionary = self.get(disk, number);
         let (addresses, mut stripe) = (dictionary.addresses.read(), Vec::new());
         while !bytes.is_empty() {
@@ -121,8 +120,8 @@ impl Dictionaries {
             };
             is_settled = file.is_some() || !copies.iter().any(may_pass);
             let file = file?;
-            let spoilt = copies.iter().filter(|(loaded, _)| !matches!(loaded, Ok(Some(_))));
-            spoilt.for_each(|(_, name)| mend(disk, name, &file));
+            let damaged = copies.iter().filter(|(loaded, _)| !matches!(loaded, Ok(Some(_))));
+            damaged.for_each(|(_, name)| mend(disk, name, &file));
             Some(file)
         };
         // What follows a lost file is of no use, and the wholes that need it are made again.
@@ -144,13 +143,13 @@ impl Dictionaries {
 }
 
 /// Shortens the stripes of one whole, in order.
-pub(super) struct Numbering {
+pub(crate) struct Numbering {
     dictionary: Arc<Dictionary>,
     scanner: Scanner,
 }
 
 impl Numbering {
-    pub(super) fn shorten(&mut self, stripe: &[u8]) -> Vec<u8> {
+    pub(crate) fn shorten(&mut self, stripe: &[u8]) -> Vec<u8> {
         let mut addresses = self.dictionary.addresses.write();
         let mut spans = self.scanner.addresses(stripe);
         if addresses.len() + stripe.len() / 32 > FULL {
@@ -171,7 +170,7 @@ impl Numbering {
     }
 
     /// Makes the dictionary durable, and gives its number.
-    pub(super) fn save(&self, disk: &dyn Disk) -> Result<u64, LogError> {
+    pub(crate) fn save(&self, disk: &dyn Disk) -> Result<u64, LogError> {
         let Dictionary { number, addresses, saved } = &*self.dictionary;
         let mut saved = saved.lock();
         let new: Vec<_> = addresses.read().as_slice()[*saved..].iter().copied().collect();

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::code::Seal;
-use super::gather::MOST_STRIPES;
-use super::shelf::Item;
+use crate::code::Seal;
+use crate::fetch::MOST_STRIPES;
+use crate::segments::Item;
 
 const MAX_SEALS: usize = 64;
 /// The stripes that are kept, unless one block has more.
@@ -15,7 +15,7 @@ const USUAL_STRIPES: usize = 2 * MOST_STRIPES;
 
 /// The last used last.
 #[derive(Debug, Default)]
-pub(super) struct Cache(Mutex<Contents>);
+pub(crate) struct Cache(Mutex<Contents>);
 
 #[derive(Debug, Default)]
 struct Contents {
@@ -37,33 +37,33 @@ fn keep<K: PartialEq, V>(kept: &mut VecDeque<(K, V)>, key: K, value: V, most: us
 }
 
 impl Cache {
-    pub(super) fn seal(&self, segment: u64) -> Option<Arc<Seal>> {
+    pub(crate) fn seal(&self, segment: u64) -> Option<Arc<Seal>> {
         used(&mut self.0.lock().seals, segment)
     }
 
-    pub(super) fn stripe(&self, item: Item) -> Option<Arc<Vec<u8>>> {
+    pub(crate) fn stripe(&self, item: Item) -> Option<Arc<Vec<u8>>> {
         used(&mut self.0.lock().stripes, item)
     }
 
-    pub(super) fn has(&self, item: Item) -> bool {
+    pub(crate) fn has(&self, item: Item) -> bool {
         item.stripe
             .map_or_else(|| self.seal(item.segment).is_some(), |_| self.stripe(item).is_some())
     }
 
-    pub(super) fn keep_seal(&self, seal: Arc<Seal>) {
+    pub(crate) fn keep_seal(&self, seal: Arc<Seal>) {
         keep(&mut self.0.lock().seals, seal.table.segment, seal, MAX_SEALS);
     }
 
-    pub(super) fn keep_stripe(&self, item: Item, bytes: Arc<Vec<u8>>) {
+    pub(crate) fn keep_stripe(&self, item: Item, bytes: Arc<Vec<u8>>) {
         let Contents { stripes, block_stripes, .. } = &mut *self.0.lock();
         keep(stripes, item, bytes, USUAL_STRIPES + *block_stripes);
     }
 
-    pub(super) fn clear(&self) {
+    pub(crate) fn clear(&self) {
         *self.0.lock() = Contents::default();
     }
 
-    pub(super) fn make_room_for_block(&self, stripes: usize) {
+    pub(crate) fn make_room_for_block(&self, stripes: usize) {
         self.0.lock().block_stripes = stripes;
     }
 }

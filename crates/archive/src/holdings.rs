@@ -10,11 +10,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Height, Ranges};
+use marrowgate_types::{Height, Peer, Ranges};
 
-use super::Archive;
-use super::shelf::Shelf;
-use crate::Peer;
+use crate::Archive;
+use crate::segments::SegmentStore;
 
 /// The most ranges of one kind that a node tells its peers. With more, it claims its narrowest gaps
 /// too, which only makes them wait longer.
@@ -67,7 +66,7 @@ pub struct Report {
 
 /// What the linked holders have said last, and a follower's upstream.
 #[derive(Debug, Default)]
-pub(super) struct Holders(pub(super) BTreeMap<Peer, Holdings>);
+pub(crate) struct Holders(pub(crate) BTreeMap<Peer, Holdings>);
 
 impl Holders {
     fn producers(&self) -> impl Iterator<Item = &Holdings> {
@@ -75,19 +74,21 @@ impl Holders {
     }
 
     /// The segments that some holder has with their seal.
-    pub(super) fn sealed(&self) -> Ranges {
+    pub(crate) fn sealed(&self) -> Ranges {
         Ranges::common_to(1, self.0.values().map(|it| &it.sealed))
     }
 
     /// The segments that enough holders have a piece of, or that one has whole with its seal.
-    pub(super) fn restorable(&self, shelf: &Shelf) -> Ranges {
-        let pieces = Ranges::common_to(shelf.code.needed, self.0.values().map(|it| &it.sealed));
-        let wholes = self.0.values().map(|it| shelf.complete_in(&it.blocks).within(&it.sealed));
+    pub(crate) fn restorable(&self, segment_store: &SegmentStore) -> Ranges {
+        let pieces =
+            Ranges::common_to(segment_store.code.needed, self.0.values().map(|it| &it.sealed));
+        let wholes =
+            self.0.values().map(|it| segment_store.complete_in(&it.blocks).within(&it.sealed));
         wholes.fold(pieces, |all, wholes| all.with(&wholes))
     }
 
     /// The heights of the blocks that at least `least` other producers have in full.
-    pub(super) fn blocks(&self, least: usize) -> Ranges {
+    pub(crate) fn blocks(&self, least: usize) -> Ranges {
         Ranges::common_to(least, self.producers().map(|it| &it.blocks))
     }
 }
@@ -109,59 +110,66 @@ impl Archive {
 
     /// What to tell the peers.
     pub fn holdings(&self) -> Holdings {
-        let [blocks, sealed, shared] =
-            [self.store.held(), self.store.shelf.sealed(), self.store.shelf.shared()]
-                .map(|it| it.coarsened(MAX_RANGES));
+        let [blocks, sealed, shared] = [
+            self.store.held(),
+            self.store.segment_store.sealed(),
+            self.store.segment_store.shared(),
+        ]
+        .map(|it| it.coarsened(MAX_RANGES));
         Holdings { blocks, sealed, shared }
     }
 
     /// Whether this node has whole segments that the producers may need: it is an archive, or was
     /// started on a backup.
     pub fn acts_as_archive(&self) -> bool {
-        let shelf = &self.store.shelf;
-        shelf.is_archive
-            || shelf.me.is_none() && !shelf.sealed().without(&shelf.shared()).is_empty()
+        let segment_store = &self.store.segment_store;
+        segment_store.is_archive
+            || segment_store.me.is_none()
+                && !segment_store.sealed().without(&segment_store.shared()).is_empty()
     }
 
     /// Works out again which segments enough producers hold. A follower takes its upstream's word.
-    pub(super) fn update_shared(&mut self, upstream: Option<Peer>) {
-        let shelf = &self.store.shelf;
-        match &self.judge {
-            Some(judge) if std::mem::take(&mut self.is_shared_stale) || shelf.take_resealed() => {
-                let own = shelf.sealed();
+    pub(crate) fn update_shared(&mut self, upstream: Option<Peer>) {
+        let segment_store = &self.store.segment_store;
+        match &self.signer {
+            Some(signer)
+                if std::mem::take(&mut self.is_shared_stale) || segment_store.take_resealed() =>
+            {
+                let own = segment_store.sealed();
                 let all = self.holders.producers().map(|it| &it.sealed).chain([&own]);
-                let shared = Ranges::common_to(judge.final_quorum, all);
+                let shared = Ranges::common_to(signer.final_quorum, all);
                 // To claim a gap here would let a follower delete what may be the last copy.
-                shelf.set_shared(shared.ranges().rev().take(MAX_RANGES).collect());
+                segment_store.set_shared(shared.ranges().rev().take(MAX_RANGES).collect());
             }
             Some(_) => {}
             None => {
                 let heard = upstream.and_then(|it| self.holders.0.get(&it));
-                shelf.set_shared(heard.map(|it| it.shared.clone()).unwrap_or_default());
+                segment_store.set_shared(heard.map(|it| it.shared.clone()).unwrap_or_default());
             }
         }
     }
 
     /// The final segments of which this node has neither its share nor all the blocks.
     fn absent(&self) -> Ranges {
-        let shelf = &self.store.shelf;
-        let last = self.frontier.checked_sub(1).filter(|_| shelf.share().next().is_some());
+        let segment_store = &self.store.segment_store;
+        let last = self.frontier.checked_sub(1).filter(|_| segment_store.share().next().is_some());
         let all: Ranges = last.map(|last| 0..=last).into_iter().collect();
-        all.without(&shelf.own_shares()).without(&shelf.complete_in(&self.store.log.held()))
+        all.without(&segment_store.own_shares())
+            .without(&segment_store.complete_in(&self.store.log.held()))
     }
 
     /// The segments of which a holder has a sealed piece or the whole, or whose blocks the producers
     /// have between them.
-    pub(super) fn obtainable(&self) -> Ranges {
+    pub(crate) fn obtainable(&self) -> Ranges {
         let blocks = self.holders.blocks(1).with(&self.store.held());
-        self.holders.sealed().with(&self.store.shelf.complete_in(&blocks))
+        self.holders.sealed().with(&self.store.segment_store.complete_in(&blocks))
     }
 
     /// Those of the `absent` segments that every producer has said that it cannot give.
     fn missing(&self, absent: &Ranges) -> Ranges {
-        let shelf = &self.store.shelf;
-        let has_heard_all = self.holders.producers().count() + 1 == shelf.code.pieces;
-        match shelf.me.is_some() && has_heard_all && !absent.is_empty() {
+        let segment_store = &self.store.segment_store;
+        let has_heard_all = self.holders.producers().count() + 1 == segment_store.code.pieces;
+        match segment_store.me.is_some() && has_heard_all && !absent.is_empty() {
             true => absent.clone().without(&self.obtainable()),
             false => Ranges::default(),
         }
@@ -169,33 +177,35 @@ impl Archive {
 
     /// Whether this is a producer that lacks some of its share, and may yet get it.
     pub fn is_rebuilding(&self) -> bool {
-        let shelf = &self.store.shelf;
-        if shelf.me.is_none() {
+        let segment_store = &self.store.segment_store;
+        if segment_store.me.is_none() {
             return false;
         }
         let absent = self.absent().without(&self.forgotten);
         let mut awaited = absent.clone().without(&self.missing(&absent));
-        awaited.set(self.frontier, self.has_skipped() && shelf.code.pieces > 1);
+        awaited.set(self.frontier, self.has_skipped() && segment_store.code.pieces > 1);
         // The newest blocks can be fetched only once their segment is sealed. They are safe meanwhile
         // if as many other producers have them as make a seal, and more than one.
         let is_safe = |segment: u64| {
-            let first = *shelf.heights_of(segment).start();
+            let first = *segment_store.heights_of(segment).start();
             segment + 1 >= self.frontier
-                && self.holders.blocks(shelf.code.vouchers.max(2)).contains(first)
+                && self.holders.blocks(segment_store.code.seal_quorum.max(2)).contains(first)
         };
         !awaited.iter().all(is_safe)
     }
 
     /// Whether a state sync has skipped some blocks of the segment that is not complete yet.
     fn has_skipped(&self) -> bool {
-        self.store.log.heights().start().0 > *self.store.shelf.heights_of(self.frontier).start()
+        self.store.log.heights().start().0
+            > *self.store.segment_store.heights_of(self.frontier).start()
     }
 
     /// How this node stands, given whether it has `caught_up` with the chain.
     pub fn report(&self, caught_up: bool) -> Report {
-        let (shelf, absent) = (&self.store.shelf, self.absent());
+        let (segment_store, absent) = (&self.store.segment_store, self.absent());
         let forgotten = absent.clone().within(&self.forgotten);
-        let may_lack_more = (self.has_skipped() || !caught_up) && shelf.share().next().is_some();
+        let may_lack_more =
+            (self.has_skipped() || !caught_up) && segment_store.share().next().is_some();
         let lacking = self
             .upkeep
             .lacking()
@@ -203,7 +213,7 @@ impl Archive {
             .with(&absent)
             .without(&forgotten)
             .count();
-        let (blocks, sealed) = (self.store.held(), shelf.sealed());
+        let (blocks, sealed) = (self.store.held(), segment_store.sealed());
         let first_sealed = self.holders.0.values().map(|it| &it.sealed).chain([&sealed]);
         let first_sealed = first_sealed.filter_map(Ranges::first).min();
         let first_elsewhere = self.holders.producers().filter_map(|it| it.blocks.first()).min();
@@ -212,12 +222,12 @@ impl Archive {
             lacking_segments: lacking + u64::from(may_lack_more),
             forgotten_segments: forgotten.count(),
             unshared_segments: self.sharing.count() as u64,
-            missing: shelf.heights_in(&self.missing(&absent.without(&forgotten))),
-            forgotten: shelf.heights_in(&forgotten),
-            sealed: shelf.heights_in(&sealed),
+            missing: segment_store.heights_in(&self.missing(&absent.without(&forgotten))),
+            forgotten: segment_store.heights_in(&forgotten),
+            sealed: segment_store.heights_in(&sealed),
             first_sealed: first_sealed
                 .filter(|&it| it < self.frontier)
-                .map(|it| Height(*shelf.heights_of(it).start())),
+                .map(|it| Height(*segment_store.heights_of(it).start())),
             first_elsewhere: first_elsewhere
                 .filter(|&it| blocks.first().is_none_or(|own| it < own))
                 .map(Height),

@@ -1,18 +1,18 @@
 //! Making this node's share of each final segment from its log, and keeping that share sound.
 //!
-//! What the log cannot give is left to be [fetched](super::fill). The two run beside each other, so a
+//! What the log cannot give is left to be [fetched](crate::fill). The two run beside each other, so a
 //! long past to fetch never holds up the sealing of new blocks.
 
 use std::collections::BTreeMap;
 
 use marrowgate_types::{Height, Ranges};
 
-use super::Archive;
-use super::build::{Draft, scrub};
-use super::context::{Context, TaskKind};
-use super::files::Part;
-use super::fill::Fills;
-use super::store::BlockStore;
+use crate::Archive;
+use crate::blocks::BlockStore;
+use crate::build::{Draft, scrub};
+use crate::context::{Context, TaskKind};
+use crate::files::Part;
+use crate::fill::Fills;
 
 /// How long an unverified block is held back while a better copy is sought: if no holder has its
 /// segment, which is less than a client waits, and if one has.
@@ -31,7 +31,7 @@ struct Growing {
 }
 
 #[derive(Default)]
-pub(super) struct Upkeep {
+pub(crate) struct Upkeep {
     /// The segments below this are final, and have been looked at.
     frontier: u64,
     /// The segments that lack something, and have yet to be tried from the log.
@@ -51,55 +51,56 @@ pub(super) struct Upkeep {
 
 impl Upkeep {
     /// Scrubbing starts at `segment`, so that a node which often restarts reaches all in time.
-    pub(super) fn new(segment: u64) -> Self {
+    pub(crate) fn new(segment: u64) -> Self {
         Self { next_to_scrub: segment, scrub_due_ms: Some(0), ..Self::default() }
     }
 
     /// The final segments that lack something, and that the log may yet give.
-    pub(super) fn lacking(&self) -> Ranges {
+    pub(crate) fn lacking(&self) -> Ranges {
         let mut lacking = self.untried.clone();
         lacking.extend(self.sealing.map(|it| it..=it));
         lacking
     }
 
-    pub(super) fn seal(
+    pub(crate) fn seal(
         &mut self,
-        io: &mut Context,
+        context: &mut Context,
         store: &BlockStore,
         fills: &mut Fills,
         finalized: Height,
     ) {
-        let shelf = &store.shelf;
-        let frontier = self.frontier.max(shelf.segment_of(finalized.next()));
+        let segment_store = &store.segment_store;
+        let frontier = self.frontier.max(segment_store.segment_of(finalized.next()));
         let new = std::mem::replace(&mut self.frontier, frontier)..frontier;
-        let changed = shelf.take_changed().into_iter().filter(|&segment| segment < frontier);
-        for segment in new.chain(changed).filter(|&segment| shelf.lacks_any(segment)) {
+        let changed =
+            segment_store.take_changed().into_iter().filter(|&segment| segment < frontier);
+        for segment in new.chain(changed).filter(|&segment| segment_store.lacks_any(segment)) {
             self.untried.set(segment, true);
         }
-        self.grow(io, store, finalized);
+        self.grow(context, store, finalized);
         let busy = [fills.under_way(), self.growing.as_ref().map(|it| it.segment)];
         while self.sealing.is_none()
-            && io.reached(self.paused_until_ms)
+            && context.reached(self.paused_until_ms)
             && let Some(segment) = self.next_untried(busy)
         {
             self.untried.set(segment, false);
-            let is_whole =
-                shelf.holds(segment, Part::Whole) && shelf.sound_stage(segment).is_some();
-            if is_whole || !shelf.lacks_any(segment) || !store.is_logged(segment) {
-                fills.set(segment, shelf.lacks_any(segment));
+            let is_whole = segment_store.holds(segment, Part::Whole)
+                && segment_store.sound_stage(segment).is_some();
+            if is_whole || !segment_store.lacks_any(segment) || !store.is_logged(segment) {
+                fills.set(segment, segment_store.lacks_any(segment));
                 continue;
             }
             fills.set(segment, false);
             self.sealing = Some(segment);
-            let (store, later_ms) = (store.clone(), io.uptime_ms + io.block_time_ms);
+            let (store, later_ms) = (store.clone(), context.uptime_ms + context.block_time_ms);
             let work = move || {
                 let has_room = !store.is_too_tight_for(segment);
                 if has_room {
-                    Draft::begin(&store.shelf, segment, false)?.grow(&store, finalized)?;
+                    Draft::begin(&store.segment_store, segment, false)?.grow(&store, finalized)?;
                 }
                 Ok(has_room)
             };
-            io.run(TaskKind::Upkeep, work, move |archive, had_room| {
+            context.run(TaskKind::Upkeep, work, move |archive, had_room| {
                 archive.upkeep.sealing = None;
                 if had_room {
                     return archive.wrote(segment);
@@ -116,8 +117,9 @@ impl Upkeep {
 
     /// Codes the open segment's blocks as they become final, while the system still has them in
     /// memory. A segment for which that fails is tried again once it is complete.
-    fn grow(&mut self, io: &mut Context, store: &BlockStore, finalized: Height) {
-        let (segment, first) = (self.frontier, *store.shelf.heights_of(self.frontier).start());
+    fn grow(&mut self, context: &mut Context, store: &BlockStore, finalized: Height) {
+        let (segment, first) =
+            (self.frontier, *store.segment_store.heights_of(self.frontier).start());
         let (segment, draft) = match &mut self.growing {
             Some(Growing { segment, draft, added }) if *added < finalized && draft.is_some() => {
                 (*segment, draft.take())
@@ -126,7 +128,7 @@ impl Upkeep {
                 && self.sealing.is_none()
                 && self.untried.is_empty()
                 && first <= finalized.0
-                && store.shelf.lacks_any(segment) =>
+                && store.segment_store.lacks_any(segment) =>
             {
                 (segment, None)
             }
@@ -136,10 +138,11 @@ impl Upkeep {
             (Some(Growing { segment, draft: None, added: finalized }), segment + 1);
         let store = store.clone();
         let work = move || {
-            let draft = draft.map_or_else(|| Draft::begin(&store.shelf, segment, false), Ok)?;
+            let draft =
+                draft.map_or_else(|| Draft::begin(&store.segment_store, segment, false), Ok)?;
             draft.grow(&store, finalized)
         };
-        io.run(TaskKind::Upkeep, work, move |archive, draft| {
+        context.run(TaskKind::Upkeep, work, move |archive, draft| {
             let has_ended = draft.is_none();
             archive.upkeep.growing =
                 (!has_ended).then_some(Growing { segment, draft, added: finalized });
@@ -149,15 +152,15 @@ impl Upkeep {
         });
     }
 
-    pub(super) fn scrub(&mut self, io: &mut Context, store: &BlockStore) {
-        let Some(segment) = store.shelf.next_held(self.next_to_scrub) else { return };
-        if self.scrub_due_ms.take_if(|due_ms| io.reached(*due_ms)).is_some() {
+    pub(crate) fn scrub(&mut self, context: &mut Context, store: &BlockStore) {
+        let Some(segment) = store.segment_store.next_held(self.next_to_scrub) else { return };
+        if self.scrub_due_ms.take_if(|due_ms| context.reached(*due_ms)).is_some() {
             self.next_to_scrub = segment + 1;
-            let (shelf, now_ms) = (store.shelf.clone(), io.uptime_ms);
-            let least_ms = SCRUB_SLOTS * io.block_time_ms;
-            io.run(
+            let (segment_store, now_ms) = (store.segment_store.clone(), context.uptime_ms);
+            let least_ms = SCRUB_SLOTS * context.block_time_ms;
+            context.run(
                 TaskKind::Upkeep,
-                move || Ok(scrub(&shelf, segment)),
+                move || Ok(scrub(&segment_store, segment)),
                 move |archive, bytes| {
                     let rest_ms = least_ms.max(1_000 * bytes / SCRUB_BYTES_PER_S);
                     archive.upkeep.scrub_due_ms = Some(now_ms + rest_ms);
@@ -170,21 +173,24 @@ impl Upkeep {
 impl Archive {
     /// Lets unverified blocks be served, with their mark, once the peers have had time to give a better
     /// copy. After an upgrade they seal their old logs at about the pace of this node.
-    pub(super) fn release_held_back(&mut self, io: &mut Context) {
-        let (shelf, sought) = (&self.store.shelf, std::mem::take(&mut self.upkeep.held_back));
+    pub(crate) fn release_held_back(&mut self, context: &mut Context) {
+        let (segment_store, sought) =
+            (&self.store.segment_store, std::mem::take(&mut self.upkeep.held_back));
         let first_untried = self.upkeep.lacking().first();
-        for segment in
-            shelf.held_back().into_iter().filter(|&it| first_untried.is_none_or(|first| it < first))
+        for segment in segment_store
+            .held_back()
+            .into_iter()
+            .filter(|&it| first_untried.is_none_or(|first| it < first))
         {
-            let since_ms = sought.get(&segment).copied().unwrap_or(io.uptime_ms);
-            let is_offered = shelf.cache.seal(segment).is_some()
+            let since_ms = sought.get(&segment).copied().unwrap_or(context.uptime_ms);
+            let is_offered = segment_store.cache.seal(segment).is_some()
                 || self
                     .holders
                     .sealed()
-                    .with(&shelf.complete_in(&self.holders.blocks(1)))
+                    .with(&segment_store.complete_in(&self.holders.blocks(1)))
                     .contains(segment);
-            if io.reached(since_ms + if is_offered { OFFERED_MS } else { UNOFFERED_MS }) {
-                shelf.serve_unverified(segment);
+            if context.reached(since_ms + if is_offered { OFFERED_MS } else { UNOFFERED_MS }) {
+                segment_store.serve_unverified(segment);
             } else {
                 self.upkeep.held_back.insert(segment, since_ms);
             }

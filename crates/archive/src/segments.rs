@@ -1,30 +1,30 @@
 //! What this node holds of each segment, what it ought to hold, and reading it.
 //!
 //! Every read is checked against the segment's table. A file that fails, or in which a bit had to be
-//! corrected, is *spoilt*: it is still read, but no longer counts as held, so it is made again.
+//! corrected, is *damaged*: it is still read, but no longer counts as held, so it is made again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_disk::{Disk, DiskError};
+use marrowgate_store::LogError;
 use marrowgate_store::segments::ASIDE;
 use marrowgate_types::{ChainId, Height, ProducerId, Ranges};
 use parking_lot::Mutex;
 
-use super::cache::Cache;
-use super::code::{Code, Piece, Seal, Stripe};
-use super::dictionary::{self, Dictionaries};
-use super::files::{self, PARTIAL, Part, Read, Stage};
-use super::store::{Lookup, Options};
-use crate::LogError;
+use crate::blocks::{Lookup, Options};
+use crate::cache::Cache;
+use crate::code::{Code, Piece, Seal, Stripe};
+use crate::dictionary::{self, Dictionaries};
+use crate::files::{self, PARTIAL, Part, Read, Stage};
 
 /// Something that this node lacks, and can ask its peers for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Need {
-    pub(super) item: Item,
+    pub(crate) item: Item,
     /// What proves a stripe. A seal proves itself.
-    pub(super) stripe: Option<Stripe>,
+    pub(crate) stripe: Option<Stripe>,
 }
 
 /// A segment's seal, or one of its stripes, or a stripe of one of its blocks.
@@ -40,19 +40,19 @@ pub struct Need {
     borsh::BorshDeserialize,
 )]
 pub struct Item {
-    pub(super) segment: u64,
+    pub(crate) segment: u64,
     /// The block's place in a segment that has no seal.
-    pub(super) block: Option<u32>,
-    pub(super) stripe: Option<u32>,
+    pub(crate) block: Option<u32>,
+    pub(crate) stripe: Option<u32>,
 }
 
 impl Need {
-    pub(super) fn seal(segment: u64) -> Self {
+    pub(crate) fn seal(segment: u64) -> Self {
         Self { item: Item { segment, block: None, stripe: None }, stripe: None }
     }
 
     /// Stripe number `index` of one block.
-    pub(super) fn loose(segment: u64, block: u32, index: u32, stripe: Stripe) -> Self {
+    pub(crate) fn loose(segment: u64, block: u32, index: u32, stripe: Stripe) -> Self {
         Self {
             item: Item { segment, block: Some(block), stripe: Some(index) },
             stripe: Some(stripe),
@@ -60,7 +60,7 @@ impl Need {
     }
 
     /// Stripe number `index` of a segment, if it has one.
-    pub(super) fn stripe(seal: &Seal, index: u32) -> Option<Self> {
+    pub(crate) fn stripe(seal: &Seal, index: u32) -> Option<Self> {
         let item = Item { segment: seal.table.segment, block: None, stripe: Some(index) };
         Some(Self { item, stripe: Some(*seal.table.stripes.get(index as usize)?) })
     }
@@ -69,7 +69,7 @@ impl Need {
 #[derive(Debug, Default)]
 struct Catalog {
     files: BTreeSet<(u64, Part)>,
-    spoilt: BTreeSet<(u64, Part)>,
+    damaged: BTreeSet<(u64, Part)>,
     /// Wanted beside this node's usual share: an absent producer's piece, or the whole of a segment
     /// that is damaged in the log or has too few pieces left.
     extra: BTreeSet<(u64, Part)>,
@@ -95,7 +95,7 @@ impl Catalog {
         } else {
             self.files.remove(&(segment, part))
         };
-        self.spoilt.remove(&(segment, part));
+        self.damaged.remove(&(segment, part));
         let has = |wanted: &dyn Fn(Part) -> bool| parts(&self.files, segment).any(wanted);
         let has_whole = has(&|it| it == Part::Whole);
         let is_sealed = has(&|it| matches!(it, Part::Seal(stage) if stage.is_sealed()))
@@ -112,20 +112,20 @@ fn parts(files: &BTreeSet<(u64, Part)>, segment: u64) -> impl DoubleEndedIterato
 }
 
 #[derive(Debug)]
-pub(super) struct Shelf {
-    pub(super) disk: Arc<dyn Disk>,
-    pub(super) chain: ChainId,
-    pub(super) code: Code,
-    pub(super) me: Option<ProducerId>,
-    pub(super) is_archive: bool,
-    pub(super) segment_blocks: u64,
-    pub(super) cache: Cache,
-    pub(super) dictionaries: Dictionaries,
+pub(crate) struct SegmentStore {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) chain: ChainId,
+    pub(crate) code: Code,
+    pub(crate) me: Option<ProducerId>,
+    pub(crate) is_archive: bool,
+    pub(crate) segment_blocks: u64,
+    pub(crate) cache: Cache,
+    pub(crate) dictionaries: Dictionaries,
     catalog: Mutex<Catalog>,
 }
 
-impl Shelf {
-    pub(super) fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self, LogError> {
+impl SegmentStore {
+    pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self, LogError> {
         let mut catalog = Catalog::default();
         let names = disk.list().map_err(LogError::io("the archive"))?;
         let has_wholes = names.iter().any(|it| it.contains("whole-") && !it.ends_with(PARTIAL));
@@ -150,22 +150,22 @@ impl Shelf {
         })
     }
 
-    pub(super) fn segment_of(&self, height: Height) -> u64 {
+    pub(crate) fn segment_of(&self, height: Height) -> u64 {
         height.0.saturating_sub(1) / self.segment_blocks
     }
 
-    pub(super) fn heights_of(&self, segment: u64) -> RangeInclusive<u64> {
+    pub(crate) fn heights_of(&self, segment: u64) -> RangeInclusive<u64> {
         segment * self.segment_blocks + 1..=(segment + 1) * self.segment_blocks
     }
 
     /// The heights of the blocks of `segments`.
-    pub(super) fn heights_in(&self, segments: &Ranges) -> Ranges {
+    pub(crate) fn heights_in(&self, segments: &Ranges) -> Ranges {
         let end = |segment: u64| segment.saturating_mul(self.segment_blocks);
         segments.ranges().map(|it| end(*it.start()).saturating_add(1)..=end(it.end() + 1)).collect()
     }
 
     /// The segments that have all their blocks among `heights`.
-    pub(super) fn complete_in(&self, heights: &Ranges) -> Ranges {
+    pub(crate) fn complete_in(&self, heights: &Ranges) -> Ranges {
         let complete = |heights: RangeInclusive<u64>| {
             let first = heights.start().saturating_sub(1).div_ceil(self.segment_blocks);
             Some(first..=(heights.end() / self.segment_blocks).checked_sub(1)?)
@@ -173,22 +173,22 @@ impl Shelf {
         heights.ranges().filter_map(complete).collect()
     }
 
-    /// The files of a segment, spoilt ones included.
-    pub(super) fn parts(&self, segment: u64) -> Vec<Part> {
+    /// The files of a segment, damaged ones included.
+    pub(crate) fn parts(&self, segment: u64) -> Vec<Part> {
         parts(&self.catalog.lock().files, segment).collect()
     }
 
-    pub(super) fn holds(&self, segment: u64, part: Part) -> bool {
+    pub(crate) fn holds(&self, segment: u64, part: Part) -> bool {
         let catalog = self.catalog.lock();
-        catalog.files.contains(&(segment, part)) && !catalog.spoilt.contains(&(segment, part))
+        catalog.files.contains(&(segment, part)) && !catalog.damaged.contains(&(segment, part))
     }
 
-    pub(super) fn sound_pieces(&self, segment: u64) -> BTreeSet<ProducerId> {
+    pub(crate) fn sound_pieces(&self, segment: u64) -> BTreeSet<ProducerId> {
         let held = self.parts(segment).into_iter().filter(|&part| self.holds(segment, part));
         held.filter_map(Part::piece).collect()
     }
 
-    pub(super) fn stage(&self, segment: u64) -> Option<Stage> {
+    pub(crate) fn stage(&self, segment: u64) -> Option<Stage> {
         match parts(&self.catalog.lock().files, segment).next_back()? {
             Part::Seal(stage) => Some(stage),
             Part::Whole | Part::Piece(_) => None,
@@ -196,41 +196,41 @@ impl Shelf {
     }
 
     /// The stage of a segment whose seal's file is sound.
-    pub(super) fn sound_stage(&self, segment: u64) -> Option<Stage> {
+    pub(crate) fn sound_stage(&self, segment: u64) -> Option<Stage> {
         self.stage(segment).filter(|&stage| self.holds(segment, Part::Seal(stage)))
     }
 
     /// The segments whose whole is on disk.
-    pub(super) fn wholes(&self) -> Ranges {
+    pub(crate) fn wholes(&self) -> Ranges {
         self.catalog.lock().wholes.clone()
     }
 
     /// The segments whose whole is on disk, or this producer's own piece.
-    pub(super) fn own_shares(&self) -> Ranges {
+    pub(crate) fn own_shares(&self) -> Ranges {
         self.catalog.lock().own_shares.clone()
     }
 
     /// The segments whose seal is on disk, beside a piece or the whole.
-    pub(super) fn sealed(&self) -> Ranges {
+    pub(crate) fn sealed(&self) -> Ranges {
         self.catalog.lock().sealed.clone()
     }
 
     /// Whether those have changed since the last call.
-    pub(super) fn take_resealed(&self) -> bool {
+    pub(crate) fn take_resealed(&self) -> bool {
         std::mem::take(&mut self.catalog.lock().is_resealed)
     }
 
     /// The segments that a final quorum of producers are known to hold.
-    pub(super) fn shared(&self) -> Ranges {
+    pub(crate) fn shared(&self) -> Ranges {
         self.catalog.lock().shared.clone()
     }
 
-    pub(super) fn set_shared(&self, segments: Ranges) {
+    pub(crate) fn set_shared(&self, segments: Ranges) {
         self.catalog.lock().shared = segments;
     }
 
     /// The segments that have a table, and are not known to be shared.
-    pub(super) fn unshared(&self) -> Vec<u64> {
+    pub(crate) fn unshared(&self) -> Vec<u64> {
         let files = &self.catalog.lock().files;
         let unshared =
             files.iter().filter(|(_, part)| matches!(part, Part::Seal(it) if *it < Stage::Shared));
@@ -238,49 +238,49 @@ impl Shelf {
     }
 
     /// The first segment from `segment` on that has any file, or else the first of all.
-    pub(super) fn next_held(&self, segment: u64) -> Option<u64> {
+    pub(crate) fn next_held(&self, segment: u64) -> Option<u64> {
         let files = &self.catalog.lock().files;
         Some(files.range((segment, Part::Whole)..).next().or(files.first())?.0)
     }
 
     /// Whether this is its chain's only producer.
-    pub(super) fn is_alone(&self) -> bool {
+    pub(crate) fn is_alone(&self) -> bool {
         self.me.is_some() && self.code.pieces == 1
     }
 
     /// Whether this node keeps every segment whole.
-    pub(super) fn keeps_wholes(&self) -> bool {
+    pub(crate) fn keeps_wholes(&self) -> bool {
         self.is_archive || self.me.is_some() && !self.code.divides()
     }
 
     /// What this node keeps of every segment, beside its seal.
-    pub(super) fn share(&self) -> impl Iterator<Item = Part> + use<> {
+    pub(crate) fn share(&self) -> impl Iterator<Item = Part> + use<> {
         let piece = self.me.filter(|_| self.code.divides()).map(Part::Piece);
         self.keeps_wholes().then_some(Part::Whole).into_iter().chain(piece)
     }
 
     /// The whole and the pieces that this node ought to hold, and does not.
-    pub(super) fn lacking(&self, segment: u64) -> Vec<Part> {
+    pub(crate) fn lacking(&self, segment: u64) -> Vec<Part> {
         let catalog = self.catalog.lock();
-        let spoilt = parts(&catalog.spoilt, segment).filter(|it| !matches!(it, Part::Seal(_)));
+        let damaged = parts(&catalog.damaged, segment).filter(|it| !matches!(it, Part::Seal(_)));
         let wanted = self.share().chain(parts(&catalog.extra, segment));
         let absent = wanted.filter(|&part| !catalog.files.contains(&(segment, part)));
-        absent.chain(spoilt).collect::<BTreeSet<_>>().into_iter().collect()
+        absent.chain(damaged).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Whether the segment's seal is yet to come. A producer collects the signatures itself.
-    pub(super) fn lacks_seal(&self, segment: u64) -> bool {
+    pub(crate) fn lacks_seal(&self, segment: u64) -> bool {
         let least = if self.me.is_some() { Stage::Tabled } else { Stage::Sealed };
         self.sound_stage(segment) < Some(least) && !self.parts(segment).is_empty()
     }
 
-    pub(super) fn lacks_any(&self, segment: u64) -> bool {
+    pub(crate) fn lacks_any(&self, segment: u64) -> bool {
         !self.lacking(segment).is_empty() || self.lacks_seal(segment)
     }
 
     /// Puts the files of the segments from `first` on out of use for good. They may be all that is
     /// left of their blocks, so only an operator deletes them.
-    pub(super) fn set_aside_from(&self, first: u64) -> Result<(), LogError> {
+    pub(crate) fn set_aside_from(&self, first: u64) -> Result<(), LogError> {
         let mut catalog = self.catalog.lock();
         let files = catalog.files.split_off(&(first, Part::Whole));
         catalog.changed.extend(files.iter().map(|&(segment, _)| segment));
@@ -300,25 +300,25 @@ impl Shelf {
         })
     }
 
-    pub(super) fn want(&self, segment: u64, part: Part) {
+    pub(crate) fn want(&self, segment: u64, part: Part) {
         let mut catalog = self.catalog.lock();
         if catalog.extra.insert((segment, part)) {
             catalog.changed.insert(segment);
         }
     }
 
-    pub(super) fn is_wanted(&self, segment: u64, part: Part) -> bool {
+    pub(crate) fn is_wanted(&self, segment: u64, part: Part) -> bool {
         self.catalog.lock().extra.contains(&(segment, part))
     }
 
     /// Notes that the log's copy of some block of a segment is unverified, and says whether to serve it.
     /// A lone producer has no peer with a better one.
-    pub(super) fn note_unverified(&self, segment: u64) -> bool {
+    pub(crate) fn note_unverified(&self, segment: u64) -> bool {
         *self.catalog.lock().unverified.entry(segment).or_insert(self.is_alone())
     }
 
     /// The segments whose unverified blocks are held back, since a better copy may come.
-    pub(super) fn held_back(&self) -> Vec<u64> {
+    pub(crate) fn held_back(&self) -> Vec<u64> {
         let unverified = &self.catalog.lock().unverified;
         unverified
             .iter()
@@ -327,37 +327,37 @@ impl Shelf {
             .collect()
     }
 
-    pub(super) fn serve_unverified(&self, segment: u64) {
+    pub(crate) fn serve_unverified(&self, segment: u64) {
         self.catalog.lock().unverified.insert(segment, true);
     }
 
-    pub(super) fn serves_unverified(&self, segment: u64) -> bool {
+    pub(crate) fn serves_unverified(&self, segment: u64) -> bool {
         self.catalog.lock().unverified.get(&segment) == Some(&true)
     }
 
     /// Stops wanting the wholes that stood in for the log's blocks before `segment`.
-    pub(super) fn unwant_wholes_before(&self, segment: u64) {
+    pub(crate) fn unwant_wholes_before(&self, segment: u64) {
         let mut catalog = self.catalog.lock();
         catalog.extra.retain(|&(at, part)| at >= segment || part != Part::Whole);
     }
 
-    pub(super) fn take_changed(&self) -> BTreeSet<u64> {
+    pub(crate) fn take_changed(&self) -> BTreeSet<u64> {
         std::mem::take(&mut self.catalog.lock().changed)
     }
 
     /// Notes a file that has just been given its name.
-    pub(super) fn add(&self, segment: u64, part: Part) {
+    pub(crate) fn add(&self, segment: u64, part: Part) {
         self.catalog.lock().set(self.me, segment, part, true);
     }
 
-    pub(super) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {
+    pub(crate) fn remove(&self, segment: u64, part: Part) -> Result<(), LogError> {
         self.catalog.lock().set(self.me, segment, part, false);
         let name = part.name(segment);
         self.disk.remove(&name).map_err(LogError::io(&name))
     }
 
     /// Saves a seal, in place of the segment's last.
-    pub(super) fn save_seal(&self, seal: &Seal, stage: Stage) -> Result<(), LogError> {
+    pub(crate) fn save_seal(&self, seal: &Seal, stage: Stage) -> Result<(), LogError> {
         let segment = seal.table.segment;
         files::write_seal(&*self.disk, seal, stage)?;
         self.add(segment, Part::Seal(stage));
@@ -371,7 +371,7 @@ impl Shelf {
         if !matches!(read, Ok((_, false))) {
             let mut catalog = self.catalog.lock();
             // A file that was deleted meanwhile is not damaged.
-            if catalog.files.contains(&(segment, part)) && catalog.spoilt.insert((segment, part)) {
+            if catalog.files.contains(&(segment, part)) && catalog.damaged.insert((segment, part)) {
                 let (file, error) =
                     (part.name(segment), read.as_ref().err().map(|it| it.to_string()));
                 tracing::warn!(file, error, "making a damaged file again: check the disk's health");
@@ -382,26 +382,26 @@ impl Shelf {
     }
 
     /// This node's own seal of a segment, which may lack signatures.
-    pub(super) fn own_seal(&self, segment: u64) -> Option<(Seal, Stage)> {
+    pub(crate) fn own_seal(&self, segment: u64) -> Option<(Seal, Stage)> {
         let stage = self.stage(segment)?;
         let read = files::read_seal(&*self.disk, segment, stage);
         Some((self.checked(segment, Part::Seal(stage), read)?, stage))
     }
 
     /// A seal whose table can be trusted: this node's own, or one that it has fetched.
-    pub(super) fn seal(&self, segment: u64) -> Result<Arc<Seal>, Need> {
+    pub(crate) fn seal(&self, segment: u64) -> Result<Arc<Seal>, Need> {
         let own = || self.own_seal(segment).map(|(seal, _)| Arc::new(seal));
         self.cache.seal(segment).or_else(own).ok_or(Need::seal(segment))
     }
 
     /// The same, if enough producers have signed it.
-    pub(super) fn signed_seal(&self, segment: u64) -> Option<Arc<Seal>> {
+    pub(crate) fn signed_seal(&self, segment: u64) -> Option<Arc<Seal>> {
         let own = || self.own_seal(segment).filter(|(_, stage)| stage.is_sealed());
         self.cache.seal(segment).or_else(|| Some(Arc::new(own()?.0)))
     }
 
     /// A stripe, from the whole or from what has been fetched.
-    pub(super) fn stripe(&self, need: Need) -> Option<Arc<Vec<u8>>> {
+    pub(crate) fn stripe(&self, need: Need) -> Option<Arc<Vec<u8>>> {
         self.cache.stripe(need.item).or_else(|| {
             let bytes = Arc::new(self.stored_stripe(need)?);
             self.cache.keep_stripe(need.item, bytes.clone());
@@ -410,7 +410,7 @@ impl Shelf {
     }
 
     /// Some stripes end to end, once all are at hand.
-    pub(super) fn gather(&self, stripes: impl Iterator<Item = Need>) -> Lookup<Vec<u8>> {
+    pub(crate) fn gather(&self, stripes: impl Iterator<Item = Need>) -> Lookup<Vec<u8>> {
         let (mut bytes, mut needs, mut count) = (Vec::new(), Vec::new(), 0);
         for need in stripes {
             match self.stripe(need) {
@@ -426,12 +426,12 @@ impl Shelf {
         Lookup::Elsewhere(needs)
     }
 
-    pub(super) fn stored_stripe(&self, need: Need) -> Option<Vec<u8>> {
+    pub(crate) fn stored_stripe(&self, need: Need) -> Option<Vec<u8>> {
         self.read(need, Part::Whole, |stripe, bytes| stripe.is(&bytes).then_some(bytes))
     }
 
     /// The pieces of a stripe that are here.
-    pub(super) fn pieces(&self, need: Need) -> BTreeMap<ProducerId, Piece> {
+    pub(crate) fn pieces(&self, need: Need) -> BTreeMap<ProducerId, Piece> {
         let read = |part: Part| {
             let id = part.piece()?;
             self.read(need, part, |stripe, bytes| {

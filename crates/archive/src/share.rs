@@ -8,14 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_types::{ProducerId, SecretKey};
+use marrowgate_store::LogError;
+use marrowgate_types::{Peer, ProducerId, SecretKey};
 
-use super::code::{Assurance, Code};
-use super::context::{Context, TaskKind};
-use super::files::{Part, Stage};
-use super::store::BlockStore;
-use super::talk::{Holding, Talk, holding};
-use crate::{LogError, Peer};
+use crate::blocks::BlockStore;
+use crate::code::{Assurance, Code};
+use crate::context::{Context, TaskKind};
+use crate::files::{Part, Stage};
+use crate::message::{ArchiveMessage, Holding, holding};
 
 /// How long a poll waits for its last answers.
 const POLL_MS: u64 = 2_000;
@@ -43,7 +43,7 @@ struct Poll {
 }
 
 #[derive(Default)]
-pub(super) struct Sharing {
+pub(crate) struct Sharing {
     pending: BTreeMap<u64, Pending>,
     poll: Option<Poll>,
     judging: bool,
@@ -53,12 +53,12 @@ pub(super) struct Sharing {
 
 /// Who judges the answers.
 #[derive(Clone)]
-pub(super) struct Judge {
-    pub(super) store: BlockStore,
-    pub(super) me: ProducerId,
-    pub(super) key: Option<SecretKey>,
-    pub(super) final_quorum: usize,
-    pub(super) window_bytes: u64,
+pub(crate) struct Signer {
+    pub(crate) store: BlockStore,
+    pub(crate) me: ProducerId,
+    pub(crate) key: Option<SecretKey>,
+    pub(crate) final_quorum: usize,
+    pub(crate) window_bytes: u64,
 }
 
 enum Verdict {
@@ -69,48 +69,48 @@ enum Verdict {
 
 impl Sharing {
     /// Sees to a segment that is not known to be shared.
-    pub(super) fn add(&mut self, segment: u64) {
+    pub(crate) fn add(&mut self, segment: u64) {
         self.pending.entry(segment).or_default();
         self.idle_until_ms = 0;
     }
 
     /// The segments of which some piece is not known to be held.
-    pub(super) fn count(&self) -> usize {
+    pub(crate) fn count(&self) -> usize {
         self.pending.len()
     }
 
-    pub(super) fn take(&mut self, from: Peer, segment: u64, holding: Option<Holding>) {
+    pub(crate) fn take(&mut self, from: Peer, segment: u64, holding: Option<Holding>) {
         if let Some(poll) = self.poll.as_mut().filter(|poll| poll.segment == segment) {
             poll.awaited.remove(&from);
             poll.answers.extend(from.producer().zip(holding));
         }
     }
 
-    pub(super) fn pass(&mut self, io: &mut Context, judge: &Judge, others: &[Peer]) {
-        if self.poll.is_none() && !self.judging && io.reached(self.idle_until_ms) {
+    pub(crate) fn pass(&mut self, context: &mut Context, signer: &Signer, others: &[Peer]) {
+        if self.poll.is_none() && !self.judging && context.reached(self.idle_until_ms) {
             let next = self.pending.iter().min_by_key(|(_, pending)| pending.due_ms);
             self.idle_until_ms = next.map_or(u64::MAX, |(_, pending)| pending.due_ms);
-            if let Some((&segment, _)) = next.filter(|_| io.reached(self.idle_until_ms)) {
-                io.send(others.to_vec(), Talk::Poll(segment));
+            if let Some((&segment, _)) = next.filter(|_| context.reached(self.idle_until_ms)) {
+                context.send(others.to_vec(), ArchiveMessage::Poll(segment));
                 let (awaited, until_ms) =
-                    (others.iter().copied().collect(), io.uptime_ms + POLL_MS);
+                    (others.iter().copied().collect(), context.uptime_ms + POLL_MS);
                 self.poll = Some(Poll { segment, awaited, until_ms, answers: Answers::new() });
             }
         }
-        let ended = |poll: &mut Poll| poll.awaited.is_empty() || io.reached(poll.until_ms);
+        let ended = |poll: &mut Poll| poll.awaited.is_empty() || context.reached(poll.until_ms);
         let Some(Poll { segment, answers, .. }) = self.poll.take_if(ended) else { return };
-        let (now_ms, slot_ms) = (io.uptime_ms, io.block_time_ms);
-        let segment_ms = judge.store.shelf.segment_blocks * slot_ms;
+        let (now_ms, slot_ms) = (context.uptime_ms, context.block_time_ms);
+        let segment_ms = signer.store.segment_store.segment_blocks * slot_ms;
         let waited_ms = self.pending[&segment].quorate_ms.map_or(0, |since_ms| now_ms - since_ms);
-        let judge = judge.clone();
+        let signer = signer.clone();
         self.judging = true;
         let work = move || {
-            let first_ms = judge.first_patience_ms(segment, segment_ms);
+            let first_ms = signer.first_patience_ms(segment, segment_ms);
             let turns =
                 (waited_ms / (PATIENCE_SEGMENTS * segment_ms)).max((waited_ms >= first_ms).into());
-            Ok((judge.judge(segment, answers, turns)?, first_ms))
+            Ok((signer.advance(segment, answers, turns)?, first_ms))
         };
-        io.run(TaskKind::Upkeep, work, move |archive, (verdict, first_ms)| {
+        context.run(TaskKind::Upkeep, work, move |archive, (verdict, first_ms)| {
             let Self { pending, judging, .. } = &mut archive.sharing;
             *judging = false;
             let Some(it) = pending.get_mut(&segment) else { return };
@@ -125,24 +125,25 @@ impl Sharing {
     }
 }
 
-impl Judge {
+impl Signer {
     /// How long a seat may be absent before the first stand-in. The log cannot be cut meanwhile, so
     /// at high rates that is only as long as a quarter of the window takes to fill.
     fn first_patience_ms(&self, segment: u64, segment_ms: u64) -> u64 {
-        let seal = self.store.shelf.own_seal(segment);
+        let seal = self.store.segment_store.own_seal(segment);
         let bytes = seal.and_then(|(seal, _)| seal.table.ends.last().copied()).unwrap_or(0);
         let filling_ms = (self.window_bytes / 4).saturating_mul(segment_ms) / bytes.max(1);
         filling_ms.clamp(segment_ms / 4, PATIENCE_SEGMENTS * segment_ms)
     }
 
     /// Takes a segment as far as `answers` allow, after `turns` of waiting for absent seats.
-    fn judge(&self, segment: u64, mut answers: Answers, turns: u64) -> Result<Verdict, LogError> {
-        let shelf = &self.store.shelf;
-        let own = holding(shelf, self.key.as_ref(), segment).zip(shelf.own_seal(segment));
+    fn advance(&self, segment: u64, mut answers: Answers, turns: u64) -> Result<Verdict, LogError> {
+        let segment_store = &self.store.segment_store;
+        let own =
+            holding(segment_store, self.key.as_ref(), segment).zip(segment_store.own_seal(segment));
         let Some((own, (mut seal, was))) = own else { return Ok(Verdict::TooFew) };
         let all = answers.len();
         answers.retain(|_, answer| answer.digest == own.digest);
-        if all - answers.len() >= shelf.code.vouchers {
+        if all - answers.len() >= segment_store.code.seal_quorum {
             tracing::error!(segment, "the others pack these blocks differently: report this");
         }
         answers.insert(self.me, own);
@@ -150,8 +151,10 @@ impl Judge {
             let signed = |assurance| {
                 let alike = answers.iter().filter(|(_, answer)| answer.assurance == assurance);
                 let signatures = alike.map(|(&id, answer)| (id, answer.signature));
-                let signatures: BTreeMap<_, _> = signatures.take(shelf.code.vouchers).collect();
-                (signatures.len() == shelf.code.vouchers).then_some((assurance, signatures))
+                let signatures: BTreeMap<_, _> =
+                    signatures.take(segment_store.code.seal_quorum).collect();
+                (signatures.len() == segment_store.code.seal_quorum)
+                    .then_some((assurance, signatures))
             };
             let Some(best) = signed(Assurance::Receipts).or_else(|| signed(Assurance::Blocks))
             else {
@@ -161,21 +164,21 @@ impl Judge {
         }
         let present = answers.iter().filter(|(id, answer)| answer.pieces.contains(id));
         let present: Vec<_> = present.map(|(&id, _)| id).collect();
-        let unheld = unheld(shelf.code, &answers);
+        let unheld = unheld(segment_store.code, &answers);
         let verdict = match () {
-            () if !shelf.code.divides() => Verdict::Done,
+            () if !segment_store.code.divides() => Verdict::Done,
             () if present.len() < self.final_quorum => Verdict::TooFew,
             () if unheld.is_empty() => Verdict::Done,
             () => Verdict::Quorate,
         };
         let stage = if matches!(verdict, Verdict::Done) { Stage::Shared } else { Stage::Sealed };
         if stage > was {
-            shelf.save_seal(&seal, stage)?;
+            segment_store.save_seal(&seal, stage)?;
         }
         if matches!(verdict, Verdict::Quorate) {
             let mine =
                 unheld.into_iter().filter(|&it| self.stands_in(segment, it, &present, turns));
-            mine.for_each(|piece| shelf.want(segment, Part::Piece(piece)));
+            mine.for_each(|piece| segment_store.want(segment, Part::Piece(piece)));
         }
         self.store.release(segment)?;
         self.store.trim_log()?;

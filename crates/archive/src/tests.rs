@@ -7,9 +7,9 @@ use marrowgate_store::packing::samples::{CHAIN, varied};
 use marrowgate_types::{Hash, ProducerId, encode};
 use proptest::prelude::*;
 
-use super::code::Code;
+use crate::code::Code;
 
-const SIXTY: Code = Code { pieces: 60, needed: 20, vouchers: 22 };
+const SIXTY: Code = Code { pieces: 60, needed: 20, seal_quorum: 22 };
 
 proptest! {
     #[test]

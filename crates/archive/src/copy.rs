@@ -7,22 +7,20 @@ use std::sync::Arc;
 
 use marrowgate_disk::{Disk, File, Identity};
 use marrowgate_state::{Options, StateError, Store};
-use marrowgate_store::CheckpointList;
-use marrowgate_store::intact;
 use marrowgate_store::packing::unpack;
-use marrowgate_types::{BlockHash, Hash, Height, Rules};
+use marrowgate_store::{BlockLog, CheckpointList, LogError, StoreError, intact};
+use marrowgate_types::{BlockHash, Genesis, Hash, Height, Rules};
 
-use super::build::Draft;
-use super::files::Stage;
-use super::store::{BlockStore, Lookup};
-use crate::{BlockLog, Config, Halt, LogError};
+use crate::blocks::{BlockStore, Lookup};
+use crate::build::Draft;
+use crate::files::Stage;
 
 /// Why a copy still lacks a final block.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Incomplete {
     #[error("{0}")]
-    Unreadable(Box<Halt>),
+    Unreadable(StoreError),
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("the node does not hold final block {height}, and it could not be fetched ({cause})")]
@@ -50,35 +48,36 @@ pub type Fetch<'a> = &'a mut dyn FnMut(Height) -> Result<Option<Vec<u8>>, String
 /// is gone is an error unless the home `is_upgraded` from that, or a later block was made under it.
 pub fn complete_copy(
     disk: &Arc<dyn Disk>,
-    config: &Config,
+    genesis: &Genesis,
+    options: &crate::Options,
     is_upgraded: bool,
     due: Height,
     fetch: Fetch<'_>,
 ) -> Result<RangeInclusive<Height>, Incomplete> {
-    let manifest = CheckpointList::load(&**disk, &config.genesis);
-    let manifest = manifest.map_err(|halt| Incomplete::Unreadable(Box::new(halt.into())))?;
+    let manifest = CheckpointList::load(&**disk, genesis);
+    let manifest = manifest.map_err(Incomplete::Unreadable)?;
     let unchanged: Arc<dyn Disk> = Arc::new(Unchanged(disk.clone()));
-    let (log, _) = BlockLog::open(&unchanged, config.genesis.chain(), u64::MAX, 0)?;
+    let (log, _) = BlockLog::open(&unchanged, genesis.chain(), u64::MAX, 0)?;
     let saved = manifest.and_then(|it| Some(it.finals.last()?.block));
-    saved.iter().try_for_each(|it| check_state(&unchanged, config, it.state_root))?;
+    saved.iter().try_for_each(|it| check_state(&unchanged, it.state_root))?;
     let saved = saved.map_or(Height::ZERO, |it| it.height);
     let (mut first, last) = (Height(1), log.finalized().max(saved));
     if last < due {
         return Err(Incomplete::Short { last, due });
     }
-    let store = BlockStore::open(disk, log, &config.archive_options())?;
-    let shelf = &store.shelf;
+    let store = BlockStore::open(disk, log, options)?;
+    let segment_store = &store.segment_store;
     // The newest first, so that each segment's last hash is known from the next.
-    for segment in (0..last.0.div_ceil(shelf.segment_blocks)).rev() {
-        let ends = Height(*shelf.heights_of(segment).end());
+    for segment in (0..last.0.div_ceil(segment_store.segment_blocks)).rev() {
+        let ends = Height(*segment_store.heights_of(segment).end());
         // The copy has the bytes as they are, so a node that starts on it has the same doubts.
-        shelf.serve_unverified(segment);
+        segment_store.serve_unverified(segment);
         if let Some(height) = last_lacking(&store, segment, last)? {
             if ends > last {
                 return Err(Incomplete::TooEarly { height, ends });
             }
             // Format 1 deleted the oldest blocks first, so those before one that is gone are gone too.
-            let may_be_gone = shelf.parts(segment).is_empty() && !store.log.holds(height);
+            let may_be_gone = segment_store.parts(segment).is_empty() && !store.log.holds(height);
             if may_be_gone && first > Height(1) {
                 continue;
             }
@@ -99,8 +98,8 @@ pub fn complete_copy(
             }
         }
         // Others may be restored from older copies, so the blocks stay until the pieces are counted anew.
-        if let Some((seal, Stage::Shared)) = shelf.own_seal(segment) {
-            shelf.save_seal(&seal, Stage::Sealed)?;
+        if let Some((seal, Stage::Shared)) = segment_store.own_seal(segment) {
+            segment_store.save_seal(&seal, Stage::Sealed)?;
         }
     }
     // A start replays these from the log alone.
@@ -117,11 +116,11 @@ fn precedes_format_1(
     gone: Height,
     fetch: Fetch<'_>,
 ) -> Result<bool, Incomplete> {
-    let shelf = &store.shelf;
-    let next_segment = shelf.heights_of(shelf.segment_of(gone)).end() + 1;
+    let segment_store = &store.segment_store;
+    let next_segment = segment_store.heights_of(segment_store.segment_of(gone)).end() + 1;
     for height in (gone.0 + 1..=next_segment).rev().map(Height) {
         let Some(packed) = packed_or_fetched(store, height, fetch)? else { break };
-        if unpack(shelf.chain, &packed).is_ok_and(|it| it.block.rules == Rules::FIRST) {
+        if unpack(segment_store.chain, &packed).is_ok_and(|it| it.block.rules == Rules::FIRST) {
             return Ok(true);
         }
     }
@@ -138,11 +137,9 @@ fn packed_or_fetched(
 }
 
 /// Reads all of the state `root`.
-fn check_state(disk: &Arc<dyn Disk>, config: &Config, root: Hash) -> Result<(), Incomplete> {
-    let options =
-        Options { cache_bytes: config.settings.cache_bytes, pack_bytes: config.pack_bytes };
+fn check_state(disk: &Arc<dyn Disk>, root: Hash) -> Result<(), Incomplete> {
     let read = || {
-        let store = Store::new(disk.clone(), options)?;
+        let store = Store::new(disk.clone(), Options::default())?;
         Ok(store.roots().contains(&root) && store.whole_among(&[root])? == [root])
     };
     let is_whole = read().map_err(|error| Incomplete::State(Some(error)))?;
@@ -155,7 +152,8 @@ fn last_lacking(
     segment: u64,
     last: Height,
 ) -> Result<Option<Height>, LogError> {
-    for height in store.shelf.heights_of(segment).rev().map(Height).filter(|&it| it <= last) {
+    for height in store.segment_store.heights_of(segment).rev().map(Height).filter(|&it| it <= last)
+    {
         if !matches!(store.block(height)?, Lookup::Found(_)) || !store.holds(height) {
             return Ok(Some(height));
         }
@@ -170,15 +168,16 @@ fn fetch_segment(
     segment: u64,
     fetch: Fetch<'_>,
 ) -> Result<Option<Height>, Incomplete> {
-    let (shelf, mut last) = (&store.shelf, None);
-    let mut draft = Draft::begin(shelf, segment, true)?;
-    for height in shelf.heights_of(segment).map(Height) {
+    let (segment_store, mut last) = (&store.segment_store, None);
+    let mut draft = Draft::begin(segment_store, segment, true)?;
+    for height in segment_store.heights_of(segment).map(Height) {
         let Some(packed) = packed_or_fetched(store, height, fetch)? else {
-            draft.discard(shelf)?;
+            draft.discard(segment_store)?;
             return Ok(Some(height));
         };
-        let logged = unpack(shelf.chain, &packed).map_err(|_| Incomplete::Foreign(height))?;
-        draft.extend(shelf, &packed)?;
+        let logged =
+            unpack(segment_store.chain, &packed).map_err(|_| Incomplete::Foreign(height))?;
+        draft.extend(segment_store, &packed)?;
         if !draft.end_block(&logged.block) || logged.reference.height != height {
             return Err(Incomplete::Foreign(height));
         }
@@ -188,7 +187,7 @@ fn fetch_segment(
     if known_hash(store, last.height)?.is_some_and(|ours| ours != last.hash) {
         return Err(Incomplete::Foreign(last.height));
     }
-    draft.finish(shelf)?;
+    draft.finish(segment_store)?;
     Ok(None)
 }
 

@@ -1,10 +1,10 @@
 //! What the archive is lent while it runs, and what it asks of the node around it.
 
 use marrowgate_store::LogError;
+use marrowgate_types::Peer;
 
-use super::Archive;
-use super::talk::Talk;
-use crate::Peer;
+use crate::Archive;
+use crate::message::ArchiveMessage;
 
 /// The clock, and the way out.
 pub struct Context {
@@ -34,7 +34,7 @@ pub struct Links {
 /// Something that the archive asks of its node.
 pub enum Output {
     /// Send a message to these peers.
-    Send(Vec<Peer>, Talk),
+    Send(Vec<Peer>, ArchiveMessage),
     /// Run a task on the queue for its kind, and apply its result to the archive.
     Run(TaskKind, Task),
 }
@@ -54,14 +54,14 @@ pub type Task = Box<dyn FnOnce() -> Result<TaskResult, LogError> + Send>;
 pub type TaskResult = Box<dyn FnOnce(&mut Archive) + Send>;
 
 impl Context {
-    pub(super) fn send(&mut self, to: Vec<Peer>, message: Talk) {
+    pub(crate) fn send(&mut self, to: Vec<Peer>, message: ArchiveMessage) {
         if !to.is_empty() {
             self.outputs.push(Output::Send(to, message));
         }
     }
 
     /// Has `work` run off this thread, and gives its result to `then`.
-    pub(super) fn run<T: Send + 'static>(
+    pub(crate) fn run<T: Send + 'static>(
         &mut self,
         kind: TaskKind,
         work: impl FnOnce() -> Result<T, LogError> + Send + 'static,
@@ -75,7 +75,7 @@ impl Context {
     }
 
     /// Whether the uptime has reached `at_ms`. If not, there will be a pass when it does.
-    pub(super) fn reached(&mut self, at_ms: u64) -> bool {
+    pub(crate) fn reached(&mut self, at_ms: u64) -> bool {
         if at_ms > self.uptime_ms {
             self.wake_ms = at_ms.min(self.wake_ms);
         }

@@ -11,19 +11,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{ChainId, Claim, Committee, Hash, ProducerId, Signature, Statement, encode};
 
 /// Every stripe of a segment but its last has this size. Reading a block fetches whole stripes.
-pub(super) const STRIPE_BYTES: usize = 256 << 10;
+pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 /// Pieces are a multiple of this size, for which the code's output is the same in every version.
 const ALIGNMENT_BYTES: usize = 64;
 
 /// How one chain's history is shared among its producers. Piece `i` belongs to producer `i`.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Code {
-    pub(super) pieces: usize,
+    pub(crate) pieces: usize,
     /// How many pieces restore a stripe: 20 of 60. As many of a final quorum are honest.
-    pub(super) needed: usize,
+    pub(crate) needed: usize,
     /// How many signatures make a seal: 22 of 60, one more than the liars that finality survives.
     /// It is never all of them, or a producer that missed the blocks could not get them.
-    pub(super) vouchers: usize,
+    pub(crate) seal_quorum: usize,
 }
 
 /// One producer's part of a stripe.
@@ -37,37 +37,37 @@ pub struct Piece {
 
 /// What a table says of a stripe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Stripe {
-    pub(super) len: u32,
-    pub(super) hash: Hash,
+pub(crate) struct Stripe {
+    pub(crate) len: u32,
+    pub(crate) hash: Hash,
     pieces: Hash,
 }
 
 /// The contents of a segment, which are its blocks end to end.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Table {
-    pub(super) segment: u64,
+pub(crate) struct Table {
+    pub(crate) segment: u64,
     /// Where each block ends.
-    pub(super) ends: Vec<u64>,
-    pub(super) stripes: Vec<Stripe>,
+    pub(crate) ends: Vec<u64>,
+    pub(crate) stripes: Vec<Stripe>,
 }
 
 /// A segment's table, and the signatures of producers who hold the same. With enough of them, it is
 /// the segment's one certificate.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
-    pub(super) table: Table,
-    pub(super) signatures: BTreeMap<ProducerId, Signature>,
+    pub(crate) table: Table,
+    pub(crate) signatures: BTreeMap<ProducerId, Signature>,
     /// What the signers vouch for.
-    pub(super) signed: Assurance,
+    pub(crate) signed: Assurance,
     /// Whether this node itself vouches for the receipts, whatever the signers do.
     #[borsh(skip)]
-    pub(super) is_verified_here: bool,
+    pub(crate) is_verified_here: bool,
 }
 
 /// How much of a segment a producer vouches for. No hash covers a block's receipts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Assurance {
+pub(crate) enum Assurance {
     /// It has checked the blocks and their transactions by their hashes. The receipts are *unverified*.
     Blocks,
     /// The receipts too: it has run the blocks, or enough producers who have did agree.
@@ -82,12 +82,12 @@ pub fn has_pieces(committee: &Committee) -> bool {
 impl Code {
     pub(crate) fn new(committee: &Committee) -> Self {
         let (pieces, quorum) = (committee.size(), committee.final_quorum());
-        let vouchers = (2 * quorum - pieces).min(pieces - 1).max(1);
-        Self { pieces, needed: pieces.div_ceil(3).min(pieces - quorum + 1), vouchers }
+        let seal_quorum = (2 * quorum - pieces).min(pieces - 1).max(1);
+        Self { pieces, needed: pieces.div_ceil(3).min(pieces - quorum + 1), seal_quorum }
     }
 
     /// Whether a piece is smaller than its stripe. If not, every producer keeps the whole instead.
-    pub(super) fn divides(self) -> bool {
+    pub(crate) fn divides(self) -> bool {
         self.needed > 1
     }
 
@@ -100,12 +100,12 @@ impl Code {
     }
 
     /// The length of the encoding of a piece of such a stripe.
-    pub(super) fn encoded_piece_bytes(self, stripe_bytes: usize) -> usize {
+    pub(crate) fn encoded_piece_bytes(self, stripe_bytes: usize) -> usize {
         2 * size_of::<u32>() + self.depth() * size_of::<Hash>() + self.piece_bytes(stripe_bytes)
     }
 
     /// Describes a stripe, and gives those of its pieces that are `wanted`.
-    pub(super) fn cut(self, bytes: &[u8], wanted: &[ProducerId]) -> (Stripe, Vec<Piece>) {
+    pub(crate) fn cut(self, bytes: &[u8], wanted: &[ProducerId]) -> (Stripe, Vec<Piece>) {
         let mut all = Vec::new();
         if self.divides() {
             let size = self.piece_bytes(bytes.len());
@@ -129,7 +129,7 @@ impl Code {
     }
 
     /// Whether this is piece `id` of the stripe.
-    pub(super) fn admits(self, stripe: Stripe, id: ProducerId, piece: &Piece) -> bool {
+    pub(crate) fn admits(self, stripe: Stripe, id: ProducerId, piece: &Piece) -> bool {
         let climb = |hash, (up, &sibling): (usize, &Hash)| {
             parent(if id.index() >> up & 1 == 0 { [hash, sibling] } else { [sibling, hash] })
         };
@@ -139,7 +139,7 @@ impl Code {
     }
 
     /// The stripe, from enough pieces that have been admitted.
-    pub(super) fn join(
+    pub(crate) fn join(
         self,
         stripe: Stripe,
         pieces: BTreeMap<ProducerId, Vec<u8>>,
@@ -159,11 +159,11 @@ impl Code {
 
 impl Stripe {
     /// Describes bytes that have no pieces.
-    pub(super) fn uncoded(bytes: &[u8]) -> Self {
+    pub(crate) fn uncoded(bytes: &[u8]) -> Self {
         Self { len: bytes.len() as u32, hash: Hash::of(bytes), pieces: Hash::ZERO }
     }
 
-    pub(super) fn is(self, bytes: &[u8]) -> bool {
+    pub(crate) fn is(self, bytes: &[u8]) -> bool {
         Hash::of(bytes) == self.hash
     }
 }
@@ -173,26 +173,26 @@ fn parent(children: [Hash; 2]) -> Hash {
 }
 
 impl Table {
-    pub(super) fn digest(&self) -> Hash {
+    pub(crate) fn digest(&self) -> Hash {
         Hash::of(&encode(self))
     }
 
     /// Where the segment's block number `index` lies in it.
-    pub(super) fn span(&self, index: usize) -> Option<Range<usize>> {
+    pub(crate) fn span(&self, index: usize) -> Option<Range<usize>> {
         let start = index.checked_sub(1).map_or(Some(&0), |before| self.ends.get(before))?;
         Some(*start as usize..*self.ends.get(index)? as usize)
     }
 }
 
 /// What a producer signs: that a segment of the final chain has the table with this digest.
-pub(super) fn statement(chain: ChainId, digest: Hash, assurance: Assurance) -> Statement {
+pub(crate) fn statement(chain: ChainId, digest: Hash, assurance: Assurance) -> Statement {
     match assurance {
         Assurance::Receipts => Statement::new("marrowgate.segment", chain, &digest),
         Assurance::Blocks => Statement::new("marrowgate.segment-blocks", chain, &digest),
     }
 }
 
-pub(super) fn claim(
+pub(crate) fn claim(
     committee: &Committee,
     (digest, assurance): (Hash, Assurance),
     (signer, signature): (ProducerId, Signature),
@@ -203,19 +203,19 @@ pub(super) fn claim(
 
 impl Seal {
     /// A table that this node has just made.
-    pub(super) fn unsigned(table: Table, is_verified_here: bool) -> Self {
+    pub(crate) fn unsigned(table: Table, is_verified_here: bool) -> Self {
         Self { table, signatures: BTreeMap::new(), signed: Assurance::Blocks, is_verified_here }
     }
 
     /// What this node knows of the segment, from the signers or by itself.
-    pub(super) fn assurance(&self) -> Assurance {
+    pub(crate) fn assurance(&self) -> Assurance {
         if self.is_verified_here { Assurance::Receipts } else { self.signed }
     }
 
     /// The signatures to check, if there are enough and all name producers.
-    pub(super) fn claims(&self, committee: &Committee) -> Option<Vec<Claim>> {
+    pub(crate) fn claims(&self, committee: &Committee) -> Option<Vec<Claim>> {
         let signed = (self.table.digest(), self.signed);
         let claims = self.signatures.iter().map(|(&id, &it)| claim(committee, signed, (id, it)));
-        (self.signatures.len() >= Code::new(committee).vouchers).then(|| claims.collect())?
+        (self.signatures.len() >= Code::new(committee).seal_quorum).then(|| claims.collect())?
     }
 }

@@ -4,19 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Claim, Committee, Hash, Height, ProducerId, SecretKey, Signature};
+use marrowgate_store::LogError;
+use marrowgate_types::{Claim, Committee, Hash, Height, Peer, ProducerId, SecretKey, Signature};
 
-use super::code::{self, Assurance, Piece, STRIPE_BYTES, Seal};
-use super::shelf::{Item, Need, Shelf};
-use super::store::BlockStore;
-use super::survey::Outline;
-use crate::limits::fill_message;
-use crate::{BadMessage, LogError, Peer};
+use crate::blocks::BlockStore;
+use crate::code::{self, Assurance, Piece, STRIPE_BYTES, Seal};
+use crate::segments::{Item, Need, SegmentStore};
+use crate::survey::Outline;
+
+/// The most pieces in one answer. A piece is half a stripe at most, so they make 2 MiB at most.
+const MAX_PIECES: usize = 16;
 
 /// A message about the archive.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each case names its fields")]
-pub enum Talk {
+pub enum ArchiveMessage {
     /// Between producers: what do you hold of this segment?
     Poll(u64),
     /// The answer, unless the sender has no table of the segment.
@@ -35,14 +37,14 @@ pub enum Talk {
 /// A producer's word on one segment.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Holding {
-    pub(super) digest: Hash,
-    pub(super) assurance: Assurance,
-    pub(super) signature: Signature,
+    pub(crate) digest: Hash,
+    pub(crate) assurance: Assurance,
+    pub(crate) signature: Signature,
     /// The pieces that are durable on its disk.
     pub pieces: BTreeSet<ProducerId>,
 }
 
-/// The answer to [`Talk::Ask`].
+/// The answer to [`ArchiveMessage::Ask`].
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Supply {
     /// The sender does not have it, or is busy. An upstream is fetching it meanwhile.
@@ -55,16 +57,17 @@ pub enum Supply {
     Pieces(BTreeMap<ProducerId, Piece>),
 }
 
-impl Talk {
-    /// Checks everything but the signatures and the hashes, and returns the signatures.
-    pub(crate) fn claims(
+impl ArchiveMessage {
+    /// Checks everything but the signatures and the hashes, and returns the signatures. `None` is for a
+    /// message that no honest node sends.
+    pub fn claims(
         &self,
         committee: &Committee,
         from: Peer,
         is_producer: bool,
-    ) -> Result<Vec<Claim>, BadMessage> {
+    ) -> Option<Vec<Claim>> {
         let colleague = from.producer().filter(|_| is_producer);
-        let claims = match self {
+        match self {
             Self::Poll(_)
             | Self::Holding(_, None)
             | Self::Survey(_)
@@ -79,12 +82,11 @@ impl Talk {
                 seal.claims(committee).filter(|_| Need::seal(seal.table.segment).item == *item)
             }
             Self::Ask { .. } | Self::Answer(..) => Some(Vec::new()),
-        };
-        claims.ok_or(BadMessage::Malformed("a message about old blocks is not in order"))
+        }
     }
 
     /// The segment that it is about.
-    pub(super) fn segment(&self) -> u64 {
+    pub(crate) fn segment(&self) -> u64 {
         match self {
             Self::Poll(segment)
             | Self::Holding(segment, _)
@@ -96,31 +98,37 @@ impl Talk {
 }
 
 /// This producer's word on a segment. Without a `key` it is unsigned, as only a simulator allows.
-pub(super) fn holding(shelf: &Shelf, key: Option<&SecretKey>, segment: u64) -> Option<Holding> {
-    let (seal, _) = shelf.own_seal(segment)?;
+pub(crate) fn holding(
+    segment_store: &SegmentStore,
+    key: Option<&SecretKey>,
+    segment: u64,
+) -> Option<Holding> {
+    let (seal, _) = segment_store.own_seal(segment)?;
     let (digest, assurance) = (seal.table.digest(), seal.assurance());
-    let signature = key
-        .map_or(Signature::ZERO, |key| key.sign(&code::statement(shelf.chain, digest, assurance)));
-    Some(Holding { digest, assurance, signature, pieces: shelf.sound_pieces(segment) })
+    let signature = key.map_or(Signature::ZERO, |key| {
+        key.sign(&code::statement(segment_store.chain, digest, assurance))
+    });
+    Some(Holding { digest, assurance, signature, pieces: segment_store.sound_pieces(segment) })
 }
 
 /// A stripe of one block. Its other stripes are kept for the questions that follow, unless this
 /// node's copy is unverified and a better one may come.
-pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, LogError> {
-    let shelf = &store.shelf;
-    if let Some(stripe) = shelf.cache.stripe(item) {
+pub(crate) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, LogError> {
+    let segment_store = &store.segment_store;
+    if let Some(stripe) = segment_store.cache.stripe(item) {
         return Ok(Supply::Whole(stripe));
     }
-    let height = item.block.and_then(|index| shelf.heights_of(item.segment).nth(index as usize));
+    let height =
+        item.block.and_then(|index| segment_store.heights_of(item.segment).nth(index as usize));
     let Some(packed) = height.map(|it| store.packed(Height(it))).transpose()?.flatten() else {
         return Ok(Supply::Nothing);
     };
     let stripes: Vec<_> =
         packed.bytes.chunks(STRIPE_BYTES).map(|it| Arc::new(it.to_vec())).collect();
     if packed.is_verified {
-        shelf.cache.make_room_for_block(stripes.len());
+        segment_store.cache.make_room_for_block(stripes.len());
         for (index, bytes) in (0..).zip(&stripes) {
-            shelf.cache.keep_stripe(Item { stripe: Some(index), ..item }, bytes.clone());
+            segment_store.cache.keep_stripe(Item { stripe: Some(index), ..item }, bytes.clone());
         }
     }
     let asked = item.stripe.and_then(|index| stripes.get(index as usize));
@@ -128,17 +136,26 @@ pub(super) fn supply_loose(store: &BlockStore, item: Item) -> Result<Supply, Log
 }
 
 /// What this node can supply of `item`, or else what it would have to fetch first.
-pub(super) fn supply(shelf: &Shelf, item: Item, whole: bool, pieces: bool) -> Result<Supply, Need> {
+pub(crate) fn supply(
+    segment_store: &SegmentStore,
+    item: Item,
+    whole: bool,
+    pieces: bool,
+) -> Result<Supply, Need> {
     let Some(index) = item.stripe else {
-        return shelf.signed_seal(item.segment).map(Supply::Seal).ok_or(Need::seal(item.segment));
+        return segment_store
+            .signed_seal(item.segment)
+            .map(Supply::Seal)
+            .ok_or(Need::seal(item.segment));
     };
-    let Some(need) = Need::stripe(&*shelf.seal(item.segment)?, index) else {
+    let Some(need) = Need::stripe(&*segment_store.seal(item.segment)?, index) else {
         return Ok(Supply::Nothing);
     };
-    let as_whole = || shelf.stripe(need).map(Supply::Whole);
+    let as_whole = || segment_store.stripe(need).map(Supply::Whole);
     let as_pieces = || {
-        let held = fill_message(pieces.then(|| shelf.pieces(need))?, |(_, it)| it.bytes.len());
-        (!held.is_empty()).then(|| Supply::Pieces(held.into_iter().collect()))
+        let held = pieces.then(|| segment_store.pieces(need))?.into_iter();
+        let held: BTreeMap<_, _> = held.take(MAX_PIECES).collect();
+        (!held.is_empty()).then_some(Supply::Pieces(held))
     };
     if whole { as_whole().or_else(as_pieces) } else { as_pieces().or_else(as_whole) }.ok_or(need)
 }

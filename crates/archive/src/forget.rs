@@ -11,7 +11,7 @@ const NAME: &str = "forgotten";
 const FORMAT: Format = Format { magic: *b"MGFO", version: 1 };
 
 /// The forgotten segments. If the file is damaged there are none, and the operator is asked again.
-pub(super) fn load(disk: &dyn Disk) -> Result<Ranges, LogError> {
+pub(crate) fn load(disk: &dyn Disk) -> Result<Ranges, LogError> {
     let saved = intact(load_record(disk, NAME, FORMAT).map_err(LogError::from))?.flatten();
     Ok(saved.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
 }
