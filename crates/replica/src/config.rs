@@ -6,7 +6,7 @@ use marrowgate_archive as archive;
 use marrowgate_state::Options;
 use marrowgate_store::Window;
 use marrowgate_store::trust::{MarkPlace, Start};
-use marrowgate_types::{Epochs, Genesis, SecretKey, Timestamp};
+use marrowgate_types::{Epochs, Genesis, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Endpoint;
@@ -47,6 +47,8 @@ pub struct Config {
     pub pack_bytes: u32,
     /// The blocks in a segment of the archive. Only a simulator lowers it, on all its nodes alike.
     pub segment_blocks: u64,
+    /// The rules of the blocks that it proposes. Only a simulator lowers them, to play an earlier release.
+    pub rules: Rules,
 }
 
 impl Config {
@@ -99,6 +101,7 @@ impl Config {
             sign_votes: true,
             pack_bytes,
             segment_blocks: SEGMENT_BLOCKS,
+            rules: Rules::CURRENT,
         }
     }
 }

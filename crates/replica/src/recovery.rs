@@ -79,7 +79,7 @@ pub(crate) fn recover(
     // This comes before any write that must succeed, since the disk may be full.
     saved.iter().try_for_each(|manifest| blocks.make_room(manifest, None))?;
     let options = Options { cache_bytes: settings.cache_bytes, pack_bytes: *pack_bytes };
-    let ledger = &Ledger::new(genesis, Store::new(disk.clone(), options)?);
+    let ledger = &Ledger::under(genesis, Store::new(disk.clone(), options)?, config.rules);
     reads.check()?;
     let mut manifest = saved.map_or_else(|| new_manifest(&**disk, ledger), Ok)?;
     let log_final = manifest.final_height().max(log.finalized());

@@ -14,6 +14,14 @@ macro_rules! seen {
             /// Every case.
             pub const ALL: &[Self] = &[$(Self::$case,)*];
 
+            /// Those that only a run with an upgrade reaches.
+            pub const OF_UPGRADES: [Self; 4] = [
+                Self::Migration,
+                Self::MigrationUnderComputation,
+                Self::MigrationUnderLine,
+                Self::RivalMigration,
+            ];
+
             /// What it is, for a report.
             pub fn words(self) -> &'static str {
                 match self {
@@ -79,6 +87,10 @@ seen! {
     UndoneAtFirstStep: "confirmed block undone at a first step",
     UndoneAtMiddleStep: "confirmed block undone at a middle step",
     UndoneAtLanding: "confirmed block undone at a landing",
+    Migration: "final block that begins later rules",
+    MigrationUnderComputation: "that block with a computation live",
+    MigrationUnderLine: "that block with calls waiting",
+    RivalMigration: "executed block of later rules dropped for a rival",
     HeldPlaces: "stranger takes the places",
     Flood: "stranger floods the lines",
     Junk: "stranger sends junk to the treasury",

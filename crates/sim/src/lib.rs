@@ -31,7 +31,9 @@ pub use clients::Clients;
 pub use cluster::{Cluster, Line, Node, Processor, Tamper, Weather};
 pub use counts::{Counts, Seen};
 pub use lies::Lie;
-pub use run::{FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, Report, Run};
+pub use run::{
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Report, Run,
+};
 pub use setup::{FUNDS, Setup, key};
 pub use strangers::Stranger;
 pub use survey::{Findings, Survey};

@@ -1,7 +1,7 @@
 //! One run: traffic and faults for a while, then healing and the demand for progress.
 
 use marrowgate_disk::Disk;
-use marrowgate_types::{Action, Amount, Height, Params, TxId};
+use marrowgate_types::{Action, Amount, Height, Params, Rules, TxId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,6 +15,8 @@ use crate::{Checked, Clients, Cluster, Counts, Seen, Setup};
 pub const FIRST_SEED_WITH_READ_ERRORS: u64 = 1_000_000;
 /// The same for rivals that pay if they lose their nonce.
 pub const FIRST_SEED_WITH_LARGE_RIVALS: u64 = 1_500_000;
+/// From this seed on, a chain begins under the rules of the last release, and is upgraded among its faults.
+pub const FIRST_SEED_WITH_UPGRADE: u64 = 2_000_000;
 /// Healing may take this long, and as many slots again as `HEALING_SLOTS`. The slowest waits in a
 /// node are about 30 s: a shunned peer, and a round's longest time-out.
 const HEALING_MS: u64 = 90_000;
@@ -83,6 +85,9 @@ impl Run {
             setup.pack_bytes = SMALL_PACK_BYTES;
         }
         setup.segment_blocks = [2, 4, 8][seed as usize % 3];
+        if seed >= FIRST_SEED_WITH_UPGRADE {
+            setup.rules = Rules::ALL[Rules::ALL.len() - 2];
+        }
         tracing::info!(?setup);
         let mut run = Self::new(setup, random.random())?;
         let (producers, slot_ms) = (run.cluster.setup.producers, run.cluster.slot_ms());
@@ -104,6 +109,8 @@ impl Run {
         let slots = if long { random.random_range(60..=150) } else { random.random_range(10..=24) };
         let end_ms = run.cluster.now_ms() + slots * slot_ms;
         let gap_ms = pick(&mut random, &[1, 3, 6, 12]) * slot_ms / 3;
+        let mut upgrade_ms = (seed >= FIRST_SEED_WITH_UPGRADE)
+            .then(|| end_ms - random.random_range(0..slots * slot_ms));
         while run.cluster.now_ms() < end_ms {
             run.pass_ms(random.random_range(0..=gap_ms))?;
             // A slot's work is done in its first few milliseconds, which chance would seldom hit.
@@ -111,6 +118,9 @@ impl Run {
                 run.pass_ms(slot_ms - run.cluster.now().0 % slot_ms + random.random_range(0..25))?;
             }
             run.inflict(pick(&mut random, &faults))?;
+            if upgrade_ms.take_if(|at_ms| *at_ms <= run.cluster.now_ms()).is_some() {
+                run.upgrade()?;
+            }
         }
         run.pass_ms(random.random_range(0..=slot_ms))?;
         if random.random() {

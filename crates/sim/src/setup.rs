@@ -4,8 +4,8 @@ use marrowgate_replica::Settings;
 use marrowgate_state::Options;
 use marrowgate_treasury::{Member, Treasury};
 use marrowgate_types::{
-    Address, Allocation, Amount, Genesis, Hash, Nonce, Params, Producer, SecretKey, Timestamp,
-    Units, encode,
+    Address, Allocation, Amount, Genesis, Hash, Nonce, Params, Producer, Rules, SecretKey,
+    Timestamp, Units, encode,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
@@ -61,6 +61,8 @@ pub struct Setup {
     pub pack_bytes: u32,
     /// The blocks in a segment of the archive.
     pub segment_blocks: u64,
+    /// The rules that the nodes propose blocks under, until they are upgraded.
+    pub rules: Rules,
     /// How many worker contracts there are.
     pub workers: usize,
     /// How many members the treasury has. With none there is no treasury.
@@ -84,6 +86,7 @@ impl Setup {
             },
             pack_bytes: Options::default().pack_bytes,
             segment_blocks: 64,
+            rules: Rules::CURRENT,
             workers: 2,
             members: 0,
             signer: None,

@@ -95,13 +95,18 @@ pub struct Epochs(Arc<[Arc<Epoch>]>);
 impl Epochs {
     /// The one epoch of a chain that has just started at `genesis`.
     pub fn new(genesis: &Genesis) -> Self {
+        Self::under(genesis, Rules::CURRENT)
+    }
+
+    /// The same as a release had it whose new blocks named `rules`.
+    pub fn under(genesis: &Genesis, rules: Rules) -> Self {
         Self(Arc::new([Arc::new(Epoch {
             number: 0,
             first_height: Height::ZERO,
             slots: Slots::from_1970(genesis.params.block_time_ms),
             committee: Committee::new(genesis),
             params: genesis.params.clone(),
-            rules: Rules::CURRENT,
+            rules,
         })]))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use marrowgate_state::Store;
-use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, TxId};
+use marrowgate_types::{Address, Amount, ChainId, Epochs, Genesis, Rules, TxId};
 
 use crate::runtime::modules::Modules;
 
@@ -42,10 +42,15 @@ pub struct Landing {
 impl Ledger {
     /// The ledger of a genesis that has passed [`Genesis::check`].
     pub fn new(genesis: &Genesis, store: Store) -> Self {
+        Self::under(genesis, store, Rules::CURRENT)
+    }
+
+    /// The same as a release had it whose new blocks named `rules`.
+    pub fn under(genesis: &Genesis, store: Store, rules: Rules) -> Self {
         let (modules, step_watcher) = (Modules::new(&genesis.params), OnceLock::new());
         let (genesis, chain) = (genesis.clone(), genesis.chain());
         Self(Arc::new(Shared {
-            first_epoch: Epochs::new(&genesis),
+            first_epoch: Epochs::under(&genesis, rules),
             genesis,
             chain,
             store,

@@ -215,9 +215,23 @@ impl Chain {
         Ok(())
     }
 
+    /// Whether a block names later rules than the block before it. Block 1 follows no block.
+    pub(super) fn migrates(&self, block: &Block) -> bool {
+        let parent = self.get(block.parent).filter(|it| it.block.is_some());
+        parent.is_some_and(|it| it.state.rules() < block.rules)
+    }
+
     fn count(&mut self, block: &LoggedBlock, counts: &mut Counts) {
         self.held.extend(block.transactions().map(|transaction| transaction.id()));
         counts[Seen::FinalBlock] += 1;
+        if self.migrates(&block.block) {
+            let parent = &self.known[&block.block.parent].state;
+            let has_computation = !parent.computations().expect("memory does not fail").is_empty();
+            let has_line = !parent.lines(None, 1).expect("memory does not fail").is_empty();
+            counts[Seen::Migration] += 1;
+            counts[Seen::MigrationUnderComputation] += u64::from(has_computation);
+            counts[Seen::MigrationUnderLine] += u64::from(has_line);
+        }
         counts[Seen::Step] += block.block.continuations.len() as u64;
         counts[Seen::Repeat] += block.outcome.repeats.len() as u64;
         for receipt in &block.outcome.receipts {

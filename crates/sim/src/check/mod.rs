@@ -241,6 +241,7 @@ impl Audit {
         for (_, block, confirmed) in
             dropped.chain(undone).filter(|it| self.chain.passed(it.0, it.1))
         {
+            self.counts[Seen::RivalMigration] += u64::from(self.chain.migrates(block));
             let landed = |it: &&Continuation| {
                 it.after.is_some() || self.chain.landed.contains(&it.computation)
             };

@@ -13,7 +13,7 @@ mod restores;
 use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_disk::MemDisk;
-use marrowgate_types::Phase;
+use marrowgate_types::{Phase, Rules};
 use rand::RngExt;
 
 use crate::setup::{draw_storage, pick};
@@ -321,6 +321,14 @@ impl Run {
         }
         self.count(Seen::Blackout);
         Ok(())
+    }
+
+    /// Stops every node wherever it is, and starts each on the current rules. The other faults go on.
+    pub(crate) fn upgrade(&mut self) -> Checked {
+        tracing::info!(ms = self.cluster.now_ms(), "upgrade");
+        self.cluster.setup.rules = Rules::CURRENT;
+        self.cluster.nodes.iter_mut().for_each(|node| node.config.rules = Rules::CURRENT);
+        self.black_out()
     }
 
     fn start_lying(&mut self) {

@@ -1,7 +1,8 @@
 //! Runs drawn from seeds.
 
 use marrowgate_sim::{
-    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, Seen, Sweep, simulate,
+    FIRST_SEED_WITH_LARGE_RIVALS, FIRST_SEED_WITH_READ_ERRORS, FIRST_SEED_WITH_UPGRADE, Seen,
+    Sweep, simulate,
 };
 
 fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> Sweep {
@@ -13,11 +14,11 @@ fn passes(seeds: impl Iterator<Item = u64> + Send, producers: Option<usize>) -> 
 #[test]
 fn the_first_seeds_pass_and_reach_every_fault_and_every_fork_position() {
     let sweep = passes(0..1_000, None);
-    // Only later seeds have read errors and large rivals. A load is too seldom repeated, and has a directed test.
-    for &seen in Seen::ALL
-        .iter()
-        .filter(|it| ![Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad].contains(it))
-    {
+    // Only later seeds have read errors, large rivals and upgrades. A load is too seldom repeated,
+    // and has a directed test.
+    let elsewhere = [Seen::ReadError, Seen::PayingLoser, Seen::RepeatedLoad];
+    let elsewhere = [&elsewhere[..], &Seen::OF_UPGRADES].concat();
+    for &seen in Seen::ALL.iter().filter(|it| !elsewhere.contains(it)) {
         assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
     }
 }
@@ -32,6 +33,16 @@ fn seeds_with_read_errors_that_pass_lose_no_block() {
 fn seeds_with_large_rivals_charge_each_loser_once() {
     let sweep = passes((FIRST_SEED_WITH_LARGE_RIVALS..).take(100), None);
     assert!(sweep.seeds[Seen::PayingLoser] >= 10, "too few had a loser that paid:\n{sweep}");
+}
+
+#[test]
+fn chains_cross_to_the_current_rules_among_their_faults() {
+    let sweep = passes((FIRST_SEED_WITH_UPGRADE..).take(400), None);
+    for seen in Seen::OF_UPGRADES.into_iter().chain([Seen::Dividend, Seen::StateSync]) {
+        assert!(sweep.seeds[seen] > 0, "no seed reached: {}", seen.words());
+    }
+    // The others were upgraded before their first block was final.
+    assert!(sweep.seeds[Seen::Migration] >= 300, "too few crossed:\n{sweep}");
 }
 
 #[test]
