@@ -37,7 +37,10 @@ Waiting for the cancel's status gives a stronger answer in about the same time.
 The bit is set a block before the node must drop anything. That block is for cancels that are acknowledged while the bit travels. More can be acknowledged in that time, or by followers that are cut off.
 Those are forwarded again until they end, which a test shows with 23 followers, and they may lose.
 
-It costs this: a stranger who fills one producer with 3 blocks of cancels makes its followers refuse cancels until blocks have drained some. Before, they accepted them for one block more, and then accepted and lost them.
+The first try set the bit at 3 blocks and kept the bound at 4. That refused cancels which used to win, and broke the case of [F361](bug-restart-doubles-cancels.md), which needs 3.6.
+So the bit is set at 4 blocks, where dropping used to begin, and the bound is 5. Leaders still keep 6 of each author, which leaves one block for their lag where there were two.
+
+It costs this: a stranger who fills one producer with 4 blocks of cancels makes its followers refuse cancels until blocks have drained some.
 A lying upstream can set the bit, but it could already drop what it is sent.
 
 ## A long chain of cancels (F302)

@@ -70,7 +70,7 @@ pub(crate) const HOLD_BLOCKS: u64 = 6;
 /// How many more whole blocks of cancels a node takes that other nodes have acknowledged. It holds `own`
 /// of them, and `others` are in the other producers' batches.
 ///
-/// Its own clients can fill half of its room. Leaders hold two blocks more of each author, since they
+/// Its own clients can fill two blocks of its five. Leaders hold one more of each author, since they
 /// may be a block behind it.
 pub(crate) fn relayed_cancel_blocks_left(
     params: &Params,
@@ -78,7 +78,7 @@ pub(crate) fn relayed_cancel_blocks_left(
     own: Units,
     others: Units,
 ) -> u64 {
-    let (most, block) = (HOLD_BLOCKS - 2, params.ordinary_units.0);
+    let (most, block) = (HOLD_BLOCKS - 1, params.ordinary_units.0);
     let in_mesh = (most + producers).saturating_sub((own + others).0 / block);
     most.saturating_sub(own.0 / block).min(in_mesh)
 }

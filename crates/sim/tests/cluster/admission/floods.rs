@@ -438,24 +438,24 @@ fn a_strangers_cancels_hold_up_no_transaction_in_the_batch_of_their_targets_or_a
 
 #[test]
 fn followers_refuse_cancels_before_their_producer_must_drop_any() {
-    let mut net = between_slow_blocks(1, 23);
+    let mut net = between_slow_blocks(1, 40);
     net.run_ms(12_000);
     fund(&mut net, other(), 1);
     let mut taken = Vec::new();
-    for at in 1..20 {
+    for at in 1..37 {
         let crowd = spare_cancels(&mut net, 70);
         let verdicts = net.submit(at, crowd.clone());
         taken.extend(crowd.iter().zip(verdicts).filter(|it| it.1.is_ok()).map(|it| it.0.id()));
-        net.run_ms(150);
+        net.run_ms(80);
     }
     let dropped = taken.iter().filter(|&&id| !net.replica(0).pool().contains(id)).count();
-    assert!(dropped == 0 && taken.len() * 233 >= 3 * 70_000, "{dropped} of {}", taken.len());
+    assert!(dropped == 0 && taken.len() * 233 >= 4 * 70_000, "{dropped} of {}", taken.len());
     let late = signed(&net, "fees", 1, cancel(0));
-    for at in 20..24 {
+    for at in 37..41 {
         assert!(matches!(net.submit(at, vec![late.clone()])[0], Err(Refusal::Full { .. })));
     }
     net.run_ms(12_000);
-    pay_and_cancel(&mut net, 0, 23);
+    pay_and_cancel(&mut net, 0, 40);
     assert_cancel_wins(&mut net);
 }
 
@@ -470,7 +470,7 @@ fn cancels_that_followers_take_all_at_once_are_sent_until_they_have_ended() {
         let verdicts = net.submit(at, crowd.clone());
         taken.extend(crowd.iter().zip(verdicts).filter(|it| it.1.is_ok()).map(|it| it.0.id()));
     }
-    assert!(taken.len() * 233 > 4 * 70_000, "more than a producer holds: {}", taken.len());
+    assert!(taken.len() * 233 > 5 * 70_000, "more than a producer holds: {}", taken.len());
     net.partition([]);
     net.until("all have ended", 200_000, |net| taken.iter().all(|&id| net.audit.is_final(id)));
 }
