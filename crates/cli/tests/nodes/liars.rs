@@ -29,7 +29,7 @@ fn a_double_vote_sent_to_one_producer_is_shown_by_all_and_outlasts_their_restart
         while network.client(0).double_votes().await.unwrap().is_empty() {}
     });
     for node in &network.devnet.nodes()[..3] {
-        let saved = node.home().join("data/chain/double-votes");
+        let saved = node.home().join("data/chain/double-votes-3-1000000");
         until("the proof on disk", || saved.try_exists().unwrap().then_some(()));
     }
 
