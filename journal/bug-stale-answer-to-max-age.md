@@ -10,3 +10,7 @@
 The request would have to say which level it asks about, as a read of an account does. There was no time to change both clients for that and test them.
 
 **Test.** `known-bugs/run F373`.
+
+**Fixed** in that way. `at` now says which level a status asks about. With `max_age_ms` and without `at=confirmed`, the request first waits for the final state to meet its demand, and a reply that denies finality gets 503 if it has not.
+Judging the age only afterwards would have refused `max_age_ms=0` on a healthy chain, whenever the votes to finalize were under way. Both clients' waits say `at=confirmed`, and `status ID` shows such an answer as `STALE`.
+A simulation was never at fault: it gave no `max_age_ms`, and was marked.

@@ -11,3 +11,7 @@
 **Test.** `a_payout_that_waits_for_a_place_is_counted_for_the_alerts`, `deploy/alerts-fast-test.yml`, and `known-bugs/run F139`.
 
 **Cost.** A scrape reads each unlocked line once more. As with an outbid call, a stranger's call that tips can raise the alert.
+
+**A false page, found later.** A tally beside its own treasury's dividend is meant to give way, and gets one step in 20 blocks. It counted as urgent, so the alert paged on a healthy chain. Raising the threshold above 20 would have
+hidden every outbid payout, which gets just that. Now only the first computation of each reservation counts, and a line that waits behind it does not. A stranger's untipped call on a reserved contract no longer counts either.
+`a_tally_that_gives_way_to_a_payout_is_not_counted_for_the_alerts` is the test. The rules in `deploy/alerts.yml` are unchanged.

@@ -46,7 +46,8 @@ A nonce that stays exact in JavaScript has 52 bits, of which a signer draws 44. 
 | **A random expiry after the year 6000** | Chosen. Twins need 91 equal bits from a signer, or 96 from a command. A clash of nonces alone is a visible `nonce_used`. |
 
 It costs 8 bytes, which is 2 units on a transfer's 43. My first plan put it on every payment of the commands, but a test that empties an account with an amount worked out from the documented fee
-showed that scripts do that. So a transfer that cannot afford the 2 units goes without. A signer that is given its first nonce has no salt, and neither has a transaction with an expiry of its own.
+showed that scripts do that. So a transfer that cannot afford the 2 units goes without. I also salted every call at first, and two tests showed that calls then no longer cost what their simulations said. So only calls that carry money are salted. Two like calls
+without money, such as a token's transfers, still rest on the 44 bits and the look-up of the word. A signer that is given its first nonce has no salt, and neither has a transaction with an expiry of its own.
 
 I also meant to drop the stub beside a named transfer, and put the mark in the expiry there too. That is one form instead of two, and half the fee. But an earlier release's command would again
 call the payment another's, and advise a new id (F185). So the stub stays, and the expiry is used only when the stub cannot be sent. Before, such a payment had no mark at all.

@@ -120,7 +120,9 @@ export class Client {
 
   /** A transaction's latest status, or null if the node that answers does not know it. */
   async transaction(id: api.Hex, signal?: AbortSignal): Promise<api.TransactionInfo | null> {
-    return unlessNotFound(this.#http.request(transactionPath(id), { signal }));
+    return unlessNotFound(
+      this.#http.request(transactionPath(id), { query: { at: this.#level }, signal }),
+    );
   }
 
   /** A transaction as its sender signed it. */

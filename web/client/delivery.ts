@@ -25,6 +25,9 @@ export interface WaitOptions {
   onProgress?: (info: TransactionInfo) => void;
 }
 
+/** A wait goes on until it sees `final`, so it takes a status from a node that cannot tell yet. */
+const LATEST = { at: "confirmed" };
+
 export function transactionPath(id: Hex): string {
   fromHex(id, 32);
   return `/v1/transactions/${id}`;
@@ -85,7 +88,9 @@ export class Delivery {
     for (;;) {
       let info: TransactionInfo | null;
       try {
-        info = await unlessNotFound(this.#http.request<TransactionInfo>(path, { signal }));
+        info = await unlessNotFound(
+          this.#http.request<TransactionInfo>(path, { query: LATEST, signal }),
+        );
         if (info?.final) this.#settle(info);
         const ended = info?.status === "succeeded" || info?.status === "failed";
         if (info && ended && (info.final || level === "confirmed")) return info;
@@ -133,9 +138,9 @@ export class Delivery {
     const path = `/v1/accounts/${sender}/nonces/${nonce}`;
     try {
       for (;;) {
-        const winner = await this.#http.request<TransactionInfo>(path, { signal });
+        const winner = await this.#http.request<TransactionInfo>(path, { query: LATEST, signal });
         // A call that is still open is not `final`, though the block that took its nonce may be.
-        const query = { min_final_height: winner.height };
+        const query = { ...LATEST, min_final_height: winner.height };
         const again = await this.#http.request<TransactionInfo>(path, { signal, query });
         if (again.id === winner.id) return winner.id;
       }

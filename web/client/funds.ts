@@ -40,7 +40,8 @@ export class Funds {
       return BigInt((await this.#http.request<Account>(account, { query, signal })).balance);
     };
     const isUnknown = async (path: string) =>
-      (await unlessNotFound(this.#http.request(path, { signal }))) === null;
+      (await unlessNotFound(this.#http.request(path, { query: { at: "confirmed" }, signal }))) ===
+      null;
     if (transaction.chain !== terms.chain) return null;
     if ((await read()) >= leastBalance(transaction, unitPrice, true)) return null;
     // Only a refusal needs all that is confirmed by now, which takes a node longer.

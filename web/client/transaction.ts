@@ -10,8 +10,9 @@ export const NONCES_PER_WORD = 256;
 const NONCE_WORD_UNITS = 12;
 const BYTES_PER_UNIT = 4;
 const SIGNATURE_BYTES = 64;
-/** The chain, the sender, the nonce, an expiry, and the signature. */
-const ENVELOPE_BYTES = 16 + 32 + 8 + 9 + SIGNATURE_BYTES;
+/** The chain, the sender, the nonce, no expiry, and the signature. */
+const ENVELOPE_BYTES = 16 + 32 + 8 + 1 + SIGNATURE_BYTES;
+const SALT_BYTES = 8;
 /** Above those who count from zero, and far enough below 2^53 to stay exact. */
 const FIRST_NONCES = { start: 2 ** 32, end: 2 ** 52 };
 /** Salts lie from here to twice this: as times, between the years 6000 and 11000. */
@@ -69,9 +70,14 @@ export function transactionId(body: Body): Hex {
   return bytesToHex(borsh.digest("txid", encodeBody(body)));
 }
 
+function pays(action: Action): boolean {
+  return action.type === "transfer" || (action.type === "call" && BigInt(action.value) > 0n);
+}
+
 /** The most that a signer's call can cost. A node refuses it from a sender who has less. */
 export function maxFee(call: Call, unitPrice: Amount): Amount {
-  const size = Math.ceil((ENVELOPE_BYTES + encodeAction(call).length) / BYTES_PER_UNIT);
+  const bytes = ENVELOPE_BYTES + (pays(call) ? SALT_BYTES : 0) + encodeAction(call).length;
+  const size = Math.ceil(bytes / BYTES_PER_UNIT);
   return `${BigInt(size + NONCE_WORD_UNITS) * BigInt(unitPrice) + prepaid(call, unitPrice)}`;
 }
 
@@ -146,12 +152,11 @@ export class Signer {
 
   /** `expires` is the latest time, in milliseconds since 1970, at which a block may first hold it. */
   sign(action: Action, expires: Whole | bigint | null = null): Transaction {
-    const mayPay = action.type === "transfer" || action.type === "call";
     const body = {
       chain: this.#chain,
       sender: this.address,
       nonce: whole(this.#nonce++),
-      expires: expires !== null ? whole(expires) : mayPay ? this.#salt : null,
+      expires: expires !== null ? whole(expires) : pays(action) ? this.#salt : null,
       action,
     };
     return signBody(body, this.#key);

@@ -19,7 +19,7 @@ use serde_json::Value;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
-pub(crate) use self::connect::{connect, connect_to_show};
+pub(crate) use self::connect::{connect, connect_to_show, showing_stale};
 pub(crate) use self::notes::Note;
 pub(crate) use self::payment::{NameArgs, Unnamed};
 use crate::progress::Progress;
@@ -237,7 +237,8 @@ impl<'a> Session<'a> {
         }
         let Some(transaction) = unsent else {
             let unknown = |cause| Error::OutcomeUnknown { id, cause };
-            let info = self.client.transaction(id).await.map_err(|it| unknown(it.to_string()))?;
+            let latest = self.client.at(Level::Confirmed);
+            let info = latest.transaction(id).await.map_err(|it| unknown(it.to_string()))?;
             return info.ok_or_else(|| unknown("the node no longer knows it".into()));
         };
         self.client.submit(std::slice::from_ref(transaction)).await?;

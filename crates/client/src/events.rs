@@ -45,7 +45,8 @@ impl Client {
         self.follow(after, String::new())
     }
 
-    /// The same, with only the outcomes of what `addresses` sent, were sent or were called for.
+    /// The same, with only the outcomes of what `addresses` sent, were sent or were called for, and
+    /// of the calls that may have paid them.
     pub fn events_of(&self, addresses: &[Address], after: Height) -> Events {
         let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
         self.follow(after, format!("&address={}", addresses.join(",")))

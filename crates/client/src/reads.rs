@@ -179,7 +179,8 @@ impl Client {
         Ok(all)
     }
 
-    /// A transaction's status, or `None` if it is unknown at this node.
+    /// A transaction's status, or `None` if it is unknown at this node. A node that cannot tell whether
+    /// it is final refuses, unless this client reads [`at`](Self::at) the confirmed level.
     pub async fn transaction(&self, id: TxId) -> Result<Option<TransactionInfo>> {
         self.find(&format!("/v1/transactions/{id}")).await
     }
@@ -189,9 +190,11 @@ impl Client {
         self.find(&format!("/v1/transactions/{id}/signed")).await
     }
 
-    /// What has become of one of a sender's nonces.
+    /// What has become of one of a sender's nonces, by the confirmed blocks. If `final` is false, it
+    /// may still be final at a node that is out of reach.
     pub async fn nonce_use(&self, sender: Address, nonce: Nonce) -> Result<NonceUse> {
-        match self.get(&format!("/v1/accounts/{sender}/nonces/{nonce}")).await {
+        match self.at(Level::Confirmed).get(&format!("/v1/accounts/{sender}/nonces/{nonce}")).await
+        {
             Ok(info) => Ok(NonceUse::By(info)),
             Err(error) => match error.code() {
                 Some(ErrorCode::NotFound) => Ok(NonceUse::Unused),
@@ -202,11 +205,13 @@ impl Client {
     }
 
     /// The outcomes of any number of transactions, with `None` for those unknown at this node.
+    /// `final` is as in [`Self::nonce_use`].
     pub async fn outcomes(&self, ids: &[TxId]) -> Result<Vec<Option<Outcome>>> {
         let mut all = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(OUTCOME_IDS) {
             let request = OutcomesRequest { ids: chunk.to_vec() };
-            let reply: Outcomes = self.post_binary("/v1/outcomes", &request).await?;
+            let reply: Outcomes =
+                self.at(Level::Confirmed).post_binary("/v1/outcomes", &request).await?;
             all.extend(self.one_each(reply.outcomes, chunk.len())?);
         }
         Ok(all)

@@ -6,14 +6,14 @@
 //! of nonces that it draws at random, which costs one word's storage fee.
 //!
 //! Two signers may still draw one word. So a signer also draws a *salt*, a time after the year 6000,
-//! and gives it as the expiry of its transfers and calls. If two like payments then meet on one nonce,
-//! they are two transactions, and one of them fails and says so.
+//! and gives it as the expiry of its transfers, and of its calls that carry money. If two like payments
+//! then meet on one nonce, they are two transactions, and one of them fails and says so.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use marrowgate_types::{Action, Address, Body, ChainId, Nonce, Oversized};
+use marrowgate_types::{Action, Address, Amount, Body, ChainId, Nonce, Oversized};
 use marrowgate_types::{COUNTED_NONCES, NONCES_PER_WORD, SecretKey, Timestamp, Transaction, Units};
 
 use crate::{Client, NonceUse, Result};
@@ -58,8 +58,11 @@ impl Signer {
     /// Signs `action` with the next nonce. It does not expire before the year 6000.
     pub fn sign(&self, action: Action) -> Result<Transaction, Oversized> {
         let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
-        let may_pay = matches!(action, Action::Transfer { .. } | Action::Call(_));
-        self.sign_until(nonce, self.salt.filter(|_| may_pay), action)
+        let pays = match &action {
+            Action::Call(call) => call.value > Amount::ZERO,
+            other => matches!(other, Action::Transfer { .. }),
+        };
+        self.sign_until(nonce, self.salt.filter(|_| pays), action)
     }
 
     /// The same with a given nonce, for transactions of which only one may take effect.
@@ -123,7 +126,6 @@ mod tests {
     use axum::http::StatusCode;
     use axum::routing::get;
     use marrowgate_api::{ErrorCode, Problem};
-    use marrowgate_types::Amount;
 
     use super::*;
 

@@ -152,7 +152,7 @@ impl Client {
     ) -> Result<TransactionInfo> {
         let (mut alarm, mut unknown_looks) = (Alarm::set(self).await?, 0);
         loop {
-            let info = self.transaction(id).await?;
+            let info = self.at(Level::Confirmed).transaction(id).await?;
             unknown_looks = if info.is_some() { 0 } else { unknown_looks + 1 };
             match info {
                 Some(info) if info.outcome().has_ended_at(level) => return Ok(info),

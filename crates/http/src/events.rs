@@ -53,7 +53,7 @@ pub(super) struct Selection {
     #[param(inline)]
     only: Option<Only>,
     /// Addresses, with commas between. Only the outcomes of what one of them sent, was sent or was
-    /// called for are listed.
+    /// called for are listed, and those of calls that may have paid one of them.
     address: Option<String>,
     /// Adds an event of the type `beat`, with the fields of `Health`, four times a second.
     #[serde(default)]

@@ -12,6 +12,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use marrowgate_api::{BlockOutcomes, Event, Level};
 use marrowgate_index::Snapshot;
+use marrowgate_ledger::Status;
 use marrowgate_replica::{Branch, Summary};
 use marrowgate_types::{Action, Address, Height};
 use quick_cache::Weighter;
@@ -63,7 +64,8 @@ impl Weighter<(Branch, Height, usize), Piece> for ByLength {
 struct Indexed {
     /// A large one is read again for each piece.
     block: Option<Arc<Summary>>,
-    records: Vec<(Address, usize)>,
+    /// Those with no address are of calls that may have paid anyone.
+    records: Vec<(Option<Address>, usize)>,
 }
 
 pub(super) struct Feed {
@@ -163,27 +165,34 @@ impl Indexed {
             _ => None,
         });
         let recipients: HashMap<_, _> = transfers.collect();
-        let receipts = block.outcome.receipts.iter().map(|receipt| {
-            let called = receipt.call().map(|call| call.contract);
-            (receipt.sender, called.or_else(|| recipients.get(&receipt.id).copied()))
-        });
-        let repeats = block.outcome.repeats.iter().map(|repeat| (repeat.sender, None));
-        let mut records = Vec::new();
-        for (position, (sender, other)) in receipts.chain(repeats).enumerate() {
-            records.extend(other.into_iter().chain([sender]).map(|address| (address, position)));
+        let (outcome, mut records) = (&block.outcome, Vec::new());
+        let fee_account = api.node.ledger().genesis().fee_account;
+        for (position, receipt) in outcome.receipts.iter().enumerate() {
+            let call = receipt.call();
+            let other = call.map(|it| it.contract).or_else(|| recipients.get(&receipt.id).copied());
+            let payees = call.into_iter().flat_map(|it| it.payees.iter().flatten().copied());
+            let named = [receipt.sender, fee_account].into_iter().chain(other).chain(payees);
+            records.extend(named.map(|address| (Some(address), position)));
+            if receipt.status == Status::Succeeded && call.is_some_and(|it| it.payees.is_none()) {
+                records.push((None, position));
+            }
         }
+        let repeats = outcome.repeats.iter().map(|repeat| Some(repeat.sender));
+        records.extend(repeats.zip(outcome.receipts.len()..));
         records.sort_unstable();
+        records.dedup();
         Ok(Self { block: block.if_small(), records })
     }
 
     fn choose(&self, start: usize, addresses: &[Address]) -> Option<Chosen> {
-        let of = |&address: &Address| {
+        let of = |address: Option<Address>| {
             let first = self.records.partition_point(|&record| record < (address, start));
             let own = self.records[first..].iter().take_while(move |it| it.0 == address);
-            // A transfer to oneself is listed twice, and one more shows whether another piece follows.
-            own.map(|&(_, position)| position).take(2 * RECORDS_PER_EVENT + 1)
+            // One more shows whether another piece follows.
+            own.map(|&(_, position)| position).take(RECORDS_PER_EVENT + 1)
         };
-        let mut positions: Vec<_> = addresses.iter().flat_map(of).collect();
+        let mut positions: Vec<_> =
+            addresses.iter().copied().map(Some).chain([None]).flat_map(of).collect();
         positions.sort_unstable();
         positions.dedup();
         let next = positions.get(RECORDS_PER_EVENT).copied();

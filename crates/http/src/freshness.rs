@@ -260,10 +260,24 @@ fn has_indexed(snapshot: &Snapshot, view: &View) -> bool {
 pub(super) async fn guard(
     api: App,
     Query(demand): Query<Demand>,
+    Query(At { at }): Query<At>,
     request: Request,
     next: Next,
 ) -> Reply {
-    hold_to(&api, (demand, Level::Confirmed), request, next).await
+    // To call something not final is to describe the final state, so that must meet the demand too.
+    let is_about_finality = at == Level::Final && demand.max_age_ms.is_some();
+    let (came, mut finality) = (moment(), Ok(()));
+    if is_about_finality {
+        finality = api.freshness().at(Level::Final).require_current();
+        if finality.is_ok() {
+            finality = await_demand(&api, (demand, Level::Final), came).await.map(drop);
+        }
+    }
+    let response = hold_to(&api, (demand, Level::Confirmed), came, request, next).await?;
+    if response.extensions().get::<DeniesFinality>().is_some() {
+        finality?;
+    }
+    Ok(response)
 }
 
 /// Wraps those that describe the final state, whatever level is asked for.
@@ -273,7 +287,7 @@ pub(super) async fn guard_final(
     request: Request,
     next: Next,
 ) -> Reply {
-    hold_to(&api, (demand, Level::Final), request, next).await
+    hold_to(&api, (demand, Level::Final), moment(), request, next).await
 }
 
 /// Wraps those that describe the latest state of a level.
@@ -284,11 +298,17 @@ pub(super) async fn guard_state(
     request: Request,
     next: Next,
 ) -> Reply {
-    hold_to(&api, (demand, at), request, next).await
+    hold_to(&api, (demand, at), moment(), request, next).await
 }
 
-async fn hold_to(api: &Api, asked: (Demand, Level), request: Request, next: Next) -> Reply {
-    let (freshness, trails) = await_demand(api, asked).await?;
+async fn hold_to(
+    api: &Api,
+    asked: (Demand, Level),
+    came: Moment,
+    request: Request,
+    next: Next,
+) -> Reply {
+    let (freshness, trails) = await_demand(api, asked, came).await?;
     let ages = [freshness, freshness.at(Level::Final)].map(|it| (it, it.health()));
     let mut response = next.run(request).await;
     let denies_finality = response.extensions().get::<DeniesFinality>().is_some();
@@ -320,10 +340,13 @@ pub(super) fn denying_finality(does: bool, mut response: Response) -> Response {
 
 /// Waits a moment for a node that may soon meet `demand`. A request that names no age also waits for
 /// the blocks that the node has passed on to its followers, and is told whether it still trails them.
-async fn await_demand(api: &Api, (demand, level): (Demand, Level)) -> Reply<(Freshness, bool)> {
+async fn await_demand(
+    api: &Api,
+    (demand, level): (Demand, Level),
+    came: Moment,
+) -> Reply<(Freshness, bool)> {
     let passed_on = demand.max_age_ms.is_none().then(|| api.node.view().passed_on);
-    let (came, deadline, mut watch) =
-        (moment(), Instant::now() + PATIENCE, api.freshness.subscribe());
+    let (deadline, mut watch) = (Instant::now() + PATIENCE, api.freshness.subscribe());
     loop {
         let freshness = watch.borrow_and_update().at(level);
         let trails = passed_on.is_some_and(|it| freshness.trails(it, level));

@@ -1,5 +1,6 @@
 //! The metrics route, and the figures that the API and the process add to the node's.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -116,13 +117,25 @@ impl Collector for Gauges {
 fn work(state: &State) -> Result<[Figure; 8], Fault> {
     let (live, lines) = (state.computations()?, state.lines(None, MAX_LINES)?);
     let age = |live: &Computation| state.height().0 - live.last_step.0;
-    let is_reserved = |contract| state.reservations().iter().flatten().any(|&it| it == contract);
-    let urgent = || live.iter().filter(|it| it.tip > Amount::ZERO || is_reserved(it.contract));
-    let (age, urgent_age) = (live.iter().map(age).max(), urgent().map(age).max());
+    let group = |contract| state.reservations().iter().position(|it| it.contains(&contract));
+    // A reservation speeds up one computation at a time. The others on its contracts, such as a tally
+    // beside a payout, are meant to give way to that one, which comes first in this list.
+    let (mut served, mut urgent) = (BTreeSet::new(), Vec::new());
+    for computation in &live {
+        let group = group(computation.contract);
+        if !group.is_some_and(|it| served.contains(&it))
+            && (computation.is_reserved || computation.tip > Amount::ZERO)
+        {
+            urgent.push(computation);
+            served.extend(group.filter(|_| computation.is_reserved));
+        }
+    }
+    let (age, urgent_age) = (live.iter().map(age).max(), urgent.iter().copied().map(age).max());
     let waiting = lines.iter().map(|line| line.length).sum();
     let mut unplaced = 0;
     for line in lines.iter().filter(|line| !matches!(line.wait, Wait::Lock { .. })) {
-        let is_urgent = |tip| tip > Amount::ZERO || is_reserved(line.contract);
+        let is_urgent =
+            |tip| group(line.contract).map_or(tip > Amount::ZERO, |it| !served.contains(&it));
         unplaced += u64::from(state.claiming_tip(line.contract)?.is_some_and(is_urgent));
     }
     Ok([
@@ -134,8 +147,8 @@ fn work(state: &State) -> Result<[Figure; 8], Fault> {
         ),
         (
             "marrowgate_urgent_computations",
-            "Those that tip or are reserved",
-            urgent().count() as u64,
+            "Those that tip or are reserved, and give way to no other of their reservation",
+            urgent.len() as u64,
         ),
         (
             "marrowgate_urgent_step_blocks",

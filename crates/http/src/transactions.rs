@@ -17,7 +17,7 @@ use marrowgate_types::{Address, Height, Nonce, Transaction, TxId};
 use super::describe::Values;
 use super::freshness::denying_finality;
 use super::reply::{Encoding, Refused, Reply, json};
-use super::request::{Path, Payload};
+use super::request::{At, Path, Payload};
 use super::{Api, App, describe};
 
 /// Each old block that a lookup touches is read whole, so a request is bounded by time as well.
@@ -25,7 +25,7 @@ const LOOKUP_TIME: Duration = Duration::from_secs(20);
 
 /// A transaction's latest status.
 #[utoipa::path(get, path = "/v1/transactions/{id}", operation_id = "transaction",
-    params(("id" = schema::Hex, Path)), responses((status = OK, body = TransactionInfo)))]
+    params(("id" = schema::Hex, Path), At), responses((status = OK, body = TransactionInfo)))]
 pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
     let pooled = api.node.pool().get(id);
     api.read_from(api.current_snapshot().await?, move |api, snapshot| {
@@ -46,7 +46,7 @@ pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
 /// The status of the transaction that used one of a sender's nonces in a confirmed block.
 #[utoipa::path(get, path = "/v1/accounts/{address}/nonces/{nonce}",
     operation_id = "transaction_by_nonce",
-    params(("address" = schema::Address, Path), ("nonce" = u64, Path)),
+    params(("address" = schema::Address, Path), ("nonce" = u64, Path), At),
     responses((status = OK, body = TransactionInfo)))]
 pub(super) async fn by_nonce(api: App, Path((sender, nonce)): Path<(Address, Nonce)>) -> Reply {
     api.read(move |api, snapshot| {
@@ -57,7 +57,7 @@ pub(super) async fn by_nonce(api: App, Path((sender, nonce)): Path<(Address, Non
 }
 
 /// The latest status of many transactions, in short.
-#[utoipa::path(post, path = "/v1/outcomes",
+#[utoipa::path(post, path = "/v1/outcomes", params(At),
     request_body(content((OutcomesRequest = "application/json"), ("application/octet-stream"))),
     responses((status = OK, content((Outcomes = "application/json"), ("application/octet-stream")))))]
 pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> Reply {

@@ -60,7 +60,8 @@ impl<T> Deref for BlockGuard<T> {
 pub(super) fn heap_bytes(outcome: &Outcome) -> usize {
     let call = |call: &CallReceipt| {
         let events = call.events.iter().map(|it| size_of_val(it) + it.name.len() + it.data.len());
-        size_of_val(call) + call.output.len() + events.sum::<usize>()
+        let payees = call.payees.as_deref().map_or(0, size_of_val);
+        size_of_val(call) + call.output.len() + events.sum::<usize>() + payees
     };
     outcome.receipts.len() * size_of::<Receipt>()
         + outcome.receipts.iter().filter_map(Receipt::call).map(call).sum::<usize>()

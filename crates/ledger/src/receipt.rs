@@ -2,7 +2,7 @@
 //!
 //! A receipt stands alone: the latest one for an id is that transaction's whole status.
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{Address, Amount, Height, Nonce, TxId, Units};
@@ -202,7 +202,7 @@ pub enum Kind {
 }
 
 /// What is particular to a call.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CallReceipt {
     /// The contract.
     pub contract: Address,
@@ -224,6 +224,51 @@ pub struct CallReceipt {
     pub output: Vec<u8>,
     /// The events, if it succeeded.
     pub events: Vec<Event>,
+    /// The accounts that the contract paid, in order, if it succeeded. They are not listed if they
+    /// are more than 256, nor under rules 1 to 3.
+    pub payees: Option<Vec<Address>>,
+}
+
+/// Set in the byte that says whether a call has started, if a list of payees follows the events.
+/// So the receipts of earlier rules read as they were written.
+const LISTS_PAYEES: u8 = 2;
+
+impl BorshSerialize for CallReceipt {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { contract, method, held, started, payees, .. } = self;
+        let form = u8::from(started.is_some()) | payees.as_ref().map_or(0, |_| LISTS_PAYEES);
+        (contract, method, held, form).serialize(out)?;
+        started.iter().try_for_each(|height| height.serialize(out))?;
+        let Self { steps, used, prepaid, refund, output, events, .. } = self;
+        (steps, used, prepaid, refund, output, events).serialize(out)?;
+        payees.iter().try_for_each(|payees| payees.serialize(out))
+    }
+}
+
+impl BorshDeserialize for CallReceipt {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (contract, method, held, form): (_, _, _, u8) = <_>::deserialize_reader(input)?;
+        if form & !(1 | LISTS_PAYEES) != 0 {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let started = (form & 1 != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        let (steps, used, prepaid, refund, output, events) = <_>::deserialize_reader(input)?;
+        let payees =
+            (form & LISTS_PAYEES != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        Ok(Self {
+            contract,
+            method,
+            held,
+            started,
+            steps,
+            used,
+            prepaid,
+            refund,
+            output,
+            events,
+            payees,
+        })
+    }
 }
 
 /// Something that a contract announced.

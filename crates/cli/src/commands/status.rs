@@ -6,7 +6,7 @@ use marrowgate_client::api::{Level, TransactionInfo};
 use marrowgate_types::TxId;
 
 use crate::Global;
-use crate::send::{Note, connect_to_show};
+use crate::send::{Note, connect_to_show, showing_stale};
 use crate::show::{self, Fields};
 
 /// More confirmed blocks than this above the final one mean that finality has stalled.
@@ -22,7 +22,8 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let client = connect_to_show(global).await?;
     let Some(id) = args.id else { return chain(&client, global).await };
-    let info = look_up(&client, id).await?;
+    // A node that is current may still be unable to tell whether the transaction is final.
+    let info = look_up(&showing_stale(global, &client), id).await?;
     // The command of any other note has failed, and a loop may be about to run it again.
     if info.status.has_ended()
         && info.failure.is_none()

@@ -38,10 +38,13 @@ pub(crate) async fn connect_to_show(global: &Global) -> anyhow::Result<Client> {
     if !status.stale || status.r#final.is_none() {
         return Ok(client);
     }
-    Ok(global
-        .may_be_stale
-        .get_or_init(|| client.allow_marked_stale().with_patience(STALE_PATIENCE))
-        .clone())
+    Ok(showing_stale(global, &client))
+}
+
+/// `client`, but it takes answers that are marked as stale, and [`Global::print`] then says so.
+pub(crate) fn showing_stale(global: &Global, client: &Client) -> Client {
+    let marked = || client.allow_marked_stale().with_patience(STALE_PATIENCE);
+    global.may_be_stale.get_or_init(marked).clone()
 }
 
 async fn greet(global: &Global, timeout: Option<Duration>) -> anyhow::Result<(Client, Status)> {

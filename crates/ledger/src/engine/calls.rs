@@ -185,7 +185,12 @@ impl Block {
         }
         accounts.credit(call.contract, call.value)?;
         accounts.debit(call.contract, effects.paid)?;
-        accounts.credit_all(effects.credits.merged())?;
+        let credits = effects.credits.merged();
+        accounts.credit_all(credits)?;
+        // Only a call that has more payees than that gets a layer, so no cut changes the receipt.
+        let are_few = effects.layer.is_none() && credits.len() <= MAX_DIRECT_CREDITS;
+        let payees = (are_few && self.world.rulebook.lists_payees)
+            .then(|| credits.iter().map(|&(to, _)| to).collect());
         if let Some(layer) = effects.layer {
             accounts.layers.end(layer, Stage::Published)?;
         }
@@ -193,6 +198,7 @@ impl Block {
             &mut self.settle(call, entry, Status::Succeeded, progress)?.kind
         {
             (details.output, details.events) = (effects.output, effects.events);
+            details.payees = payees;
         }
         Ok(())
     }

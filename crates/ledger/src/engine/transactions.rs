@@ -158,6 +158,7 @@ impl Block {
                 refund: Amount::ZERO,
                 output: Vec::new(),
                 events: Vec::new(),
+                payees: None,
             })),
             &Action::Cancel { nonce } => Kind::Cancel { nonce, ended: None },
             &Action::TopUp { nonce, .. } => Kind::TopUp { nonce },

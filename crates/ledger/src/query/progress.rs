@@ -36,6 +36,8 @@ pub struct Computation {
     pub max_units: Units,
     /// What it pays for each unit beside the unit price.
     pub tip: Amount,
+    /// Whether it goes first by its contract's reservation.
+    pub is_reserved: bool,
     /// The payments that it has staged.
     pub staged_credits: u64,
     /// The hash of its frozen state.
@@ -77,10 +79,11 @@ pub struct OpenCall {
 impl State {
     /// The live computations, in the order in which they get spare units.
     pub fn computations(&self) -> Result<Vec<Computation>> {
-        let mut lines = self.world().lines;
+        let mut world = self.world();
         let describe = |(live, blocks_left): (&Live, u64)| {
             let Live { call, progress, last_step, transfers, frozen, .. } = live.clone();
             Ok(Computation {
+                is_reserved: world.is_reserved(&call)?,
                 id: call.id,
                 sender: call.sender,
                 nonce: call.nonce,
@@ -95,7 +98,7 @@ impl State {
                 staged_credits: transfers,
                 frozen: frozen.root(),
                 memory_bytes: frozen_memory_bytes(&frozen)?,
-                waiting: lines.length(call.contract)?,
+                waiting: world.lines.length(call.contract)?,
                 blocks_left,
             })
         };

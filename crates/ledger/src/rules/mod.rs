@@ -46,6 +46,8 @@ pub(crate) struct Rulebook {
     /// Whether the calls that leave their lines in the first block after a halt see that block's time.
     /// Otherwise they see the time at which the halt began.
     pub(crate) shows_the_end_of_a_halt: bool,
+    /// Whether the receipt of a call lists the accounts that it paid.
+    pub(crate) lists_payees: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -62,6 +64,7 @@ const FIRST: Rulebook = Rulebook {
     refuses_repeated_sections: false,
     charges_large_losers: false,
     shows_the_end_of_a_halt: false,
+    lists_payees: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -87,6 +90,7 @@ const FOURTH: Rulebook = Rulebook {
     rules: Rules::FOURTH,
     charges_large_losers: true,
     shows_the_end_of_a_halt: true,
+    lists_payees: true,
     ..THIRD
 };
 

@@ -185,6 +185,7 @@ impl Prepaid {
             refund: if open { Amount::ZERO } else { self.cost(genesis, self.max_units - used) },
             output: Vec::new(),
             events: Vec::new(),
+            payees: None,
         }));
         let &Self { id, sender, nonce, .. } = self;
         Receipt { id, sender, nonce, entry, status, units: self.entry_units + used, fee, kind }

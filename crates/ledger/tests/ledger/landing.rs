@@ -2,7 +2,7 @@
 
 use marrowgate_ledger::sandbox::{FEE_ACCOUNT, Sandbox};
 use marrowgate_ledger::{Cause, Receipt, Status, Trap};
-use marrowgate_types::{Action, Address, Amount, Call, Params, Units};
+use marrowgate_types::{Action, Address, Amount, Call, Params, Units, encode};
 
 use crate::puppet::*;
 
@@ -32,6 +32,18 @@ fn no_member_sees_a_payout_before_its_last_block_and_all_do_after() {
     }
     assert!((0..20_000).all(|index| chain.balance(member(index)) == Amount(7)));
     assert_eq!(chain.balance(contract), Amount(860_000));
+}
+
+#[test]
+fn a_receipt_lists_up_to_256_payees_and_keeps_them_in_its_encoding() {
+    let (mut chain, contract) = one_puppet(1_000_000);
+    for count in [0, 1, 256, 257, 3_000] {
+        let receipt = chain.call(alice(), script().pay_many(count, 7).on(contract));
+        let mut paid = Vec::from_iter((0..count).map(member));
+        paid.sort();
+        assert_eq!(receipt.call().unwrap().payees, (count <= 256).then_some(paid));
+        assert_eq!(borsh::from_slice::<Receipt>(&encode(&receipt)).unwrap(), receipt);
+    }
 }
 
 #[test]

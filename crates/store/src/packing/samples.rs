@@ -77,6 +77,9 @@ pub fn varied(picks: &[(u8, u64, u128)]) -> LoggedBlock {
                 refund: Amount::ZERO,
                 output: vec![form],
                 events: Vec::new(),
+                payees: number
+                    .is_multiple_of(3)
+                    .then(|| vec![address(number); amount as usize % 3]),
             }));
         }
         match form / 32 {

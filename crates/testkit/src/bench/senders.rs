@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use marrowgate_client::Client;
 use marrowgate_client::api::Event;
+use marrowgate_client::api::Level;
 use marrowgate_types::Height;
 use tokio::time::sleep;
 
@@ -55,7 +56,7 @@ impl Senders {
 /// Asks for a status, as `Client::send` does when it hears of a block. One stands for all senders'.
 async fn look(run: Arc<Run>, senders: usize, height: Height) {
     let id = run.record.lock().last_sent[senders];
-    while run.senders[senders].client.transaction(id).await.is_err() {
+    while run.senders[senders].client.at(Level::Confirmed).transaction(id).await.is_err() {
         if run.load_over.run_until_cancelled(sleep(RETRY_PAUSE)).await.is_none() {
             break;
         }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use marrowgate_client::api::Event;
-use marrowgate_types::{Height, Transaction};
+use marrowgate_types::{Address, Hash, Height, Transaction, TxId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::harness::{FINAL, call, http_client, pay, plan, user};
-use crate::support::Network;
+use crate::support::{Network, block_on};
 
 async fn send(net: &Network, request: &str) -> TcpStream {
     let mut stream =
@@ -110,6 +110,45 @@ async fn a_stream_for_some_addresses_lists_their_outcomes_and_no_others() {
     expected.sort();
     listed.sort();
     assert_eq!(listed, expected);
+}
+
+#[test]
+fn a_stream_for_an_address_lists_what_contracts_pay_it() {
+    let net = Network::start(&plan(1, 0));
+    let (member, stranger) = (user(1).address(), user(2).address());
+    let run = |words: String| net.json(&words)["id"].as_str().unwrap().parse::<TxId>().unwrap();
+    let [small, large] = [1, 300].map(|count| {
+        let others = (1..count).map(|it| (it, Address(Hash::of(&u32::to_le_bytes(it)).0)));
+        let rows = others.chain([(0, member)]).map(|(id, address)| format!("m{id},{address},1\n"));
+        let sheet = format!("member,address,shares\n{}", rows.collect::<String>());
+        std::fs::write(net.dir.path().join("sheet.csv"), sheet).unwrap();
+        let fund = net.json("treasury create sheet.csv")["treasury"].as_str().unwrap().to_owned();
+        run(format!("transfer {fund} 600"));
+        fund
+    });
+    let paid = [
+        run(format!("treasury withdraw {small} {member} 5")),
+        run(format!("treasury dividend {small} 5 --id q1")),
+        run(format!("treasury dividend {large} 300 --id q1")),
+    ];
+    let last = net.heights(0).1;
+    let listed = |address| {
+        block_on(async {
+            let (mut events, mut ids) = (net.client(0).events_of(&[address], Height::ZERO), vec![]);
+            loop {
+                match events.next().await.unwrap() {
+                    Event::Outcomes(piece) => ids.extend(piece.outcomes.iter().map(|it| it.id)),
+                    Event::Final(block) if block.height == last => return ids,
+                    _ => {}
+                }
+            }
+        })
+    };
+    assert_eq!(listed(member), paid);
+    // No receipt says whom so large a payout paid.
+    assert_eq!(listed(stranger), paid[2..]);
+    let for_fees = listed(net.devnet.genesis().fee_account);
+    assert!(paid.iter().all(|id| for_fees.contains(id)));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! The HTTP API, the Rust client and the commands, against real nodes.
 
+mod alerts;
 mod client;
 mod commands;
 mod crowds;

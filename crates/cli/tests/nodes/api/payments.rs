@@ -241,7 +241,9 @@ fn a_command_whose_standard_error_is_closed_does_its_work() {
         format!("treasury dividend {treasury} 5 --id q1"),
         format!("treasury export {treasury} --id q1"),
     ] {
-        Ran::success(net.command(&words).stderr(std::io::pipe().unwrap().1));
+        let (reader, nobody) = std::io::pipe().unwrap();
+        drop(reader);
+        Ran::success(net.command(&words).stderr(nobody));
     }
     assert_eq!(net.coins(shop), 5);
 }
