@@ -212,7 +212,7 @@ impl<'a> Session<'a> {
                     _ => transaction.body().nonce,
                 };
                 eprintln!(
-                    "to settle it through any node, which stops it unless a block already holds it: \
+                    "to settle it through any node, though a cancel may come too late: \
                      marrowgate cancel --nonce {nonce}"
                 );
                 Err(error.into())
