@@ -41,7 +41,7 @@ net.json("transfer", payee, 1)
 time.sleep(idle + 8)
 say("after a quiet spell:", net.states())
 for i in range(count):
-    net.json("transfer", payee, 1, "--id", f"morning {i}", "--wait", "none", api=net.api(i))
+    net.json("transfer", payee, 1, "--id", f"morning-{i}", "--wait", "none", api=net.api(i))
 began, first, paid = time.time(), net.height(), 0
 while paid < count and time.time() - began < watch:
     time.sleep(2)
