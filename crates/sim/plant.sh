@@ -48,16 +48,16 @@ plant starved-computation P4Pace ledger/src/engine/steps.rs 's/if live.group == 
 plant free-work P6OnePiece ledger/src/engine/steps.rs \
     's/self.end(&live.call, Entry::Updated, progress,/self.end(\&live.call, Entry::Updated, Progress { fuel: live.progress.fuel, ..progress },/'
 plant reused-nonce P7Money ledger/src/engine/transactions.rs '/accounts.use_nonce(sender, nonce)?;/d'
-plant unsynced-inbox Acknowledged replica/src/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
+plant unsynced-inbox Acknowledged replica/src/pool/inbox/journal.rs 's/self.appender.sync()?/self.appender.flush()?/'
 plant unsynced-vote DoubleVote store/src/votes.rs 's/Ok(writer.sync()?)/Ok(writer.flush()?)/'
 plant unsynced-final Served store/src/log/write.rs 's/^        appender.sync()?;$/appender.flush()?;/'
 plant unchecked-steps VotingRules replica/src/chain/execute.rs \
     's/if begun.continuations() != block.continuations/if false/'
 plant stranded-follower Progress replica/src/overlay/feed.rs '/&Message::UpToDate/d'
-plant shut-window Throughput replica/src/mempool/window.rs \
+plant shut-window Throughput replica/src/pool/window.rs \
     's/self.size_bytes.saturating_sub(cut_bytes).max(least_bytes)/if self.latest_ms > 1_000 { 1 } else { & }/; s/self.quickest_ms.min(took_ms), took_ms/self.quickest_ms.min(took_ms), self.latest_ms.max(took_ms)/'
 plant stale-feed Wire replica/src/overlay/feed.rs 's/it.hash() == certificate.block.hash/tree.trunk.confirmed().block == certificate.block/'
-plant skipped-replay Halt replica/src/recovery.rs 's/block, transactions)/block, transactions.skip(1))/'
+plant skipped-replay Halt replica/src/chain/recovery.rs 's/block, transactions)/block, transactions.skip(1))/'
 plant forgotten-vote-lock VotingRules consensus/src/rules.rs \
     's/= proposed.parent.round >= soft_lock.round/= true/'
 plant low-majority Confirmed types/src/committee.rs 's|^    producers / 2 + 1|producers.div_ceil(2)|'

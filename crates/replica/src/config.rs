@@ -9,7 +9,8 @@ use marrowgate_store::trust::{MarkPlace, Start};
 use marrowgate_types::{Epochs, Genesis, Rules, SecretKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Endpoint;
+/// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
+pub type Endpoint = String;
 
 /// Part of the archive's format.
 const SEGMENT_BLOCKS: u64 = 64;

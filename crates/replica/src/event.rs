@@ -2,10 +2,7 @@
 
 use marrowgate_types::{Peer, Transaction};
 
-use crate::{Done, Halt, Job, Message, Pace, Packet, Refusal, Update};
-
-/// Where a node can be dialled, such as `host:port`. Only the driver looks inside.
-pub type Endpoint = String;
+use crate::{Done, Endpoint, Halt, Job, Message, Pace, Packet, Refusal, Update};
 
 /// Something that happened.
 #[derive(Debug)]

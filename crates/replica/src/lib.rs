@@ -20,42 +20,33 @@
 //! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
 //! | `replica` | the state machine that joins them, one file for each of its activities |
 
-mod batches;
-mod catch_up;
 mod chain;
-mod checkpoints;
 mod config;
 mod error;
 mod event;
 mod freshness;
-mod inbox;
 mod io;
 mod job;
 mod limits;
-mod mempool;
-mod message;
 mod overlay;
-mod pace;
 mod peers;
-mod recovery;
+mod pool;
 mod replica;
 mod sample;
 mod stages;
+mod sync;
 #[cfg(test)]
 mod testing;
-mod tree;
-mod verify;
+mod time;
 mod view;
-mod vitals;
 mod vouching;
+mod wire;
 
-pub use config::{Config, Settings};
+pub use config::{Config, Endpoint, Settings};
 pub use error::{BadMessage, Halt, Refusal};
-pub use event::{Action, Endpoint, Event};
-pub use freshness::{AsOf, Moment, Now, Pulse, window_ms};
-pub use inbox::{Pool, has_unreadable_inbox};
+pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
-pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED};
+pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED, window_ms};
 pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Fetch, Holding, Holdings, Incomplete, Item, Lookup, Need,
     Report as HistoryReport, Seal, Supply, complete_copy, has_pieces,
@@ -66,15 +57,16 @@ pub use marrowgate_store::{
     create_producer, trust,
 };
 pub use marrowgate_types::{Allowance, Peer};
-pub use mempool::Exchange;
-pub use message::{Lane, Message, PROTOCOL_VERSION, Packet, Place, Request, Response, Status};
-pub use overlay::Tending;
-pub use pace::{Pace, wide_connections};
+pub use pool::Verifier;
+pub use pool::inbox::{Pool, has_unreadable_inbox};
 pub use replica::Replica;
 pub use stages::{Lap, StageTimes, WaitStage};
-pub use verify::Verifier;
+pub use time::{AsOf, Moment, Now};
 pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
-pub use vitals::{Strain, Vitals};
 pub use vouching::{Duty, Vouchers};
+pub use wire::{
+    Exchange, Lane, Message, PROTOCOL_VERSION, Pace, Packet, Place, Pulse, Request, Response,
+    Status, Strain, Tending, Vitals, wide_connections,
+};

@@ -129,3 +129,8 @@ pub(crate) fn fill<T>(
     }
     taken
 }
+
+/// Knowledge that is older than this is stale.
+pub fn window_ms(params: &Params) -> u64 {
+    params.block_time_ms.saturating_mul(3).max(3_000)
+}

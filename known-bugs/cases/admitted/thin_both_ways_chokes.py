@@ -2,7 +2,7 @@
 
 F25's case narrows only the way up. On a real line the feed brings each call back down, with its batch. The
 follower then takes its upstream for silent or lagging, leaves it, and sends its pool again
-(`notice_new_upstream` in crates/replica/src/mempool/mod.rs), while the new upstream sends its batches again.
+(`notice_new_upstream` in replica/src/pool/mod.rs), while the new upstream sends its batches again.
 Twenty senders offer calls to a locked contract that are 30 s of the link in all, and get three times that.
 
 With --control the way down is wide.

@@ -3,7 +3,7 @@
 Four producers, of which one is down. Producer 2's network drops out for 7 s, which halts the chain, and
 meanwhile it acknowledges a transfer. The sender cancels through producer 0, as the README advises for a halt.
 That is accepted, and is with producer 1 at once. Four seconds later the network is back. Nothing is sent to a
-producer that is quiet (`recipient_links` in crates/replica/src/mempool/mod.rs), so producer 2 lacks the
+producer that is quiet (`recipient_links` in replica/src/pool/mod.rs), so producer 2 lacks the
 cancel. If the turn is its own, it proposes the transfer before the repair reaches it, and the two that hold
 the cancel vote for that block. `woke_ms` in replica/produce.rs guards against this only after a pause of the
 process. It is a race between TCP's retransmissions on the lanes of one link, so it takes several attempts.

@@ -3,7 +3,7 @@
 Four producers and 2 s blocks. A stranger's list of transfers goes into a batch of producer 0. The stranger
 keeps more than a block of cancels pending, and a few of those name transfers of that list. A leader takes no
 batch without all the batches that cancel anything in it, and gives up on its author when one of them does
-not fit (`fill` in crates/replica/src/batches/mod.rs). So blocks hold nothing but cancels, and an honest
+not fit (`fill` in replica/src/chain/batches/mod.rs). So blocks hold nothing but cancels, and an honest
 transfer that producer 0 takes afterwards, in a batch of its own, waits until 16 blocks of patience are over.
 
 With --control the same flood names nothing in that list. --full uses the default size of blocks.

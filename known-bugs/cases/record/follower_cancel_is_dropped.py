@@ -3,7 +3,7 @@
 Four producers and a follower, with 2 s blocks and no fault. Just after a block another key gives each
 producer as many cancels as it takes, of nonces that it never used. A payer sends a transfer through each
 producer, and cancels them through the follower, which holds few cancels and so answers `accepted`. Its
-producer judges forwarded cancels by `would_be_late` (crates/replica/src/inbox/admit.rs) and refuses them,
+producer judges forwarded cancels by `would_be_late` (replica/src/pool/inbox/admit.rs) and refuses them,
 which nobody is told. The follower sends them again only after three blocks.
 
 --full uses the default size of blocks. With --control the other key sends one cancel to each producer.

@@ -4,7 +4,7 @@ Default genesis, four producers, each on an uplink of 4 Mbit/s and with 500 tran
 clients. Producer 0 accepts 40 transfers in the middle of the slot before its own turn, and their cancels
 0.2 s before that turn. A batch over 4 KiB is in flight until it has receipts, and a leader whose links are
 behind holds back all its own batches that are in flight, urgent ones too (`seal_for_block` in
-crates/replica/src/mempool/outbox.rs). The transfers have long since landed, so it proposes them alone.
+replica/src/pool/outbox.rs). The transfers have long since landed, so it proposes them alone.
 
 With --control there are 10 transfers, whose cancels are under 4 KiB.
 """

@@ -3,7 +3,7 @@
 Four producers, two of them down. Producer 0 accepts a transfer, and producer 1 its cancel. Producer 1 is
 stopped cleanly, and hands the cancel to producer 0. That one is restarted, and the other two return. Producer
 0 has the cancel on its disk and in its pool, and yet sends only the transfer: `take_back` in
-crates/replica/src/inbox/mod.rs lets all that is kept stand by, where `consider` excepts cancels (F196).
+replica/src/pool/inbox/mod.rs lets all that is kept stand by, where `consider` excepts cancels (F196).
 
 With --control producer 0 is not restarted.
 """

@@ -1,7 +1,7 @@
 """In a long halt with a trickle of cancels, a producer accepts one that it cannot send, and pays its target.
 
 Twenty producers, ten of them down. Users cancel now and then, so each seal makes a tiny urgent batch. A tiny
-batch counts as 1/4,096 of a block (`fill` in crates/replica/src/batches/mod.rs), so after 12,288 of them
+batch counts as 1/4,096 of a block (`fill` in replica/src/chain/batches/mod.rs), so after 12,288 of them
 `may_send` lets no producer seal another. Admission goes by weight alone (`would_be_late` in inbox/admit.rs),
 and accepts on. A cancel then stays in the outbox of the very leader that proposes its target.
 Short blocks and many producers only make the halt that it takes shorter.

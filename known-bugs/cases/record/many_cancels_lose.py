@@ -4,7 +4,7 @@ same.
 Default genesis, four producers, two of them down. Producer 0 accepts 20,000 transfers, and then 20,000
 cancels for them, which reach producer 1 too. Seconds later the others are back. A cancel weighs far more than
 its target, so not all fit the first block, while the leader takes every target that it holds: `choose` in
-crates/replica/src/batches/mod.rs gives urgent batches an eighth of the block, and never holds a target back.
+replica/src/chain/batches/mod.rs gives urgent batches an eighth of the block, and never holds a target back.
 The cancels past a quarter of a block are not refused either, but silently made ordinary (inbox/admit.rs).
 
 With --control the list has 500 transfers.

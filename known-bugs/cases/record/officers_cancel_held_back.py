@@ -3,7 +3,7 @@
 Default genesis, four producers, each on an uplink of 4 Mbit/s and with 300 transfers a second from its
 clients. An officer of a reserved treasury sends a transfer to producer 0, and its cancel a slot later, 1.1 s
 before the next block. A leader whose receipts are slow leaves out the others' newest batches "but for
-cancels". It knows those by the kind Urgent (`newest_of_others` in crates/replica/src/batches/mod.rs), and an
+cancels". It knows those by the kind Urgent (`newest_of_others` in replica/src/chain/batches/mod.rs), and an
 officer's have the kind Reserved. So the transfer is made, and the cancel comes a block later and fails.
 
 With --control the sender is no officer.

@@ -3,7 +3,7 @@
 Four producers, two of them down. A payer cancels a large run of transfers, half through a producer and half
 through its follower, so the producer holds 3.4 blocks of cancels: under its bound of 4. It is restarted,
 and seals them again, in other batches. The other producer still has the old ones, so it counts over 6 blocks
-for that author, and drops each new batch (`surplus` in crates/replica/src/batches/mod.rs). Another user's
+for that author, and drops each new batch (`surplus` in replica/src/chain/batches/mod.rs). Another user's
 cancels are accepted, stored and sent, and the other producer proposes their targets without them.
 
 With --control the producer is not restarted.

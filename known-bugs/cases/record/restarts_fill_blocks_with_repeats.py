@@ -3,7 +3,7 @@
 Four producers, 2 s blocks. Producer 0 takes as many light calls to a locked contract as it will, which blocks
 park in 30 s. The operator restarts each producer, and waits for it as the guide says. Each stop hands the
 whole pool over, so soon all four send the same calls. Nothing drops from an outbox what a block has since
-held (`sift_outbox` in crates/replica/src/mempool/mod.rs runs only after catching up), so most of the room for
+held (`sift_outbox` in replica/src/pool/mod.rs runs only after catching up), so most of the room for
 waiting calls goes to repeats. A vote that was acknowledged a minute early would be late, as in F190.
 
 --full uses the default size of blocks. With --control nobody is restarted.

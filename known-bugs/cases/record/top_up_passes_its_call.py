@@ -2,7 +2,7 @@
 
 Both go in one list to one node, the call first, while the reserved contract is locked. Both are of the class
 Reserved, but the outbox now gives the call the lane of its locked contract and the top-up another, and sends
-the smaller first (crates/replica/src/mempool/queue.rs). --control runs release 96606b1, which keeps order.
+the smaller first (replica/src/pool/queue.rs). --control runs release 96606b1, which keeps order.
 """
 
 from harness.addresses import decode

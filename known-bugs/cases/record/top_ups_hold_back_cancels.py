@@ -3,7 +3,7 @@
 Sixteen producers, 2 s blocks, no fault. After a block a stranger gives each producer a quarter of a block
 of top-ups, which are heavy and cheap, and name no call. A payer sends a transfer to a producer, and then its
 cancel, which is accepted: that node holds no other. But urgent batches now weigh over three blocks, and the
-node's own over its share, so `may_send` (crates/replica/src/batches/mod.rs) lets it seal no urgent batch.
+node's own over its share, so `may_send` (replica/src/chain/batches/mod.rs) lets it seal no urgent batch.
 The transfer is ordinary, and goes out. `would_be_late` (inbox/admit.rs) counts only the node's cancels.
 
 --full uses the default size of blocks. With --control the stranger sends one top-up to each producer.

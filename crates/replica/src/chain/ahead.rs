@@ -13,7 +13,7 @@ use marrowgate_ledger::{Begun, State};
 use marrowgate_types::{BlockHash, BlockRef, Continuation, MAX_EXTENSIONS, Timestamp, Units};
 
 use super::{Around, Chain, job};
-use crate::tree::{Candidate, Stage};
+use crate::chain::tree::{Candidate, Stage};
 use crate::{Action, Halt, JobKind};
 
 /// How long extensions go on, in percent of a slot.

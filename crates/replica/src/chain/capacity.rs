@@ -8,7 +8,7 @@
 use marrowgate_types::{BlockHash, Params, Units};
 
 use super::{Around, Chain};
-use crate::tree::Stage;
+use crate::chain::tree::Stage;
 
 /// The part of a slot that a block may take, in percent. Votes, the index and the next block's
 /// signatures need the rest.

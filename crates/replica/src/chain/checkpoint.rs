@@ -11,9 +11,9 @@ use marrowgate_store::CheckpointList;
 use marrowgate_types::{Height, Params};
 
 use super::{Around, Chain};
-use crate::checkpoints::Plan;
-use crate::recovery::replay_bytes;
-use crate::tree::Candidate;
+use crate::chain::plan::Plan;
+use crate::chain::recovery::replay_bytes;
+use crate::chain::tree::Candidate;
 use crate::{BlockStore, HeldBatch, JobKind, LoggedBlock, Settings};
 
 /// Finality lags once the confirmed block is more than this far ahead.

@@ -12,7 +12,7 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
 use super::{Around, Chain};
-use crate::tree::{Candidate, Executed, Stage, Stored};
+use crate::chain::tree::{Candidate, Executed, Stage, Stored};
 use crate::{Action, BlockLog, Halt, Job, JobKind, LoggedBlock, Tip};
 
 /// One change to the chain.

@@ -9,8 +9,8 @@ use marrowgate_types::{Block, BlockHash, BlockRef, Height, Units};
 
 use super::ahead::{Ahead, Beginnings, Lagging};
 use super::{Around, Chain, job};
-use crate::recovery::restore;
-use crate::tree::{Candidate, Executed, Stage, Stored, agree};
+use crate::chain::recovery::restore;
+use crate::chain::tree::{Candidate, Executed, Stage, Stored, agree};
 use crate::{Action, Halt, HeldBatch, JobKind};
 
 /// How many blocks may hold batches in memory on their way to the chain. The window is wide while

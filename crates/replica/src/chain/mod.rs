@@ -2,19 +2,26 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
+//! | `tree` | the confirmed chain, and the blocks that may yet join it |
+//! | `batches` | holds batches ahead of their block, and chooses a block's batches |
+//! | `recovery` | starts from a disk |
 //! | `execute` | gathers a candidate's batches, and logs and executes it |
 //! | `ahead` | runs what the parent alone decides, before the slot |
 //! | `capacity` | how heavy a block the producers can run in time |
 //! | `commit` | moves held candidates onto the trunk, and makes blocks final |
-//! | `checkpoint` | writes state to disk, and frees old state |
+//! | `checkpoint`, `plan` | writes state to disk, and frees old state |
 //!
 //! Others add blocks, batches and certificates to the [`Tree`], and the chain does what they make due.
 
 mod ahead;
+pub(crate) mod batches;
 mod capacity;
 mod checkpoint;
 mod commit;
 mod execute;
+mod plan;
+pub(crate) mod recovery;
+pub(crate) mod tree;
 
 use marrowgate_ledger::Ledger;
 use marrowgate_store::CheckpointList;
@@ -25,9 +32,9 @@ use self::capacity::{Capacity, Timed};
 use self::checkpoint::Checkpoints;
 pub(crate) use self::commit::Committed;
 use self::execute::Execution;
-use crate::batches::Batches;
+use crate::chain::batches::Batches;
+use crate::chain::tree::{Tree, Trunk};
 use crate::io::Io;
-use crate::tree::{Tree, Trunk};
 use crate::{Action, BlockLog, Counters, Halt, Job, JobKind, Tip};
 
 pub(crate) struct Chain {

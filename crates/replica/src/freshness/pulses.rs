@@ -2,11 +2,12 @@
 
 use marrowgate_types::{Params, Round};
 
-use super::{AsOf, Dates, Moment, Now, Pulse, Reach, Trail, Witnesses, Word, window_ms};
+use super::{Dates, Trail, Witnesses};
 use crate::io::Io;
 use crate::limits::heartbeat_ms;
 use crate::peers::Peers;
-use crate::{Action, Message, Peer, Place, Update};
+use crate::wire::{Reach, Word};
+use crate::{Action, AsOf, Message, Moment, Now, Peer, Place, Pulse, Update, window_ms};
 
 /// A producer's followers get newer word at most this often, and pass it on at once.
 const FEED_GAP_MS: u64 = 250;

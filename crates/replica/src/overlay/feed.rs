@@ -11,11 +11,11 @@ use std::sync::Arc;
 use marrowgate_types::{Block, BlockHash, Certificate, Params, Phase, Round};
 
 use super::Tending;
+use crate::chain::tree::Tree;
 use crate::io::Io;
 use crate::limits::{MAX_HOLDS, batch_interval_ms, fill};
-use crate::pace::forwarded_bytes_per_s;
 use crate::peers::{Link, Peers};
-use crate::tree::Tree;
+use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Action, Allowance, HeldBatch, Message, PassedOn, Peer, Place, Update};
 
 /// A producer gathers batches for this long, or up to this size. A follower passes them on at once.

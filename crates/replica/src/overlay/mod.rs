@@ -14,10 +14,7 @@ pub(crate) mod places;
 mod search;
 mod watch;
 
-use std::sync::Arc;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Block, Height, Params};
+use marrowgate_types::{Height, Params};
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::feed::Feed;
@@ -27,23 +24,7 @@ pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
-use crate::{Action, Config, Endpoint, Peer, Place, Status};
-
-/// What the two ends of a link in the tree say besides asking for places and granting them.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub enum Tending {
-    /// Down a feed, so often that its end is soon noticed.
-    Beat,
-    /// Ahead of asking to be fed: the first bytes of the hashes of the sender's recent batches.
-    Holds(Vec<u64>),
-    /// A spare that has an upstream asks to be fed, if there is a vacancy.
-    Move,
-    /// Down a feed, after its batches: a block that is being voted on. Nothing proves that, so it is only
-    /// run, to be ready when its certificate comes.
-    Proposed(Arc<Block>),
-    /// Down a feed: where the sender has newly reached nodes that have blocks, as when one has moved.
-    Leads(Vec<Endpoint>),
-}
+use crate::{Action, Config, Peer, Place, Status, Tending};
 
 /// The rest of the node, as far as the tree's parts may see it.
 pub(crate) struct Around<'a> {

@@ -14,7 +14,7 @@ use marrowgate_consensus::Message::Proofs;
 use marrowgate_types::{BlockHash, BlockRef, Certificate, Hash, Height, Phase};
 
 use super::Replica;
-use crate::catch_up::Target;
+use crate::sync::Target;
 use crate::{Halt, Header, JobKind, Message, Peer, Request, Update};
 
 /// How long a producer that has found a conflict still serves its side of it to the others.

@@ -13,9 +13,9 @@ use rand::seq::IndexedRandom;
 
 use super::Replica;
 use super::serve::BLOCKS_PER_REPLY;
-use crate::catch_up::Pipes;
+use crate::chain::tree::Stage;
 use crate::peers::Link;
-use crate::tree::Stage;
+use crate::sync::Pipes;
 use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
 
 /// The most missing blocks that are asked for by hash at once.

@@ -7,9 +7,9 @@ use marrowgate_disk::Disk;
 use marrowgate_types::{BatchHash, BlockRef, Epoch, Height};
 
 use super::Replica;
-use crate::inbox::Inbox;
-use crate::mempool::{Around, Mempool};
-use crate::tree::Stage;
+use crate::chain::tree::Stage;
+use crate::pool::inbox::Inbox;
+use crate::pool::{Around, Mempool};
 use crate::{BlockLog, Config, Halt, HeldBatch, LoggedBlock, Peer};
 
 /// The mempool of a node whose log is confirmed up to `confirmed`.

@@ -51,14 +51,14 @@ use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::flush::Flushes;
 use self::role::Role;
-use crate::batches::Batches;
 use crate::chain::Chain;
-use crate::inbox::Source;
+use crate::chain::batches::Batches;
+use crate::chain::recovery::{Reads, Recovered, recover};
 use crate::limits::heartbeat_ms;
-use crate::mempool::Mempool;
 use crate::overlay::Feed;
 use crate::peers::Peers;
-use crate::recovery::{Reads, Recovered, recover};
+use crate::pool::Mempool;
+use crate::pool::inbox::Source;
 use crate::{
     Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Moment, Now, Peer,
     Pool, Tending, Update, Verifier, View,

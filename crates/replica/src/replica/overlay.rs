@@ -5,9 +5,9 @@ use std::sync::Arc;
 use marrowgate_types::{Block, Height};
 
 use super::{Replica, Role};
+use crate::chain::tree::Tree;
 use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
 use crate::peers::Link;
-use crate::tree::Tree;
 use crate::{Endpoint, Peer, Place};
 
 impl Replica {

@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 
 use super::Replica;
 use super::clocks::Clocks;
+use crate::chain::tree::Tree;
 use crate::limits::blocks_in;
 use crate::stages::Stages;
-use crate::tree::Tree;
 use crate::{Activity, Config, Halt, JobKind, Lane, Message, Packet, Peer, WaitStage};
 
 /// Each proposal that fails on one parent halves the next, down to this many halvings. If blocks

@@ -3,8 +3,9 @@
 use marrowgate_types::Round;
 
 use super::Replica;
+use crate::freshness::Around;
 pub(super) use crate::freshness::Pulses;
-use crate::freshness::{Around, Reach};
+use crate::wire::Reach;
 use crate::{Peer, Pulse};
 
 impl Replica {

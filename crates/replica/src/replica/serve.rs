@@ -14,9 +14,9 @@ use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, Hash, Height};
 
 use super::Replica;
-use crate::catch_up::{Lease, Leases};
 use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
-use crate::pace::chain_bytes_per_s;
+use crate::sync::{Lease, Leases};
+use crate::wire::pace::chain_bytes_per_s;
 use crate::{
     Action, Allowance, BlockLog, BlockStore, Halt, Header, HeldBatch, JobKind, Message, Peer,
     Place, Request, Response,

@@ -8,8 +8,8 @@ use marrowgate_types::{BlockRef, Height};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Replica;
-use crate::catch_up::{Download, Imported, Target};
 use crate::chain::Chain;
+use crate::sync::{Download, Imported, Target};
 use crate::{Branch, JobKind, Peer, Request, Response, Settings, Tip, Update};
 
 /// How often a node asks for a target while it needs one.

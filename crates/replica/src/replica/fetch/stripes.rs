@@ -9,8 +9,8 @@ use marrowgate_types::{BlockHash, Height};
 use rand::seq::SliceRandom;
 
 use super::Replica;
+use crate::chain::tree::Stage;
 use crate::peers::Link;
-use crate::tree::Stage;
 use crate::{Peer, Request};
 
 /// The batches of the last blocks may still be on their way, and the peers' statuses are too old to

@@ -15,33 +15,33 @@ use crate::HeldBatch;
 const MAX_BATCH_BYTES: usize = MAX_TRANSACTION_BYTES + 64;
 
 /// Half a hash. A relay would need a second preimage, and an author gains nothing by a collision.
-pub(super) type Digest = [u8; 16];
+pub(crate) type Digest = [u8; 16];
 
 /// What all the pieces of one cutting say.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) struct Label {
-    pub(super) batch: BatchHash,
-    pub(super) author: ProducerId,
-    pub(super) length: u32,
+pub(crate) struct Label {
+    pub(crate) batch: BatchHash,
+    pub(crate) author: ProducerId,
+    pub(crate) length: u32,
     /// How many pieces restore it.
-    pub(super) needed: u16,
+    pub(crate) needed: u16,
 }
 
 /// One producer's piece of a batch.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = find_root)]
 pub struct Piece {
-    pub(super) label: Label,
+    pub(crate) label: Label,
     /// Who gets it from the author, and passes it to the rest.
-    pub(super) relay: ProducerId,
-    pub(super) bytes: Vec<u8>,
+    pub(crate) relay: ProducerId,
+    pub(crate) bytes: Vec<u8>,
     path: Vec<Digest>,
     #[borsh(skip)]
-    pub(super) root: Digest,
+    pub(crate) root: Digest,
 }
 
 /// Fewer pieces than this could all come from liars, who could then pass a batch off as anyone's.
-pub(super) fn least_needed(producers: usize) -> usize {
+pub(crate) fn least_needed(producers: usize) -> usize {
     producers.div_ceil(3)
 }
 
@@ -62,7 +62,7 @@ impl Label {
 
 impl Piece {
     /// The pieces of `batch`, by producer. `needed` is less than `producers`.
-    pub(super) fn cut(batch: &HeldBatch, needed: usize, producers: usize) -> Vec<Self> {
+    pub(crate) fn cut(batch: &HeldBatch, needed: usize, producers: usize) -> Vec<Self> {
         let (length, author) = (batch.sent().len() as u32, batch.author());
         let label = Label { batch: batch.hash(), author, length, needed: needed as u16 };
         let mut padded = batch.sent().to_vec();
@@ -106,7 +106,7 @@ impl Piece {
     }
 
     /// The batch, from enough well-formed pieces with one label and root, unless its author lied.
-    pub(super) fn join(pieces: &[Arc<Self>], producers: usize) -> Option<Batch> {
+    pub(crate) fn join(pieces: &[Arc<Self>], producers: usize) -> Option<Batch> {
         let label = pieces.first()?.label;
         let needed = usize::from(label.needed);
         let all = pieces.iter().map(|piece| (piece.relay.index(), &piece.bytes[..]));

@@ -18,7 +18,7 @@ use marrowgate_store::{Checkpoint, CheckpointList};
 use marrowgate_store::{Entry, intact};
 use marrowgate_types::{BYTES_PER_UNIT, Block, BlockRef, Height, Params};
 
-use crate::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
+use crate::chain::tree::{Candidate, Stage, Stored, Tree, Trunk, TrunkBlock, agree};
 use crate::{BlockLog, BlockStore, Config, Halt, HeldBatch, Settings, Tip};
 
 /// What a disk held.

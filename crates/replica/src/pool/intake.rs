@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use self::visit::Visit;
 use super::custody::Withheld;
 use super::{Around, Exchange, Mempool};
-use crate::batches::waiting_bytes_per_block;
-use crate::inbox::{Answer, Class, Inbox, Load, Report, Room, Source, Submission, Verdict};
+use crate::chain::batches::waiting_bytes_per_block;
 use crate::io::Io;
 use crate::limits::resend_weight;
+use crate::pool::inbox::{Answer, Class, Inbox, Load, Report, Room, Source, Submission, Verdict};
 use crate::{Action, BlockLog, JobKind, LoggedBlock, Message, Pool, Refusal, Update};
 
 /// The most that may await admission. What arrives beyond it is refused at once.

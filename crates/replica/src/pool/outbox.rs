@@ -15,11 +15,11 @@ use super::Around;
 use super::queue::Queue;
 use super::spreader::{MANY_PRODUCERS, Spreader};
 use super::window::Window;
-use crate::batches::{Batches, waiting_batch_bytes};
-use crate::inbox::{Class, Pending, Room};
+use crate::chain::batches::{Batches, waiting_batch_bytes};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, batch_interval_ms, batch_weight, blocks_in, fill};
-use crate::pace::forwarded_bytes_per_s;
+use crate::pool::inbox::{Class, Pending, Room};
+use crate::wire::pace::forwarded_bytes_per_s;
 use crate::{Allowance, HeldBatch, LoggedBlock, Message, Pool, WaitStage};
 
 /// How long before the slot the last batch is sealed: one trip between distant sites, and its checks.

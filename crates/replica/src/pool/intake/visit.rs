@@ -1,6 +1,6 @@
 //! Having the pool kept by a node that has no place for this follower, and lets it visit.
 
-use crate::mempool::{Around, Mempool};
+use crate::pool::{Around, Mempool};
 use crate::{JobKind, Peer, Place};
 
 #[derive(Default)]

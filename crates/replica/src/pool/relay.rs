@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use marrowgate_types::{Claim, ProducerId};
 
-use super::piece::{Digest, Label, Piece};
 use super::{Around, Exchange, Mempool};
-use crate::pace::chain_bytes_per_s;
+use crate::wire::pace::chain_bytes_per_s;
+use crate::wire::piece::{Digest, Label, Piece};
 use crate::{Allowance, HeldBatch, JobKind, Message, Peer};
 
 /// Pieces that have not made a batch in this time never will.

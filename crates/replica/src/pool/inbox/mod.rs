@@ -32,7 +32,7 @@ use self::journal::{Held, Journal};
 pub use self::pool::Pool;
 use self::pool::Standing;
 pub(crate) use self::pool::{BULKY_BYTES, Class, Load, Pending};
-use crate::batches::waiting_bytes_per_block;
+use crate::chain::batches::waiting_bytes_per_block;
 use crate::limits::{blocks_in, unpaid_weight};
 use crate::{Halt, LogError, LoggedBlock, Peer, Refusal};
 

@@ -17,88 +17,17 @@
 //! [steady](Moment) one.
 
 mod pulses;
-mod time;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Params, Round, Timestamp};
-
 pub(crate) use self::pulses::{Around, Pulses};
-pub use self::time::{Moment, Now};
-use crate::Peer;
+use crate::wire::{Reach, Word};
+use crate::{Moment, Now, Peer, Pulse};
 
 /// The most words of one peer that are kept until their blocks are reached.
 const MAX_UNREACHED: usize = 8;
 /// How far an echo may run ahead because a peer's clock runs faster.
 const DRIFT_MS: u64 = 50;
-
-/// Knowledge that is older than this is stale.
-pub fn window_ms(params: &Params) -> u64 {
-    params.block_time_ms.saturating_mul(3).max(3_000)
-}
-
-/// When a node last knew for certain that it lacked nothing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
-pub enum AsOf {
-    /// Not since it started.
-    #[default]
-    Never,
-    /// Then, by its own steady clock.
-    Time(Moment),
-}
-
-impl AsOf {
-    /// How long ago that is.
-    pub fn age_ms(self, now: Moment) -> Option<u64> {
-        match self {
-            Self::Never => None,
-            Self::Time(time) => Some(now.ms_since(time)),
-        }
-    }
-}
-
-/// The rounds of a confirmed and a final block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reach {
-    pub(crate) confirmed: Round,
-    pub(crate) finalized: Round,
-}
-
-impl Reach {
-    fn covers(self, other: Self) -> bool {
-        self.confirmed >= other.confirmed && self.finalized >= other.finalized
-    }
-}
-
-/// As far as the sender knows, the chain had come no further than `reach`, `age_ms` ago.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Word {
-    pub(crate) reach: Reach,
-    pub(crate) age_ms: u64,
-    /// No block of a later round was final, that long ago.
-    pub(crate) finality: Option<(Round, u64)>,
-}
-
-/// What two linked nodes exchange to date their knowledge.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Pulse {
-    /// The sender's clocks.
-    wall: Timestamp,
-    stamp: Moment,
-    /// The receiver's last stamp, plus no more than the time that has passed since it arrived.
-    echo: Option<Moment>,
-    word: Option<Word>,
-    /// Whether the sender holds the chain's time to be in doubt.
-    pub(crate) doubts_time: bool,
-}
-
-impl Pulse {
-    /// The sender's wall clock, and the round trip, if the pulse arrives `now`.
-    pub(crate) fn clock(&self, now: Moment) -> Option<(Timestamp, u64)> {
-        Some((self.wall, now.0.abs_diff(self.echo?.0)))
-    }
-}
 
 /// Dated claims of how far the chain had come, oldest first.
 #[derive(Debug, Default)]
@@ -205,6 +134,8 @@ impl Witnesses {
 
 #[cfg(test)]
 mod tests {
+    use marrowgate_types::{Round, Timestamp};
+
     use marrowgate_types::ProducerId;
 
     use super::*;

@@ -8,7 +8,7 @@
 use marrowgate_ledger::check_chain;
 use marrowgate_types::{Block, Certificate, Claim, Epoch, Phase, SharedEpochs, Transaction};
 
-use crate::batches::{CANCEL_KINDS, Checked};
+use crate::chain::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
     MAX_REFERRALS, MAX_VOUCHED, batch_weight,

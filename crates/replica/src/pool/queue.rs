@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use marrowgate_types::{Address, Transaction, Units};
 
-use crate::inbox::{Class, Pending};
+use crate::pool::inbox::{Class, Pending};
 
 type Lane = Option<Address>;
 

@@ -2,23 +2,25 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
+//! | `verify` | the checks that need no state, which other threads make first |
+//! | `inbox` | admits transactions, and keeps them on disk until a confirmed block holds them |
 //! | `intake` | hands what arrives to the inbox, whose jobs judge and store it |
 //! | `outbox` | queues what is admitted, and seals or forwards it |
 //! | `window`, `receipts` | how much may be on its way, and word of what has arrived |
-//! | `spreader`, `piece`, `relay` | take a batch to the other producers, whole or in pieces |
+//! | `spreader`, `relay` | take a batch to the other producers, whole or in pieces |
 //! | `custody` | finds a second node to hold what must not depend on this one |
-//! | `wire` | the messages between mempools |
+//! | `flush` | keeps a leader from proposing a transaction whose cancel has yet to reach it |
 
 mod custody;
+pub(crate) mod inbox;
 mod intake;
 mod outbox;
-mod piece;
 mod queue;
 mod receipts;
 mod relay;
 mod spreader;
+mod verify;
 mod window;
-mod wire;
 
 use marrowgate_store::segments::Location;
 use marrowgate_types::{BatchHash, BatchKind, Params, Transaction};
@@ -29,15 +31,15 @@ use self::outbox::Outbox;
 use self::receipts::{Receipts, stands_for};
 use self::relay::Relay;
 use self::spreader::SMALL_BYTES;
+pub use self::verify::Verifier;
 use self::window::Name;
-pub use self::wire::Exchange;
-use crate::batches::Batches;
-use crate::inbox::{BULKY_BYTES, Inbox, Load, Source};
+use crate::chain::batches::Batches;
+use crate::chain::tree::Trunk;
 use crate::io::Io;
 use crate::limits::{blocks_in, relayed_cancel_blocks_left};
 use crate::peers::{Link, Peers};
-use crate::tree::Trunk;
-use crate::{Action, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool, Verifier};
+use crate::pool::inbox::{BULKY_BYTES, Inbox, Load, Source};
+use crate::{Action, Exchange, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
 
 /// The most receipts that are kept from followers. An honest one has far fewer flights.
 const MAX_WITHHELD: usize = 8_192;

@@ -19,9 +19,9 @@ use marrowgate_types::{Hash, Transaction, TxId, encode};
 
 use super::window::{Name, Window};
 use super::{Around, Exchange};
-use crate::inbox::{Pending, Verdict};
 use crate::io::Io;
 use crate::limits::{FORWARD_BYTES, fill};
+use crate::pool::inbox::{Pending, Verdict};
 use crate::{Action, Message, Peer, Pool, Refusal};
 
 /// The next node is asked when one has been silent for this long. Its answer still counts.

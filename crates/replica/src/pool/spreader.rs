@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use marrowgate_types::BatchHash;
 
-use super::piece::{Piece, least_needed};
 use super::window::Window;
 use super::{Around, Exchange};
 use crate::io::Io;
 use crate::limits::{batch_interval_ms, blocks_in};
+use crate::wire::piece::{Piece, least_needed};
 use crate::{HeldBatch, Message, Peer};
 
 /// A whole batch up to this size gets no receipts, which would cost nearly as much as it does.
