@@ -2,9 +2,16 @@
 
 mod program;
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use marrowgate_testkit::devnet::{Devnet, Plan};
+use marrowgate_types::Params;
 use serde_json::Value;
 
-use crate::program::{Ran, command};
+use crate::program::{PROGRAM, Ran, command};
 
 /// Runs `marrowgate --json` with `words`, and returns its report and what it said on the way.
 fn run(words: &str) -> (Value, String) {
@@ -72,6 +79,69 @@ fn a_sender_gives_up_only_on_what_no_node_can_hold() {
     let report = Ran::success(&mut command(dir.path(), "bench full.toml --json")).json();
     assert_eq!(report["violations"], 0);
     assert!(report["refused_as_full"].as_u64().unwrap() > 0);
+}
+
+/// Runs the bench on a scenario with this text.
+fn run_scenario(scenario: &str) -> Ran {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    Ran::of(&mut command(dir.path(), "bench scenario.toml --json"))
+}
+
+#[test]
+fn all_that_falls_due_in_an_overload_is_sent_and_checked() {
+    // A block holds about 1,400 transfers, and the surge offers three times that.
+    let ran = run_scenario(
+        "seed = 1\nduration = '4s'\nsurges = [{ at = '1s', for = '2s', rate = 20_000 }]\n\
+         network = { producers = 1, block_time = '200ms', set = ['ordinary_units=70000'] }\n\
+         load = { rate = 1_000, accounts = 100, senders = 100, request_size = 50 }",
+    );
+    assert!(ran.succeeded, "{}", ran.err);
+    let report = ran.json();
+    assert!((43_000..45_000).contains(&report["transactions"].as_u64().unwrap()), "{report}");
+    assert!(report["max_ms"].as_u64().unwrap() > 2_000, "{report}");
+}
+
+/// Gives the bench a node that stops a second into the load, and goes on after `stall` if ever.
+fn run_through(stall: Option<Duration>, duration: &str) -> (bool, Value) {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan::new(1, 0, Params { block_time_ms: 200, ..Params::default() });
+
+    let devnet = Devnet::launch(PROGRAM.as_ref(), &dir.path().join("net"), &plan).unwrap();
+    let scenario = format!(
+        "seed = 1\nduration = '{duration}'\npatience = '5s'\nnetwork = {{ producers = 1 }}\n\
+         load = {{ rate = 100, accounts = 100, senders = 100 }}"
+    );
+    std::fs::write(dir.path().join("stall.toml"), scenario).unwrap();
+    let node = devnet.node(0);
+    let words = format!("bench stall.toml --json --key net/key.json --api {}", node.api());
+    let mut bench = command(dir.path(), &words);
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut story = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(story.any(|line| line.unwrap().contains("load begins")));
+    sleep(Duration::from_secs(1));
+    node.pause().unwrap();
+    if let Some(stall) = stall {
+        sleep(stall);
+        node.resume().unwrap();
+    }
+    let ended = bench.wait_with_output().unwrap();
+    (ended.status.success(), serde_json::from_slice(&ended.stdout).unwrap())
+}
+
+#[test]
+fn a_stall_within_the_load_is_outlasted_however_long_it_is() {
+    let (succeeded, report) = run_through(Some(Duration::from_secs(8)), "10s");
+    assert!(succeeded, "{report}");
+    assert!(report["longest_block_gap_ms"].as_u64().unwrap() > 7_000, "{report}");
+}
+
+#[test]
+fn a_stall_that_never_ends_is_a_violation_in_a_report() {
+    let (succeeded, report) = run_through(None, "2s");
+    assert!(!succeeded);
+    let first = report["violation_examples"][0].as_str().unwrap();
+    assert!(first.contains("transactions never ended"), "{report}");
 }
 
 #[test]

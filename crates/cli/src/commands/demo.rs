@@ -49,9 +49,11 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let scenario = Scenario {
         seed: 1,
         duration: None,
+        patience: Scenario::usual_patience(),
         start_at_s: None,
         network,
         load,
+        surges: Vec::new(),
         payout: Some(Payout {
             beside_full_heaps: false,
             at: at(Moment::Start),

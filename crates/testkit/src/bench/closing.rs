@@ -11,11 +11,14 @@ use super::run::{RETRY_PAUSE, Run};
 
 /// How long nothing may change before what is still missing counts as lost.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// So many blocks must also have become final without it: a chain that stands still has lost nothing.
+const IDLE_BLOCKS: u32 = 10;
 
 /// Waits for every transaction in flight. Returns how many vanished with a disk that was destroyed.
 pub(super) async fn drain(run: &Run) -> u64 {
     let excused = |node| run.loses_disk(node) && !run.scenario.load.resend;
-    let (mut left, mut since) = (usize::MAX, Instant::now());
+    let now = || (Instant::now(), *run.entered.borrow());
+    let (mut left, mut since) = (usize::MAX, now());
     loop {
         let (count, all_excused) = {
             let record = run.record.lock();
@@ -27,10 +30,11 @@ pub(super) async fn drain(run: &Run) -> u64 {
             )
         };
         if count != left {
-            (left, since) = (count, Instant::now());
+            (left, since) = (count, now());
         }
-        let patience = if all_excused { 10 * run.block_time() } else { PATIENCE };
-        if count == 0 || since.elapsed() > patience {
+        let patience = if all_excused { IDLE_BLOCKS * run.block_time() } else { PATIENCE };
+        let blocks = run.entered.borrow().0 - since.1.0;
+        if count == 0 || since.0.elapsed() > patience && blocks >= IDLE_BLOCKS.into() {
             break;
         }
         sleep(RETRY_PAUSE).await;
@@ -91,16 +95,24 @@ pub(super) async fn check_counter(run: &Run, height: Height, contract: Address, 
 }
 
 /// Waits for every node that is not lost for good to announce `height` or a later block, which
-/// compares their roots.
+/// compares their roots. It waits for as long as the node is catching up.
 pub(super) async fn check_nodes(run: &Run, height: Height) {
-    let started = Instant::now();
+    let mut since = Instant::now();
     for node in (0..run.nodes.len()).filter(|&node| !run.roster.is_doomed(node)) {
-        let agreed = || {
-            run.record.lock().finals.range(height..).any(|(_, seen)| seen.announced[node].is_some())
+        let highest = || {
+            let record = run.record.lock();
+            let found = record.finals.iter().rfind(|(_, seen)| seen.announced[node].is_some());
+            found.map(|(&height, _)| height)
         };
-        while !agreed() && started.elapsed() < PATIENCE {
+        let mut reached = highest();
+        while reached < Some(height) && since.elapsed() < PATIENCE {
             sleep(RETRY_PAUSE).await;
+            if std::mem::replace(&mut reached, highest()) < reached {
+                since = Instant::now();
+            }
         }
-        run.expect(agreed(), || format!("P1: node {node} does not reach final height {height}"));
+        run.expect(reached >= Some(height), || {
+            format!("P1: node {node} does not reach final height {height}")
+        });
     }
 }

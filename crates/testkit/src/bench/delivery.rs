@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use marrowgate_client::api::{ErrorCode, Outcome, Verdict};
 use marrowgate_client::{Error, Refusal};
 use marrowgate_types::{Action, Amount, Height, Nonce, Transaction};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use super::record::{Effect, Ms, Progress};
@@ -17,6 +17,11 @@ use super::senders::Senders;
 
 /// How often a sender that resends looks whether it still has anything to watch.
 const WATCH_PAUSE: Duration = Duration::from_secs(3);
+/// A sender who keeps hearing "full" doubles its pause up to this, or further if the node says so.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// While this many transactions are unacknowledged, the next are held back unsigned. That bounds the
+/// bench's memory and retries in an overload. Their waits still count from when they were due.
+pub(super) const MAX_BACKLOG: usize = 250_000;
 
 pub(super) struct Outgoing {
     pub(super) due: Ms,
@@ -24,8 +29,9 @@ pub(super) struct Outgoing {
     pub(super) effect: Effect,
 }
 
-/// Enters `request` in the record and sends it in the background.
-pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
+/// Enters `request` in the record and sends it in the background. It keeps its `room` in the backlog
+/// until a node has all of it. The operator's requests need none, and are never given up.
+pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>, room: Option<OwnedSemaphorePermit>) {
     let senders = run.next_senders();
     let mut record = run.record.lock();
     let lag = request.last().map_or(0, |last| run.now().saturating_sub(last.due));
@@ -35,8 +41,19 @@ pub(super) fn deliver(run: &Arc<Run>, request: Vec<Outgoing>) {
         record.send(transaction.id(), due, senders, effect);
         transactions.push(transaction);
     }
-    let delivery = Delivery { run: run.clone(), senders, node: 0, in_doubt: false };
-    tokio::spawn(delivery.finish(transactions));
+    let insists = run.scenario.load.retry_when_full || room.is_none();
+    let delivery = Delivery {
+        run: run.clone(),
+        senders,
+        node: 0,
+        in_doubt: false,
+        insists,
+        pause_if_full: RETRY_PAUSE,
+    };
+    tokio::spawn(async move {
+        delivery.finish(transactions).await;
+        drop(room);
+    });
 }
 
 #[derive(Clone)]
@@ -48,6 +65,9 @@ struct Delivery {
     /// Whether some node may hold what another refuses. Then a sender cannot give up, since the
     /// transaction may still take effect.
     in_doubt: bool,
+    /// Whether it tries again at a node that is full.
+    insists: bool,
+    pause_if_full: Duration,
 }
 
 impl Delivery {
@@ -76,7 +96,8 @@ impl Delivery {
         &mut self,
         sent: Vec<Transaction>,
     ) -> (Vec<Transaction>, Vec<Transaction>, Duration) {
-        let Senders { client, nodes } = &self.run.senders[self.senders];
+        let Senders { client, nodes, requests } = &self.run.senders[self.senders];
+        let _open = requests.acquire().await;
         self.node = client.node();
         let (verdicts, left_a_node) = client.try_submit_noting_moves(&sent).await;
         self.in_doubt |= left_a_node;
@@ -89,6 +110,10 @@ impl Delivery {
             }
         };
         let (mut acknowledged, mut again, mut pause) = (Vec::new(), Vec::new(), Duration::ZERO);
+        // Senders who were refused together must not all come back together.
+        let spread = sent.first().map_or(0, |first| u32::from(first.id().0[0]));
+        let backed_off = self.pause_if_full * (256 + spread) / 512;
+        self.pause_if_full = LONGEST_PAUSE.min(2 * self.pause_if_full);
         let mut record = self.run.record.lock();
         for (transaction, verdict) in sent.into_iter().zip(verdicts) {
             let id = transaction.id();
@@ -106,9 +131,10 @@ impl Delivery {
             self.in_doubt |= Refusal::of(Some(&problem)) == Refusal::InDoubt;
             pause = pause.max(RETRY_PAUSE);
             match problem.code {
-                ErrorCode::Busy if self.run.scenario.load.retry_when_full || self.in_doubt => {
+                ErrorCode::Busy if self.insists || self.in_doubt => {
                     record.refused_as_full += 1;
-                    pause = pause.max(Duration::from_millis(problem.retry_after_ms.unwrap_or(0)));
+                    let asked = Duration::from_millis(problem.retry_after_ms.unwrap_or(0));
+                    pause = pause.max(asked).max(backed_off);
                     again.push(transaction);
                 }
                 ErrorCode::Busy => {
@@ -159,7 +185,7 @@ impl Operation {
         let nonce = transaction.body().nonce;
         let (sender, progress) = watch::channel(Progress::default());
         let effect = Effect::Operation { progress: sender, pays };
-        deliver(run, vec![Outgoing { due: run.now(), transaction, effect }]);
+        deliver(run, vec![Outgoing { due: run.now(), transaction, effect }], None);
         Self { nonce, progress }
     }
 

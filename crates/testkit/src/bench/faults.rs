@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::Serialize;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
@@ -13,8 +13,6 @@ use super::scenario::{Fault, Harm};
 use crate::devnet::{CrashPoint, Devnet, DevnetError, Node};
 use marrowgate_types::Epochs;
 
-/// How long a node may take to reach a crash point, or to come back.
-const PATIENCE: Duration = Duration::from_secs(300);
 /// The leader is killed this long before its slot, too late for the others to skip it.
 const BEFORE_SLOT: Duration = Duration::from_millis(5);
 
@@ -67,9 +65,9 @@ pub(super) async fn inflict(
                 (0..run.nodes.len()).filter(|node| !nodes.contains(node)).collect();
             devnet.partition(&[&nodes, &others]);
         }
-        Harm::CrashInStep => crash(devnet, &nodes, CrashPoint::InStep).await?,
-        Harm::CrashBeforeWrite => crash(devnet, &nodes, CrashPoint::BeforeWrite).await?,
-        Harm::CrashBeforeVote => crash(devnet, &nodes, CrashPoint::BeforeVote).await?,
+        Harm::CrashInStep => crash(run, devnet, &nodes, CrashPoint::InStep).await?,
+        Harm::CrashBeforeWrite => crash(run, devnet, &nodes, CrashPoint::BeforeWrite).await?,
+        Harm::CrashBeforeVote => crash(run, devnet, &nodes, CrashPoint::BeforeVote).await?,
     }
     run.say(format!("Fault: {action:?} on nodes {nodes:?}, for {:?}.", fault.length));
     let began = run.now();
@@ -85,12 +83,16 @@ pub(super) async fn inflict(
         Harm::Partition => devnet.heal(),
         _ => each(&Node::start)?,
     }
-    let over = Instant::now();
-    timeout(PATIENCE, back_in_service(run, &nodes)).await.with_context(|| {
-        format!("after {action:?}, nodes {nodes:?} were not back in service within {PATIENCE:?}")
-    })?;
+    let (over, patience) = (Instant::now(), run.scenario.patience);
+    let is_back = timeout(patience, back_in_service(run, &nodes)).await.is_ok();
     let back_in_service_s = over.elapsed().as_millis() as f64 / 1_000.0;
-    run.say(format!("Nodes {nodes:?} are back in service after {back_in_service_s} s."));
+    if is_back {
+        run.say(format!("Nodes {nodes:?} are back in service after {back_in_service_s} s."));
+    } else {
+        run.violation(format!(
+            "after {action:?}, nodes {nodes:?} were not back in service within {patience:?}"
+        ));
+    }
     Ok(Some(FaultFigures {
         action,
         nodes,
@@ -129,11 +131,16 @@ async fn next_leader(run: &Run) -> usize {
     (block.producer.index() + 1) % run.genesis.producers.len()
 }
 
-async fn crash(devnet: &Devnet, nodes: &[usize], point: CrashPoint) -> anyhow::Result<()> {
+async fn crash(
+    run: &Run,
+    devnet: &Devnet,
+    nodes: &[usize],
+    point: CrashPoint,
+) -> anyhow::Result<()> {
     for node in nodes.iter().map(|&node| devnet.node(node)) {
         block_in_place(|| node.kill().and_then(|()| node.start_to_crash(point)))?;
         let started = Instant::now();
-        while node.exit_status().is_none() && started.elapsed() < PATIENCE {
+        while node.exit_status().is_none() && started.elapsed() < run.scenario.patience {
             sleep(RETRY_PAUSE).await;
         }
         ensure!(node.crashed_as_told(), "a node did not crash at {point:?}:\n{}", node.log());

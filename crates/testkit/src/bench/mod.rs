@@ -30,10 +30,11 @@ mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use marrowgate_client::{Client, Signer};
 use marrowgate_node::{now, raise_open_file_limit};
 use marrowgate_types::{Height, Timestamp};
+use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -47,7 +48,7 @@ pub use self::report::{Report, Waits};
 use self::roster::Roster;
 use self::run::Run;
 pub use self::scenario::{
-    Computations, Fault, Harm, Load, Loss, Moment, Network, Payout, Scenario, Waiting, When,
+    Computations, Fault, Harm, Load, Loss, Moment, Network, Payout, Scenario, Surge, Waiting, When,
 };
 use self::senders::Senders;
 use self::setup::Setup;
@@ -73,8 +74,8 @@ pub enum News {
     },
 }
 
-/// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report;
-/// an error means that the run could not be completed.
+/// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report,
+/// and so is a chain that stands still. An error means that the run could not be carried out.
 pub async fn run(
     scenario: Scenario,
     target: Target<'_>,
@@ -118,6 +119,9 @@ pub async fn run(
         announced: tokio::sync::watch::Sender::new((height, 0)),
         entered: tokio::sync::watch::Sender::new(height),
         load_over: Default::default(),
+        load_length: Default::default(),
+        backlog: Arc::new(Semaphore::new(delivery::MAX_BACKLOG)),
+        last_trouble: Default::default(),
         turn: Default::default(),
         senders_turn: Default::default(),
         senders,
@@ -132,6 +136,6 @@ pub async fn run(
     let _listeners = watch::start(&run, streams);
     tokio::select! {
         report = script::play(&run, client, &stage, devnet.as_ref()) => report,
-        what = watch::stalled(&run) => bail!(what),
+        what = watch::stalled(&run) => Ok(script::cut_short(&run, what)),
     }
 }

@@ -13,9 +13,9 @@ use super::book;
 use super::population::Account;
 use super::run::{REQUEST_TIMEOUT, Run};
 
-/// Reads at the scenario's rate, by turns at confirmed and at final. It runs until it is dropped.
-pub(super) async fn read(run: Arc<Run>) {
-    let Some(pause) = Duration::from_secs(1).checked_div(run.scenario.load.reads) else { return };
+/// Reads at `rate` a second, by turns at confirmed and at final. It runs until it is dropped.
+pub(super) async fn read(run: Arc<Run>, rate: u32) {
+    let Some(pause) = Duration::from_secs(1).checked_div(rate) else { return };
     let mut ticks = interval(pause);
     let watched = book::watched(run.population.len());
     for level in [Level::Confirmed, Level::Final].into_iter().cycle() {

@@ -31,6 +31,8 @@ pub struct Report {
     pub worst_window_at_s: usize,
     /// The p99 of those that were due in the first 10 s, the next 10 s, and so on.
     pub windows_p99_ms: Vec<u32>,
+    /// How many became final each second, in the first 10 s, the next 10 s, and so on.
+    pub windows_final_per_s: Vec<usize>,
     /// Where the waits went.
     pub stages: Vec<StageFigures>,
     /// The ordinary transactions of senders who had a call waiting, if there were any.
@@ -110,7 +112,11 @@ impl Report {
         let (mut last_seen, mut of_waiting_senders) = (duration, Vec::new());
         let end = record.confirmed.values().map(|&(at, _)| at).max().unwrap_or(duration);
         let timelines = Timelines::new(record, end);
+        let mut finals = Vec::new();
         for sample in &record.samples {
+            let window = record.finals[&sample.height].first_announced as usize / 1_000 / WINDOW_S;
+            finals.resize(finals.len().max(window + 1), 0);
+            finals[window] += 1;
             let (seen, second) =
                 (timelines.seen(sample), (sample.due as usize / 1_000).min(by_second.len() - 1));
             last_seen = last_seen.max(seen);
@@ -133,6 +139,7 @@ impl Report {
             p50_ms: percentile(&mut waits, 50),
             p99_ms,
             windows_p99_ms: windows.collect(),
+            windows_final_per_s: finals.iter().map(|count| count / WINDOW_S).collect(),
             stages: timelines.figures(p99_ms),
             max_ms: percentile(&mut waits, 100),
             worst_window_p99_ms,

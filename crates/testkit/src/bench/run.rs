@@ -1,14 +1,14 @@
 //! What the tasks of one run share: the nodes, the clock, the record and the moments reached.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use marrowgate_client::{Client, Error, Signer};
 use marrowgate_types::{Genesis, Height};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +45,12 @@ pub(super) struct Run {
     pub(super) entered: watch::Sender<Height>,
     /// Fires when no more load is due.
     pub(super) load_over: CancellationToken,
+    /// When that was.
+    pub(super) load_length: OnceLock<Ms>,
+    /// A permit for each transaction that has been sent and not yet acknowledged.
+    pub(super) backlog: Arc<Semaphore>,
+    /// Why a node last failed to answer [`Self::ask`].
+    pub(super) last_trouble: Mutex<Option<String>>,
     pub(super) news: Arc<dyn Fn(News) + Send + Sync>,
     pub(super) turn: AtomicUsize,
     pub(super) senders_turn: AtomicUsize,
@@ -72,6 +78,14 @@ impl Run {
         if !holds {
             self.violation(otherwise());
         }
+    }
+
+    /// Ends the load, unless it has ended, and says how long it lasted.
+    pub(super) fn end_load(&self) -> Ms {
+        let most = self.scenario.duration.map_or(Ms::MAX, |length| length.as_millis() as Ms);
+        let length = *self.load_length.get_or_init(|| self.now().min(most));
+        self.load_over.cancel();
+        length
     }
 
     pub(super) fn reach(&self, moment: Moment) {
@@ -121,11 +135,15 @@ impl Run {
     ) -> (usize, T) {
         let mut patience = REQUEST_TIMEOUT;
         loop {
-            match timeout(patience, request(self.nodes[node].clone())).await {
+            let trouble = match timeout(patience, request(self.nodes[node].clone())).await {
                 Ok(Ok(answer)) => return (node, answer),
-                Ok(Err(_)) => {}
-                Err(_) => patience *= 2,
-            }
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => {
+                    patience *= 2;
+                    format!("no answer within {:?}", patience / 2)
+                }
+            };
+            *self.last_trouble.lock() = Some(format!("node {node}: {trouble}"));
             self.avoid(node);
             node = self.next_node();
             sleep(RETRY_PAUSE).await;

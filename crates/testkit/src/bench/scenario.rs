@@ -17,6 +17,9 @@ pub struct Scenario {
     /// How long the load lasts. Without it, the load lasts until the long work and faults are over.
     #[serde(default, with = "humantime_serde")]
     pub duration: Option<Duration>,
+    /// How long the bench waits for a final block, or for a node to come back, before it gives up.
+    #[serde(default = "Scenario::usual_patience", with = "humantime_serde")]
+    pub patience: Duration,
     /// When the load begins, in seconds since 1970, unless preparing takes longer.
     #[serde(skip)]
     pub start_at_s: Option<u64>,
@@ -24,6 +27,9 @@ pub struct Scenario {
     pub network: Network,
     /// The ordinary traffic.
     pub load: Load,
+    /// Spells of more such traffic.
+    #[serde(default)]
+    pub surges: Vec<Surge>,
     /// One dividend to every account.
     pub payout: Option<Payout>,
     /// Computations that never end.
@@ -110,6 +116,22 @@ impl Default for Load {
             crowded: false,
         }
     }
+}
+
+/// Traffic of the same kinds as the [`Load`], on top of it.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Surge {
+    /// When it begins.
+    pub at: When,
+    /// How long it lasts.
+    #[serde(rename = "for", with = "humantime_serde")]
+    pub length: Duration,
+    /// The transactions that it adds each second.
+    pub rate: u32,
+    /// The checked reads that it adds each second.
+    #[serde(default)]
+    pub reads: u32,
 }
 
 /// A dividend. While it runs, a deposit is made, a withdrawal waits and a member's shares change.
@@ -256,6 +278,11 @@ impl FromStr for Scenario {
 }
 
 impl Scenario {
+    /// The default [`patience`](Self::patience).
+    pub fn usual_patience() -> Duration {
+        Duration::from_secs(300)
+    }
+
     /// The share of load machine `part` of `parts`, counting from 1. Each has accounts of its own,
     /// and the first also does everything but the ordinary load.
     #[must_use]
@@ -263,9 +290,13 @@ impl Scenario {
         self.seed = self.seed.wrapping_add((part - 1).into());
         self.load.rate = self.load.rate.div_ceil(parts);
         self.load.reads = self.load.reads.div_ceil(parts);
+        for surge in &mut self.surges {
+            (surge.rate, surge.reads) = (surge.rate.div_ceil(parts), surge.reads.div_ceil(parts));
+        }
         if part > 1 {
             (self.payout, self.computations, self.waiting) = (None, None, None);
             self.faults.iter_mut().for_each(|fault| fault.at.moment = Moment::Start);
+            self.surges.iter_mut().for_each(|surge| surge.at.moment = Moment::Start);
             self.loss.iter_mut().for_each(|loss| loss.at.moment = Moment::Start);
         }
         self
@@ -275,7 +306,9 @@ impl Scenario {
     pub(super) fn check(&self) -> anyhow::Result<()> {
         let load = &self.load;
         let rush = self.payout.as_ref().map_or(0, |payout| payout.rush);
-        ensure!((1..=1_000_000).contains(&load.rate), "`rate` must be from 1 to 1,000,000");
+        for rate in self.surges.iter().map(|surge| surge.rate).chain([load.rate]) {
+            ensure!((1..=1_000_000).contains(&rate), "`rate` must be from 1 to 1,000,000");
+        }
         ensure!(
             (1..=SUBMIT_TRANSACTIONS).contains(&load.request_size),
             "`request_size` must be from 1 to {SUBMIT_TRANSACTIONS}"
@@ -295,7 +328,9 @@ impl Scenario {
         ensure!(payout_at <= Some(Moment::Start), "the payout cannot be timed from itself");
         let waiting = self.waiting.iter().flat_map(|waiting| [waiting.at, waiting.release]);
         let losses = self.loss.iter().map(|loss| loss.at);
-        let mut times = waiting.chain(losses).chain(self.faults.iter().map(|fault| fault.at));
+        let faults = self.faults.iter().map(|fault| fault.at);
+        let surges = self.surges.iter().map(|surge| surge.at);
+        let mut times = waiting.chain(losses).chain(faults).chain(surges);
         ensure!(
             payout_at.is_some() || times.all(|when| when.moment == Moment::Start),
             "something is timed from the payout, but the scenario has none"

@@ -1,18 +1,19 @@
 //! The order of a run: the load with the scenario's events beside it, and then the checks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use marrowgate_client::Client;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::delivery::Operation;
-use super::record::Ms;
 use super::run::Run;
 use super::setup::{Setup, Stage};
-use super::{FaultFigures, FollowerFigures, PayoutFigures, Report, TallyFigures, WaitingFigures};
+use super::traffic::Stream;
+use super::{
+    FaultFigures, FollowerFigures, PayoutFigures, Report, Surge, TallyFigures, WaitingFigures,
+};
 use super::{background, closing, faults, payout, reads, tally, traffic, usage};
 use crate::devnet::Devnet;
 
@@ -38,10 +39,11 @@ pub(super) async fn play(
     let mut computations = scenario.computations.as_ref().map(start).unwrap_or_default();
     let lock = scenario.waiting.is_some().then(|| computations.remove(0));
     let usages = (0..run.nodes.len()).map(|node| usage::measure(run.clone(), node));
-    let (Events { payout, waiting, faults }, duration, _, nodes) = tokio::try_join!(
+    let reads = reads::read(run.clone(), scenario.load.reads);
+    let (Events { payout, waiting, faults }, (), _, nodes) = tokio::try_join!(
         events(run, stage, devnet, lock),
-        async { Ok(load(run, stage).await) },
-        async { Ok(run.load_over.run_until_cancelled(reads::read(run.clone())).await) },
+        load(run, stage).map(Ok),
+        run.load_over.run_until_cancelled(reads).map(Ok),
         async { Ok(join_all(usages).await) },
     )?;
 
@@ -69,17 +71,45 @@ pub(super) async fn play(
         lost_with_disk,
         tally,
         nodes,
-        ..Report::new(&record, duration)
+        ..Report::new(&record, run.end_load())
     })
 }
 
-/// Sends the ordinary traffic, and returns how long it lasted.
-async fn load(run: &Arc<Run>, stage: &Stage) -> Ms {
-    let orders = traffic::ordinary(run, stage.counter);
-    let offer = traffic::offer(run, orders, run.scenario.load.request_size);
-    drop(timeout(run.scenario.duration.unwrap_or(Duration::MAX), offer).await);
-    run.load_over.cancel();
-    run.now()
+/// The report of a run whose chain has stood still for too long. No balance has been checked.
+pub(super) fn cut_short(run: &Run, what: String) -> Report {
+    let mut record = run.record.lock();
+    let unfinished = record.in_flight.len();
+    record.violations.count += 1;
+    record.violations.examples.insert(0, format!("{what}; {unfinished} transactions never ended"));
+    Report::new(&record, run.end_load())
+}
+
+/// Sends the ordinary traffic, and ends the load if it has a duration.
+async fn load(run: &Arc<Run>, stage: &Stage) {
+    let load = &run.scenario.load;
+    let stream = Stream { number: 0, begins: 0, rate: load.rate };
+    let end = async {
+        if let Some(duration) = run.scenario.duration {
+            sleep_until(run.start + duration).await;
+            run.end_load();
+        }
+    };
+    let orders = traffic::ordinary(run, stage.counter, stream);
+    tokio::join!(traffic::offer(run, orders, load.request_size), end);
+}
+
+async fn surge(run: &Arc<Run>, stage: &Stage, plan: &Surge, number: u64) {
+    if run.wait_until(plan.at).await {
+        run.say(format!("A surge begins: {} more transactions a second.", plan.rate));
+        let stream = Stream { number, begins: run.now(), rate: plan.rate };
+        let orders = traffic::ordinary(run, stage.counter, stream)
+            .take_while(|order| u128::from(order.due - stream.begins) < plan.length.as_millis());
+        let reads = timeout(plan.length, reads::read(run.clone(), plan.reads));
+        tokio::join!(
+            traffic::offer(run, orders, run.scenario.load.request_size),
+            run.load_over.run_until_cancelled(reads)
+        );
+    }
 }
 
 /// Carries out the long work and the faults, each at its time. Waiting calls wait behind `lock`.
@@ -104,11 +134,18 @@ async fn events(
     let inflict = devnet
         .iter()
         .flat_map(|devnet| scenario.faults.iter().map(|fault| faults::inflict(run, devnet, fault)));
-    let (payout, waiting, faults, ()) =
-        tokio::try_join!(pay, wait, try_join_all(inflict), faults::lose_followers(run, devnet))?;
+    let surges =
+        scenario.surges.iter().zip(1..).map(|(plan, number)| surge(run, stage, plan, number));
+    let (payout, waiting, faults, (), _) = tokio::try_join!(
+        pay,
+        wait,
+        try_join_all(inflict),
+        faults::lose_followers(run, devnet),
+        join_all(surges).map(Ok)
+    )?;
     if scenario.duration.is_none() {
         sleep(TAIL_BLOCKS * run.block_time()).await;
-        run.load_over.cancel();
+        run.end_load();
     }
     Ok(Events { payout, waiting, faults: faults.into_iter().flatten().collect() })
 }

@@ -11,6 +11,7 @@ use marrowgate_client::Client;
 use marrowgate_client::api::Event;
 use marrowgate_client::api::Level;
 use marrowgate_types::Height;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::Load;
@@ -20,6 +21,10 @@ use super::run::{RETRY_PAUSE, Run};
 const MAX_ENTRANCES: usize = 256;
 /// How often senders who have left their node try it again, as those who come later would.
 const RETURN_GAP: Duration = Duration::from_secs(5);
+/// The requests that all senders have open at once. Each takes one of the machine's ports.
+const MAX_REQUESTS: usize = 16_384;
+/// Those to any one node, unless it is to be overwhelmed by connections and not by their load.
+const MAX_REQUESTS_TO_A_NODE: usize = 2_048;
 
 /// The senders who use one node.
 pub(super) struct Senders {
@@ -27,6 +32,8 @@ pub(super) struct Senders {
     pub(super) client: Client,
     /// The nodes that the client was given, its own first.
     pub(super) nodes: Vec<usize>,
+    /// A permit for each open request. A sender who waits for one is late, and that is in its wait.
+    pub(super) requests: Semaphore,
 }
 
 impl Senders {
@@ -41,15 +48,18 @@ impl Senders {
             let taken = most.min(count);
             (0..taken).map(move |place| (first + place * count / taken) % count)
         };
+        let entrances: Vec<_> = match &load.through[..] {
+            [] => spaced(0, MAX_ENTRANCES).collect(),
+            named => named.to_vec(),
+        };
+        let requests = (MAX_REQUESTS / entrances.len().max(1)).clamp(1, MAX_REQUESTS_TO_A_NODE);
         let of = |node| {
             let nodes: Vec<_> = spaced(node, load.fallbacks.saturating_add(1)).collect();
             let urls: Vec<_> = nodes.iter().map(|&node| urls[node].as_str()).collect();
-            Ok(Self { client: Client::new(&urls.join(","))?.with_patience(Duration::ZERO), nodes })
+            let client = Client::new(&urls.join(","))?.with_patience(Duration::ZERO);
+            Ok(Self { client, nodes, requests: Semaphore::new(requests) })
         };
-        match &load.through[..] {
-            [] => spaced(0, MAX_ENTRANCES).map(of).collect(),
-            named => named.iter().copied().map(of).collect(),
-        }
+        entrances.into_iter().map(of).collect()
     }
 }
 

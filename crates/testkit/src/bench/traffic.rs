@@ -36,15 +36,29 @@ pub(super) enum Deed {
     Count { contract: Address, waits: bool },
 }
 
-/// The ordinary traffic, without end: Poisson arrivals, and recipients by Zipf's law.
-pub(super) fn ordinary(run: &Run, counter: Address) -> impl Iterator<Item = Order> + use<> {
+/// One stream of ordinary traffic: the load itself, or a surge.
+#[derive(Clone, Copy)]
+pub(super) struct Stream {
+    /// Streams with different numbers are unrelated.
+    pub(super) number: u64,
+    pub(super) begins: Ms,
+    pub(super) rate: u32,
+}
+
+/// Ordinary traffic without end: Poisson arrivals, and recipients by Zipf's law.
+pub(super) fn ordinary(
+    run: &Run,
+    counter: Address,
+    stream: Stream,
+) -> impl Iterator<Item = Order> + use<> {
     let load = run.scenario.load.clone();
     let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed);
+    random.set_stream(stream.number);
     let calm = (1.0 - load.burst * BURST_FRACTION) / (1.0 - BURST_FRACTION);
-    let mut seconds = 0.0;
+    let mut seconds = f64::from(stream.begins) / 1_000.0;
     std::iter::repeat_with(move || {
         let bursting = seconds % BURST_PERIOD_S < BURST_PERIOD_S * BURST_FRACTION;
-        let rate = f64::from(load.rate) * if bursting { load.burst } else { calm };
+        let rate = f64::from(stream.rate) * if bursting { load.burst } else { calm };
         seconds -= (1.0 - random.random::<f64>()).ln() / rate;
         let senders = if random.random_bool(0.1) { BUSY_SENDERS } else { load.senders };
         let from = random.random_range(0..senders.min(load.senders));
@@ -56,7 +70,7 @@ pub(super) fn ordinary(run: &Run, counter: Address) -> impl Iterator<Item = Orde
             let to = load.accounts.saturating_sub(rank);
             Deed::Transfer { to, amount: Amount(random.random_range(1..=1_000)) }
         };
-        Order { due: (seconds * 1_000.0) as Ms, from, deed }
+        Order { due: stream.begins.max((seconds * 1_000.0) as Ms), from, deed }
     })
 }
 
@@ -70,7 +84,8 @@ pub(super) fn spread(
     (0..count).map(move |number| (number, now + (length * number / count).as_millis() as Ms))
 }
 
-/// Sends each of `orders` when it is due, until they or the load end.
+/// Sends each of `orders` that falls due before the load ends: on time, or as soon as the backlog
+/// has room. So an overload cannot hide a wait by keeping a transaction from being sent.
 pub(super) async fn offer(
     run: &Arc<Run>,
     mut orders: impl Iterator<Item = Order>,
@@ -84,19 +99,21 @@ pub(super) async fn offer(
         let run = run.clone();
         spawn_blocking(move || group.into_iter().map(|order| sign(&run, order)).collect::<Vec<_>>())
     };
-    let send = async {
-        let mut signed = stream::iter(groups).map(sign_group).buffered(GROUPS_AHEAD);
-        while let Some(group) = signed.next().await {
-            let mut group = group.expect("signing does not panic").into_iter();
-            loop {
-                let request: Vec<_> = group.by_ref().take(request_size).collect();
-                let Some(due) = request.last().map(|last| last.due) else { break };
-                sleep_until(run.start + Duration::from_millis(due.into())).await;
-                deliver(run, request);
+    let mut signed = stream::iter(groups).map(sign_group).buffered(GROUPS_AHEAD);
+    while let Some(group) = signed.next().await {
+        let mut group = group.expect("signing does not panic").into_iter();
+        loop {
+            let request: Vec<_> = group.by_ref().take(request_size).collect();
+            let Some(due) = request.last().map(|last| last.due) else { break };
+            let its_time = sleep_until(run.start + Duration::from_millis(due.into()));
+            run.load_over.run_until_cancelled(its_time).await;
+            if run.load_length.get().is_some_and(|&length| due > length) {
+                return;
             }
+            let room = run.backlog.clone().acquire_many_owned(request.len() as u32).await;
+            deliver(run, request, Some(room.expect("the backlog is never closed")));
         }
-    };
-    run.load_over.run_until_cancelled(send).await;
+    }
 }
 
 fn sign(run: &Run, Order { due, from, deed }: Order) -> Outgoing {

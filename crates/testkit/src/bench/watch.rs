@@ -23,8 +23,6 @@ use super::senders;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A block that is final is asked for again only after this long, or two downloads would slow each other.
 const HEDGE: Duration = Duration::from_millis(250);
-/// A run ends with an error when no block becomes final for this long beyond its longest fault.
-const STALL: Duration = Duration::from_secs(300);
 
 /// Opens each node's events before the clock starts, or the time that thousands of connections take
 /// would count as the nodes' lag. Each stream begins with the block at `height`, which they all have.
@@ -54,17 +52,23 @@ pub(super) fn start(run: &Arc<Run>, streams: Vec<Events>) -> JoinSet<()> {
     tasks
 }
 
-/// Says what has stood still, once that has been for too long.
+/// Says what has stood still, once that has been for too long. A load that has a duration outlasts
+/// any stall, since on given nodes the bench cannot know how long a fault is meant to be.
 pub(super) async fn stalled(run: &Run) -> String {
-    let longest_fault =
-        run.scenario.faults.iter().map(|fault| fault.length).max().unwrap_or_default();
+    let mut patience = run.scenario.patience;
+    if run.scenario.duration.is_some() {
+        run.load_over.cancelled().await;
+    } else {
+        patience += run.scenario.faults.iter().map(|fault| fault.length).max().unwrap_or_default();
+    }
     let mut entered = run.entered.subscribe();
-    while timeout(STALL + longest_fault, entered.changed()).await.is_ok() {}
+    while timeout(patience, entered.changed()).await.is_ok() {}
     let (entered, (announced, _)) = (*entered.borrow(), *run.announced.borrow());
     if announced > entered {
+        let trouble = run.last_trouble.lock().clone();
+        let cause = trouble.unwrap_or_else(|| "its own machine may be overloaded".into());
         return format!(
-            "block {announced} is final, but the bench has read only up to block {entered}: see \
-             whether its own machine is overloaded"
+            "block {announced} is final, but the bench has read only up to block {entered}: {cause}"
         );
     }
     format!("no node has announced a final block since height {entered}")
