@@ -20,3 +20,5 @@ two modules. The build now counts the modules that are made of each source file,
 
 **Cost.** Sound constants of traits are refused too, and so are sound ones that take a field of a pair. Each build runs one more check. What
 the count missed is [F310](bug-macro-modules-share-a-prefix.md).
+
+**Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. That ends this bug.

@@ -13,3 +13,5 @@
 **Cost, and what is left.** No cost. A name that is put together from parts, none of which is `lib.rs`, is not seen.
 
 **A second reading**, model-run and of the code alone, adds this. A `lib.rs` that a visible `#[path]` names is taken for a root even if a macro names the holder of that `#[path]` twice, so a shared prefix there is missed. And a contract with a collection in its own root is refused if it includes a generated file whose name ends in `lib.rs`. There was no time for either.
+
+**Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. That ends this bug.

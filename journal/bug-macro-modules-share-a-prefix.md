@@ -12,3 +12,5 @@ A later test passed the `path` to a macro as an argument, so it now counts anywh
 **Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `known-bugs/run F310`.
 
 **Cost, and what is left.** Sound projects of that shape are refused too. A `mod` that another crate's macro writes, from no `mod` in this project's source, is not seen.
+
+**Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. That ends this bug.

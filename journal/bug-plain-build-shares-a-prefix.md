@@ -22,3 +22,5 @@ A module that is already deployed with no list cannot gain one, since its types 
 no types at all. So no check can tell a right read from a wrong one of the same length. Refusing all such reads would stop deployed contracts, among them every reader of a treasury's register, and would change the results of old blocks.
 
 What can be told is that there is no list. So `contract deploy --reads` names each contract whose types are unknown, in `unchecked_reads`. `a_deployment_says_which_of_its_reads_cannot_be_checked` is the test.
+
+**Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. Plain `cargo build` works again, and `contract deploy` checks its module.

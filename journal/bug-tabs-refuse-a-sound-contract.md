@@ -11,3 +11,5 @@
 **Test.** `compiled_collections_with_one_prefix_are_refused_and_named` in `crates/devkit/tests/mistakes.rs`, and `known-bugs/run F207`.
 
 **Cost.** None.
+
+**Since then** the check reads [records after linking](collection-records.md), and follows no rules of the compiler by hand. That ends this bug.

@@ -18,7 +18,7 @@ use marrowgate_treasury_types::{
     MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Standing, Tally, Who,
     check_text, skeleton,
 };
-use treasury_core::approvals::{Approvals, require_no_cancel_meanwhile};
+use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
 use treasury_core::labels;
 use treasury_core::layout::{RECOVERY, Register, member};
 use treasury_core::ledger_only;
@@ -35,7 +35,8 @@ const MAX_INPUT_BYTES: usize = 3_400;
 const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 8;
 
 const REGISTER: Register = Register::NAMED;
-const APPROVALS: Approvals<BallotAction> = Approvals::new(b'p', REGISTER, |_| None);
+const PROPOSALS: Proposals<BallotAction> = Map::new(b'p');
+const APPROVALS: Approvals<BallotAction> = Approvals::new(PROPOSALS, REGISTER, |_| None);
 /// Numbered from 0 in the order in which they were opened.
 const BALLOTS: Map<u32, Ballot> = Map::new(b'b');
 const BALLOT_COUNT: Value<u32> = Value::new(b'n');

@@ -10,6 +10,7 @@ use treasury_core::past::Purpose;
 use crate::REGISTER;
 
 /// By the ballot's number and the member's address in its roll.
+#[collection]
 const VOTES: Map<(u32, Address), Vote> = Map::new(b'v');
 
 #[data]

@@ -10,7 +10,7 @@ use marrowgate_treasury_types::{
     Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
     ProposalId, Row, StatementLine, Who, share_of,
 };
-use treasury_core::approvals::Approvals;
+use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::labels;
 use treasury_core::layout::{Register, member};
 use treasury_core::ledger_only;
@@ -24,7 +24,8 @@ const MAX_INPUT_BYTES: usize = 256;
 const DIVIDENDS_PER_PAGE: usize = 16;
 
 const REGISTER: Register = Register::NAMED;
-const APPROVALS: Approvals<FundAction> = Approvals::new(b'p', REGISTER, kept_by);
+const PROPOSALS: Proposals<FundAction> = Map::new(b'p');
+const APPROVALS: Approvals<FundAction> = Approvals::new(PROPOSALS, REGISTER, kept_by);
 const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
 /// The id that each proposal paid.

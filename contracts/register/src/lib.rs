@@ -16,7 +16,7 @@ use marrowgate_treasury_types::{
     MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page,
     Proposal, ProposalId, Recovery, RegisterAction, Summary, Who,
 };
-use treasury_core::approvals::Approvals;
+use treasury_core::approvals::{Approvals, Proposals};
 use treasury_core::layout::{
     ADDRESSES, Departure, FORMER, HOLDINGS, RECOVERY, Register, TERM, Term, key_of,
 };
@@ -31,7 +31,8 @@ const MAX_INPUT_BYTES: usize = 4_400;
 const PIECES_PER_PAGE: usize = 200;
 
 const REGISTER: Register = Register::OWN;
-const APPROVALS: Approvals<RegisterAction> = Approvals::new(b'p', REGISTER, |_| None);
+const PROPOSALS: Proposals<RegisterAction> = Map::new(b'p');
+const APPROVALS: Approvals<RegisterAction> = Approvals::new(PROPOSALS, REGISTER, |_| None);
 /// By index: the import's revision and the chunk's leaf. Each import overwrites the last one's.
 const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 /// By an import's root: what its proposer says that it holds. Only the officers' clients read it.

@@ -22,8 +22,10 @@ use crate::layout::{MAY_HIDE_REVOCATIONS, Register, TAKEN_OVER_MS, Term, waited_
 use crate::{Added, page};
 
 /// It begins at 1, which stands for those that earlier releases did not count. Their bases have 0.
+#[collection]
 const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
 /// The count just after each officer last revoked their approval of a proposal.
+#[collection]
 const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
 
 /// What officers approve.
@@ -186,21 +188,25 @@ impl Present {
 }
 
 type Key = (u32, ProposalId);
+/// By term, so that a change of officers leaves the old proposals out of sight.
+pub type Proposals<A> = Map<Key, (Proposal<A>, Added<Basis>)>;
 
 /// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
 pub struct Approvals<A> {
     register: Register,
     kept_by: fn(u64) -> Option<Register>,
-    /// By term, so that a change of officers leaves the old proposals out of sight.
-    proposals: Map<Key, (Proposal<A>, Added<Basis>)>,
+    proposals: Proposals<A>,
 }
 
 impl<A: Action> Approvals<A> {
-    /// The proposals stored under `prefix`, for the officers of `register`. `kept_by` gives the last
+    /// The proposals stored in `proposals`, for the officers of `register`. `kept_by` gives the last
     /// register that the contract had kept by a time, if it can tell.
-    #[track_caller]
-    pub const fn new(prefix: u8, register: Register, kept_by: fn(u64) -> Option<Register>) -> Self {
-        Self { register, kept_by, proposals: Map::new(prefix) }
+    pub const fn new(
+        proposals: Proposals<A>,
+        register: Register,
+        kept_by: fn(u64) -> Option<Register>,
+    ) -> Self {
+        Self { register, kept_by, proposals }
     }
 
     /// What an approval that is signed now should name.

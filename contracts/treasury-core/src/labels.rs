@@ -5,6 +5,7 @@ use marrowgate_treasury_types::{check_label, skeleton};
 
 use crate::layout::{IdKey, key_of};
 
+#[collection]
 const TAKEN: Map<IdKey, String> = Map::new(b'k');
 
 /// Fails the call unless `id`, which is not taken, is well formed and looks like none that is.

@@ -12,38 +12,53 @@ use crate::past::Past;
 use crate::{Added, Id};
 
 /// The members by address.
+#[collection]
 pub const HOLDINGS: Map<Address, Holding> = Map::new(b'h');
 /// The members' addresses by id.
+#[collection]
 pub const ADDRESSES: Map<IdKey, Address> = Map::new(b'a');
 /// The last member to leave each address.
+#[collection]
 pub const FORMER: Map<Address, Departure> = Map::new(b'r');
 /// By an address and the time at which a member came to it: who had left it last. A vote that waited
 /// meanwhile goes by that. It is written when [`FORMER`] loses that record.
+#[collection]
 pub const HANDOVERS: Map<(Address, u64), Departure> = Map::new(b'g');
 /// The last member to be taken out under each id.
+#[collection]
 pub const TRACES: Map<IdKey, Trace> = Map::new(b'l');
 /// By a member's number and a revision: the id that they had up to that revision, after which it was
 /// corrected. Their present one is under [`LATEST`].
+#[collection]
 pub const RENAMES: Map<(u64, u64), Id> = Map::new(b'j');
 /// Stands for the revisions to come.
 pub const LATEST: u64 = u64::MAX;
 /// By number: the ids that earlier releases corrected, which did not record when.
+#[collection]
 pub const ALIASES: Map<u64, Vec<Alias>> = Map::new(b'e');
 /// By number: where a member was under the first release, if they have left any address.
+#[collection]
 pub const PASTS: Map<u64, Past> = Map::new(b'q');
 /// The register as a whole.
+#[collection]
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
 /// The officers. The ledger reads them too, as the board of all three contracts.
+#[collection]
 pub const TERM: Value<Term> = Value::new(b'o');
 /// The latest recovery that the officers have approved, and how many they have.
+#[collection]
 pub const RECOVERY: Value<(Recovery, u64)> = Value::new(b'f');
 /// The last moment at which the first release may have changed the register. The ledger writes it.
+#[collection]
 pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 /// When the second release, which recorded no [`HANDOVERS`], last changed the register.
+#[collection]
 pub const SECOND_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'Z');
 /// The time of the last block before this code replaced that of an earlier release, if it did.
+#[collection]
 pub const TAKEN_OVER_MS: Value<u64> = Value::new(b'T');
 /// Set if it replaced the first release's directly, and that may have had a board, whose officers could revoke.
+#[collection]
 pub const MAY_HIDE_REVOCATIONS: Value<()> = Value::new(b'R');
 /// The least of the numbers that come from the first release's ids.
 pub const FIRST_NUMBERS: u64 = 1 << 63;

@@ -1,9 +1,15 @@
 //! Keeps of a module's custom sections only those that nodes read, and readable names of its functions.
+//! The collections' records go too, once they have been checked.
 //!
 //! Every call pays for the module's size, and a failure's stack shows the names as they are here.
 
-use wasm_encoder::{Module, NameMap, NameSection, RawSection};
-use wasmparser::{KnownCustom, Name, NameSectionReader, Parser, Payload, Result};
+use wasm_encoder::{ExportKind, ExportSection, Module, NameMap, NameSection, RawSection};
+use wasmparser::{
+    ExportSectionReader, ExternalKind, KnownCustom, Name, NameSectionReader, Parser, Payload,
+    Result,
+};
+
+use crate::collections::{ANCHOR, SECTION as RECORDS};
 
 /// The interface, and what a module declares to the ledger.
 const OUR_SECTIONS: &str = "marrowgate.";
@@ -12,6 +18,8 @@ pub(crate) fn tidy(wasm: &[u8]) -> Result<Vec<u8>> {
     let mut module = Module::new();
     for payload in Parser::new(0).parse_all(wasm) {
         match payload? {
+            Payload::CustomSection(custom) if custom.name() == RECORDS => {}
+            Payload::ExportSection(exports) => _ = module.section(&without_anchors(exports)?),
             Payload::CustomSection(custom) if !custom.name().starts_with(OUR_SECTIONS) => {
                 if let KnownCustom::Name(names) = custom.as_known() {
                     module.section(&readable(names)?);
@@ -26,6 +34,23 @@ pub(crate) fn tidy(wasm: &[u8]) -> Result<Vec<u8>> {
         }
     }
     Ok(module.finish())
+}
+
+fn without_anchors(exports: ExportSectionReader<'_>) -> Result<ExportSection> {
+    let mut kept = ExportSection::new();
+    for export in exports {
+        let export = export?;
+        let kind = match export.kind {
+            ExternalKind::Func if export.name.starts_with(ANCHOR) => continue,
+            ExternalKind::Func | ExternalKind::FuncExact => ExportKind::Func,
+            ExternalKind::Table => ExportKind::Table,
+            ExternalKind::Memory => ExportKind::Memory,
+            ExternalKind::Global => ExportKind::Global,
+            ExternalKind::Tag => ExportKind::Tag,
+        };
+        kept.export(export.name, kind, export.index);
+    }
+    Ok(kept)
 }
 
 fn readable(names: NameSectionReader<'_>) -> Result<NameSection> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use marrowgate_devkit::{BuildError, Built, Chain, build, check_storage, json};
+use marrowgate_devkit::{BadStorage, BuildError, Built, Chain, build, check_storage, json};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -25,16 +25,19 @@ fn built(project: &str, items: &str, body: &str) -> Result<Built, BuildError> {
     build(&dir)
 }
 
-/// Adds files to the project `prefixes`, for its root to name.
-fn write_modules() {
-    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join("prefixes/src");
+/// Adds files to the project `modules`, for its root to name.
+fn write_modules(mark: &str) {
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join("modules/src");
     let rows = "pub const ROWS: marrowgate_sdk::prelude::Value<u8> = marrowgate_sdk::prelude::Value::new(super::P);";
+    let rows = &*format!("{mark} {rows}");
     let naming = "use super::P; #[path = \"book.rs\"] mod it; pub use it::*;";
     for (file, text) in [
         ("book.rs", rows),
         ("bank.rs", naming),
         ("debts.rs", naming),
         ("debts/book.rs", ""),
+        ("shelf.rs", "use super::P; mod book; pub use book::*;"),
+        ("shelf/book.rs", ""),
         ("other/src/lib.rs", rows),
     ] {
         fs::create_dir_all(source.join(file).parent().unwrap()).unwrap();
@@ -42,121 +45,176 @@ fn write_modules() {
     }
 }
 
+/// Builds a project with one collection, and with these further items and this use.
+fn with(project: &str, items: &str, using: &str) -> Result<Built, BuildError> {
+    let items = format!("const BALANCES: Map<u8, u8> = Map::new(b'b');\n{items}");
+    built(project, &items, &format!("BALANCES.insert(&n, &n); {using}; n"))
+}
+
+#[track_caller]
+fn assert_refused(built: Result<Built, BuildError>, reason: &str) {
+    let refusal = built.map(drop).unwrap_err().to_string();
+    assert!(refusal.contains(reason), "{refusal}");
+}
+
 #[test]
 #[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
 fn compiled_collections_with_one_prefix_are_refused_and_named() {
-    let first = "const BALANCES: Map<u8, u8> = Map::new(b'b');";
-    let with = |items: &str, using: &str| {
-        let body = format!("BALANCES.insert(&n, &n); {using}; n");
-        built("prefixes", &format!("{first}\n{items}"), &body)
-    };
-    let wrapper = "struct Log(Map<u8, u8>);
-        impl Log { #[track_caller] const fn new(prefix: u8) -> Self { Self(Map::new(prefix)) } }";
+    let with = |items: &str, using| with("prefixes", items, using);
     for (items, using) in [
         ("const BIDS: Map<u8, u8> = Map::new(b'b');", "BIDS.insert(&n, &n)"),
         ("const B: u8 = 97; static BIDS: Value<[u8; 1]> =\n Value::new(B + 1);", "BIDS.set(&[n])"),
-        ("mod m { use super::*; pub const BIDS: Value<u8> = Value::new(98); }", "m::BIDS.get()"),
-        ("", "const BIDS: Value<u8> = Value::new(b'b'); let bids = BIDS; bids.set(&n)"),
-        (&format!("{wrapper} const BIDS: Log = Log::new(b'b');"), "BIDS.0.remove(&n)"),
+        (
+            "mod m { use super::*; #[collection] pub const BIDS: Value<u8> = Value::new(98); }",
+            "m::BIDS.get()",
+        ),
+        ("", "#[collection] const BIDS: Value<u8> = Value::new(b'b'); BIDS.set(&n)"),
+        (
+            "struct Log(Map<u8, u8>); const BIDS: Map<u8, u8> = Map::new(b'b');
+             const LOG: Log = Log(BIDS);",
+            "LOG.0.remove(&n)",
+        ),
     ] {
         let refusal = with(items, using).unwrap_err().to_string();
-        assert!(refusal.starts_with("BALANCES (src/lib.rs:3) and BIDS (src/lib.rs:"), "{refusal}");
+        assert!(refusal.starts_with("prefixes::BALANCES and prefixes::"), "{refusal}");
+        assert!(refusal.contains("BIDS share the prefix b'b'"), "{refusal}");
     }
-    let refusal = with("", "Value::new(n).set(&n)").unwrap_err().to_string();
-    assert!(refusal.contains("declare each collection as a `const`"), "{refusal}");
+    assert_refused(with("", "Value::new(n).set(&n)"), "is called at run time");
+    assert_refused(with("", "Value::new(1).set(&n)"), "is called at run time");
     for maker in [
         "const fn make(p: u8) -> Value<u8> { Value::new(p) }
-         const A: Value<u8> = make(1); const B: Value<u8> = make(1);",
-        "macro_rules! all { ($($n:ident)*) => { $(const $n: Value<u8> = Value::new(1);)* } } all!(A B);",
+         MARK const A: Value<u8> = make(1); MARK const B: Value<u8> = make(SECOND);",
+        "macro_rules! all { ($($n:ident $p:literal)*) => { $(MARK const $n: Value<u8> = Value::new($p);)* } }
+         all!(A 1 B SECOND);",
         "trait Book { const P: u8; const ROWS: Value<u8> = Value::new(Self::P); }
-         impl Book for u8 { const P: u8 = 1; } impl Book for i8 { const P: u8 = 1; }
-         const A: Value<u8> = u8::ROWS; const B: Value<u8> = i8::ROWS;",
-        "struct Book<T>(T); impl<T> Book<T> { const ROWS: Value<u8> = Value::new(1); }
-         const A: Value<u8> = Book::<u8>::ROWS; const B: Value<u8> = Book::<i8>::ROWS;",
+         impl Book for u8 { const P: u8 = 1; } impl Book for i8 { const P: u8 = SECOND; }
+         MARK const A: Value<u8> = u8::ROWS; MARK const B: Value<u8> = i8::ROWS;",
+        "#[track_caller] const fn two(a: u8, b: u8) -> (Value<u8>, Value<u8>) { (Value::new(a), Value::new(b)) }
+         const BOTH: (Value<u8>, Value<u8>) = two(1, SECOND);
+         MARK const A: Value<u8> = BOTH.0; MARK const B: Value<u8> = BOTH.1;",
     ] {
-        let refusal = with(maker, "A.set(&n); B.set(&n)").unwrap_err().to_string();
-        assert!(refusal.contains("may make several collections"), "{refusal}");
+        let with = |mark, second| {
+            with(&maker.replace("MARK", mark).replace("SECOND", second), "A.set(&n); B.get()")
+        };
+        assert_refused(with("", "1"), "b'\\x01' cannot be checked");
+        assert_refused(with("#[collection]", "1"), "prefixes::A and prefixes::B share");
+        with("#[collection]", "2").unwrap();
     }
-    let pair = "#[track_caller] const fn pair(a: u8, b: u8) -> [Value<u8>; 2] { [Value::new(a), Value::new(b)] }";
-    let books = |second| {
-        let items = format!(
-            "{pair} struct Bank; impl Bank {{ const BOOKS: [Value<u8>; 2] = pair(1, {second}); }}"
-        );
-        with(&items, "Bank::BOOKS[0].set(&n); Bank::BOOKS[1].set(&n)")
-    };
-    books(2).unwrap();
-    let refusal = books(1).unwrap_err().to_string();
-    assert!(refusal.starts_with("BOOKS (src/lib.rs:4) and BOOKS"), "{refusal}");
-    for halves in [
-        "const BOTH: [Value<u8>; 2] = pair(1, 1);
-         const A: Value<u8> = { let [a, _] = BOTH; a }; const B: Value<u8> = { let [_, b] = BOTH; b };",
-        "#[track_caller] const fn two(p: u8) -> (Value<u8>, Value<u8>) { (Value::new(p), Value::new(p)) }
-         const BOTH: (Value<u8>, Value<u8>) = two(1);
-         const A: Value<u8> = BOTH.0; const B: Value<u8> = BOTH.1;",
+    let unmarked = "mod m { use super::*; pub const BIDS: Map<u8, u8> = Map::new(b'b'); }";
+    for using in [
+        "m::BIDS.insert(&n, &n)",
+        "m::BIDS.remove(&n)",
+        "m::BIDS.get(&n)",
+        "m::BIDS.at(Snapshot::named(0)).contains(&n)",
+        "[BALANCES, m::BIDS][usize::from(n)].remove(&n)",
+        "(if n > 1 { &BALANCES } else { &m::BIDS }).iter().count()",
+        "const BIDS: Value<u8> = Value::new(b'b'); let bids = BIDS; bids.remove()",
     ] {
-        let refusal = with(&format!("{pair} {halves}"), "A.set(&n); B.set(&n)").unwrap_err();
-        assert!(refusal.to_string().contains("keeps only a part"), "{refusal}");
+        assert_refused(with(unmarked, using), "b'b' cannot be checked");
     }
-    write_modules();
-    for twice in [
-        "mod book; use book as a; mod debts; use debts as b;",
-        "mod book; use book as a; #[path = \"book.rs\"] mod b;",
-        "mod r#book; use book as a; #[path = \"book.rs\"] mod b;",
-        "mod a { include!(\"book.rs\"); } mod b { include!(\"../src/book.rs\"); }",
-        "#[path = \"bank.rs\"] mod a; #[path = \"bank.rs\"] mod b;",
-    ] {
-        let refusal =
-            with(&format!("const P: u8 = 1; {twice}"), "a::ROWS.set(&n); b::ROWS.set(&n)");
-        let refusal = refusal.unwrap_err().to_string();
-        assert!(refusal.contains("would overwrite each other"), "{refusal}");
-    }
-    for hidden in [
-        "macro_rules! m { ($n:ident) => { #[path = \"other/src/lib.rs\"] mod $n; } } m!(a); m!(b);",
-        "macro_rules! m { ($n:ident) => { #[path = \"book.rs\"] mod $n; } } m!(a); m!(b);",
-        "macro_rules! m { ($n:ident) => { mod $n; } } m!(book); use book as a; #[path = \"book.rs\"] mod b;",
-        "macro_rules! m { ($at:meta, $n:ident) => { #[$at] mod $n; } } m!(path = \"book.rs\", a); m!(path = \"book.rs\", b);",
-        "mod book; use book as a; #[cfg_attr(all(), path = \"book.rs\")] mod b;",
-        "mod book; use book as a; mod b { include!(concat!(\"book\", \".rs\")); }",
-    ] {
-        let refusal =
-            with(&format!("const P: u8 = 1; {hidden}"), "a::ROWS.set(&n); b::ROWS.set(&n)");
-        let refusal = refusal.unwrap_err().to_string();
-        assert!(refusal.contains("several modules may be made of"), "{refusal}");
-    }
-    for once in [
-        "mod book; #[cfg(test)] #[path = \"book.rs\"] mod again;",
-        "macro_rules! m { ($n:ident) => { mod $n; } } m!(book);",
-        "#[path = \"other/src/lib.rs\"] mod book; include!(concat!(\"debts/\", \"book.rs\"));",
-    ] {
-        with(&format!("const P: u8 = 1; {once}"), "book::ROWS.set(&n)").unwrap();
-    }
-    let module = |name, prefix| {
-        format!("mod {name} {{ const P: u8 = {prefix}; pub mod it {{ include!(\"book.rs\"); }} }}")
-    };
-    with(&(module("a", 1) + &module("b", 2)), "a::it::ROWS.set(&n); b::it::ROWS.set(&n)").unwrap();
     for (name, gap) in
         [("BIDS", "\t".repeat(9)), ("会員の出資金と借入金の残高の一覧表", String::new())]
     {
         let items = format!("const {name}:{gap}Value<u8> = Value::new(b'c');");
-        with(&items, &format!("{name}.set(&n)")).unwrap();
+        self::with("prefixes", &items, &format!("{name}.set(&n)")).unwrap();
     }
     let apart = "const BIDS: Value<u8> = Value::new(b'c');
+        #[cfg(test)] const AGAIN: Value<u8> = Value::new(b'c');
         const THEIRS: ForeignValue<u8> = ForeignValue::new(b'b');";
     with(apart, "BIDS.set(&n); BALANCES.remove(&n); THEIRS.at(Snapshot::named(0)).get()").unwrap();
 }
 
 #[test]
 #[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
-fn compiled_by_cargo_alone_a_contract_with_storage_is_checked_but_not_built() {
-    built("plain", "const N: Value<u8> = Value::new(1);", "N.set(&n); n").unwrap();
-    let cargo = |verb| {
-        let mut command = std::process::Command::new("cargo");
-        command.args([verb, "--target=wasm32-unknown-unknown"]);
-        command.current_dir(Path::new(env!("CARGO_TARGET_TMPDIR")).join("plain")).output().unwrap()
+fn compiled_files_that_two_modules_are_made_of_are_refused_however_they_are_named() {
+    let with = |items: &str, using| with("modules", &format!("const P: u8 = 1; {items}"), using);
+    for (mark, reason) in [("", "cannot be checked"), ("#[marrowgate_sdk::collection]", "share")] {
+        write_modules(mark);
+        for twice in [
+            "mod book; use book as a; mod debts; use debts as b;",
+            "mod book; use book as a; #[path = \"book.rs\"] mod b;",
+            "mod r#book; use book as a; #[path = \"book.rs\"] mod b;",
+            "mod a { include!(\"book.rs\"); } mod b { include!(\"../src/book.rs\"); }",
+            "#[path = \"bank.rs\"] mod a; #[path = \"bank.rs\"] mod b;",
+            "#[path = \"shelf.rs\"] mod a; #[path = \"shelf.rs\"] mod b;",
+            "macro_rules! m { ($n:ident) => { #[path = \"other/src/lib.rs\"] mod $n; } } m!(a); m!(b);",
+            "macro_rules! m { ($n:ident) => { #[path = \"book.rs\"] mod $n; } } m!(a); m!(b);",
+            "macro_rules! m { ($n:ident) => { mod $n; } } m!(book); use book as a; #[path = \"book.rs\"] mod b;",
+            "macro_rules! m { ($at:meta, $n:ident) => { #[$at] mod $n; } } m!(path = \"book.rs\", a); m!(path = \"book.rs\", b);",
+            "macro_rules! m { ($key:ident, $n:ident) => { #[$key = \"book.rs\"] mod $n; } } m!(path, a); m!(path, b);",
+            "mod book; use book as a; #[cfg_attr(all(), path = \"book.rs\")] mod b;",
+            "mod book; use book as a; mod b { include!(concat!(\"book\", \".rs\")); }",
+        ] {
+            assert_refused(with(twice, "a::ROWS.set(&n); b::ROWS.set(&n)"), reason);
+        }
+    }
+    for once in [
+        "mod book; #[cfg(test)] #[path = \"book.rs\"] mod again;",
+        "macro_rules! m { ($n:ident) => { mod $n; } } m!(book);",
+        "#[path = \"other/src/lib.rs\"] mod book; include!(concat!(\"debts/\", \"book.rs\"));",
+        "mod book { use super::P; mod it { include!(concat!(\"other/src/\", \"lib.rs\")); } pub use it::*; }",
+    ] {
+        with(once, "book::ROWS.set(&n)").unwrap();
+    }
+    let module = |name, prefix| {
+        format!("mod {name} {{ const P: u8 = {prefix}; pub mod it {{ include!(\"book.rs\"); }} }}")
     };
-    assert!(cargo("check").status.success());
-    let refusal = String::from_utf8(cargo("build").stderr).unwrap();
-    assert!(refusal.contains("build this contract with `marrowgate contract build`"), "{refusal}");
+    with(&(module("a", 1) + &module("b", 2)), "a::it::ROWS.set(&n); b::it::ROWS.set(&n)").unwrap();
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_by_cargo_alone_a_contract_runs_and_can_be_checked() {
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("plain");
+    let plain = |items: &str, profile: &str| {
+        let items = format!("const N: Value<u8> = Value::new(1); {items}");
+        _ = built("plain", &items, "N.set(&n); M.set(&0); N.get().unwrap()");
+        let mut cargo = std::process::Command::new("cargo");
+        cargo.args(["build", "--target=wasm32-unknown-unknown", "--target-dir=alone"]);
+        assert!(cargo.args(["--profile", profile]).current_dir(&dir).status().unwrap().success());
+        let folder = profile.replace("dev", "debug");
+        fs::read(dir.join(format!("alone/wasm32-unknown-unknown/{folder}/plain.wasm"))).unwrap()
+    };
+    let (sound, mut chain) =
+        (plain("const M: Value<u8> = Value::new(2);", "release"), Chain::new());
+    assert!(check_storage(&sound).unwrap());
+    let user = chain.user(0);
+    let contract = chain.deploy(user, &sound, &[]);
+    assert_eq!(chain.call(user, contract, "run", json!({ "n": 7 })).unwrap(), 7);
+    for profile in ["dev", "release"] {
+        let shared = plain("const M: Value<u8> = Value::new(1);", profile);
+        assert!(matches!(check_storage(&shared), Err(BadStorage::SharedPrefix { prefix: 1, .. })));
+        let unmarked = "use m::M; mod m { use super::*; pub const M: Value<u8> = Value::new(1); }";
+        assert!(matches!(check_storage(&plain(unmarked, profile)), Err(BadStorage::Unrecorded(1))));
+    }
+}
+
+#[test]
+#[ignore = "it compiles contracts, and needs `rustup target add wasm32-unknown-unknown`"]
+fn compiled_collections_of_a_library_count_with_and_without_link_time_optimisation() {
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("borrower");
+    with("borrower", "", "").unwrap();
+    let manifest = fs::read_to_string(dir.join("Cargo.toml")).unwrap();
+    let library = manifest.replace("borrower", "book").replace("cdylib", "lib");
+    fs::create_dir_all(dir.join("book/src")).unwrap();
+    fs::write(dir.join("book/Cargo.toml"), library.replace("[workspace]", "")).unwrap();
+    let source = fs::read_to_string(dir.join("src/lib.rs")).unwrap();
+    fs::write(dir.join("src/lib.rs"), source.replace("; ;", "; book::sums::SUM.set(&n);")).unwrap();
+    for lto in [false, true] {
+        let manifest = manifest.replace("[workspace]", "book.path = 'book'\n[workspace]");
+        fs::write(dir.join("Cargo.toml"), format!("{manifest}[profile.release]\nlto = {lto}"))
+            .unwrap();
+        let with = |mark: &str, prefix: char| {
+            let sum = format!("{mark} pub const SUM: Value<u8> = Value::new(b'{prefix}');");
+            let source =
+                format!("#![no_std] pub mod sums {{ use marrowgate_sdk::prelude::*; {sum} }}");
+            fs::write(dir.join("book/src/lib.rs"), source).unwrap();
+            build(&dir)
+        };
+        assert_refused(with("", 'b'), "cannot be checked");
+        assert_refused(with("#[collection]", 'b'), "book::sums::SUM and borrower::BALANCES share");
+        with("#[collection]", 's').unwrap();
+    }
 }
 
 #[test]
@@ -181,7 +239,7 @@ fn compiled_contracts_of_this_repository_keep_their_collections_apart() {
     let modules: Vec<_> = dirs.filter(|dir| is_module(dir)).collect();
     assert!(!modules.is_empty());
     for dir in modules {
-        check_storage(&dir).unwrap_or_else(|error| panic!("{}: {error}", dir.display()));
+        build(&dir).map(drop).unwrap_or_else(|error| panic!("{}: {error}", dir.display()));
     }
 }
 
@@ -215,9 +273,11 @@ fn compiled_reads_of_another_contracts_collection_as_other_types_fail_the_call()
             _ => right,
         }";
     let reader = built("reader", &items, body).unwrap().code;
-    // The list is the last section. A module of the first release has none.
+    // A module of the first release has no list.
     let name = owner.windows(16).rposition(|it| it == b"marrowgate.types").unwrap();
-    for (code, is_listed) in [(&owner[..], true), (&owner[..name - 3], false)] {
+    let mut unlisted = owner.clone();
+    unlisted[name] = b'x';
+    for (code, is_listed) in [(&owner, true), (&unlisted, false)] {
         let mut chain = Chain::new();
         let user = chain.user(0);
         let owner = chain.deploy(user, code, &[]);

@@ -4,6 +4,7 @@
 //! targets run on seeded mutations in `cargo test`, and under libFuzzer through `crates/fuzz/run`.
 
 mod chain;
+mod collections;
 mod storage;
 mod wire;
 
@@ -19,11 +20,12 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "message", seeds: wire::messages, check: wire::check_message },
     Target { name: "interface", seeds: wire::interfaces, check: wire::check_interface },
     Target { name: "transactions", seeds: chain::transactions, check: chain::check_transactions },
     Target { name: "module", seeds: chain::modules, check: chain::check_module },
+    Target { name: "collections", seeds: collections::modules, check: collections::check },
     Target { name: "thaw", seeds: chain::frozen_states, check: chain::check_thaw },
     Target { name: "file", seeds: storage::files, check: storage::check_file },
     Target { name: "log", seeds: storage::logs, check: storage::check_log },

@@ -10,7 +10,7 @@ use syn::{
     Result, ReturnType, Type, parse_quote,
 };
 
-use crate::data;
+use crate::{collection, data};
 
 /// The cap that stands for a first run, however many units the chain gives one.
 const FIRST_RUN: u64 = 0;
@@ -39,6 +39,7 @@ pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
     }
     items.extend(methods.iter().map(|method| Item::Verbatim(method.export())));
     items.extend(caps_section(&methods));
+    collection::mark_all(items);
     let methods = methods.iter().map(Method::description);
     items.push(parse_quote! {
         const _: () = {
@@ -49,7 +50,8 @@ pub(crate) fn expand(mut module: ItemMod) -> Result<TokenStream> {
             static SECTION: [u8; INTERFACE.json_len()] = INTERFACE.json();
         };
     });
-    Ok(module.into_token_stream())
+    let records = collection::records_beside(&module);
+    Ok(quote!(#module #records))
 }
 
 /// The section that tells the ledger how many units each capped method may use.

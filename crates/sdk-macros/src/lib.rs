@@ -1,5 +1,6 @@
 //! The attribute macros of the contract SDK. Use them through `marrowgate-sdk`.
 
+mod collection;
 mod contract;
 mod data;
 
@@ -32,6 +33,16 @@ use syn::{Error, parse_macro_input};
 pub fn contract(arguments: TokenStream, module: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as Nothing);
     contract::expand(parse_macro_input!(module)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Has the prefix of a `const` that is a `Map` or a `Value` checked against those of all others.
+///
+/// `#[contract]` does that for each `const NAME: … = Map::new(…)` or `Value::new(…)` in its module,
+/// and at the top level of its file. Every other collection needs this mark.
+#[proc_macro_attribute]
+pub fn collection(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(arguments as Nothing);
+    collection::expand(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
 /// Lets a struct or enum be an argument, a result or a stored value.

@@ -31,9 +31,6 @@ pub fn refuse_value() {
 }
 
 pub fn read_input<T: BorshDeserialize + BorshSerialize + Describe>(max_bytes: usize) -> T {
-    // It tells the survey that a module with no records has no collections, and no older SDK.
-    #[cfg(marrowgate_survey)]
-    core::hint::black_box("marrowgate.surveyed");
     let (mut short, mut long) = ([0; SHORT_BYTES], Vec::new());
     let bytes = input_bytes(max_bytes, &mut short, &mut long);
     let arguments = borsh::from_slice(bytes)

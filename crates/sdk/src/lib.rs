@@ -55,7 +55,7 @@ pub mod storage;
 pub use borsh;
 pub use call::{Context, Event, OrFail, context, emit, fail, fail_with, transfer};
 pub use chain::{Halt, Origin, board_section, halt_at, is_contract, moved_deadline, origin};
-pub use marrowgate_sdk_macros::{contract, data};
+pub use marrowgate_sdk_macros::{collection, contract, data};
 #[cfg(not(target_arch = "wasm32"))]
 pub use marrowgate_types::{Address, Amount};
 pub use math::{hash, hash_of, mul_div};
@@ -72,7 +72,7 @@ pub mod prelude {
 
     pub use crate::storage::{ForeignMap, ForeignValue, Map, Snapshot, Value};
     pub use crate::{
-        Address, Amount, OrFail, context, contract, data, emit, fail, hash, hash_of, mul_div,
-        require, transfer,
+        Address, Amount, OrFail, collection, context, contract, data, emit, fail, hash, hash_of,
+        mul_div, require, transfer,
     };
 }

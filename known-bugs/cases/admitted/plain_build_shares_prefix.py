@@ -3,6 +3,7 @@
 Only `contract build` checks. On the chain a debt then reads as a deposit. With --control the prefixes differ.
 """
 
+import json
 import subprocess
 
 from harness.case import CONTROL, WORK, verdict
@@ -26,9 +27,14 @@ net.json("contract", "new", project)
 build = ["cargo", "build", "-j4", "--release", "--target=wasm32-unknown-unknown", "--target-dir=target"]
 built = subprocess.run(build, cwd=project, capture_output=True, text=True)
 if built.returncode:
-    assert "prefix" in built.stderr, built.stderr
+    assert not CONTROL and "prefix" in built.stderr, built.stderr
     verdict(False, "the build refused it")
-contract = net.deploy((project / "target/wasm32-unknown-unknown/release/bank.wasm").read_bytes())
+module = project / "target/wasm32-unknown-unknown/release/bank.wasm"
+deployed = net.attempt("--json", "contract", "deploy", module)
+if deployed.returncode:
+    assert not CONTROL and "share the prefix" in deployed.stderr, deployed.stderr
+    verdict(False, "the deployment refused it")
+contract = json.loads(deployed.stdout)["contract"]
 net.json("contract", "call", contract, "owe", '{"member": 7, "amount": 500}')
 result = net.json("contract", "view", contract, "deposit", '{"member": 7}').get("result")
 verdict(result is not None, f"a debt reads as a deposit of {result}", "the collections are apart")

@@ -22,6 +22,7 @@ FILES = {
         marrowgate-sdk = { path = "../.marrowgate/crates/sdk" }""",
     "book/src/lib.rs": """#![no_std]
         use marrowgate_sdk::prelude::*;
+        #[collection]
         pub const SUM: Value<u32> = Value::new(b's');""",
     "src/lib.rs": f"""#![no_std]
         use marrowgate_sdk::prelude::*;
@@ -41,5 +42,5 @@ for name, text in FILES.items():
 manifest = project / "Cargo.toml"
 manifest.write_text(manifest.read_text().replace("[dependencies]\n", '[dependencies]\nbook.path = "book"\n'))
 built = net.attempt("contract", "build", project)
-assert not built.returncode or "several modules" in built.stderr, built.stderr
+assert not built.returncode or "prefix" in built.stderr, built.stderr
 verdict(built.returncode, "a sound contract is refused", "it builds")

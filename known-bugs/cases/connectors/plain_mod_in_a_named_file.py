@@ -34,7 +34,7 @@ for name, text in FILES.items():
     (project / name).write_text(text)
 built = net.attempt("contract", "build", project)
 if built.returncode:
-    assert "several modules" in built.stderr, built.stderr
+    assert "prefix b's'" in built.stderr, built.stderr
     verdict(False, "the build is refused")
 contract = net.json("contract", "deploy", project / "bank.wasm")["contract"]
 net.json("contract", "call", contract, "borrow")

@@ -30,7 +30,7 @@ net.json("contract", "new", project)
 (project / "src/book.rs").write_text("use super::*;\npub const SUM: Value<u32> = Value::new(b's');\n")
 built = net.attempt("contract", "build", project)
 if built.returncode:
-    assert "several modules" in built.stderr, built.stderr
+    assert "prefix b's'" in built.stderr, built.stderr
     verdict(False, "the build is refused")
 contract = net.json("contract", "deploy", project / "bank.wasm")["contract"]
 net.json("contract", "call", contract, "borrow")

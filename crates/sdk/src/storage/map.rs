@@ -7,7 +7,7 @@ use core::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::site::Site;
+use super::record::{Record, Tag};
 use super::types::{Fingerprint, assert_head};
 use super::{Key, KeyBytes, OWN_STORE, Snapshot, decode, read, write};
 use crate::entry::SHORT_BYTES;
@@ -18,7 +18,7 @@ use crate::{OrFail, host};
 pub struct Map<K, V> {
     own: MapReader<K, V>,
     fingerprint: Fingerprint,
-    _site: Site,
+    tag: Tag,
 }
 
 /// A map of another contract. Its prefix may be one that this contract uses too.
@@ -46,7 +46,18 @@ impl<K: Key, V: BorshSerialize> Map<K, V> {
     {
         let fingerprint = Fingerprint::of_map::<K, V>(prefix);
         let own = MapReader { store: OWN_STORE, prefix, types: PhantomData };
-        Self { own, fingerprint, _site: Site::of(prefix, fingerprint) }
+        Self { own, fingerprint, tag: Tag::of(prefix) }
+    }
+
+    #[doc(hidden)]
+    pub const fn untagged(mut self) -> Self {
+        self.tag = Tag::NONE;
+        self
+    }
+
+    #[doc(hidden)]
+    pub const fn record(&self) -> Record {
+        Record { tag: self.tag, prefix: self.own.prefix, fingerprint: self.fingerprint }
     }
 
     /// The map with the same prefix in another contract's storage.
@@ -69,7 +80,9 @@ impl<K: Key, V: BorshSerialize> Map<K, V> {
 impl<K, V> Deref for Map<K, V> {
     type Target = MapReader<K, V>;
 
+    /// Every use of the prefix comes through here.
     fn deref(&self) -> &Self::Target {
+        self.tag.keep();
         &self.own
     }
 }

@@ -1,16 +1,18 @@
 //! Typed storage: values and ordered maps, in this contract or in a snapshot of another.
 //!
-//! Each collection is a constant with a one-byte prefix. `marrowgate contract build` refuses a
-//! contract in which two have the same. Nothing is cached: each method is one host call, and a call
+//! Each collection is a constant with a one-byte prefix. `marrowgate contract build` and `deploy`
+//! refuse a contract in which two have the same. A constant that is not in or right beside the
+//! contract's module needs [`#[collection]`](crate::collection) for that. Nothing is cached: each method is one host call, and a call
 //! sees its own writes. A key may take 255 bytes and a value 8 KiB.
 //!
 //! A read fails the call unless its type takes up exactly the stored bytes. Only
 //! [`MapReader::heads`] and [`ValueReader::head`] leave some unread. Reading another contract's
-//! collection as other types than its own fails too, if `contract build` made both modules.
+//! collection as other types than its own fails too, if both modules list their types.
 
 mod key;
 mod map;
-mod site;
+#[doc(hidden)]
+pub mod record;
 mod snapshot;
 mod types;
 mod value;
@@ -40,20 +42,7 @@ fn read<V: BorshDeserialize, const WHOLE: bool>(store: u32, key: &[u8]) -> Optio
     })))
 }
 
-/// Whether something checks that this module's collections are apart. `marrowgate_checked` is for a
-/// project that has its own build, and calls the devkit's `check_storage`.
-const IS_CHECKED: bool =
-    cfg!(any(not(target_arch = "wasm32"), marrowgate_survey, marrowgate_typed, marrowgate_checked));
-
 fn write(key: &[u8], value: &impl BorshSerialize) {
-    // This fails a build, and not `cargo check`.
-    const {
-        assert!(
-            IS_CHECKED,
-            "build this contract with `marrowgate contract build`: nothing else checks that no two \
-             collections have one prefix"
-        );
-    }
     with_encoding(value, |value| host::storage_set(key, value));
 }
 

@@ -1,12 +1,13 @@
 //! The check that another contract's collection is read as the types that it was declared with.
 //!
-//! Values are stored without their types. But `marrowgate contract build` lists a *fingerprint* of
-//! each collection in the module, and the ledger stores that list when it is deployed. So every
+//! Values are stored without their types. But each declaration lists a *fingerprint* of its
+//! collection in the module, and the ledger stores that list when it is deployed. So every
 //! snapshot has it, unless its contract was built without one, which leaves nothing to check.
 
 use core::sync::atomic::{AtomicU64, Ordering};
 
 use super::OWN_STORE;
+use super::record::IS_RECORDED;
 use crate::interface::{Describe, Shape};
 use crate::{fail, host};
 
@@ -34,8 +35,7 @@ impl Fingerprint {
         static PASSED: [AtomicU64; 32] = [const { AtomicU64::new(0) }; 32];
         let mark = self.0.wrapping_add(store.into());
         let passed = &PASSED[mark as usize % PASSED.len()];
-        // Only `contract build` sets this, so that other modules pay nothing.
-        if cfg!(marrowgate_typed) && store != OWN_STORE && passed.load(Ordering::Relaxed) != mark {
+        if IS_RECORDED && store != OWN_STORE && passed.load(Ordering::Relaxed) != mark {
             self.look_up(store, prefix);
             passed.store(mark, Ordering::Relaxed);
         }
@@ -54,7 +54,7 @@ impl Fingerprint {
     }
 
     /// It is FNV-1a, which a compiler can work out. It guards against mistakes, not against malice.
-    const EMPTY: Self = Self(0xcbf2_9ce4_8422_2325);
+    pub(super) const EMPTY: Self = Self(0xcbf2_9ce4_8422_2325);
 
     const fn bytes(mut self, mut bytes: &[u8]) -> Self {
         while let [byte, rest @ ..] = bytes {
@@ -64,11 +64,11 @@ impl Fingerprint {
         self
     }
 
-    const fn number(self, number: usize) -> Self {
+    pub(super) const fn number(self, number: usize) -> Self {
         self.bytes(&(number as u32).to_le_bytes())
     }
 
-    const fn text(self, text: &str) -> Self {
+    pub(super) const fn text(self, text: &str) -> Self {
         self.number(text.len()).bytes(text.as_bytes())
     }
 

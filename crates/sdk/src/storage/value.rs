@@ -5,7 +5,7 @@ use core::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::site::Site;
+use super::record::{Record, Tag};
 use super::types::{Fingerprint, assert_head};
 use super::{OWN_STORE, Snapshot, read, write};
 use crate::host;
@@ -15,7 +15,7 @@ use crate::interface::Describe;
 pub struct Value<V> {
     own: ValueReader<V>,
     fingerprint: Fingerprint,
-    _site: Site,
+    tag: Tag,
 }
 
 /// One value of another contract. Its prefix may be one that this contract uses too.
@@ -41,7 +41,18 @@ impl<V: BorshSerialize> Value<V> {
     {
         let fingerprint = Fingerprint::of_value::<V>(prefix);
         let own = ValueReader { store: OWN_STORE, key: [prefix], ty: PhantomData };
-        Self { own, fingerprint, _site: Site::of(prefix, fingerprint) }
+        Self { own, fingerprint, tag: Tag::of(prefix) }
+    }
+
+    #[doc(hidden)]
+    pub const fn untagged(mut self) -> Self {
+        self.tag = Tag::NONE;
+        self
+    }
+
+    #[doc(hidden)]
+    pub const fn record(&self) -> Record {
+        Record { tag: self.tag, prefix: self.own.key[0], fingerprint: self.fingerprint }
     }
 
     /// The value with the same prefix in another contract's storage.
@@ -64,7 +75,9 @@ impl<V: BorshSerialize> Value<V> {
 impl<V> Deref for Value<V> {
     type Target = ValueReader<V>;
 
+    /// Every use of the prefix comes through here.
     fn deref(&self) -> &Self::Target {
+        self.tag.keep();
         &self.own
     }
 }

@@ -140,6 +140,7 @@ async fn deploy(Deploy { file, reads, wait }: Deploy, global: &Global) -> anyhow
     if !code.starts_with(b"\0asm") {
         bail!("nothing was sent, because {} is not a WebAssembly module", file.display());
     }
+    marrowgate_devkit::check_storage(&code).context("nothing was sent")?;
     let session = Session::open(global, &wait).await?;
     let unchecked = unchecked_reads(&session.client.at(Level::Confirmed), &code, &reads).await;
     let info = session.send(Action::Deploy { code, reads }).await?;
