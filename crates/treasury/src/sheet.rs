@@ -93,10 +93,14 @@ pub fn read_with(
     }
     let has_totals = |members: &Vec<Member>| stated.matches(Totals::of(members));
     let found = members.as_deref().map(Totals::of).map_err(Clone::clone);
-    let mut chosen = members.ok().filter(has_totals);
+    // Each other reading has a greater or a smaller sum than this one.
+    if let Some(members) = members.ok().filter(has_totals) {
+        return Ok(members);
+    }
+    let mut chosen = None;
     for reading in Reading::others_for(&doubts) {
         if let Some(other) = read(reading)?.members.ok().filter(has_totals) {
-            if chosen.is_some_and(|chosen| chosen != other) {
+            if chosen.is_some() {
                 return Err(SheetErrors::Undecided(doubts));
             }
             chosen = Some(other);
