@@ -6,7 +6,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
     Batch, Block, BlockHash, BlockRef, Certificate, ChainId, Continuation, Genesis, Hash, Height,
-    ProducerId, Round, Timestamp, TxId, Vote,
+    ProducerId, Ranges, Round, Timestamp, TxId, Vote,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -96,6 +96,33 @@ pub struct Status {
     pub peers: u64,
     /// How many transactions it has accepted that no confirmed block holds yet.
     pub pending: u64,
+}
+
+/// Which of the chain's blocks a node holds. Each list has the first and last height of its ranges.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holdings {
+    /// The final height described.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// Whether it is a producer that lacks some of its share, and may yet get it.
+    pub rebuilding: bool,
+    /// How many segments it lacks its share of, but for forgotten ones.
+    pub lacking_segments: u64,
+    /// The blocks that it has in full.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub blocks: Ranges,
+    /// Those of which it has the seal, and a piece or the whole.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub sealed: Ranges,
+    /// Those that a final quorum of producers are known to hold in that way.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub shared: Ranges,
+    /// Those that this producer lacks, and that no producer or linked archive can give.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub missing: Ranges,
+    /// Those that it lacks, and that its operator has given up.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub forgotten: Ranges,
 }
 
 /// The genesis and the names that derive from it.

@@ -21,8 +21,8 @@ pub use account::{
 };
 pub use activity::{Activity, BlockActivity};
 pub use chain::{
-    BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Level,
-    RawBlock, Status, UnknownLevel,
+    BlockInfo, BlockOutcomes, BlockSummary, DoubleVote, DoubleVotes, Event, GenesisInfo, Holdings,
+    Level, RawBlock, Status, UnknownLevel,
 };
 pub use contract::{
     Bytes, CallRequest, Code, Computation, Computations, ContractEvent, ContractInfo, Contracts,

@@ -9,7 +9,7 @@ use marrowgate_store::{BlockLog, CheckpointList, LogError, LoggedBlock, Summary,
 use marrowgate_types::{BlockHash, Committee, Hash, Height, ProducerId, Ranges, encode};
 use parking_lot::Mutex;
 
-use crate::code::{Assurance, STRIPE_BYTES, Seal};
+use crate::code::{STRIPE_BYTES, Seal};
 use crate::files::{Part, Stage};
 use crate::holdings::Holdings;
 use crate::segments::{Need, SegmentStore};
@@ -18,7 +18,7 @@ use crate::segments::{Need, SegmentStore};
 /// more room than its whole. Up to this size it is mostly certificates there, so the whole is made.
 const LIGHT_BYTES: u64 = 4 << 20;
 /// With less room than this, segments are sealed one at a time, and no such whole is made.
-const TIGHT_BYTES: u64 = 256 << 20;
+pub(crate) const TIGHT_BYTES: u64 = 256 << 20;
 
 /// Whose archive it is, and how much that node keeps.
 #[derive(Debug, Clone)]
@@ -240,7 +240,7 @@ impl BlockStore {
             };
         bytes.drain(..bytes.len().min(span.start % STRIPE_BYTES));
         bytes.truncate(span.len());
-        Ok(Packed { bytes, is_verified: seal.assurance() == Assurance::Receipts })
+        Ok(Packed { bytes, is_verified: seal.is_verified() })
     }
 
     /// A final block's bytes in its segment, if this node has the block. A verified copy comes first.

@@ -4,7 +4,7 @@ use marrowgate_store::packing::{packed_len, unpack};
 use marrowgate_store::{LogError, intact};
 use marrowgate_types::{Block, BlockHash, Height, Rules, encode};
 
-use crate::blocks::BlockStore;
+use crate::blocks::{BlockStore, Packed};
 use crate::code::{STRIPE_BYTES, Seal, Stripe, Table};
 use crate::fetch::MOST_STRIPES;
 use crate::files::{Part, Partial, Stage, scan_whole};
@@ -61,7 +61,7 @@ pub(crate) struct Draft {
     unwritten: Vec<u8>,
     last: Option<BlockHash>,
     /// Whether this node vouches for every receipt so far.
-    pub(crate) is_verified: bool,
+    is_verified: bool,
 }
 
 impl Draft {
@@ -85,12 +85,20 @@ impl Draft {
         self.table.ends.len()
     }
 
-    /// Adds some of a block's bytes.
-    pub(crate) fn extend(
+    /// Adds a block, and says whether it is a child of the one before.
+    pub(crate) fn add(
         &mut self,
         segment_store: &SegmentStore,
-        mut bytes: &[u8],
-    ) -> Result<(), LogError> {
+        block: &Block,
+        packed: &Packed,
+    ) -> Result<bool, LogError> {
+        self.extend(segment_store, &packed.bytes)?;
+        self.is_verified &= packed.is_verified;
+        Ok(self.end_block(block))
+    }
+
+    /// Adds some of a block's bytes.
+    fn extend(&mut self, segment_store: &SegmentStore, mut bytes: &[u8]) -> Result<(), LogError> {
         while let Some(rest) = bytes.split_off(..STRIPE_BYTES - self.unwritten.len()) {
             self.unwritten.extend_from_slice(rest);
             self.table.stripes.push(self.output.append(segment_store, &self.unwritten)?);
@@ -101,7 +109,7 @@ impl Draft {
     }
 
     /// Notes that those were the last of `block`, and says whether it is a child of the one before.
-    pub(crate) fn end_block(&mut self, block: &Block) -> bool {
+    fn end_block(&mut self, block: &Block) -> bool {
         self.table
             .ends
             .push((self.table.stripes.len() * STRIPE_BYTES + self.unwritten.len()) as u64);
@@ -174,6 +182,19 @@ impl Draft {
             Some((seal, stage)) if seal.table == table => {
                 let is_verified_here = seal.is_verified_here || is_verified;
                 (Seal { is_verified_here, ..seal }, stage.min(Stage::Sealed))
+            }
+            // Receipts that have been computed again take the place of unverified ones.
+            Some((seal, stage)) if is_verified && !seal.is_verified() => {
+                let pieces = segment_store
+                    .parts(table.segment)
+                    .into_iter()
+                    .filter(|it| it.piece().is_some());
+                [Part::Seal(stage)]
+                    .into_iter()
+                    .chain(pieces)
+                    .try_for_each(|it| segment_store.remove(table.segment, it))?;
+                segment_store.cache.clear();
+                (Seal::unsigned(table, true), Stage::Tabled)
             }
             _ if segment_store.sound_stage(table.segment) < Some(Stage::Sealed) => {
                 (Seal::unsigned(table, is_verified), Stage::Tabled)

@@ -212,6 +212,11 @@ impl Seal {
         if self.is_verified_here { Assurance::Receipts } else { self.signed }
     }
 
+    /// Whether this node or the signers vouch for the receipts.
+    pub(crate) fn is_verified(&self) -> bool {
+        self.assurance() == Assurance::Receipts
+    }
+
     /// The signatures to check, if there are enough and all name producers.
     pub(crate) fn claims(&self, committee: &Committee) -> Option<Vec<Claim>> {
         let signed = (self.table.digest(), self.signed);

@@ -3,9 +3,9 @@
 //! Nothing is deleted. The node only stops waiting for them and counting them as lacking, and a
 //! backup may have holes there. A running node reads the file again while it lacks anything.
 
-use marrowgate_disk::{Disk, Format, load_record};
+use marrowgate_disk::{Disk, Format, load_record, save_record};
 use marrowgate_store::{LogError, intact};
-use marrowgate_types::Ranges;
+use marrowgate_types::{Ranges, encode};
 
 const NAME: &str = "forgotten";
 const FORMAT: Format = Format { magic: *b"MGFO", version: 1 };
@@ -14,4 +14,12 @@ const FORMAT: Format = Format { magic: *b"MGFO", version: 1 };
 pub(crate) fn load(disk: &dyn Disk) -> Result<Ranges, LogError> {
     let saved = intact(load_record(disk, NAME, FORMAT).map_err(LogError::from))?.flatten();
     Ok(saved.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default())
+}
+
+/// Adds `segments` to the forgotten ones.
+pub(crate) fn add(disk: &dyn Disk, segments: &Ranges) -> Result<(), LogError> {
+    if segments.is_empty() {
+        return Ok(());
+    }
+    Ok(save_record(disk, NAME, FORMAT, &encode(&load(disk)?.with(segments)))?)
 }

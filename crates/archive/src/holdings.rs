@@ -53,6 +53,8 @@ pub struct Report {
     pub blocks: Ranges,
     /// The heights of the segments of which it has the seal, and a piece or the whole.
     pub sealed: Ranges,
+    /// The heights of the segments that a final quorum of producers are known to hold in that way.
+    pub shared: Ranges,
     /// The heights of the segments that it lacks, and that no holder can give. On a producer this is
     /// empty until every other producer has been heard. On a follower it is always empty.
     pub missing: Ranges,
@@ -225,6 +227,7 @@ impl Archive {
             missing: segment_store.heights_in(&self.missing(&absent.without(&forgotten))),
             forgotten: segment_store.heights_in(&forgotten),
             sealed: segment_store.heights_in(&sealed),
+            shared: segment_store.heights_in(&segment_store.shared()),
             first_sealed: first_sealed
                 .filter(|&it| it < self.frontier)
                 .map(|it| Height(*segment_store.heights_of(it).start())),

@@ -164,6 +164,12 @@ impl SegmentStore {
         segments.ranges().map(|it| end(*it.start()).saturating_add(1)..=end(it.end() + 1)).collect()
     }
 
+    /// The segments that have some block among `heights`.
+    pub(crate) fn touched_by(&self, heights: &Ranges) -> Ranges {
+        let segment = |height: &u64| self.segment_of(Height(*height));
+        heights.ranges().map(|it| segment(it.start())..=segment(it.end())).collect()
+    }
+
     /// The segments that have all their blocks among `heights`.
     pub(crate) fn complete_in(&self, heights: &Ranges) -> Ranges {
         let complete = |heights: RangeInclusive<u64>| {

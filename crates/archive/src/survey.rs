@@ -163,11 +163,8 @@ impl Patch {
             Lookup::Elsewhere(needs) => return Ok(Some(needs)),
         };
         let mut draft = self.draft.take().expect("it was begun above");
-        if let Some((_, packed)) = &found {
-            draft.extend(segment_store, &packed.bytes)?;
-            draft.is_verified &= packed.is_verified;
-        }
-        if found.is_none_or(|(block, _)| !draft.end_block(&block.block)) {
+        let added = found.map(|(it, packed)| draft.add(segment_store, &it.block, &packed));
+        if added.transpose()? != Some(true) {
             return draft.discard(segment_store).map(|()| None);
         }
         if draft.blocks() == self.outlines.len() {

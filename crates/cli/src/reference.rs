@@ -30,15 +30,9 @@ fn page() -> String {
 }
 
 fn leaves(command: &Command) -> Vec<&Command> {
-    if command.has_subcommands() {
-        command
-            .get_subcommands()
-            .filter(|command| !command.is_hide_set())
-            .flat_map(leaves)
-            .collect()
-    } else {
-        vec![command]
-    }
+    let runs_alone = !command.has_subcommands() || command.is_args_conflicts_with_subcommands_set();
+    let below = command.get_subcommands().filter(|command| !command.is_hide_set()).flat_map(leaves);
+    runs_alone.then_some(command).into_iter().chain(below).collect()
 }
 
 fn name(command: &Command) -> &str {

@@ -101,6 +101,16 @@ impl Client {
         self.get_binary(&format!("/v1/blocks/{height}/packed")).await
     }
 
+    /// The seal of the segment with a final block, in the encoding of the archive.
+    pub async fn seal(&self, height: Height) -> Result<Vec<u8>> {
+        self.get_binary(&format!("/v1/blocks/{height}/seal")).await
+    }
+
+    /// Which blocks the node holds, and which nobody does.
+    pub async fn holdings(&self) -> Result<marrowgate_api::Holdings> {
+        self.get("/v1/holdings").await
+    }
+
     /// An account.
     pub async fn account(&self, address: Address) -> Result<Account> {
         self.get(&format!("/v1/accounts/{address}")).await

@@ -29,6 +29,7 @@ const COLD_READS: u32 = 256;
 #[derive(Debug, Clone)]
 pub struct FsDisk {
     folder: PathBuf,
+    is_writable: bool,
     failed_reads: Arc<AtomicU64>,
 }
 
@@ -37,7 +38,12 @@ impl FsDisk {
     pub fn new(folder: impl Into<PathBuf>) -> io::Result<Self> {
         let folder = std::path::absolute(folder.into())?;
         create_folder(&folder)?;
-        Ok(Self { folder, failed_reads: Arc::default() })
+        Ok(Self { folder, is_writable: true, failed_reads: Arc::default() })
+    }
+
+    /// Uses a `folder` that may not be writable. Read it through an [`Overlay`](crate::Overlay).
+    pub fn read_only(folder: impl Into<PathBuf>) -> Self {
+        Self { folder: folder.into(), is_writable: false, failed_reads: Arc::default() }
     }
 
     fn file(&self, file: fs::File) -> Arc<dyn File> {
@@ -57,7 +63,8 @@ impl Disk for FsDisk {
     }
 
     fn find(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        let file = fs::File::options().read(true).append(true).open(self.folder.join(name));
+        let file =
+            fs::File::options().read(true).append(self.is_writable).open(self.folder.join(name));
         Ok(if_found(file)?.map(|file| self.file(file)))
     }
 

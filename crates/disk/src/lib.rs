@@ -10,6 +10,7 @@ mod frame;
 mod fs;
 mod mem;
 mod number;
+mod overlay;
 mod path;
 mod record;
 
@@ -20,6 +21,7 @@ pub use frame::MAX_RECORD_BYTES;
 pub use fs::FsDisk;
 pub use mem::MemDisk;
 pub use number::{push_number, take_number};
+pub use overlay::Overlay;
 pub use path::{
     create_folder, identity_of, if_found, is_folder, is_vacant, replace_file, sync_name, sync_path,
     sync_tree, user_state_folder,

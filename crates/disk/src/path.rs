@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeSet,
     fs,
-    io::ErrorKind::{InvalidInput, ReadOnlyFilesystem},
+    io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported},
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -159,5 +159,9 @@ pub(crate) fn unfinished(path: &Path) -> PathBuf {
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
-    fs::File::open(folder)?.sync_all()
+    match fs::File::open(folder)?.sync_all() {
+        // A network share or a FUSE mount may have no sync for folders. Its server keeps the names.
+        Err(error) if matches!(error.kind(), InvalidInput | Unsupported) => Ok(()),
+        synced => synced,
+    }
 }

@@ -231,6 +231,17 @@ impl RecordReader {
         self.walk(0, false, visit)
     }
 
+    /// Whether the file ends within the record at `offset`, as it does after a crash in mid-write.
+    pub fn is_cut_short_at(&self, offset: u64) -> Result<bool, DiskError> {
+        let (left, mut frame) = (self.size()? - offset, [0; FRAME_BYTES]);
+        if left < FRAME_BYTES as u64 {
+            return Ok(true);
+        }
+        self.read_at(offset, &mut frame)?;
+        let record = frame::corrected_len(offset, &frame).map(|len| Position { offset, len });
+        Ok(record.is_some_and(|it| it.stored_bytes() > left))
+    }
+
     fn walk(
         &self,
         offset: u64,

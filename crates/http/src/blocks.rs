@@ -137,6 +137,18 @@ pub(super) async fn packed(api: App, Path(height): Path<Height>) -> Reply {
     .await
 }
 
+/// The seal of the segment with a final block, in the encoding of the archive, as a byte string in borsh. `backup` reads it.
+#[utoipa::path(get, path = "/v1/blocks/{height}/seal", params(("height" = u64, Path)),
+    responses((status = OK, content(("application/octet-stream")))))]
+pub(super) async fn seal(api: App, Path(height): Path<Height>) -> Reply {
+    about_block(&api, height, move |api, snapshot| {
+        has_reached(snapshot, height, Level::Final)?;
+        let seal = api.node.blocks().seal(height)?.ok_or_else(|| unavailable(snapshot, height))?;
+        Ok(binary(&marrowgate_types::encode(&seal)))
+    })
+    .await
+}
+
 /// The block at `height`, if it has reached `level`.
 pub(super) fn read(
     snapshot: &Snapshot,

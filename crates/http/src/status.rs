@@ -1,6 +1,8 @@
 //! The node and its chain as a whole.
 
-use marrowgate_api::{BlockSummary, DoubleVote, DoubleVotes, GenesisInfo, Health, Level, Status};
+use marrowgate_api::{
+    BlockSummary, DoubleVote, DoubleVotes, GenesisInfo, Health, Holdings, Level, Status,
+};
 
 use super::App;
 use super::freshness::not_ready;
@@ -53,6 +55,23 @@ pub(super) async fn health(api: App) -> Reply {
     freshness
         .ailment()
         .map_or_else(|| Ok(json(&freshness.health())), |it| Err(not_ready(&it).into()))
+}
+
+/// Which blocks this node holds, and which nobody does.
+#[utoipa::path(get, path = "/v1/holdings", responses((status = OK, body = Holdings)))]
+pub(super) async fn holdings(api: App) -> Reply {
+    let view = api.node.view();
+    let history = view.history.clone();
+    Ok(json(&Holdings {
+        height: view.finalized.block.height,
+        rebuilding: history.is_rebuilding,
+        lacking_segments: history.lacking_segments,
+        blocks: history.blocks,
+        sealed: history.sealed,
+        shared: history.shared,
+        missing: history.missing,
+        forgotten: history.forgotten,
+    }))
 }
 
 /// The genesis, with the chain's id and parameters.

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use marrowgate_ledger::Receipt;
-use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Summary, View};
+use marrowgate_replica::{BlockStore, LogError, LoggedBlock, Lookup, Need, Seal, Summary, View};
 use marrowgate_types::{BlockHash, BlockRef, Height, Timestamp};
 use tokio::sync::watch;
 
@@ -54,6 +54,11 @@ impl BlockReader {
             }
             found => Ok(found),
         }
+    }
+
+    /// The seal of the segment with the final block at `height`.
+    pub fn seal(&self, height: Height) -> Result<Option<Arc<Seal>>, IndexError> {
+        self.fetched(height, self.store.seal(height))
     }
 
     fn fetched<T>(&self, height: Height, lookup: Lookup<T>) -> Result<Option<T>, IndexError> {

@@ -13,14 +13,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use marrowgate_disk::{Disk, FsDisk, create_folder, replace_file, sync_path, sync_tree};
+use marrowgate_disk::{Disk, FsDisk, create_folder, if_found, replace_file, sync_path, sync_tree};
 use marrowgate_keyfile::KeyFileError;
-use marrowgate_replica::{Halt, StoreError, trust};
+use marrowgate_replica::{Config, Halt, StoreError, trust};
 use marrowgate_types::{Address, BadGenesis, Epochs, Genesis, SecretKey};
 
 pub(crate) use self::marks::keep_marks_synced;
-use crate::Settings;
-use crate::backup::UNFINISHED_MARK;
+use crate::backup::{RESTORE_MARK, UNFINISHED_MARK};
+use crate::{DEVNET_NAME, Settings};
 
 /// The version of everything under `data`. A release that changes any layout there raises it.
 pub const DISK_FORMAT: u32 = 4;
@@ -56,6 +56,11 @@ pub enum HomeError {
          the same, delete the file {UNFINISHED_MARK} there"
     )]
     UnfinishedBackup(PathBuf),
+    #[error(
+        "a restore into {0} did not finish: run `marrowgate restore` again. To start from the other \
+         nodes instead, move that folder aside"
+    )]
+    UnfinishedRestore(PathBuf),
     /// Its message already holds its cause.
     #[error("{0}")]
     Halt(Halt),
@@ -103,7 +108,7 @@ impl Home {
         look.map_err(at(&folder))
     }
 
-    fn chain_data(&self) -> PathBuf {
+    pub(crate) fn chain_data(&self) -> PathBuf {
         self.data().join("chain")
     }
 
@@ -232,6 +237,26 @@ impl Home {
         save(&self.settings_file(), &settings.to_commented_toml())
     }
 
+    /// Who this node is, and what it keeps.
+    pub(crate) fn replica_config(&self, settings: &Settings) -> Result<Config, HomeError> {
+        let (key, genesis) = (self.key()?, Arc::new(self.genesis()?));
+        let kept_all = genesis.name == DEVNET_NAME || self.is_upgraded()?;
+        let mut config = Config::new(genesis, key, marrowgate_keyfile::generate().seed());
+        config.settings = settings.chain.clone();
+        config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
+        Ok(config)
+    }
+
+    /// Refuses data that a restore has only begun to write. A backup that was copied into the place of
+    /// `data` loses its manifest, which is about to be untrue.
+    pub(crate) fn prepare_start(&self) -> Result<(), HomeError> {
+        if exists(&self.data().join(RESTORE_MARK))? {
+            return Err(HomeError::UnfinishedRestore(self.data()));
+        }
+        let manifest = self.data().join(marrowgate_store::Manifest::NAME);
+        if_found(fs::remove_file(&manifest)).map(drop).map_err(at(&manifest))
+    }
+
     /// The replica's part of `data`. The whole home is durable on return.
     pub(crate) fn open_disk(&self) -> Result<Arc<dyn Disk>, HomeError> {
         self.prepare_data()?;
@@ -272,7 +297,7 @@ fn exists(path: &Path) -> Result<bool, HomeError> {
     path.try_exists().map_err(at(path))
 }
 
-fn at(path: &Path) -> impl Fn(io::Error) -> HomeError {
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> HomeError {
     move |source| HomeError::Io { path: path.into(), source }
 }
 

@@ -9,13 +9,16 @@ mod runtime;
 mod settings;
 
 pub use assign::{BadAssignment, Profile, assign, genesis_params};
-pub use backup::{Backup, BackupError, backup};
+pub use backup::{BackupError, Full, Verified, backup, forget, restore, verify};
 pub use crash::{CRASH_NOTICE, CrashPoint, DEVNET_NAME};
 pub use home::{DISK_FORMAT, Home, HomeError, HomeLock, read_genesis, write_genesis};
+pub use marrowgate_archive::Seal;
+pub use marrowgate_archive::backup::{Choices, Remote, Restored};
 pub use marrowgate_http::{
     ApiSettings, DEFAULT_API_PORT, describe_changes, early_start, is_panic_contained,
 };
 pub use marrowgate_net::{BadEndpoint, BareLink, Endpoint, Greeting};
 pub use marrowgate_process::{now, raise_open_file_limit, stop_signal};
+pub use marrowgate_store::{Contents, Manifest};
 pub use runtime::{NodeError, Options, run};
 pub use settings::{PeerSettings, ProcessSettings, Settings};

@@ -37,6 +37,12 @@ pub struct Config {
     /// contradicted. Turn it on for one start, when the node says that it waits for witnesses who
     /// will not come. See `journal/old-disks.md`. A follower then shows its disk without a peer's word.
     pub trust_disk: bool,
+    /// Whether a producer that trusts its disk goes on though a follower proves later blocks.
+    ///
+    /// It ends a wait for a follower that will not or cannot give its blocks. It is off because those
+    /// blocks may be final, and are then lost. Turn it on for one start, on every restored producer,
+    /// once it is clear that they cannot be had. See `journal/restore.md`.
+    pub ignore_followers: bool,
     /// Where a producer marks its votes outside its disk, to notice when that is rolled back.
     pub marks: Vec<MarkPlace>,
     /// Whether a release that kept no such marks has started in this home. A vote record that has
@@ -86,6 +92,16 @@ impl Config {
         }
     }
 
+    /// How backups are read and restored for this node.
+    pub fn backup_setup(&self) -> archive::backup::Setup {
+        archive::backup::Setup {
+            genesis: self.genesis.clone(),
+            archive: self.archive_options(),
+            state: Options { cache_bytes: self.settings.cache_bytes, pack_bytes: self.pack_bytes },
+            checks_signatures: self.sign_votes,
+        }
+    }
+
     /// A node with the default settings that knows of no other.
     pub fn new(genesis: Arc<Genesis>, key: SecretKey, entropy: [u8; 32]) -> Self {
         let (settings, pack_bytes) = (Settings::default(), Options::default().pack_bytes);
@@ -97,6 +113,7 @@ impl Config {
             advertise: None,
             settings,
             trust_disk: false,
+            ignore_followers: false,
             marks: vec![],
             has_started: false,
             sign_votes: true,

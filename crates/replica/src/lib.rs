@@ -48,8 +48,8 @@ pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
 pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED, window_ms};
 pub use marrowgate_archive::{
-    ArchiveMessage, BlockStore, Fetch, Holding, Holdings, Incomplete, Item, Lookup, Need,
-    Report as HistoryReport, Seal, Supply, complete_copy, has_pieces,
+    ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
+    Seal, Supply, has_pieces,
 };
 pub use marrowgate_consensus::Hindrance;
 pub use marrowgate_store::{

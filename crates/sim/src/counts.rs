@@ -56,6 +56,7 @@ seen! {
     OldDisk: "old disk of a follower or a suspect",
     CopiedDisk: "producer restored from a copy",
     MarkedCopy: "producer restored from a marked backup",
+    OfflineRestore: "producer restored offline into an empty disk",
     TooManyCopies: "a majority restored from copies",
     Snapshot: "honest producer rolled back with no sign",
     SnapshotOfThree: "one of three producers rolled back with no sign",

@@ -104,6 +104,19 @@ impl Segment {
         Ok(self.reader.scan_framed(visit).map(drop)?)
     }
 
+    /// Whether anything from `offset` on is damaged. A last record that the file cuts short is not.
+    pub fn is_damaged_from(&self, offset: u64) -> Result<bool, LogError> {
+        let mut lost = None;
+        self.scan_framed(|scanned| {
+            if let Scanned::Lost(bytes) = scanned
+                && bytes.end > offset
+            {
+                lost = lost.or(Some(bytes.start));
+            }
+        })?;
+        Ok(lost.map(|at| self.reader.is_cut_short_at(at)).transpose()? == Some(false))
+    }
+
     /// Whether a bit has been corrected, which in disk format 1 may have been done wrongly.
     pub fn has_corrected(&self) -> bool {
         self.reader.has_corrected()

@@ -1,91 +1,178 @@
-//! `marrowgate backup`.
+//! `marrowgate backup`, and `marrowgate backup verify`.
 
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use marrowgate_client::Client;
-use marrowgate_client::api::{ErrorCode, ProducerInfo, Status};
-use marrowgate_node::{Backup, Home};
-use marrowgate_types::Height;
-use serde_json::json;
+use marrowgate_client::api::{ErrorCode, Holdings, Status};
+use marrowgate_node::{Contents, Full, Home, Manifest, Remote, Seal, Verified, read_genesis};
+use marrowgate_types::{Height, Ranges};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::Global;
 
 /// A block is given up when it has not come for this long, and four slots, while none became final.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// The further wait for producers that have just started, and are still looking for such blocks.
+/// The further wait for a producer that is still getting its share of history back.
 const REBUILD_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a running node has to reach the last final block.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The folder with the node's key, genesis, settings and data
-    #[arg(long, value_name = "DIR")]
-    home: PathBuf,
+    #[arg(long, value_name = "DIR", required = true)]
+    home: Option<PathBuf>,
     /// Copy only what is on the disk, and fetch no old block. Those that the node has only a piece of,
-    /// or none, can then be restored only with other nodes' help
+    /// or none, can then be restored only with other backups or other nodes' help
     #[arg(long)]
     partial: bool,
-    /// A new or empty folder, which becomes a copy of the home's data folder
-    folder: PathBuf,
+    /// A new or empty folder, which becomes the backup
+    #[arg(required = true)]
+    folder: Option<PathBuf>,
 }
 
-pub(crate) fn run(Args { home, partial, folder }: Args, global: &Global) -> anyhow::Result<()> {
-    let (home, runtime) = (Home::new(home), tokio::runtime::Runtime::new()?);
-    let (due, is_current) =
-        if partial { Default::default() } else { runtime.block_on(standing(&home, global))? };
-    let (mut source, mut fetched) = (None, 0_u64);
-    let mut fetch = |height| {
-        let block = runtime.block_on(async {
-            let client = match &source {
-                Some(client) => client,
-                None => &*source.insert(reach(&home, global).await?),
-            };
-            fetch_block(client, height).await
-        });
-        fetched += u64::from(matches!(block, Ok(Some(_))));
-        block.map_err(|error| format!("{error:#}"))
-    };
-    let Backup { files, bytes, first_height, final_height } = marrowgate_node::backup(
-        &home,
-        &folder,
-        if partial { None } else { Some((due, &mut fetch)) },
-    )?;
-    let holds = match first_height.zip(final_height) {
-        Some((Height(1), last)) => {
-            format!("It holds every block up to {last}, of which {fetched} were fetched")
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Read all of a backup, and fail if anything is damaged or missing. It needs no node and no key
+    Verify {
+        /// The folder that `backup` made
+        place: PathBuf,
+        /// The chain that it must belong to. A backup of release 0.3.0 or earlier needs this
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
+    },
+}
+
+pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    super::show_progress();
+    match args {
+        Args { command: Some(Command::Verify { place, genesis }), .. } => {
+            verify(&place, genesis.as_deref(), global)
         }
-        Some((first, last)) => format!(
-            "It holds every block from {first} to {last}, of which {fetched} were fetched. It lacks \
-             earlier ones, which no producer gives: `keep_blocks` deleted them under release 0.1.0"
-        ),
-        None => "It is partial, and may lack old blocks".into(),
+        Args { home: Some(home), folder: Some(folder), partial, .. } => {
+            make(&Home::new(home), &folder, partial, global)
+        }
+        _ => unreachable!("the parser demands a subcommand or both arguments"),
+    }
+}
+
+fn make(home: &Home, folder: &Path, partial: bool, global: &Global) -> anyhow::Result<()> {
+    let runtime = Runtime::new()?;
+    let (due, is_current) =
+        if partial { Default::default() } else { runtime.block_on(standing(home, global))? };
+    let mut node = Node { home, global, runtime, client: None, holdings: None, fetched: 0 };
+    let manifest = marrowgate_node::backup(
+        home,
+        folder,
+        (!partial).then_some(Full { due, remote: &mut node }),
+    )?;
+    let mut value = summary(folder, manifest.contents.as_ref(), Some(&manifest));
+    value["current"] = is_current.into();
+    let holds = match &manifest.contents {
+        Some(contents) => format!("{} {} blocks were fetched.", sentence(contents), node.fetched),
+        None => "It is partial, and may lack old blocks.".into(),
     };
-    let later = if is_current || partial {
-        ""
-    } else {
-        " The node is stopped or not current, so the chain may have later final blocks."
+    let later = match is_current || partial {
+        true => "",
+        false => " The node is stopped or not current, so the chain may have later final blocks.",
     };
     let text = format!(
-        "Copied {files} files, {bytes} bytes, to {}. The key, genesis and settings are not among \
-         them.\n{holds}.{later}\nTo restore it, stop the node and put a copy of that folder in the place of {}.",
+        "Wrote {} files, {} bytes, to {2}. The key and the settings are not among them.\n{holds}{later}\n\
+         To restore it, stop a node and run: marrowgate restore --home HOME {2}",
+        value["files"],
+        value["bytes"],
         folder.display(),
-        home.data().display()
     );
-    let folder = folder.to_string_lossy();
-    let value = json!({
-        "folder": folder,
-        "files": files,
-        "bytes": bytes,
-        "first_height": first_height,
-        "final_height": final_height,
-        "current": is_current,
-    });
     global.print(&value, text)
+}
+
+fn verify(place: &Path, genesis: Option<&Path>, global: &Global) -> anyhow::Result<()> {
+    let Verified { contents, manifest } =
+        marrowgate_node::verify(place, genesis.map(read_genesis).transpose()?)?;
+    let value = summary(place, Some(&contents), manifest.as_ref());
+    let kind = match &manifest {
+        Some(Manifest { contents: None, .. }) => "a sound, partial backup",
+        Some(_) => "a sound backup",
+        None => {
+            "a sound backup with no manifest, so nothing shows whether it once had later blocks"
+        }
+    };
+    global.print(&value, format!("{} is {kind}.\n{}", place.display(), sentence(&contents)))
+}
+
+fn summary(folder: &Path, contents: Option<&Contents>, manifest: Option<&Manifest>) -> Value {
+    let after_holes = |it: &Contents| it.holes.last().map_or(1, |last| last + 1);
+    json!({
+        "folder": folder.to_string_lossy(),
+        "genesis": manifest.map(|it| it.genesis),
+        "files": manifest.map(|it| it.files.len()),
+        "bytes": manifest.map(|it| it.files.iter().map(|file| file.bytes).sum::<u64>()),
+        "partial": manifest.is_some_and(|it| it.contents.is_none()),
+        "first_height": contents.map(after_holes),
+        "final_height": contents.map(|it| it.final_height),
+        "holes": contents.map(|it| &it.holes),
+        "unverified": contents.map(|it| &it.unverified),
+    })
+}
+
+fn sentence(Contents { final_height, holes, unverified, .. }: &Contents) -> String {
+    let unless_none =
+        |heights: &Ranges, words: String| if heights.is_empty() { String::new() } else { words };
+    format!(
+        "It holds every block up to {final_height}{}.{}",
+        unless_none(holes, format!(", but for {holes}")),
+        unless_none(
+            unverified,
+            format!(" The receipts of blocks {unverified} are marked as unverified.")
+        ),
+    )
+}
+
+/// The running node that gives what the home lacks. It is first asked when something is needed.
+struct Node<'a> {
+    home: &'a Home,
+    global: &'a Global,
+    runtime: Runtime,
+    client: Option<Result<Client, String>>,
+    holdings: Option<Option<Holdings>>,
+    fetched: u64,
+}
+
+impl Node<'_> {
+    fn client(&mut self) -> Result<Client, String> {
+        let reach = || self.runtime.block_on(reach(self.home, self.global));
+        self.client.get_or_insert_with(|| reach().map_err(|error| format!("{error:#}"))).clone()
+    }
+}
+
+impl Remote for Node<'_> {
+    fn block(&mut self, height: Height) -> Result<Vec<u8>, String> {
+        let client = self.client()?;
+        let block = self.runtime.block_on(fetch_block(&client, self.home, height));
+        self.fetched += u64::from(block.is_ok());
+        block.map_err(|error| format!("{error:#}"))
+    }
+
+    fn seal(&mut self, height: Height) -> Option<Seal> {
+        let client = self.client().ok()?.with_patience(Duration::ZERO);
+        borsh::from_slice(&self.runtime.block_on(client.seal(height)).ok()?).ok()
+    }
+
+    fn offers(&mut self, height: Height) -> bool {
+        let Ok(client) = self.client() else { return false };
+        let holdings =
+            self.holdings.get_or_insert_with(|| self.runtime.block_on(client.holdings()).ok());
+        holdings.as_ref().is_some_and(|it| {
+            [&it.blocks, &it.sealed, &it.shared].iter().any(|it| it.contains(height.0))
+        })
+    }
 }
 
 fn own_url(home: &Home) -> anyhow::Result<String> {
@@ -104,9 +191,9 @@ async fn status_at(url: &str, home: &Home, global: &Global) -> anyhow::Result<St
 
 /// The final height of the home's node, if it runs, and whether it is current. One that runs must hold
 /// what is final now, by its own word or by that of the node that the command line names.
-async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Height, bool)> {
+async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Option<Height>, bool)> {
     let own = || async { status_at(&own_url(home)?, home, global).await };
-    let Ok(mut status) = own().await else { return Ok((Height::ZERO, false)) };
+    let Ok(mut status) = own().await else { return Ok((None, false)) };
     let named = match global.api_is_typed {
         true => Some(status_at(global.url(), home, global).await?),
         false => None,
@@ -125,7 +212,7 @@ async fn standing(home: &Home, global: &Global) -> anyhow::Result<(Height, bool)
         tokio::time::sleep(POLL).await;
         status = own().await?;
     }
-    Ok((status.final_height, !status.stale))
+    Ok((Some(status.final_height), !status.stale))
 }
 
 /// The node that the command line names, or else the home's own.
@@ -137,59 +224,38 @@ async fn reach(home: &Home, global: &Global) -> anyhow::Result<Client> {
     Ok(client.allow_stale())
 }
 
-/// Gives `None` only if a producer has sought the block in vain for the whole wait, with all others
-/// in reach, none still getting its history back, and none that says it has the block or a seal of an
-/// earlier one. Release 0.1.0 deleted the oldest first.
-async fn fetch_block(client: &Client, height: Height) -> anyhow::Result<Option<Vec<u8>>> {
-    let patience = PATIENCE + 4 * Duration::from_millis(client.params().await?.block_time_ms);
+/// Waits for a block for as long as it may be on its way. No wait makes a block count as gone.
+async fn fetch_block(client: &Client, home: &Home, height: Height) -> anyhow::Result<Vec<u8>> {
     let (mut since, mut reached) = (Instant::now(), Height::ZERO);
-    let mut sought_since = Instant::now();
     loop {
         let error = match client.packed_block(height).await {
-            Ok(block) => return Ok(Some(block)),
+            Ok(block) => return Ok(block),
             Err(error) => error,
         };
-        let last = client.status().await?.final_height.min(height);
-        if last > std::mem::replace(&mut reached, last) {
+        let Holdings { height: last, missing, rebuilding, .. } = client.holdings().await?;
+        if let Some(gone) = missing.ranges().find(|it| it.contains(&height.0)) {
+            anyhow::bail!(
+                "no producer has all of blocks {missing}. If they are gone for good, say so with \
+                 `marrowgate history forget --home {} --from {} --to {}`",
+                home.path().display(),
+                gone.start(),
+                gone.end(),
+            );
+        }
+        if last.min(height) > std::mem::replace(&mut reached, last.min(height)) {
             since = Instant::now();
         }
         let may_come = matches!(
             error.code(),
             Some(ErrorCode::NotFound | ErrorCode::NotReady | ErrorCode::HistoryUnavailable)
         );
-        let is_unavailable = error.code() == Some(ErrorCode::HistoryUnavailable);
-        let seen = if is_unavailable { client.producers().await.ok() } else { None };
-        let seen = seen.filter(|it| it.seen_by.is_some() && !it.stale);
-        let all_are = |conditions: &[&str]| {
-            let is_so = |it: &ProducerInfo| conditions.contains(&it.condition.as_str());
-            seen.as_ref().is_some_and(|seen| seen.producers.iter().all(is_so))
-        };
-        let are_in_reach = all_are(&["healthy", "slow", "rebuilding"]);
-        if !are_in_reach {
-            sought_since = Instant::now();
-        } else if sought_since.elapsed() > patience && all_are(&["healthy", "slow"]) {
-            let metrics = client.metrics().await?;
-            let is_earlier = |name| anyhow::Ok((1..=height.0).contains(&gauge(&metrics, name)?));
-            anyhow::ensure!(
-                !is_earlier("marrowgate_sealed_blocks_from")?,
-                "no producer gives it, though they have earlier blocks"
+        let slots = 4 * Duration::from_millis(client.params().await?.block_time_ms);
+        let further = if rebuilding { REBUILD_PATIENCE } else { Duration::ZERO };
+        if !may_come || since.elapsed() > PATIENCE + slots + further {
+            anyhow::bail!(
+                "{error}. If it is gone for good, say so with `marrowgate history forget`"
             );
-            anyhow::ensure!(
-                !is_earlier("marrowgate_older_blocks_from")?,
-                "another producer has it, but too few for it to be shared out. Back up the one whose \
-                 `marrowgate_older_blocks_from` is 0"
-            );
-            return Ok(None);
-        }
-        let further = if are_in_reach { REBUILD_PATIENCE } else { Duration::ZERO };
-        if !may_come || since.elapsed() > patience + further {
-            return Err(error.into());
         }
         tokio::time::sleep(POLL).await;
     }
-}
-
-fn gauge(metrics: &str, name: &str) -> anyhow::Result<u64> {
-    let found = metrics.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(' '));
-    Ok(found.with_context(|| format!("the node does not report `{name}`"))?.parse()?)
 }

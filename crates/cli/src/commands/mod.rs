@@ -10,10 +10,12 @@ mod contract;
 mod demo;
 mod devnet;
 mod genesis;
+mod history;
 mod init;
 mod key;
 mod node;
 mod producers;
+mod restore;
 mod status;
 mod top_up;
 mod transfer;
@@ -35,8 +37,12 @@ pub(crate) enum Command {
     Devnet(devnet::Args),
     /// Run one node
     Node(node::Args),
-    /// Copy a node's data, even while it runs
+    /// Back up a node's data, even while it runs
     Backup(backup::Args),
+    /// Restore a stopped node from one or more backups
+    Restore(restore::Args),
+    /// Look after a node's old blocks
+    History(history::Args),
     /// Make a home and a key for a new node
     Init(init::Args),
     /// Assemble, show or join the start of a chain
@@ -72,6 +78,8 @@ impl Command {
             Command::Devnet(args) => block_on(devnet::run(args, global)),
             Command::Node(args) => node::run(args, global),
             Command::Backup(args) => backup::run(args, global),
+            Command::Restore(args) => restore::run(args, global),
+            Command::History(args) => history::run(args, global),
             Command::Init(args) => init::run(args, global),
             Command::Genesis(args) => genesis::run(args, global),
             Command::Balance(args) => block_on(balance::run(args, global)),
@@ -84,6 +92,16 @@ impl Command {
             Command::Treasury(args) => block_on_and_leave(treasury::run(args, global)),
         }
     }
+}
+
+/// Shows on standard error what an offline command meets on its way.
+fn show_progress() {
+    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    logs.with_max_level(tracing::Level::INFO)
+        .with_ansi(false)
+        .with_target(false)
+        .without_time()
+        .init();
 }
 
 /// Runs an asynchronous command. `main` starts no runtime, because a node sizes its own.

@@ -33,6 +33,11 @@ pub(crate) struct Args {
     // to turn it on, and `journal/old-disks.md` why nothing safer will do.
     #[arg(long)]
     trust_disk: bool,
+    /// With --trust-disk, go on even though a follower proves that it has later blocks. They are lost
+    // It ends a wait that a follower could make endless, and is off because of that loss.
+    // `Config::ignore_followers` says when to turn it on, and `journal/restore.md` why.
+    #[arg(long, requires = "trust_disk")]
+    ignore_followers: bool,
     /// Where a producer marks its votes, to notice when its home is rolled back. Choose another
     /// volume than the home's [default: ~/.local/state/marrowgate-marks]
     #[arg(long, env = "MARROWGATE_MARKS", value_name = "DIR")]
@@ -72,9 +77,15 @@ pub(crate) fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         std::process::exit(PANICKED);
     }));
     crate::memory::keep_while_busy()?;
-    let Args { trust_disk, marks, stop_with_stdin, crash_at, .. } = args;
-    let options =
-        Options { trust_disk, marks, stop_with_stdin, crash_at, finish_log: Some(log::finish) };
+    let Args { trust_disk, ignore_followers, marks, stop_with_stdin, crash_at, .. } = args;
+    let options = Options {
+        trust_disk,
+        ignore_followers,
+        marks,
+        stop_with_stdin,
+        crash_at,
+        finish_log: Some(log::finish),
+    };
     let Err(error) = marrowgate_node::run(&Home::new(args.home), options) else {
         log::finish();
         return Ok(());

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use marrowgate_client::Wait;
-
+use marrowgate_node::Manifest;
 use marrowgate_types::Height;
 
 use crate::support::{Network, block_on, json, refusal, until};
@@ -31,7 +31,13 @@ fn a_backup_of_a_running_producer_is_whole_and_marked_and_restores() {
         let node = network.devnet.node(3);
         node.kill().unwrap();
         fs::remove_dir_all(node.home().join("data")).unwrap();
-        fs::rename(copy, node.home().join("data")).unwrap();
+        if round == 0 {
+            // As the manual of 0.3.0 says.
+            fs::rename(copy, node.home().join("data")).unwrap();
+        } else {
+            json(&dir, &format!("restore --home node3 copy{round}"));
+            assert!(has(node.home(), "data/chain/COPY") && !has(node.home(), "data/chain/votes"));
+        }
         node.start().unwrap();
         assert!(until("a status", || node.status()).final_height >= finalized);
         network.assert_agreement();
@@ -112,7 +118,9 @@ fn a_backup_holds_the_blocks_of_which_its_node_has_only_a_piece_or_fails() {
     for node in network.devnet.nodes() {
         fs::remove_dir_all(node.home().join("data")).unwrap();
     }
-    fs::rename(dir.join("full"), node.home().join("data")).unwrap();
+    assert!(refusal(dir, "restore --home node1 part").contains("missing or damaged"));
+    assert!(refusal(dir, "restore --home node1 failed").contains("never finished"));
+    assert_eq!(json(dir, "restore --home node1 full")["final_height"], made["final_height"]);
     network.devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
     let again = until("the first block", || block_on(network.client(3).raw_block(Height(1))).ok());
     assert_eq!(again.block, first.block);
@@ -178,7 +186,7 @@ fn a_backup_does_not_end_at_damage_while_its_node_has_later_final_blocks() {
 }
 
 #[test]
-fn a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so() {
+fn a_backup_begins_after_blocks_that_are_gone_only_once_the_operator_has_given_them_up() {
     let network = Network::launch(1, 0, |plan| {
         plan.params.block_time_ms = 100;
         let chain = &mut plan.settings.chain;
@@ -191,12 +199,19 @@ fn a_backup_begins_after_the_blocks_that_format_1_deleted_and_says_so() {
         let file = node.home().join(format!("data/chain/{stem}-000000000"));
         marrowgate_disk::if_found(fs::remove_file(file)).unwrap();
     }
-    let mark = node.home().join("FROM-FORMAT-1");
-    fs::write(&mark, "").unwrap();
+    // A home that began in disk format 1 was once excused any hole that reached block 1.
+    fs::write(node.home().join("FROM-FORMAT-1"), "").unwrap();
     assert!(refusal(dir, "backup --home node0 unreachable").contains("could not be fetched"));
     node.start().unwrap();
     until("the start", || node.status().filter(|it| it.ready));
+    let forget = "history forget --home node0 --from 1 --to 64";
+    assert!(refusal(dir, "backup --home node0 refused").contains(forget));
+    let holdings = || block_on(network.client(0).holdings()).unwrap();
+    assert_eq!((holdings().missing, holdings().lacking_segments), ((1..=64).into(), 1));
+    json(dir, forget);
+    until("the node to notice", || (holdings().lacking_segments == 0).then_some(()));
     assert_eq!(json(dir, "backup --home node0 copy")["first_height"], 65);
+    assert_eq!(json(dir, "backup verify copy")["holes"], serde_json::json!([[1, 64]]));
 }
 
 #[test]
@@ -214,4 +229,74 @@ fn a_backup_of_a_node_that_has_yet_to_catch_up_fails_and_a_stopped_ones_says_tha
     node.start().unwrap();
     until("the start", || node.status());
     assert!(refusal(dir, "backup --home node1 behind").contains("yet to catch up"));
+}
+
+#[test]
+fn a_stopped_nodes_backup_does_not_end_at_damage_either() {
+    let mut network = Network::launch(1, 0, |plan| plan.params.block_time_ms = 500);
+    network.pay_through(0, Wait::FINAL);
+    let (dir, node) = (network.dir.path(), network.devnet.node(0));
+    node.kill().unwrap();
+    zero(&node.home().join("data/chain/blocks-000000000000"), 0..512);
+    let said = refusal(dir, "backup --home node0 copy");
+    assert!(said.contains("damaged after final block 0") && said.contains("incomplete"), "{said}");
+}
+
+#[test]
+fn verify_needs_no_home_changes_nothing_and_fails_on_one_flipped_bit_or_lost_file_anywhere() {
+    let mut network = Network::launch(1, 0, |plan| plan.params.block_time_ms = 50);
+    network.pay_through(0, Wait::FINAL);
+    until("a segment", || (network.heights(0).1 > Height(70)).then_some(()));
+    let (dir, elsewhere) = (network.dir.path(), tempfile::tempdir().unwrap());
+    let place = elsewhere.path().join("volume");
+    fs::create_dir_all(place.join("lost+found")).unwrap();
+    let made = json(dir, &format!("backup --home node0 {}", place.display()));
+    drop(network);
+
+    let dir = elsewhere.path();
+    assert_eq!(json(dir, "backup verify volume")["final_height"], made["final_height"]);
+    let manifest = Manifest::from_json(&fs::read(place.join(Manifest::NAME)).unwrap()).unwrap();
+    assert!(!manifest.contents.unwrap().segments.is_empty());
+    for name in manifest.files.iter().map(|it| it.name.as_str()).chain([Manifest::NAME]) {
+        let (file, sound) = (place.join(name), fs::read(place.join(name)).unwrap());
+        let mut flipped = sound.clone();
+        flipped.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+        if flipped == sound { fs::remove_file(&file) } else { fs::write(&file, flipped) }.unwrap();
+        let said = refusal(dir, "backup verify volume");
+        assert!(
+            said.contains("damaged") && (name == Manifest::NAME || said.contains(name)),
+            "{said}"
+        );
+        fs::write(&file, sound).unwrap();
+    }
+    json(dir, "backup verify volume");
+    assert!(refusal(dir, "backup verify nowhere").contains("holds no backup"));
+    assert!(refusal(dir, "backup verify s3://bucket/chain").contains("is a URL"));
+}
+
+#[test]
+fn a_restore_needs_a_stopped_node_of_its_chain_takes_nothing_back_and_must_finish() {
+    let (mut network, other) = (Network::launch(1, 0, |_| ()), Network::launch(1, 0, |_| ()));
+    let dir = network.dir.path().to_owned();
+    json(&dir, "backup --home node0 copy");
+    assert!(refusal(&dir, "restore --home node0 copy").contains("stop it first"));
+    network.pay_through(0, Wait::FINAL);
+    let (finalized, node) = (network.heights(0).1, network.devnet.node(0));
+    node.kill().unwrap();
+    let foreign = other.dir.path().join("copy");
+    json(other.dir.path(), "backup --home node0 copy");
+    assert!(
+        refusal(&dir, &format!("restore --home node0 {}", foreign.display()))
+            .contains("another chain")
+    );
+
+    fs::write(node.home().join("data/RESTORE-UNFINISHED"), "").unwrap();
+    assert!(refusal(&dir, "node --home node0").contains("did not finish"));
+    let restored = json(&dir, "restore --home node0 copy");
+    assert!(
+        restored["advanced"] == false && restored["final_height"].as_u64() >= Some(finalized.0)
+    );
+    // Its disk is still its own, so even a lone producer needs no --trust-disk.
+    node.start().unwrap();
+    until("more blocks", || node.status().filter(|it| it.final_height.0 > finalized.0 + 3));
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::old_data::{read_json, start_changed_copy};
-use crate::support::{block_on, client, until};
+use crate::support::{block_on, client, json, until};
 
 pub(crate) const FOLDER: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1-four-producers");
@@ -80,4 +80,25 @@ fn a_segment_is_shared_out_though_every_copy_has_a_flipped_bit() {
     });
     let seal = chain_of(scratch.path(), 0).join("shared-000000000");
     until("its seal", || seal.try_exists().unwrap().then_some(()));
+}
+
+#[test]
+fn a_restore_computes_such_receipts_again_and_the_mark_goes() {
+    let paid = Paid::first();
+    let (scratch, devnet) = start_changed_copy(FOLDER, |dir| {
+        (0..4).for_each(|node| paid.damage(&chain_of(dir, node), LIKE_ONE_BIT));
+    });
+    let (dir, node) = (scratch.path(), devnet.node(0));
+    let served =
+        || until("the receipt", || block_on(client(node.api()).transaction(paid.id)).ok()?);
+    until("its seal", || chain_of(dir, 0).join("shared-000000000").exists().then_some(()));
+    assert!(served().unverified && served().fee != paid.fee);
+    // The node's log still vouches for the rest of that segment.
+    let damaged = served().ended_height;
+    let marked = &json(dir, "backup --home node0 copy")["unverified"];
+    assert_eq!(*marked, serde_json::json!([[damaged, damaged]]));
+    node.kill().unwrap();
+    assert_eq!(json(dir, "restore --home node0 copy")["unverified"], serde_json::json!([]));
+    node.start().unwrap();
+    assert!(!served().unverified && served().fee == paid.fee);
 }

@@ -53,5 +53,5 @@ fn a_backup_fails_at_a_hole_that_follows_blocks_with_a_seal() {
     node.start().unwrap();
     until("the start", || node.status().filter(|it| it.ready));
     let said = refusal(dir, "backup --home node0 copy");
-    assert!(said.contains("they have earlier blocks"), "{said}");
+    assert!(said.contains("--from 65 --to 128"), "{said}");
 }

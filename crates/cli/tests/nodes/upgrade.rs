@@ -138,13 +138,34 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
     devnet.nodes().iter().for_each(|node| fs::remove_dir_all(node.home().join("data")).unwrap());
     // Another copy may be running at the saved addresses, with the same keys.
     fs::remove_file(dir.join("backup/addresses.json")).unwrap();
-    fs::rename(dir.join("backup"), devnet.node(0).home().join("data")).unwrap();
+    support::json(dir, "backup verify backup --genesis genesis.json");
+    support::json(dir, "restore --home node0 backup");
     devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
     devnet.wait_ready(PATIENCE).unwrap();
 
     let backup: Value = read_json(&dir.join("backup.json"));
     let saved = backup["final_height"].as_u64().unwrap() as usize;
     carry_on(&devnet, dir, &old_blocks(dir)[..saved], Pending::Stands);
+}
+
+#[test]
+fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
+    for (format, pending) in [(1, Pending::Lapses), (2, Pending::Stands)] {
+        let (scratch, devnet) = open_copy(&format!("{DATA}/format-{format}-four-producers"));
+        let dir = scratch.path();
+        for (at, node) in devnet.nodes().iter().enumerate() {
+            fs::remove_file(node.home().join("data/addresses.json")).ok();
+            fs::rename(node.home().join("data"), dir.join(format!("copy{at}"))).unwrap();
+        }
+        for at in 0..4 {
+            support::json(dir, &format!("restore --home node{at} copy0 copy1 copy2 copy3"));
+        }
+        devnet.nodes().iter().for_each(|node| node.start_trusting_disk().unwrap());
+        devnet.wait_ready(PATIENCE).unwrap();
+        // A restore takes only final blocks from a backup, so the locked one may be made anew.
+        let final_blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
+        carry_on(&devnet, dir, &final_blocks, pending);
+    }
 }
 
 /// What becomes of the proposed dividend. The first release cannot show that it was never cancelled.

@@ -27,12 +27,6 @@ impl Home {
         [self.data().join(UPGRADED_MARK), self.0.join(UPGRADED_MARK)]
     }
 
-    /// Whether a start has found that the home began in format 1. This changes nothing.
-    pub(crate) fn is_marked_upgraded(&self) -> Result<bool, HomeError> {
-        let [inner, outer] = self.upgraded_marks();
-        Ok(exists(&inner)? || exists(&outer)?)
-    }
-
     /// Whether the home began in format 1.
     pub(crate) fn is_upgraded(&self) -> Result<bool, HomeError> {
         self.prepare_data()?;

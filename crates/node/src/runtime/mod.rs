@@ -84,6 +84,8 @@ const NOT_HANDED_OVER: &str =
 pub struct Options {
     /// Go on from this disk where too few other producers can vouch for the chain.
     pub trust_disk: bool,
+    /// With that, go on though a follower proves later blocks.
+    pub ignore_followers: bool,
     /// The folder in which a producer marks its votes, in place of the default one.
     pub marks: Option<PathBuf>,
     /// Stop when standard input ends, as it does when the process that holds its other end dies.
@@ -196,13 +198,11 @@ fn configure(home: &Home, options: &Options) -> Result<(Config, Settings), NodeE
     if !is_founder && settings.peers.seeds.is_empty() {
         return Err(NodeError::NoSeeds);
     }
-    let entropy = marrowgate_keyfile::generate().seed();
-    let mut config = Config::new(Arc::new(genesis), key, entropy);
+    home.prepare_start()?;
+    let mut config = home.replica_config(&settings)?;
     config.seeds = settings.peers.seeds.iter().map(Endpoint::to_string).collect();
     config.advertise = settings.peers.advertise.as_ref().map(Endpoint::to_string);
-    config.settings = settings.chain.clone();
-    let kept_all = config.genesis.name == DEVNET_NAME || home.is_upgraded()?;
-    config.settings.archive.get_or_insert(kept_all && settings.chain.keep_blocks.is_none());
+    config.ignore_followers = options.ignore_followers;
     (config.trust_disk, config.has_started) = (options.trust_disk, home.has_started()?);
     if is_founder {
         let folder = options.marks.as_deref();

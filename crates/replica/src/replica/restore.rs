@@ -20,7 +20,7 @@ use crate::{Message, Peer, Place, Status};
 
 impl Replica {
     pub(super) fn seeks_chain(&self) -> bool {
-        self.config.trust_disk && self.has_old_disk()
+        self.config.trust_disk && !self.config.ignore_followers && self.has_old_disk()
     }
 
     /// Keeps a producer that seeks the chain from going on until a follower that is running has had

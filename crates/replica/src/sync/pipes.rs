@@ -239,11 +239,11 @@ mod tests {
     fn a_silent_peer_loses_its_requests_and_is_given_longer_next_time() {
         let (mut pipes, peer) = (Pipes::default(), Peer::Producer(ProducerId(0)));
         pipes.asked(peer, 1, vec![7], 0);
-        assert_eq!(pipes.overdue(1_999, |_| true), []);
+        assert!(pipes.overdue(1_999, |_| true).is_empty());
         assert_eq!(pipes.overdue(2_000, |_| true), [7]);
         assert_eq!(pipes.room(peer, 2_001), 0);
         pipes.asked(peer, 2, vec![8], 4_000);
-        assert_eq!(pipes.overdue(7_999, |_| true), []);
+        assert!(pipes.overdue(7_999, |_| true).is_empty());
         assert_eq!(pipes.overdue(7_999, |_| false), [8]);
     }
 }

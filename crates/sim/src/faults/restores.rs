@@ -1,5 +1,8 @@
 //! Honest producers that are restored from a backup, at the moments when that does most harm.
 
+use std::sync::Arc;
+
+use marrowgate_archive::backup::{Choices, Restore, Source};
 use marrowgate_disk::{COPY_MARK, Disk, MemDisk};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -34,6 +37,10 @@ impl Run {
 
     fn restore_copy(&mut self, at: usize, backup: &MemDisk) -> Backup {
         let marked = self.cluster.random.random_ratio(1, 4);
+        if marked && self.cluster.now_ms().is_multiple_of(2) {
+            self.restore_offline(at, backup);
+            return Backup::Copy;
+        }
         let disk = if marked { backup.snapshot() } else { backup.copy() };
         if marked {
             disk.open(COPY_MARK).expect("memory does not fail");
@@ -41,6 +48,20 @@ impl Run {
         self.cluster.replace_disk(at, disk);
         self.count(if marked { Seen::MarkedCopy } else { Seen::CopiedDisk });
         Backup::Copy
+    }
+
+    /// Gives a producer an empty disk, and whatever `marrowgate restore --partial` makes of `backup`.
+    fn restore_offline(&mut self, at: usize, backup: &MemDisk) {
+        let (disk, setup) = (MemDisk::new(), self.cluster.nodes[at].config.backup_setup());
+        let restore = || {
+            let backups =
+                vec![Source::open("the backup".into(), Arc::new(backup.snapshot()), &setup)?];
+            let choices = Choices { is_partial: true, replays_all: false };
+            Restore::plan(&(Arc::new(disk.clone()) as _), &setup, backups, choices)?.run()
+        };
+        restore().expect("a partial restore takes what it can");
+        self.cluster.replace_disk(at, disk);
+        self.count(Seen::OfflineRestore);
     }
 
     /// Has a producer make blocks with a bare quorum, forget them, and join those who missed them.

@@ -145,7 +145,7 @@ fn kept_by_one_producer() -> Net {
     net
 }
 
-fn is_unverified(net: &mut Net, at: usize, height: u64) -> bool {
+pub(crate) fn is_unverified(net: &mut Net, at: usize, height: u64) -> bool {
     recall_ms(net, at, height);
     let found = net.replica(at).block_store().block(Height(height));
     matches!(found, Ok(Lookup::Found(block)) if block.is_unverified)

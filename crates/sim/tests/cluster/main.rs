@@ -2,6 +2,7 @@
 
 mod admission;
 mod archive;
+mod backups;
 mod catch_up;
 mod chain;
 mod damage;

@@ -223,6 +223,21 @@ impl BlockLog {
         self.0.index.read().finalized()
     }
 
+    /// Whether damage after the last final certificate may hide a later one. Files before number
+    /// `first` are not looked at.
+    pub fn ends_in_damage(&self, first: u64) -> Result<bool, LogError> {
+        let last_final = self.entry(self.finalized())?.and_then(|entry| entry.finality);
+        let from = last_final.into_iter().fold(Location::start_of(first), Location::max);
+        for file in self.0.segments.files.list()?.into_iter().filter(|&it| it >= from.segment) {
+            let offset = if file == from.segment { from.position.offset } else { 0 };
+            let read = self.0.segments.open(file).and_then(|it| it.is_damaged_from(offset));
+            if intact(read)? != Some(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The latest final block whose state has one of these roots.
     pub fn final_with_root(&self, roots: &[Hash]) -> Option<Entry> {
         let is_it = |it: &Entry| it.finality.is_some() && roots.contains(&it.block.state_root);

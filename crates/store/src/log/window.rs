@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use marrowgate_types::Height;
+use marrowgate_types::{BlockHash, Height};
 
 use super::index::Index;
 use super::listing::{Listing, Mark};
@@ -24,6 +24,11 @@ pub enum Window {
 }
 
 impl Window {
+    /// What `blocks` blocks of this many `bytes` count as against a window of bytes.
+    pub fn counted_bytes(bytes: u64, blocks: u64) -> u64 {
+        bytes.max(blocks * LEAST_BLOCK_BYTES)
+    }
+
     /// As far back as blocks are kept for peers that are fetching a state.
     fn widened(self) -> Self {
         let twice = |most: u64, least: u64| most.saturating_add(most.max(least));
@@ -46,7 +51,7 @@ pub(super) struct Extent {
 
 impl Extent {
     pub(super) fn note(files: &mut BTreeMap<u64, Self>, segment: u64, listing: &Listing) {
-        let bytes = listing.bytes.max(bodies(listing) * LEAST_BLOCK_BYTES);
+        let bytes = Window::counted_bytes(listing.bytes, bodies(listing));
         files.insert(segment, Self { bytes, heights: None, is_partial: listing.is_partial });
         for mark in &listing.marks {
             let Mark::Confirmed(Entry { block, body, .. }) = mark else { continue };
@@ -124,6 +129,11 @@ impl BlockLog {
         let parent = first.map(|it| (Height(it.block.height.0 - 1), it.block.parent));
         let own = known.iter().map(|entry| (entry.block.height, entry.block.hash));
         self.0.hashes.keep(parent.into_iter().chain(own));
+    }
+
+    /// Saves the hashes of final blocks that never pass through the log.
+    pub fn keep_hashes_of(&self, blocks: impl Iterator<Item = (Height, BlockHash)>) {
+        self.0.hashes.keep(blocks);
     }
 
     /// Puts every block so far out of use, and deletes none.

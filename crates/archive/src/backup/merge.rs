@@ -1,0 +1,263 @@
+//! Several backups as one chain.
+//!
+//! Each block is taken from whichever has it, and a stripe that none has whole is joined from their
+//! pieces. They must all be of one branch, which the hashes of their blocks show.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use marrowgate_store::packing::unpack;
+use marrowgate_store::{LoggedBlock, SegmentHash, intact};
+use marrowgate_types::{BlockHash, Certificate, Hash, Height, Ranges, encode};
+
+use super::{Flaw, Source};
+use crate::Seal;
+use crate::blocks::Packed;
+use crate::code::{Assurance, STRIPE_BYTES};
+use crate::segments::{Need, SegmentStore};
+
+/// Some sources, read up to the block that `tip` proves final.
+pub(super) struct Merged {
+    pub(super) sources: Vec<Source>,
+    pub(super) tip: Option<Arc<Certificate>>,
+}
+
+/// One source's copy of a block.
+pub(super) struct Found {
+    pub(super) block: LoggedBlock,
+    pub(super) packed: Packed,
+    /// Which source it is from.
+    source: usize,
+}
+
+/// What some sources hold between them. Each set is of heights.
+#[derive(Default)]
+pub(super) struct Inventory {
+    /// The blocks that can be read.
+    pub(super) blocks: Ranges,
+    /// Those whose receipts their source marks as unverified.
+    pub(super) unverified: Ranges,
+    /// Those whose receipts a seal vouches for, or the node that is being restored.
+    pub(super) proved: Ranges,
+    /// The complete segments.
+    pub(super) segments: Vec<SegmentHash>,
+    /// The packed size of each segment's blocks.
+    pub(super) bytes: BTreeMap<u64, u64>,
+}
+
+/// The hashes of a segment's stripes, while its blocks are added.
+#[derive(Default)]
+struct StripeHashes {
+    hashes: Vec<Hash>,
+    rest: Vec<u8>,
+}
+
+impl StripeHashes {
+    fn add(&mut self, bytes: &[u8]) {
+        self.rest.extend_from_slice(bytes);
+        let (stripes, rest) = self.rest.as_chunks::<STRIPE_BYTES>();
+        self.hashes.extend(stripes.iter().map(|stripe| Hash::of(stripe)));
+        self.rest.drain(..self.rest.len() - rest.len());
+    }
+
+    fn finish(mut self) -> Vec<Hash> {
+        self.hashes.extend((!self.rest.is_empty()).then(|| Hash::of(&self.rest)));
+        self.hashes
+    }
+}
+
+impl Merged {
+    pub(super) fn new(sources: Vec<Source>, tip: Option<Arc<Certificate>>) -> Self {
+        Self { sources, tip }
+    }
+
+    pub(super) fn last(&self) -> Height {
+        self.tip.as_ref().map_or(Height::ZERO, |tip| tip.block.height)
+    }
+
+    /// Gives the segments' geometry, which is the same in every source.
+    pub(super) fn layout(&self) -> &SegmentStore {
+        &self.sources[0].blocks.segment_store
+    }
+
+    /// The segments that have a block up to the last.
+    pub(super) fn segments(&self) -> std::ops::Range<u64> {
+        0..self.last().0.div_ceil(self.layout().segment_blocks)
+    }
+
+    /// The heights of a segment's blocks, up to the last.
+    pub(super) fn heights_of(&self, segment: u64) -> std::ops::RangeInclusive<u64> {
+        let (first, last) = self.layout().heights_of(segment).into_inner();
+        first..=last.min(self.last().0)
+    }
+
+    /// The sources that show the block at `height` to be final.
+    pub(super) fn reaching(&self, height: Height) -> impl Iterator<Item = (usize, &Source)> {
+        self.sources.iter().enumerate().filter(move |(_, source)| height <= source.last())
+    }
+
+    /// The best seal of a segment that any source has.
+    pub(super) fn seal(&self, segment: u64) -> Option<Arc<Seal>> {
+        let ends = Height(*self.layout().heights_of(segment).end());
+        let seals = self.reaching(ends).filter_map(|(_, source)| source.seal(segment));
+        seals.max_by_key(|seal| seal.signed == Assurance::Receipts)
+    }
+
+    /// The best copy of the block at `height`: a verified one, and among those the node's own.
+    pub(super) fn block(&self, height: Height) -> Result<Option<Found>, Flaw> {
+        Ok(self.best(self.copies(height)?))
+    }
+
+    fn best(&self, copies: Vec<Found>) -> Option<Found> {
+        copies.into_iter().max_by_key(|it| (it.packed.is_verified, self.sources[it.source].is_own))
+    }
+
+    /// The certificate that some source's log has for a block, if any log has that block.
+    pub(super) fn logged(&self, height: Height) -> Result<Option<Option<Arc<Certificate>>>, Flaw> {
+        let mut found = None;
+        for (_, source) in self.reaching(height) {
+            let header = intact(source.blocks.log().header(height))?.flatten();
+            found = header
+                .map(|it| it.certificate)
+                .into_iter()
+                .chain(found)
+                .max_by_key(|it| it.as_ref().map(|it| it.phase));
+        }
+        Ok(found)
+    }
+
+    fn copies(&self, height: Height) -> Result<Vec<Found>, Flaw> {
+        let (chain, mut copies) = (self.layout().chain, Vec::new());
+        let mut add = |source, packed: Packed| {
+            let block =
+                unpack(chain, &packed.bytes).ok().filter(|it| it.reference.height == height);
+            let block =
+                block.map(|block| LoggedBlock { is_unverified: !packed.is_verified, ..block });
+            copies.extend(block.map(|block| Found { block, packed, source }));
+            copies.len()
+        };
+        let mut count = 0;
+        for (index, source) in self.reaching(height) {
+            source.blocks.packed(height)?.into_iter().for_each(|packed| count = add(index, packed));
+        }
+        if count == 0 {
+            let mut joined =
+                self.reaching(height).filter_map(|(at, it)| Some((at, self.join(it, height)?)));
+            joined.next().map(|(index, packed)| add(index, packed));
+        }
+        Ok(copies)
+    }
+
+    /// A block by `source`'s table, from the stripes and pieces of all sources.
+    fn join(&self, source: &Source, height: Height) -> Option<Packed> {
+        let own = &source.blocks.segment_store;
+        let stores = || self.sources.iter().map(|source| &source.blocks.segment_store);
+        let find = |need: Need| {
+            let stripe = need.stripe?;
+            stores().find_map(|it| it.stored_stripe(need)).or_else(|| {
+                let pieces = stores().flat_map(|it| it.pieces(need));
+                own.code.join(stripe, pieces.map(|(id, piece)| (id, piece.bytes)).collect())
+            })
+        };
+        for need in source.blocks.archived_bytes(height).err()? {
+            own.cache.keep_stripe(need.item, Arc::new(find(need)?));
+        }
+        source.blocks.archived_bytes(height).ok()
+    }
+
+    /// Reads every block, and checks that they are one chain that leads to the tip.
+    pub(super) fn inventory(&self) -> Result<Inventory, Flaw> {
+        let (mut inventory, mut link) = (Inventory::default(), Link::at_genesis(self));
+        for segment in self.segments() {
+            self.sources.iter().try_for_each(|source| source.mend_table(segment))?;
+            let (heights, mut stripes) = (self.heights_of(segment), StripeHashes::default());
+            for height in heights.clone().map(Height) {
+                let copies = self.copies(height)?;
+                link.check(self, height, &copies)?;
+                let Some(Found { packed, source, .. }) = self.best(copies) else { continue };
+                inventory.blocks.set(height.0, true);
+                inventory.unverified.set(height.0, !packed.is_verified);
+                inventory.proved.set(height.0, packed.is_verified && self.sources[source].is_own);
+                *inventory.bytes.entry(segment).or_default() += packed.bytes.len() as u64;
+                stripes.add(&packed.bytes);
+            }
+            if inventory.blocks.covers(self.layout().heights_of(segment)) {
+                let hashes = stripes.finish();
+                let vouches = |seal: Arc<Seal>| {
+                    seal.signed == Assurance::Receipts
+                        && seal.table.stripes.iter().map(|it| &it.hash).eq(&hashes)
+                };
+                inventory
+                    .proved
+                    .extend(self.seal(segment).is_some_and(vouches).then_some(heights.clone()));
+                let (first_height, hash) = (Height(*heights.start()), Hash::of(&encode(&hashes)));
+                inventory.segments.push(SegmentHash { first_height, hash });
+            }
+        }
+        self.check_relation(&inventory.blocks)?;
+        Ok(inventory)
+    }
+
+    /// The source that goes furthest.
+    pub(super) fn newest(&self) -> &Source {
+        self.sources.iter().max_by_key(|it| (it.last(), it.is_own)).expect("there is a source")
+    }
+
+    /// Checks that each source ends on the newest one's branch, where no chain of hashes has shown it.
+    fn check_relation(&self, blocks: &Ranges) -> Result<(), Flaw> {
+        let newest = self.newest();
+        let held = newest.blocks.held();
+        for source in self.sources.iter().filter(|it| !std::ptr::eq(*it, newest)) {
+            let Some(end) = source.best_certificate().map(|it| it.block) else { continue };
+            let (one, other) = (source.name.clone(), newest.name.clone());
+            let reached =
+                held.clone().without(&(0..=end.height.0).into()).first().unwrap_or(self.last().0);
+            match newest.blocks.log().hash(end.height) {
+                Some(hash) if hash != end.hash => {
+                    return Err(Flaw::Branches { one, other, height: end.height });
+                }
+                None if !blocks.covers(end.height.0 + 1..=reached) => {
+                    return Err(Flaw::Unrelated { one, other });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The hash of the block before the one that is being read, and the source that gave it.
+struct Link(Option<(BlockHash, usize)>);
+
+impl Link {
+    fn at_genesis(merged: &Merged) -> Self {
+        Self(Some((merged.sources[0].setup.genesis.hash(), 0)))
+    }
+
+    /// Checks that all copies and certificates at `height` are of one block, a child of the last.
+    fn check(&mut self, merged: &Merged, height: Height, copies: &[Found]) -> Result<(), Flaw> {
+        let clash = |one: usize, other: usize, height| match one == other {
+            true => Flaw::Unlinked(height),
+            false => {
+                let [one, other] = [one, other].map(|it| merged.sources[it].name.clone());
+                Flaw::Branches { one, other, height }
+            }
+        };
+        if let Some(((parent, giver), child)) = self.0.zip(copies.first())
+            && child.block.block.parent != parent
+        {
+            return Err(clash(giver, child.source, Height(height.0 - 1)));
+        }
+        let certified = merged.sources.iter().enumerate().flat_map(|(index, source)| {
+            let here = source.certificates.iter().filter(move |it| it.block.height == height);
+            here.map(move |it| (it.block.hash, index))
+        });
+        let mut claims =
+            copies.iter().map(|it| (it.block.reference.hash, it.source)).chain(certified);
+        self.0 = claims.next();
+        match self.0.and_then(|first| Some((first, claims.find(|it| it.0 != first.0)?))) {
+            Some((first, other)) => Err(clash(first.1, other.1, height)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! One backup, or a home's own data, open for reading. Nothing here changes its files.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+
+use marrowgate_disk::{Disk, Overlay};
+use marrowgate_state::Store;
+use marrowgate_store::{BlockLog, Checkpoint, CheckpointList, LogError, intact};
+use marrowgate_types::{Certificate, Claim, Height, Ranges};
+
+use super::{Flaw, Setup};
+use crate::build::table_from_whole;
+use crate::{BlockStore, Options, Seal, forget};
+
+/// The chain's files of a backup or a home.
+#[derive(Debug)]
+pub struct Source {
+    pub(super) name: String,
+    pub(super) setup: Setup,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) blocks: BlockStore,
+    /// Its final checkpoints whose certificates hold, the oldest first.
+    pub(super) checkpoints: Vec<Checkpoint>,
+    /// The final certificates that hold among those of its checkpoints, its log's end and its manifest.
+    pub(super) certificates: Vec<Arc<Certificate>>,
+    /// The segments that its operator has given up.
+    pub(super) forgotten: Ranges,
+    /// Whether it is the data of the node that is being restored, which vouches for its own receipts.
+    pub(super) is_own: bool,
+    /// The last final block that its files tell of.
+    recorded: Height,
+    /// The final block that it must reach, if that is known from outside its files.
+    due: Option<Height>,
+    /// No earlier file of its log has a block that is later than its checkpoints.
+    needed_file: u64,
+    states: OnceCell<Store>,
+}
+
+impl Setup {
+    pub(super) fn proves_final(&self, certificate: &Certificate) -> bool {
+        !self.checks_signatures || certificate.verify_final(&self.archive.committee).is_ok()
+    }
+
+    pub(super) fn is_signed(&self, seal: &Seal) -> bool {
+        let claims = seal.claims(&self.archive.committee);
+        claims.is_some_and(|claims| !self.checks_signatures || Claim::all_hold(&claims))
+    }
+
+    /// The options of a node that keeps nothing, and so lacks nothing.
+    pub(super) fn reader(&self) -> Options {
+        Options { me: None, is_archive: false, ..self.archive.clone() }
+    }
+}
+
+impl Source {
+    /// Opens the files on `disk`. Errors call it `name`.
+    pub fn open(name: String, disk: Arc<dyn Disk>, setup: &Setup) -> Result<Self, Flaw> {
+        let disk: Arc<dyn Disk> = Arc::new(Overlay::new(disk));
+        let list = CheckpointList::load(&*disk, &setup.genesis)?;
+        let (log, _) = BlockLog::open(&disk, setup.genesis.chain(), u64::MAX, 0)?;
+        let (saved, needed_file) = list
+            .as_ref()
+            .map_or_else(Default::default, |it| (it.final_height(), it.needed_segment()));
+        let mut checkpoints = list.map(|it| it.finals).unwrap_or_default();
+        checkpoints.retain(|checkpoint| {
+            let certificate = checkpoint.certificate.as_ref();
+            certificate.is_some_and(|it| it.block == checkpoint.block && setup.proves_final(it))
+        });
+        let last = log.entry(log.finalized())?.map(|it| log.final_certificate(it)).transpose()?;
+        let last = last.flatten().filter(|it| setup.proves_final(it));
+        let certificates = checkpoints.iter().filter_map(|it| it.certificate.clone()).chain(last);
+        let source = Self {
+            certificates: certificates.collect(),
+            forgotten: forget::load(&*disk)?,
+            recorded: saved.max(log.finalized()),
+            blocks: BlockStore::open(&disk, log, &setup.reader())?,
+            setup: setup.clone(),
+            is_own: false,
+            due: None,
+            states: OnceCell::new(),
+            name,
+            disk,
+            checkpoints,
+            needed_file,
+        };
+        Ok(source)
+    }
+
+    /// Notes that it must reach the final block at `height`, as its node or its manifest says.
+    pub fn expect(&mut self, height: Height, certificate: Option<&Certificate>) {
+        self.due = Some(height);
+        let proof = certificate.filter(|it| self.setup.proves_final(it));
+        self.certificates.extend(proof.cloned().map(Arc::new));
+    }
+
+    /// The last final block that it is known to have held.
+    pub(super) fn last_known(&self) -> Height {
+        self.recorded.max(self.due.unwrap_or_default())
+    }
+
+    /// The certificate of the last block that it can prove final.
+    pub(super) fn best_certificate(&self) -> Option<&Arc<Certificate>> {
+        self.certificates.iter().max_by_key(|it| it.block.height)
+    }
+
+    /// The last block that it shows to be final. What it has of later ones may be of another branch.
+    pub(super) fn last(&self) -> Height {
+        self.recorded.max(self.best_certificate().map_or(Height::ZERO, |it| it.block.height))
+    }
+
+    /// The same certificate, unless damage has hidden later final blocks, or may have.
+    pub(super) fn tip(&self) -> Result<Option<Arc<Certificate>>, Flaw> {
+        let tip = self.best_certificate().cloned();
+        let (last, due) =
+            (tip.as_ref().map_or(Height::ZERO, |it| it.block.height), self.last_known());
+        if last < due {
+            return Err(Flaw::Short { last, due });
+        }
+        if self.due.is_none() && self.blocks.log().ends_in_damage(self.needed_file)? {
+            return Err(Flaw::DamagedEnd { name: self.name.clone(), last });
+        }
+        Ok(tip)
+    }
+
+    /// Its store of states.
+    pub(super) fn states(&self) -> Result<Store, Flaw> {
+        if let Some(states) = self.states.get() {
+            return Ok(states.clone());
+        }
+        let states = Store::new(self.disk.clone(), self.setup.state)?;
+        Ok(self.states.get_or_init(|| states).clone())
+    }
+
+    /// Whether all of a checkpoint's state can be read.
+    pub(super) fn has_state(&self, checkpoint: &Checkpoint) -> bool {
+        let root = checkpoint.block.state_root;
+        let read = || {
+            let states = self.states()?;
+            Ok::<_, Flaw>(states.roots().contains(&root) && states.whole_among(&[root])? == [root])
+        };
+        read().inspect_err(|error| tracing::warn!(%error, "passing over a state")).unwrap_or(false)
+    }
+
+    /// The checkpoint from which a node would start on these files, or `None` for the genesis. That
+    /// state must be whole, and the log must have every later final block.
+    pub(super) fn start(&self) -> Result<Option<Checkpoint>, Flaw> {
+        let checkpoint = self.checkpoints.last();
+        let base = checkpoint.map_or(Height::ZERO, |it| it.block.height);
+        if checkpoint.is_some_and(|it| !self.has_state(it)) {
+            return Err(Flaw::State(base));
+        }
+        for height in (base.0 + 1..=self.last().0).map(Height) {
+            intact(self.blocks.log().any_block(height))?
+                .flatten()
+                .ok_or(Flaw::Unreplayable(height))?;
+        }
+        Ok(checkpoint.cloned())
+    }
+
+    /// Its seal of a segment, if enough producers have truly signed it.
+    pub(super) fn seal(&self, segment: u64) -> Option<Arc<Seal>> {
+        self.blocks.segment_store.signed_seal(segment).filter(|seal| self.setup.is_signed(seal))
+    }
+
+    /// Makes a whole readable though its table is lost.
+    pub(super) fn mend_table(&self, segment: u64) -> Result<(), LogError> {
+        let segment_store = &self.blocks.segment_store;
+        if segment_store.own_seal(segment).is_none() {
+            table_from_whole(segment_store, segment)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! `marrowgate restore`.
+
+use std::path::PathBuf;
+
+use marrowgate_node::{Choices, Home, Restored};
+use serde_json::json;
+
+use crate::Global;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The folder with the node's key, genesis and settings. Any data that it has is kept
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// Go on even though some blocks are missing or damaged in every backup
+    // It restores what there is, and is off since the operator must first learn what is lacking.
+    // Turn it on where the peers have the rest, or nobody does. See `journal/restore.md`.
+    #[arg(long)]
+    partial: bool,
+    /// Prove every receipt that no seal vouches for, even if that means running the chain from its genesis
+    // It leaves no receipt unverified, and is off because a long chain takes hours or days. Turn it
+    // on when a restore has reported unverified receipts. See `journal/restore.md`.
+    #[arg(long)]
+    replay: bool,
+    /// The backups, of any nodes of the chain and of any ages
+    #[arg(required = true, value_name = "PLACE")]
+    places: Vec<PathBuf>,
+}
+
+pub(crate) fn run(
+    Args { home, partial, replay, places }: Args,
+    global: &Global,
+) -> anyhow::Result<()> {
+    super::show_progress();
+    let choices = Choices { is_partial: partial, replays_all: replay };
+    let Restored { final_height, has_advanced, segments, lacking, unverified, has_pieces_only } =
+        marrowgate_node::restore(&Home::new(&home), &places, choices)?;
+    let mut lines = vec![match has_advanced {
+        true => format!("Restored {} up to final block {final_height}.", home.display()),
+        false => format!(
+            "{} was already as new as every backup, at final block {final_height}.",
+            home.display()
+        ),
+    }];
+    lines.push(format!(
+        "Wrote {segments} segments of history. A follower that is no archive keeps none."
+    ));
+    if !lacking.is_empty() {
+        lines.push(format!("It lacks blocks {lacking}."));
+    }
+    if !unverified.is_empty() {
+        lines.push(format!(
+            "The receipts of blocks {unverified} are marked as unverified. --replay proves them, if no earlier block is lacking."
+        ));
+    }
+    if has_pieces_only {
+        lines.push(
+            "The disk has room only for this producer's pieces, so restore a third of the producers or more."
+                .into(),
+        );
+    }
+    lines.push(
+        "Start the node. If most producers were restored, start those with --trust-disk.".into(),
+    );
+    let value = json!({
+        "home": home.to_string_lossy(),
+        "final_height": final_height,
+        "advanced": has_advanced,
+        "segments": segments,
+        "lacking": lacking,
+        "unverified": unverified,
+        "pieces_only": has_pieces_only,
+    });
+    global.print(&value, lines.join("\n"))
+}

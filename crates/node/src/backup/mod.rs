@@ -1,0 +1,209 @@
+//! The offline commands: making a backup, verifying one, restoring a home, and giving up lost blocks.
+//!
+//! A backup is a copy of a home's `data`, completed with every old block, beside the chain's genesis
+//! and a [`Manifest`]. This module deals with homes and folders. What is in them is the business of
+//! [`marrowgate_archive::backup`].
+
+mod place;
+mod restore;
+mod snapshot;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use marrowgate_archive::backup::{self, Flaw, Remote, Setup, Source};
+use marrowgate_disk::{Disk, FsDisk, if_found, is_folder, sync_name};
+use marrowgate_replica::Config;
+use marrowgate_store::{BadManifest, Contents, Manifest};
+use marrowgate_types::{Genesis, Height, Ranges};
+
+use self::place::Place;
+pub(crate) use self::restore::RESTORE_MARK;
+pub use self::restore::restore;
+use crate::{Home, HomeError, raise_open_file_limit};
+
+/// Exists in a copy until it is complete.
+pub(crate) const UNFINISHED_MARK: &str = "BACKUP-UNFINISHED";
+/// How often the files of a running node are read, if it deletes one meanwhile.
+const READ_ATTEMPTS: usize = 5;
+
+/// Why an offline command has failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BackupError {
+    #[error(
+        "{0} has no data, or only an unfinished backup or restore: give the home of a node that has joined a chain"
+    )]
+    NoData(PathBuf),
+    #[error("{0} is not an empty folder: name a new one, so that no earlier backup is lost")]
+    Occupied(PathBuf),
+    #[error("{0} lies inside the data that is to be copied: name a folder outside it")]
+    Inside(PathBuf),
+    #[error("{0} is a URL, and a backup lies in a folder: mount or copy it, and name that")]
+    Url(PathBuf),
+    #[error("the files in {0} change faster than they can be opened: try again")]
+    Restless(PathBuf),
+    #[error("cannot use {path}, so the backup is incomplete")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("cannot copy {from} to {to}, so the backup is incomplete")]
+    Copy { from: PathBuf, to: PathBuf, source: io::Error },
+    #[error(
+        "{0}, so the backup is incomplete. Make another while the node and all producers run, name a running \
+         producer with --api, or back up another node. With --partial it holds only what is on this disk"
+    )]
+    Incomplete(Flaw),
+    #[error(
+        "{0} holds no backup: name the folder that `backup` made, which has a folder `chain` in it"
+    )]
+    NoBackup(PathBuf),
+    #[error(
+        "{0} was made by a release that did not save the genesis with it: name that with --genesis"
+    )]
+    NoGenesis(PathBuf),
+    #[error("{0} is a backup of another chain")]
+    OtherChain(PathBuf),
+    #[error("{0} cannot be used as it is, since {1}")]
+    Manifest(PathBuf, BadManifest),
+    #[error("{path} is damaged: {} missing or changed", listed(.files))]
+    Damaged { path: PathBuf, files: Vec<String> },
+    #[error("{0} does not hold what its manifest says")]
+    Misdescribed(PathBuf),
+    #[error("{0} is not a sound, full backup: {1}")]
+    Unsound(PathBuf, Flaw),
+    #[error("{cause}, so nothing was restored. {remedy}")]
+    Unrestorable { cause: String, remedy: &'static str },
+    #[error(
+        "{0}, so the restore is unfinished. Put that right and run it again: the node does not start until then"
+    )]
+    Interrupted(Flaw),
+    #[error("{0}")]
+    Unforgotten(Flaw),
+    #[error(transparent)]
+    Home(#[from] HomeError),
+}
+
+/// As in "a and 2 more files are".
+fn listed(files: &[String]) -> String {
+    match files {
+        [only] => format!("{only} is"),
+        _ => {
+            format!("{} and {} more files are", files.first().map_or("", |it| it), files.len() - 1)
+        }
+    }
+}
+
+type Result<T> = std::result::Result<T, BackupError>;
+
+fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
+    move |source| BackupError::Io { path: path.into(), source }
+}
+
+/// What makes a backup a full one.
+pub struct Full<'a> {
+    /// The final block that it must reach, if its node runs and has said so.
+    pub due: Option<Height>,
+    /// Where the blocks that the node lacks come from.
+    pub remote: &'a mut dyn Remote,
+}
+
+/// Files are read as by a follower, so whoever does that needs no access to the node's key.
+fn reading(genesis: Genesis) -> Setup {
+    Config::new(Arc::new(genesis), marrowgate_keyfile::generate(), [0; 32]).backup_setup()
+}
+
+/// Makes `folder` a backup of the home, and returns its manifest. Unless it is to be `full`, it has only
+/// the blocks and pieces that the home has.
+pub fn backup(home: &Home, folder: &Path, full: Option<Full<'_>>) -> Result<Manifest> {
+    raise_open_file_limit();
+    let data = home.data();
+    let has = |name| data.join(name).try_exists().map_err(at(&data));
+    if !is_folder(&home.chain_data()).map_err(at(&data))?
+        || has(UNFINISHED_MARK)?
+        || has(RESTORE_MARK)?
+    {
+        return Err(BackupError::NoData(home.path().into()));
+    }
+    place::check_new(folder, &data)?;
+    snapshot::copy(&data, folder)?;
+    let setup = reading(home.genesis()?);
+    let contents = full.map(|full| complete(&data, folder, &setup, full)).transpose()?;
+    let manifest = place::describe(folder, &setup.genesis, contents)?;
+    let unfinished = folder.join(UNFINISHED_MARK);
+    fs::remove_file(&unfinished).and_then(|()| sync_name(&unfinished)).map_err(at(&unfinished))?;
+    Ok(manifest)
+}
+
+/// Adds the old blocks to the copy of `data` in `folder`, and reads all of it back.
+fn complete(
+    data: &Path,
+    folder: &Path,
+    setup: &Setup,
+    Full { due, remote }: Full<'_>,
+) -> Result<Contents> {
+    let chain = folder.join("chain");
+    let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
+    let mut completed = backup::complete(&disk, setup, due, remote);
+    if let Err(Flaw::TooEarly { height, ends }) = completed {
+        tracing::info!(
+            "block {height} is skipped or damaged, so the backup waits for block {ends}"
+        );
+        remote
+            .block(ends)
+            .map_err(|cause| BackupError::Incomplete(Flaw::Unfetched { height, cause }))?;
+        for part in snapshot::PARTS[1..].iter().map(|part| folder.join(part)) {
+            if_found(fs::remove_dir_all(&part)).map_err(at(&part))?;
+        }
+        snapshot::copy(data, folder)?;
+        completed = backup::complete(&disk, setup, due, remote);
+    }
+    let verify = |()| {
+        let mut source = Source::open("this node".into(), disk, setup)?;
+        due.into_iter().for_each(|due| source.expect(due, None));
+        backup::verify(source, true)
+    };
+    completed.and_then(verify).map_err(BackupError::Incomplete)
+}
+
+/// What a backup was found to hold.
+#[derive(Debug, Clone)]
+pub struct Verified {
+    /// Its blocks and its state.
+    pub contents: Contents,
+    /// Its manifest, unless an earlier release made it.
+    pub manifest: Option<Manifest>,
+}
+
+/// Reads all of the backup at `path`, and changes nothing. It is held against `genesis` if that is
+/// given, and otherwise against its own copy of that.
+pub fn verify(path: &Path, genesis: Option<Genesis>) -> Result<Verified> {
+    raise_open_file_limit();
+    let place = Place::open(path)?;
+    let manifest = place.manifest()?;
+    let files = manifest.as_ref().map(|it| place.damaged_files(it)).unwrap_or_default();
+    if !files.is_empty() {
+        return Err(BackupError::Damaged { path: path.into(), files });
+    }
+    let setup = reading(genesis.map_or_else(|| place.genesis(), Ok)?);
+    let promised = manifest.as_ref().map(|it| it.contents.as_ref());
+    let contents = backup::verify(place.source(&setup, manifest.as_ref())?, promised != Some(None));
+    let contents = contents.map_err(|flaw| BackupError::Unsound(path.into(), flaw))?;
+    if promised.flatten().is_some_and(|promised| *promised != contents) {
+        return Err(BackupError::Misdescribed(path.into()));
+    }
+    Ok(Verified { contents, manifest })
+}
+
+/// Gives up the segments of which the home lacks some block among `heights`, and returns the heights
+/// of those segments. Its node may be running, and then notices within a second or so.
+pub fn forget(home: &Home, heights: &Ranges) -> Result<Ranges> {
+    raise_open_file_limit();
+    let (setup, chain) = (reading(home.genesis()?), home.chain_data());
+    if !is_folder(&chain).map_err(at(&chain))? {
+        return Err(BackupError::NoData(home.path().into()));
+    }
+    let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(&chain).map_err(at(&chain))?);
+    let attempt = || backup::forget(&disk, &setup, heights);
+    let forgotten = (1..READ_ATTEMPTS).fold(attempt(), |last, _| last.or_else(|_| attempt()));
+    forgotten.map_err(BackupError::Unforgotten)
+}

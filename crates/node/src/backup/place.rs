@@ -1,0 +1,159 @@
+//! Where a backup lies. That is a folder, on any file system.
+//!
+//! Making a backup needs files that can be created, written in order and renamed. It sets no owner
+//! or mode, and takes no lock or link. Reading one needs no right to write.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use marrowgate_archive::backup::{Flaw, Setup, Source};
+use marrowgate_disk::{FsDisk, if_found, is_folder, replace_file};
+use marrowgate_store::{Contents, FileHash, Manifest, StoreError};
+use marrowgate_types::{Genesis, Hash};
+
+use super::{BackupError, Result, UNFINISHED_MARK, at, snapshot};
+use crate::{DISK_FORMAT, HomeError, read_genesis, write_genesis};
+
+const GENESIS: &str = "genesis.json";
+/// What file systems put at the top of an empty volume, beside hidden files.
+const VOLUME_FOLDERS: [&str; 5] =
+    ["lost+found", "System Volume Information", "$RECYCLE.BIN", "@eaDir", "#recycle"];
+
+fn refuse_url(path: &Path) -> Result<()> {
+    match path.to_string_lossy().contains("://") {
+        true => Err(BackupError::Url(path.into())),
+        false => Ok(()),
+    }
+}
+
+/// Whether a name was put there by the file system, or by a program that browses it.
+fn is_clutter(name: &str) -> bool {
+    name.starts_with('.') || VOLUME_FOLDERS.contains(&name)
+}
+
+/// Checks that `folder` can become a backup of `data`: it is new or empty, and lies outside that.
+pub(super) fn check_new(folder: &Path, data: &Path) -> Result<()> {
+    refuse_url(folder)?;
+    let is_occupied = || {
+        for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
+            if !is_clutter(&entry?.file_name().to_string_lossy()) {
+                return Ok(true);
+            }
+        }
+        io::Result::Ok(false)
+    };
+    if folder.is_file() || is_occupied().map_err(at(folder))? {
+        return Err(BackupError::Occupied(folder.into()));
+    }
+    let absolute = std::path::absolute(folder).map_err(at(folder))?;
+    let existing = absolute.ancestors().find_map(|path| if_found(path.canonicalize()).transpose());
+    let existing = existing.transpose().map_err(at(folder))?;
+    if existing.unwrap_or_default().starts_with(data.canonicalize().map_err(at(data))?) {
+        return Err(BackupError::Inside(folder.into()));
+    }
+    Ok(())
+}
+
+fn hash_file(folder: &Path, name: String) -> io::Result<FileHash> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(File::open(folder.join(&name))?)?;
+    Ok(FileHash { name, bytes: hasher.count(), hash: Hash(hasher.finalize().into()) })
+}
+
+/// Ends a new backup in `folder`: adds the genesis, and then the manifest of all that is there.
+pub(super) fn describe(
+    folder: &Path,
+    genesis: &Genesis,
+    contents: Option<Contents>,
+) -> Result<Manifest> {
+    write_genesis(&folder.join(GENESIS), genesis)?;
+    let mut files = Vec::new();
+    for part in snapshot::PARTS {
+        let path = folder.join(part);
+        for entry in if_found(fs::read_dir(&path)).map_err(at(&path))?.into_iter().flatten() {
+            let entry = entry.map_err(at(&path))?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if !is_clutter(&name) && name != UNFINISHED_MARK && !entry.path().is_dir() {
+                let name = if part.is_empty() { name } else { format!("{part}/{name}") };
+                files.push(hash_file(folder, name).map_err(at(&entry.path()))?);
+            }
+        }
+    }
+    files.sort_by(|one, other| one.name.cmp(&other.name));
+    let (manifest, path) =
+        (Manifest { genesis: genesis.hash(), contents, files }, folder.join(Manifest::NAME));
+    replace_file(&path, &manifest.to_json()).map_err(at(&path))?;
+    Ok(manifest)
+}
+
+/// A backup that is to be read. A copy of a stopped node's `data`, or of its whole home, is one too.
+pub(super) struct Place {
+    /// As the operator has named it.
+    pub(super) path: PathBuf,
+    /// The folder that stands for `data`.
+    pub(super) data: PathBuf,
+}
+
+impl Place {
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        refuse_url(path)?;
+        let has_chain = |data: &Path| is_folder(&data.join("chain")).map_err(at(path));
+        let data = if path.is_dir() && !has_chain(path)? { path.join("data") } else { path.into() };
+        if !data.is_dir() || !has_chain(&data)? {
+            return Err(BackupError::NoBackup(path.into()));
+        }
+        if data.join(UNFINISHED_MARK).try_exists().map_err(at(path))? {
+            return Err(HomeError::UnfinishedBackup(data).into());
+        }
+        let format =
+            fs::read_to_string(data.join("FORMAT")).ok().and_then(|it| it.trim().parse().ok());
+        match format.filter(|&found| found > DISK_FORMAT) {
+            Some(found) => Err(HomeError::Format { path: data, found }.into()),
+            None => Ok(Self { path: path.into(), data }),
+        }
+    }
+
+    /// Its manifest, unless it is a plain copy or an earlier release made it.
+    pub(super) fn manifest(&self) -> Result<Option<Manifest>> {
+        let path = self.data.join(Manifest::NAME);
+        let bytes = if_found(fs::read(&path)).map_err(at(&path))?;
+        let manifest = bytes.map(|bytes| Manifest::from_json(&bytes)).transpose();
+        manifest.map_err(|why| BackupError::Manifest(self.path.clone(), why))
+    }
+
+    /// The genesis that lies in it.
+    pub(super) fn genesis(&self) -> Result<Genesis> {
+        let path = self.path.join(GENESIS);
+        if !path.try_exists().map_err(at(&path))? {
+            return Err(BackupError::NoGenesis(self.path.clone()));
+        }
+        Ok(read_genesis(&path)?)
+    }
+
+    /// The files that are missing, cannot be read, or are not as `manifest` says.
+    pub(super) fn damaged_files(&self, manifest: &Manifest) -> Vec<String> {
+        let is_sound =
+            |file: &FileHash| hash_file(&self.data, file.name.clone()).is_ok_and(|it| it == *file);
+        manifest.files.iter().filter(|file| !is_sound(file)).map(|file| file.name.clone()).collect()
+    }
+
+    /// Opens its blocks and states, which must reach as far as `manifest` says.
+    pub(super) fn source(&self, setup: &Setup, manifest: Option<&Manifest>) -> Result<Source> {
+        if manifest.is_some_and(|it| it.genesis != setup.genesis.hash()) {
+            return Err(BackupError::OtherChain(self.path.clone()));
+        }
+        let disk = Arc::new(FsDisk::read_only(self.data.join("chain")));
+        let mut source = match Source::open(self.path.display().to_string(), disk, setup) {
+            Err(Flaw::Store(StoreError::OtherChain { .. })) => {
+                Err(BackupError::OtherChain(self.path.clone()))
+            }
+            opened => opened.map_err(|flaw| BackupError::Unsound(self.path.clone(), flaw)),
+        }?;
+        if let Some(contents) = manifest.and_then(|it| it.contents.as_ref()) {
+            source.expect(contents.final_height, contents.certificate.as_ref());
+        }
+        Ok(source)
+    }
+}

@@ -1,0 +1,87 @@
+//! Restoring a stopped node's home from backups.
+
+use std::fs;
+use std::path::PathBuf;
+
+use marrowgate_archive::backup::{Choices, Flaw, Restore, Restored, Setup, Source};
+use marrowgate_disk::{if_found, replace_file, sync_name};
+
+use super::place::Place;
+use super::{BackupError, Result};
+use crate::home::at;
+use crate::{Home, raise_open_file_limit};
+
+/// Lies in `data` while a restore writes there. No node starts on it until then.
+pub(crate) const RESTORE_MARK: &str = "RESTORE-UNFINISHED";
+
+const ADD_A_BACKUP: &str = "Name a further backup that has what is lacking. To go on without that, add \
+    --partial: the node then gets it from its peers, if they have it";
+const CHOOSE_A_BRANCH: &str = "Name only backups of the branch that is to stand, and add any that lie between \
+    them. If this home's own data is not of it, move the folder `data` aside first";
+
+/// Brings the home up to the newest of the backups at `paths`, and gives it its share of their history.
+/// It reads everything before it writes anything, and removes nothing that the home has of the chain.
+pub fn restore(home: &Home, paths: &[PathBuf], choices: Choices) -> Result<Restored> {
+    raise_open_file_limit();
+    let _lock = home.lock()?;
+    let places = paths.iter().map(|path| Place::open(path)).collect::<Result<Vec<_>>>()?;
+    let setup = home.replica_config(&home.settings()?)?.backup_setup();
+    let sources = places.iter().map(|place| open(place, &setup, choices)).collect::<Result<_>>()?;
+    let disk = home.open_disk()?;
+    let plan = Restore::plan(&disk, &setup, sources, choices).map_err(|flaw| {
+        let is_branch = matches!(flaw, Flaw::Branches { .. } | Flaw::Unrelated { .. });
+        let remedy = if is_branch { CHOOSE_A_BRANCH } else { ADD_A_BACKUP };
+        BackupError::Unrestorable { cause: flaw.to_string(), remedy }
+    })?;
+
+    let mark = home.data().join(RESTORE_MARK);
+    replace_file(&mark, &[]).map_err(at(&mark))?;
+    // These may tell of blocks that the home had lost, and are made again from those that it gets.
+    for index in [home.history_data(), home.accounts_data()].iter().filter(|_| plan.advances()) {
+        if_found(fs::remove_dir_all(index)).map_err(at(index))?;
+    }
+    let restored = plan.run().map_err(BackupError::Interrupted)?;
+    take_addresses(home, &places)?;
+    fs::remove_file(&mark).and_then(|()| sync_name(&mark)).map_err(at(&mark))?;
+    Ok(restored)
+}
+
+/// Opens a backup. A full one may have damaged files, since the restore checks that it gets all that
+/// the manifest promises. Where nothing says how far a backup went, damage may hide its last blocks.
+fn open(place: &Place, setup: &Setup, choices: Choices) -> Result<Source> {
+    let tolerate = |damage: BackupError, is_checked_later: bool| {
+        if !is_checked_later && !choices.is_partial {
+            return Err(BackupError::Unrestorable {
+                cause: damage.to_string(),
+                remedy: ADD_A_BACKUP,
+            });
+        }
+        tracing::warn!("{damage}");
+        Ok(())
+    };
+    let manifest = match place.manifest() {
+        Err(damage @ BackupError::Manifest(..)) => tolerate(damage, false).map(|()| None),
+        read => read,
+    }?;
+    if let Some(manifest) = &manifest {
+        let files = place.damaged_files(manifest);
+        if !files.is_empty() {
+            tolerate(
+                BackupError::Damaged { path: place.path.clone(), files },
+                manifest.contents.is_some(),
+            )?;
+        }
+    }
+    place.source(setup, manifest.as_ref())
+}
+
+/// Tells a home that has no address book where the producers last were. Each address is signed.
+fn take_addresses(home: &Home, places: &[Place]) -> Result<()> {
+    let own = home.addresses_file();
+    let name = own.file_name().expect("it is a file");
+    let book = places.iter().find_map(|place| fs::read(place.data.join(name)).ok());
+    match book.filter(|_| !own.exists()) {
+        Some(book) => Ok(replace_file(&own, &book).map_err(at(&own))?),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,131 @@
+//! Copying a node's data, whether or not the node is running.
+//!
+//! The node is not told. Its files only grow or are replaced whole, and a file that is open stays
+//! readable after it is deleted. So the copy opens a folder's files at a moment when the lists that
+//! name them stand still, and then takes its time. Old blocks have too many files to hold open. They
+//! are deleted only once another file stands in for them, so they are copied until no new one appears.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use marrowgate_disk::{
+    COPY_MARK, PACED_SYNC_BYTES, create_folder, if_found, is_folder, replace_file, sync_name,
+};
+use marrowgate_store::Manifest;
+
+use super::{BackupError, Result, UNFINISHED_MARK, at};
+
+/// The files that say which of the others are needed.
+const LISTS: [&str; 3] = ["checkpoints", "state-manifest", "catalog"];
+/// A copy's vote record must name no block that the copy lacks.
+const VOTES: &str = "votes";
+/// The files that those name, and the inbox.
+const LISTED: [&str; 3] = ["state-", "run-", "inbox-"];
+/// The log and its index. The last files of the log are held open, as a checkpoint needs them.
+const LOG: [&str; 2] = ["blocks-", "index-"];
+const LAST_LOG_FILES: usize = 256;
+const ATTEMPTS: usize = 1_000;
+/// The folders that are copied. The receipt index must not be ahead of the blocks, and the index by account
+/// is made again.
+pub(super) const PARTS: [&str; 3] = ["", "history", "chain"];
+
+/// Copies `data` into `folder`, which is marked as unfinished and as a copy first.
+pub(super) fn copy(data: &Path, folder: &Path) -> Result<()> {
+    let chain = folder.join("chain");
+    create_folder(&chain).map_err(at(folder))?;
+    for mark in [folder.join(UNFINISHED_MARK), chain.join(COPY_MARK)] {
+        replace_file(&mark, &[]).map_err(at(&mark))?;
+    }
+    PARTS.iter().try_for_each(|part| copy_folder(&data.join(part), &folder.join(part)))
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    if !is_folder(from).map_err(at(from))? {
+        return Ok(());
+    }
+    create_folder(to).map_err(at(to))?;
+    let copy =
+        |name: &str| open(&from.join(name))?.map_or(Ok(()), |it| copy_file(it, from, to, name));
+    copy(VOTES)?;
+    let (held, mut others) = open_recent(from)?;
+    let mut seen: BTreeSet<_> = others.iter().cloned().collect();
+    for (name, file) in held {
+        copy_file(file, from, to, &name)?;
+    }
+    while !others.is_empty() {
+        others.iter().try_for_each(|name| copy(name))?;
+        others = names(from)?;
+        others.retain(|it| !is_listed(it) && !is_of(it, &LOG) && seen.insert(it.clone()));
+    }
+    sync_name(&to.join(VOTES)).map_err(at(to))
+}
+
+/// Copies as much as the file holds by now.
+fn copy_file(file: File, from: &Path, to: &Path, name: &str) -> Result<()> {
+    let (from, to) = (from.join(name), to.join(name));
+    let copy = || {
+        let (mut left, mut copy) = (file.metadata()?.len(), File::create(&to)?);
+        loop {
+            let copied = io::copy(&mut (&file).take(left.min(PACED_SYNC_BYTES)), &mut copy)?;
+            copy.sync_all()?;
+            left -= copied;
+            if left == 0 || copied == 0 {
+                return Ok(());
+            }
+        }
+    };
+    copy().map_err(|source| BackupError::Copy { from, to, source })
+}
+
+fn open(path: &Path) -> Result<Option<File>> {
+    if_found(File::open(path)).map_err(at(path))
+}
+
+/// The folder's complete files, but for the vote record and the manifest of a backup that it once was.
+fn names(folder: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder).map_err(at(folder))? {
+        let entry = entry.map_err(at(folder))?;
+        let path = entry.path();
+        let is_file = match fs::metadata(&path) {
+            Ok(found) => found.is_file(),
+            // The node has deleted it since. A link that leads nowhere is still there.
+            Err(_) if matches!(if_found(path.symlink_metadata()), Ok(None)) => false,
+            Err(error) => return Err(at(&path)(error)),
+        };
+        // A node's own files have names in ASCII.
+        names.extend(entry.file_name().into_string().ok().filter(|_| is_file));
+    }
+    let is_partial = |name: &str| [".unfinished", ".partial"].iter().any(|it| name.ends_with(it));
+    names.retain(|name| name != VOTES && name != Manifest::NAME && !is_partial(name));
+    Ok(names)
+}
+
+fn is_of(name: &str, prefixes: &[&str]) -> bool {
+    prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
+fn is_listed(name: &str) -> bool {
+    LISTS.contains(&name) || is_of(name, &LISTED)
+}
+
+/// Opens the folder's lists, all that they name and the end of the log, and names the other files.
+fn open_recent(folder: &Path) -> Result<(BTreeMap<String, File>, Vec<String>)> {
+    let read = |path: PathBuf| if_found(fs::read(&path)).map_err(at(&path));
+    let lists = || LISTS.iter().map(|name| read(folder.join(name))).collect::<Result<Vec<_>>>();
+    for _ in 0..ATTEMPTS {
+        let (before, mut others, mut files) = (lists()?, names(folder)?, BTreeMap::new());
+        others.sort_unstable();
+        let log = others.iter().filter(|name| name.starts_with(LOG[0]));
+        let last: BTreeSet<_> = log.rev().take(LAST_LOG_FILES).cloned().collect();
+        for name in others.extract_if(.., |name| is_listed(name) || last.contains(name)) {
+            files.extend(open(&folder.join(&name))?.map(|file| (name, file)));
+        }
+        if lists()? == before {
+            return Ok((files, others));
+        }
+    }
+    Err(BackupError::Restless(folder.into()))
+}
