@@ -1,7 +1,9 @@
 //! The code by itself. Whole nodes are tested in the simulator.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use marrowgate_ledger::Kind;
 use marrowgate_store::packing::pack;
 use marrowgate_store::packing::samples::{CHAIN, varied};
 use marrowgate_types::{Hash, ProducerId, encode};
@@ -32,7 +34,14 @@ proptest! {
 fn the_encoding_and_the_code_are_pinned() {
     let picks: Vec<_> =
         (0..=u8::MAX).map(|form| (form, u64::from(form) << 40, form.into())).collect();
-    let (stripe, _) = SIXTY.cut(&pack(CHAIN, &varied(&picks)), &[]);
+    // No released receipt lists its payees.
+    let mut block = varied(&picks);
+    for receipt in &mut Arc::make_mut(&mut block.outcome).receipts {
+        if let Kind::Call(call) = &mut receipt.kind {
+            call.payees = None;
+        }
+    }
+    let (stripe, _) = SIXTY.cut(&pack(CHAIN, &block), &[]);
     assert_eq!(
         Hash::of(&encode(&stripe)).to_string(),
         "e32ffc1be9baaa117ecfbfeac27be26e115dfa38a6e69cdb6ee77a593f104c31"
