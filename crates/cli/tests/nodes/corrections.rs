@@ -91,7 +91,9 @@ fn a_restore_computes_such_receipts_again_and_the_mark_goes() {
     let (dir, node) = (scratch.path(), devnet.node(0));
     let served =
         || until("the receipt", || block_on(client(node.api()).transaction(paid.id)).ok()?);
-    until("its seal", || chain_of(dir, 0).join("shared-000000000").exists().then_some(()));
+    until("its seal", || {
+        chain_of(dir, 0).join("shared-000000000").try_exists().unwrap().then_some(())
+    });
     assert!(served().unverified && served().fee != paid.fee);
     // The node's log still vouches for the rest of that segment.
     let damaged = served().ended_height;

@@ -37,6 +37,9 @@ fn is_clutter(name: &str) -> bool {
 pub(super) fn check_new(folder: &Path, data: &Path) -> Result<()> {
     refuse_url(folder)?;
     let is_occupied = || {
+        if folder.try_exists()? && !is_folder(folder)? {
+            return Ok(true);
+        }
         for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
             if !is_clutter(&entry?.file_name().to_string_lossy()) {
                 return Ok(true);
@@ -44,7 +47,7 @@ pub(super) fn check_new(folder: &Path, data: &Path) -> Result<()> {
         }
         io::Result::Ok(false)
     };
-    if folder.is_file() || is_occupied().map_err(at(folder))? {
+    if is_occupied().map_err(at(folder))? {
         return Err(BackupError::Occupied(folder.into()));
     }
     let absolute = std::path::absolute(folder).map_err(at(folder))?;
@@ -75,7 +78,8 @@ pub(super) fn describe(
         for entry in if_found(fs::read_dir(&path)).map_err(at(&path))?.into_iter().flatten() {
             let entry = entry.map_err(at(&path))?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            if !is_clutter(&name) && name != UNFINISHED_MARK && !entry.path().is_dir() {
+            let is_own = !is_clutter(&name) && name != UNFINISHED_MARK;
+            if is_own && !is_folder(&entry.path()).map_err(at(&path))? {
                 let name = if part.is_empty() { name } else { format!("{part}/{name}") };
                 files.push(hash_file(folder, name).map_err(at(&entry.path()))?);
             }
@@ -99,9 +103,13 @@ pub(super) struct Place {
 impl Place {
     pub(super) fn open(path: &Path) -> Result<Self> {
         refuse_url(path)?;
-        let has_chain = |data: &Path| is_folder(&data.join("chain")).map_err(at(path));
-        let data = if path.is_dir() && !has_chain(path)? { path.join("data") } else { path.into() };
-        if !data.is_dir() || !has_chain(&data)? {
+        let has_chain = |data: &Path| {
+            let has = || Ok(is_folder(data)? && is_folder(&data.join("chain"))?);
+            has().map_err(at(path))
+        };
+        let is_home = is_folder(path).map_err(at(path))? && !has_chain(path)?;
+        let data = if is_home { path.join("data") } else { path.into() };
+        if !has_chain(&data)? {
             return Err(BackupError::NoBackup(path.into()));
         }
         if data.join(UNFINISHED_MARK).try_exists().map_err(at(path))? {

@@ -80,7 +80,8 @@ fn take_addresses(home: &Home, places: &[Place]) -> Result<()> {
     let own = home.addresses_file();
     let name = own.file_name().expect("it is a file");
     let book = places.iter().find_map(|place| fs::read(place.data.join(name)).ok());
-    match book.filter(|_| !own.exists()) {
+    let has_own = own.try_exists().map_err(at(&own))?;
+    match book.filter(|_| !has_own) {
         Some(book) => Ok(replace_file(&own, &book).map_err(at(&own))?),
         None => Ok(()),
     }
