@@ -50,11 +50,11 @@ pub(super) async fn block(
 async fn about_block(
     api: &Arc<Api>,
     height: Height,
-    work: impl FnOnce(&Api, &Snapshot) -> Reply + Send + 'static,
+    work: impl Fn(&Api, &Snapshot) -> Reply + Send + Sync + 'static,
 ) -> Reply {
     let snapshot = api.snapshot()?;
     let is_unsaved = !snapshot.is_final(height) && height <= snapshot.height(Level::Confirmed);
-    Ok(denying_finality(is_unsaved, api.read_from(snapshot, work).await.into_response()))
+    Ok(denying_finality(is_unsaved, api.look_up(snapshot, work).await.into_response()))
 }
 
 fn genesis_block(api: &Api) -> Reply<BlockInfo> {

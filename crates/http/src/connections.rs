@@ -252,7 +252,6 @@ async fn answer_requests(mut stream: TcpStream, server: &Server, client: &Client
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(HEADER_BYTES)
-        .half_close(true)
         // Otherwise a reply would be copied, and leave its budget before the client has read it.
         .writev(true)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(answer));

@@ -191,7 +191,7 @@ impl Position {
             Some(block) => block,
             None => {
                 let read = move |api: &Api, snapshot: &Snapshot| blocks::old(api, snapshot, height);
-                api.read_from(snapshot, read).await?
+                api.read_block(snapshot, height, read).await?
             }
         };
         if api.feed.announced.fetch_max(height.0, Ordering::Relaxed) < height.0 {

@@ -106,7 +106,7 @@ impl Feed {
         height: Height,
         start: usize,
     ) -> Reply<Piece> {
-        let encode = api.read_from(snapshot.clone(), move |api, snapshot| {
+        let encode = api.read_block(snapshot.clone(), height, move |api, snapshot| {
             let block = blocks::read(snapshot, height, Level::Final)?;
             let wanted = Piece::of(&block, start);
             let later = successors(wanted.next, |&start| Some(start + RECORDS_PER_EVENT));
@@ -138,7 +138,7 @@ impl Feed {
         start: usize,
         addresses: &[Address],
     ) -> Reply<Option<Piece>> {
-        let index = api.read_from(snapshot.clone(), move |api, snapshot| {
+        let index = api.read_block(snapshot.clone(), height, move |api, snapshot| {
             Indexed::read(api, snapshot, height).map(Arc::new)
         });
         let index = self.indexes.get_or_insert_async(&(snapshot.branch, height), index).await?;
@@ -146,7 +146,7 @@ impl Feed {
         if let Some(block) = &index.block {
             return Ok(Some(chosen.piece(block)));
         }
-        api.read_from(snapshot.clone(), move |_, snapshot| {
+        api.read_block(snapshot.clone(), height, move |_, snapshot| {
             let block = blocks::read(snapshot, height, Level::Final)?;
             Ok(Some(chosen.piece(&block)))
         })

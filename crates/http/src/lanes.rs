@@ -1,7 +1,8 @@
 //! Bounds on the work and the memory that clients can ask for.
 //!
-//! Each kind of work has a lane of its own, so that a flood of one kind delays no other. Work that
-//! has begun keeps its place in the lane until it ends, even if its client has gone.
+//! Each kind of work has a lane of its own, so that a flood of one kind delays no other. Work whose
+//! client has left is not begun. Work that has begun keeps its place in the lane until it ends, so
+//! long work is done in turns, or looks at a [`CancellationToken`](tokio_util::sync::CancellationToken).
 
 use std::sync::Arc;
 
@@ -24,6 +25,10 @@ const JSON_BYTES: usize = 192 << 20;
 
 pub(super) struct Lanes {
     pub(super) reads: Lane,
+    /// Reads that need a block from disk.
+    pub(super) old_blocks: Lane,
+    /// Scrapes of the metrics, which matter most when every other lane is full.
+    pub(super) metrics: Lane,
     pub(super) signatures: Lane,
     /// Views and simulations, up to the few units after which they count as long.
     pub(super) short_runs: Lane,
@@ -39,6 +44,8 @@ impl Lanes {
         Self {
             // Reads wait for the disk as well as for a core.
             reads: Lane::new("reading", 4 * threads, 4_096, Kind::Pooled),
+            old_blocks: Lane::new("reading old blocks", threads, 512, Kind::Pooled),
+            metrics: Lane::new("with its metrics", 1, 64, Kind::Pooled),
             signatures: Lane::new("checking signatures", threads, 4_096, Kind::Pooled),
             short_runs: Lane::new("running views", threads.div_ceil(2), 256, Kind::Idle),
             long_runs: Lane::new("running long simulations", threads.div_ceil(4), 8, Kind::Idle),

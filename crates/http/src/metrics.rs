@@ -89,7 +89,7 @@ pub(super) async fn metrics(api: App) -> Reply {
         encode(&mut text, &node.registry().lock()).map_err(Refused::internal)?;
         Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
     };
-    api.lanes.reads.run(scrape).await
+    api.lanes.metrics.run(scrape).await
 }
 
 /// The figures that are read when they are asked for. One that cannot be read is left out, which an

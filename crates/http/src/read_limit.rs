@@ -1,17 +1,22 @@
-//! Keeping the read buffers of a crowd of connections small.
+//! Keeping the read buffers of a crowd of connections small, and noticing that a client has left.
 //!
 //! A connection's buffer grows with its largest read and its longest head, and stays so. Only a few
 //! connections may therefore be *wide*. The others read a little at a time, and a long head of theirs waits
 //! until a wide connection has closed.
+//!
+//! A request is dropped when its connection's reading side ends. That looks the same whether the client
+//! has left or has only finished sending, so a request that is under way gets a moment to be answered.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Sleep, sleep};
 use tokio_util::sync::PollSemaphore;
 
 /// How many connections may be wide.
@@ -20,13 +25,15 @@ pub(super) const WIDE_CONNECTIONS: usize = 512;
 const SMALL_READ_BYTES: usize = 4 << 10;
 /// A head of up to this length never waits.
 const SHORT_HEAD_BYTES: usize = 8 << 10;
+/// How long a request goes on after its client has closed the sending side.
+const LAST_MOMENT: Duration = Duration::from_millis(500);
 
 /// What a connection is reading.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Part {
     /// A request's head, of which so many bytes have come.
     Head(usize),
-    /// Its body, which leaves the buffer as it comes.
+    /// Its body, which leaves the buffer as it comes, and then nothing until it is answered.
     Body,
 }
 
@@ -36,12 +43,13 @@ pub(super) struct LimitedReader<'a, R> {
     part: &'a Mutex<Part>,
     places: PollSemaphore,
     width: Option<OwnedSemaphorePermit>,
+    last_moment: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a, R> LimitedReader<'a, R> {
     /// Whoever answers requests keeps `part` true. A wide connection holds one of the `places`.
     pub(super) fn new(reader: R, part: &'a Mutex<Part>, places: Arc<Semaphore>) -> Self {
-        Self { reader, part, places: PollSemaphore::new(places), width: None }
+        Self { reader, part, places: PollSemaphore::new(places), width: None, last_moment: None }
     }
 }
 
@@ -51,7 +59,23 @@ impl<R: AsyncRead + Unpin> AsyncRead for LimitedReader<'_, R> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { reader, part, places, width } = self.get_mut();
+        let (this, before) = (self.get_mut(), buffer.filled().len());
+        ready!(this.poll_rationed(context, buffer))?;
+        if buffer.filled().len() == before && matches!(*this.part.lock(), Part::Body) {
+            let moment = this.last_moment.get_or_insert_with(|| Box::pin(sleep(LAST_MOMENT)));
+            ready!(moment.as_mut().poll(context));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<R: AsyncRead + Unpin> LimitedReader<'_, R> {
+    fn poll_rationed(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { reader, part, places, width, .. } = self;
         if width.is_none() && matches!(*part.lock(), Part::Head(SHORT_HEAD_BYTES..)) {
             *width = ready!(places.poll_acquire(context));
         }

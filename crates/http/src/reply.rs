@@ -29,13 +29,15 @@ const BUSY_RETRY_MS: u64 = 100;
 pub(super) type Reply<T = Response> = Result<T, Refused>;
 
 /// Why a request gets no answer.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) enum Refused {
     Problem(Problem),
     /// The index must be rebuilt before it can answer.
     DamagedIndex,
     /// The block at this height is on its way from other nodes.
     Fetching(Height),
+    /// The block at this height must be read from disk, which takes another lane.
+    OnDisk(Height),
 }
 
 impl Refused {
@@ -62,6 +64,11 @@ impl Refused {
         Self::new(ErrorCode::Internal, "the node failed, and its log says why: use another node")
     }
 
+    pub(super) fn too_scattered() -> Self {
+        let message = "these transactions lie in too many old blocks: send fewer at a time";
+        Self::new(ErrorCode::TooLarge, message)
+    }
+
     pub(super) fn bug() -> Self {
         Self::internal("it met a bug")
     }
@@ -77,6 +84,7 @@ impl Refused {
         match self {
             Self::Problem(problem) => problem,
             Self::DamagedIndex => not_ready(),
+            Self::OnDisk(_) => Self::busy("reading old blocks").into_problem(),
             Self::Fetching(at) => freshness::not_ready(&format!("the node is fetching block {at}")),
         }
     }
@@ -96,6 +104,7 @@ impl From<IndexError> for Refused {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::Fetching(height) => Self::Fetching(height),
+            IndexError::OnDisk(height) => Self::OnDisk(height),
             _ if error.invalidates_receipts() => Self::DamagedIndex,
             _ => Self::internal(error),
         }

@@ -2,7 +2,7 @@
 //!
 //! It runs at the lowest priority, on a few threads, for bounded units, depth and memory. Every run
 //! starts in the short lane and starts again in the long one if it needs more, so that a payout's
-//! simulation or an endless loop keeps no ordinary view waiting.
+//! simulation or an endless loop keeps no ordinary view waiting. A run ends when its client leaves.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use marrowgate_abi::{BadValue, Interface};
 use marrowgate_api::{Bytes, CallRequest, ErrorCode, Level, Simulation, View, schema};
 use marrowgate_ledger::{Burden, Cause, Failure, Fault, State};
 use marrowgate_types::{Address, Call, MAX_INPUT_BYTES, MAX_METHOD_BYTES, Units};
+use tokio_util::sync::CancellationToken;
 
 use super::describe::Values;
 use super::memory::Workspace;
@@ -34,6 +35,8 @@ struct Run {
     /// A client that sends bytes reads bytes, and decoding a large output would be wasted.
     wants_json: bool,
     workspace: Workspace,
+    /// Cancelled once nobody waits for the answer.
+    abandoned: CancellationToken,
 }
 
 /// Runs a call in a lane that grants this many units, and far chunks that are worth as many.
@@ -141,8 +144,10 @@ async fn run(
     Refused::unless_within(payload.bytes.len(), REQUEST_BYTES, "bytes")?;
     let state = api.snapshot()?.tip(level).state.clone();
     let workspace = api.lanes.run_memory.clone();
+    let abandoned = CancellationToken::new();
+    let _waiting = abandoned.clone().drop_guard();
     let short = api.lanes.short_runs.run(move || {
-        let run = Arc::new(Run::prepare(state, contract, &payload, limit, workspace)?);
+        let run = Arc::new(Run::prepare(state, contract, &payload, limit, workspace, abandoned)?);
         Ok((attempt(&run, limit.min(SHORT_UNITS)), run))
     });
     let ended = match short.await? {
@@ -180,6 +185,7 @@ impl Run {
         payload: &Payload,
         limit: Units,
         workspace: Workspace,
+        abandoned: CancellationToken,
     ) -> Reply<Self> {
         let mut memory = workspace.share();
         memory.hold(payload.parsed_bytes())?;
@@ -210,7 +216,8 @@ impl Run {
         let asked = max_units.filter(|&units| units <= limit);
         let call = Call { contract, method, input, value, tip, max_units: asked.unwrap_or(limit) };
         let caller = caller.unwrap_or(Address([0; 32]));
-        Ok(Self { state, caller, call, capped: asked.is_none(), interface, wants_json, workspace })
+        let capped = asked.is_none();
+        Ok(Self { state, caller, call, capped, interface, wants_json, workspace, abandoned })
     }
 
     /// Whether an attempt with `units` failed only for want of the rest. Running into the node's
@@ -231,6 +238,9 @@ impl Run {
     fn hold(&self, granted: Units) -> impl FnMut(Burden) -> Result<(), Stop> {
         let mut memory = self.workspace.share();
         move |Burden { bytes, depth }| {
+            if self.abandoned.is_cancelled() {
+                return Err(Refused::busy("for a client that has left").into());
+            }
             memory.hold(bytes as usize)?;
             if depth > granted { Err(Stop::Outgrown) } else { Ok(()) }
         }

@@ -16,8 +16,8 @@ use super::{Api, App, describe};
 pub(super) async fn signed(api: App, Path(id): Path<TxId>) -> Reply {
     // The pool is asked first, so that the transaction cannot slip from it to the history unseen.
     let pooled = api.node.pool().get(id);
-    api.read_from(api.current_snapshot().await?, move |api, snapshot| match pooled {
-        Some(transaction) => show(api, snapshot, &transaction),
+    api.look_up(api.current_snapshot().await?, move |api, snapshot| match &pooled {
+        Some(transaction) => show(api, snapshot, transaction),
         None => show(api, snapshot, &logged(api, snapshot, id)?),
     })
     .await

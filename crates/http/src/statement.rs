@@ -46,7 +46,7 @@ pub(super) async fn history(
     let statements = api.accounts.reaching(branch, target, PATIENCE).await.map_err(|height| {
         freshness::not_ready(&format!("the index by account is at block {height} of {target}"))
     })?;
-    api.read(move |api, _| {
+    api.read_in(&api.lanes.old_blocks, api.snapshot()?, move |api, _| {
         match statements.page(api.node.blocks(), address, cursor.unwrap_or(0), limit) {
             Ok((entries, cursor, more)) => {
                 let (height, cursor) = (statements.height, cursor.to_string());

@@ -3,8 +3,6 @@
 //! The pool is asked first and the history second. A transaction moves from one to the other, so
 //! in this order it cannot slip between them.
 
-use std::time::{Duration, Instant};
-
 use marrowgate_api::limits::OUTCOME_IDS;
 use marrowgate_api::{
     Bytes, ErrorCode, Failure, Level, Outcome, Outcomes, OutcomesRequest, TransactionInfo,
@@ -20,18 +18,15 @@ use super::reply::{Encoding, Refused, Reply, json};
 use super::request::{At, Path, Payload};
 use super::{Api, App, describe};
 
-/// Each old block that a lookup touches is read whole, so a request is bounded by time as well.
-const LOOKUP_TIME: Duration = Duration::from_secs(20);
-
 /// A transaction's latest status.
 #[utoipa::path(get, path = "/v1/transactions/{id}", operation_id = "transaction",
     params(("id" = schema::Hex, Path), At), responses((status = OK, body = TransactionInfo)))]
 pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
     let pooled = api.node.pool().get(id);
-    api.read_from(api.current_snapshot().await?, move |api, snapshot| {
-        match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, pooled) {
+    api.look_up(api.current_snapshot().await?, move |api, snapshot| {
+        match (find(snapshot, id, pooled.as_ref().map(Pooled::of))?, &pooled) {
             (Found::Nothing, Some(transaction)) => {
-                Ok(json(&TransactionInfo::pending(&transaction, snapshot.height(Level::Confirmed))))
+                Ok(json(&TransactionInfo::pending(transaction, snapshot.height(Level::Confirmed))))
             }
             (Found::Nothing, None) if snapshot.first_height() > Height(1) => Err(Refused::new(
                 ErrorCode::NotFound,
@@ -49,7 +44,7 @@ pub(super) async fn by_id(api: App, Path(id): Path<TxId>) -> Reply {
     params(("address" = schema::Address, Path), ("nonce" = u64, Path), At),
     responses((status = OK, body = TransactionInfo)))]
 pub(super) async fn by_nonce(api: App, Path((sender, nonce)): Path<(Address, Nonce)>) -> Reply {
-    api.read(move |api, snapshot| {
+    api.look_up(api.snapshot()?, move |api, snapshot| {
         let subject = format!("the transaction with nonce {nonce}");
         show(api, snapshot, snapshot.find_by_nonce(sender, nonce)?, &subject)
     })
@@ -70,9 +65,11 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
     });
     // The payload stays charged for the ids that were decoded from it.
     let (asked, _payload) = asked.await?;
-    api.read_from(api.current_snapshot().await?, move |api, snapshot| {
-        let outcomes = look_up_each(asked, |(id, pooled)| outcome(snapshot, id, pooled));
-        let outcomes = outcomes.collect::<Reply<Vec<_>>>()?;
+    let snapshot = api.current_snapshot().await?;
+    let one = |snapshot: &Snapshot, &(id, pooled): &_| outcome(snapshot, id, pooled);
+    let outcomes = api.look_up_each(snapshot.clone(), asked, one).await;
+    let outcomes = outcomes.into_iter().collect::<Reply<Vec<_>>>()?;
+    api.read_from(snapshot, move |api, snapshot| {
         if outcomes.contains(&None) {
             api.freshness().require_current()?;
         }
@@ -82,20 +79,6 @@ pub(super) async fn outcomes(api: App, encoding: Encoding, payload: Payload) -> 
         Ok(denying_finality(is_unsaved, reply))
     })
     .await
-}
-
-/// Maps `items` through a lookup in the history, within the time that one request may take.
-pub(super) fn look_up_each<T, U>(
-    items: Vec<T>,
-    look_up: impl Fn(T) -> Reply<U>,
-) -> impl Iterator<Item = Reply<U>> {
-    let start = Instant::now();
-    let timely = move |item| {
-        let message = "these transactions lie in too many old blocks: send fewer at a time";
-        let late = start.elapsed() > LOOKUP_TIME;
-        if late { Err(Refused::new(ErrorCode::TooLarge, message)) } else { look_up(item) }
-    };
-    items.into_iter().map(timely)
 }
 
 /// The sender and the nonce of a transaction that the pool holds.

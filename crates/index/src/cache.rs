@@ -7,10 +7,13 @@ use marrowgate_replica::Summary;
 use marrowgate_types::{BlockHash, Height};
 use parking_lot::Mutex;
 
-use super::permit::heap_bytes;
+use super::permit::{LARGE_BYTES, heap_bytes};
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOCKS: usize = 256;
+/// Senders are waiting for this many of the newest blocks. Reading older ones evicts none of them,
+/// unless it is large.
+pub const NEWEST_BLOCKS: u64 = 3;
 const MISSED_BLOCKS: usize = 4;
 const READS_ALONE: u32 = 32;
 
@@ -69,7 +72,12 @@ impl BlockCache {
             total <= MAX_BYTES
         });
         let kept = fitting.count().max(1);
-        let evicted = blocks.split_off(kept);
+        let newest = blocks.iter().map(|entry| entry.0.0).max().unwrap_or(name.0);
+        let (awaited, evicted): (Vec<_>, Vec<_>) =
+            blocks.drain(kept..).partition(|&((height, _), bytes, _)| {
+                height.0 + NEWEST_BLOCKS > newest.0 && bytes <= LARGE_BYTES
+            });
+        blocks.extend(awaited);
         // Freeing a large block takes long enough to do it without the lock.
         drop(blocks);
         drop(evicted);

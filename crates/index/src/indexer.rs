@@ -215,6 +215,7 @@ impl Indexer {
 
     fn retreat(&mut self) {
         self.recent.pop();
+        self.index.abandon(self.top);
         self.top = Height(self.top.0 - 1);
         self.open_calls_known = false;
     }

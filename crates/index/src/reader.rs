@@ -40,7 +40,7 @@ impl BlockReader {
 
     /// The confirmed block at `height`. One that is not final may have been undone.
     pub fn block(&self, height: Height) -> Result<Option<BlockGuard<LoggedBlock>>, IndexError> {
-        let permit = ReadPermit::wait();
+        let permit = ReadPermit::wait(height)?;
         let block = self.fetched(height, self.store.block(height)?)?;
         Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), block)))
     }
@@ -49,7 +49,7 @@ impl BlockReader {
     pub fn reference(&self, height: Height) -> Result<Option<(BlockRef, Timestamp)>, IndexError> {
         match self.store.log().reference(height)? {
             None => {
-                let _permit = ReadPermit::wait();
+                let _permit = ReadPermit::wait(height)?;
                 Ok(self.recall(height)?.map(|it| (it.reference, it.block.time)))
             }
             found => Ok(found),
@@ -101,8 +101,6 @@ impl Blocks for BlockReader {
         height: Height,
         ordinal: usize,
     ) -> Result<Option<(BlockHash, Option<Receipt>)>, LogError> {
-        // This reads the whole outcome too, though it leaves it packed.
-        let _permit = ReadPermit::wait();
         self.store.log().receipt(height, ordinal)
     }
 

@@ -118,7 +118,7 @@ impl Snapshot {
         if let Some((_, block)) = cached().filter(|&(bytes, _)| bytes <= LARGE_BYTES) {
             return Ok(Some(BlockGuard::small(block)));
         }
-        let permit = ReadPermit::wait();
+        let permit = ReadPermit::wait(height)?;
         // An earlier turn may have read it.
         if let Some((bytes, block)) = cached() {
             return Ok(Some(permit.hold(bytes, block)));
@@ -137,7 +137,7 @@ impl Snapshot {
     }
 
     fn recall(&self, height: Height) -> Result<Option<BlockGuard<Arc<Summary>>>> {
-        let permit = ReadPermit::wait();
+        let permit = ReadPermit::wait(height)?;
         let block = self.shared.blocks.recall(height)?;
         Ok(block.map(|block| permit.hold(heap_bytes(&block.outcome), Arc::new(block))))
     }
@@ -175,6 +175,13 @@ impl Snapshot {
         }
         self.nonce_receipt(sender, nonce)?
             .map_or(Ok(Found::Forgotten), |located| self.resolve(located))
+    }
+
+    /// Whether the index alone shows that `id` used this nonce. It reads no block, so a repeat of an
+    /// old transaction is cheap. If it says no, only [`Self::winner`] can tell.
+    pub fn has_won(&self, id: TxId, sender: Address, nonce: Nonce) -> Result<bool> {
+        let place = self.hints.shared_place(Key::Receipt(id), Key::Nonce(sender, nonce))?;
+        Ok(place.is_some_and(|place| self.is_in_range(place.height)))
     }
 
     /// The id of the transaction that used a nonce, if this node can name it.
@@ -234,18 +241,27 @@ impl Snapshot {
 
     /// A receipt of this chain's block at `height`. A large block is not decoded for the sake of one.
     fn receipt(&self, height: Height, ordinal: usize) -> Result<Option<Located>> {
+        if !self.is_in_range(height) {
+            return Ok(None);
+        }
+        let pick = |block: &Summary| {
+            let receipt = block.outcome.receipts.get(ordinal)?.clone();
+            Some(Located { receipt, height, is_unverified: block.is_unverified })
+        };
         let ours = self.recent(height).map(|block| block.hash);
-        if self.is_in_range(height)
-            && self.shared.cache.should_read_alone((height, ours))
+        // However large it is, this holds the block only for a moment.
+        if let Some((_, block)) = self.shared.cache.get((height, ours)) {
+            return Ok(pick(&block));
+        }
+        // Even one receipt takes reading the whole outcome, though that stays packed.
+        let _permit = ReadPermit::wait(height)?;
+        if self.shared.cache.should_read_alone((height, ours))
             && let Some((hash, receipt)) = self.shared.blocks.receipt(height, ordinal)?
             && ours.is_none_or(|ours| ours == hash)
         {
             return Ok(receipt.map(|receipt| Located { receipt, height, is_unverified: false }));
         }
-        Ok(self.block(height)?.and_then(|block| {
-            let receipt = block.outcome.receipts.get(ordinal)?.clone();
-            Some(Located { receipt, height, is_unverified: block.is_unverified })
-        }))
+        Ok(self.block(height)?.and_then(|block| pick(&block)))
     }
 
     fn is_in_range(&self, height: Height) -> bool {

@@ -257,7 +257,7 @@ impl World {
 
 #[test]
 fn every_status_matches_a_reading_of_the_blocks_through_forks_crashes_syncs_and_pruning() {
-    let mut seen = [0; 5];
+    let (mut seen, mut shown_by_hints) = ([0; 5], 0);
     for seed in 0..24 {
         let mut world = World::new(seed);
         for step in 0..60 {
@@ -272,6 +272,11 @@ fn every_status_matches_a_reading_of_the_blocks_through_forks_crashes_syncs_and_
                 if matches!(found, Found::Open(_) | Found::Ended { .. }) {
                     assert_eq!(snapshot.find_by_nonce(FAUCET, nonce).unwrap(), found);
                 }
+                if from_memory(|| snapshot.has_won(id, FAUCET, nonce)).unwrap() {
+                    let winner = snapshot.winner(FAUCET, nonce).unwrap();
+                    assert_eq!(winner, Some(id), "seed {seed}, step {step}");
+                    shown_by_hints += 1;
+                }
                 seen[match found {
                     Found::Open(_) => 0,
                     Found::Ended { .. } => 1,
@@ -283,6 +288,50 @@ fn every_status_matches_a_reading_of_the_blocks_through_forks_crashes_syncs_and_
         }
     }
     assert!(seen.iter().all(|&count| count > 500), "some answers were too rare: {seen:?}");
+    assert!(shown_by_hints > seen[1] / 2, "{shown_by_hints} of {seen:?}");
+}
+
+#[test]
+fn the_loser_of_a_fork_has_not_won_though_its_rival_takes_its_very_place() {
+    for crashes in [false, true] {
+        let mut world = World::new(0);
+        let [lost, kept] = [1, 2].map(|amount| {
+            world.sign(Nonce(1), Action::Transfer { to: FAUCET, amount: Amount(amount) })
+        });
+        let has_won = |world: &mut World, it: &Transaction| {
+            let snapshot = world.snapshot().unwrap();
+            from_memory(|| snapshot.has_won(it.id(), FAUCET, it.body().nonce)).unwrap()
+        };
+        // Enough blocks follow that its hints reach the disk.
+        world.block(std::slice::from_ref(&lost));
+        (0..1_100).for_each(|_| world.block(&[]));
+        assert!(has_won(&mut world, &lost));
+        world.indexer = world.indexer.take().filter(|_| !crashes);
+        world.abandon_above(1);
+        world.block(std::slice::from_ref(&kept));
+        (0..1_100).for_each(|_| world.block(&[]));
+        world.last_final = world.chain.len() - 1;
+        let deploy = world.sent[0].clone();
+        for _restart in 0..2 {
+            assert!(!has_won(&mut world, &lost));
+            world.indexer = None;
+            assert!(has_won(&mut world, &deploy));
+            world.indexer = None;
+        }
+    }
+}
+
+#[test]
+fn a_quick_lookup_reads_no_block_and_old_blocks_do_not_evict_the_newest() {
+    let mut world = World::new(0);
+    (0..300).for_each(|_| world.block(&[]));
+    let paid = world.sign(Nonce(1), Action::Transfer { to: FAUCET, amount: Amount(1) });
+    world.block(std::slice::from_ref(&paid));
+    let snapshot = world.snapshot().unwrap();
+    let quickly = |id| from_memory(|| snapshot.find(id));
+    assert!(matches!(quickly(world.sent[0].id()), Err(IndexError::OnDisk(Height(1)))));
+    (1..290).for_each(|height| drop(snapshot.block(Height(height)).unwrap()));
+    assert!(matches!(quickly(paid.id()), Ok(Found::Ended { .. })));
 }
 
 #[test]

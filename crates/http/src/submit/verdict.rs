@@ -15,7 +15,6 @@ use crate::Api;
 use crate::freshness::not_ready;
 use crate::handle::Holders;
 use crate::reply::{Refused, Reply};
-use crate::transactions::look_up_each;
 
 /// A longer message is cut to this. Only a bad module's can be, since it quotes the module.
 const MESSAGE_BYTES: usize = 320;
@@ -113,6 +112,9 @@ impl TxSummary {
                 _ => verdict,
             });
         }
+        if snapshot.has_won(id, sender, nonce)? {
+            return Ok(Verdict::Known);
+        }
         Ok(match snapshot.winner(sender, nonce)? {
             Some(winner) if winner == id => Verdict::Known,
             Some(_) if matches!(snapshot.find(id)?, Found::Lost { .. } | Found::Ended { .. }) => {
@@ -156,21 +158,19 @@ pub(super) async fn review(
     let open =
         Vec::from_iter(verdicts.iter().filter(|(it, summary)| summary.needs_review(it)).cloned());
     let mut reviewed = Vec::new().into_iter();
-    if !open.is_empty() {
-        let look_up = move |api: &Api, snapshot: &Snapshot| {
-            let one =
-                |(it, summary): (_, TxSummary)| summary.reviewed(snapshot, it, doubt.as_ref());
-            Ok(Vec::from_iter(look_up_each(open, one).map(|it| api.rebuild_if_damaged(it).ok())))
+    if !open.is_empty()
+        && let Ok(snapshot) = api.current_snapshot().await
+    {
+        let one = move |snapshot: &Snapshot, (verdict, summary): &(Verdict, TxSummary)| {
+            summary.reviewed(snapshot, verdict.clone(), doubt.as_ref())
         };
-        let reading = async { api.read_from(api.current_snapshot().await?, look_up).await };
-        reviewed = Box::pin(reading).await.unwrap_or_default().into_iter();
+        reviewed = Box::pin(api.look_up_each(snapshot, open, one)).await.into_iter();
     }
-    let try_keep_alive =
-        |(verdict, summary): (Verdict, TxSummary)| match summary.needs_review(&verdict) {
-            true => reviewed.next().flatten().unwrap_or_else(|| summary.unreviewed(verdict)),
-            false => verdict,
-        };
-    verdicts.into_iter().map(try_keep_alive).collect()
+    let settle = |(verdict, summary): (Verdict, TxSummary)| match summary.needs_review(&verdict) {
+        true => reviewed.next().and_then(Result::ok).unwrap_or_else(|| summary.unreviewed(verdict)),
+        false => verdict,
+    };
+    verdicts.into_iter().map(settle).collect()
 }
 
 fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {

@@ -13,6 +13,7 @@ use marrowgate_disk::{Disk, DiskError, Format, load_record, save_record};
 use marrowgate_types::{ChainId, Height, Ranges, encode};
 use parking_lot::Mutex;
 
+use super::Location;
 use super::part::{Part, Salt};
 use super::run::{Entry, Label, Run};
 
@@ -32,6 +33,16 @@ struct Listing {
     /// The exceptions.
     gaps: Ranges,
     labels: Vec<Label>,
+    /// The heights up to `settled` that may have hints of an abandoned block. An index of release
+    /// 0.3.0 ends before this field, and any of its heights may.
+    abandoned: Option<Ranges>,
+}
+
+/// What a flush records beside its run: the fields of the same names in the catalog.
+pub(super) struct Covered {
+    pub(super) settled: Height,
+    pub(super) gaps: Ranges,
+    pub(super) abandoned: Ranges,
 }
 
 pub(super) struct Catalog {
@@ -56,7 +67,7 @@ impl Catalog {
             loaded => loaded?,
         };
         let listing = saved
-            .and_then(|bytes| borsh::from_slice::<Listing>(&bytes).ok())
+            .and_then(|bytes| Listing::deserialize(&mut &[&bytes[..], &[0]].concat()[..]).ok())
             .filter(|listing| listing.chain == chain)
             .unwrap_or_else(|| {
                 let mut salt: Salt = [0; _];
@@ -67,6 +78,7 @@ impl Catalog {
                     settled: Height::ZERO,
                     gaps: Ranges::default(),
                     labels: Vec::new(),
+                    abandoned: Some(Ranges::default()),
                 }
             });
         for name in disk.list().map_err(DiskError::io(NAME))? {
@@ -91,6 +103,17 @@ impl Catalog {
         disk.remove(NAME).map_err(DiskError::io(NAME))
     }
 
+    /// The heights whose hints in the runs may be of an abandoned block. Any block that was not final
+    /// at the last flush may have been abandoned since.
+    pub(super) fn abandoned(&self) -> Ranges {
+        let Listing { settled, labels, abandoned, .. } = &*self.listing.lock();
+        let highest = labels.iter().map(|it| Location::unpack(it.highest_value).height.0).max();
+        let first = abandoned.as_ref().map_or(1, |_| settled.0 + 1);
+        let mut abandoned = abandoned.clone().unwrap_or_default();
+        abandoned.insert(first..=highest.unwrap_or(0));
+        abandoned
+    }
+
     /// The runs, oldest first.
     pub(super) fn runs(&self) -> Arc<[Run]> {
         self.runs.lock().clone()
@@ -100,7 +123,7 @@ impl Catalog {
     pub(super) fn add(
         &self,
         parts: &[Part],
-        covered: (Height, Ranges),
+        covered: Covered,
         floor: u64,
     ) -> Result<(), DiskError> {
         let lowest = parts.iter().map(|part| part.height.0).min();
@@ -163,15 +186,17 @@ impl Catalog {
 
     fn change(
         &self,
-        covered: Option<(Height, Ranges)>,
+        covered: Option<Covered>,
         edit: impl FnOnce(&mut Vec<Run>),
     ) -> Result<(), DiskError> {
         let mut listing = self.listing.lock();
         let mut runs = self.runs().to_vec();
         edit(&mut runs);
         let labels = runs.iter().map(|run| run.label).collect();
-        let (settled, gaps) = covered.unwrap_or_else(|| (listing.settled, listing.gaps.clone()));
-        let next = Listing { labels, settled, gaps, ..*listing };
+        let mut next = Listing { labels, ..listing.clone() };
+        if let Some(Covered { settled, gaps, abandoned }) = covered {
+            (next.settled, next.gaps, next.abandoned) = (settled, gaps, Some(abandoned));
+        }
         save_record(&*self.disk, NAME, FORMAT, &encode(&next))?;
         *self.runs.lock() = runs.into();
         for old in std::mem::replace(&mut *listing, next).labels {

@@ -3,7 +3,8 @@
 //! An entry is 5 bytes of a salted hash of the key, and a [`Location`]. Whoever reads a hint checks it
 //! against the block, so a hash collision or a hint left by an abandoned block is harmless, and
 //! nothing is ever updated or undone. The newest entries are in memory, and a crash costs only
-//! reading their blocks again. Writing and merging runs happens on other threads.
+//! reading their blocks again. Only [`Hints::shared_place`] needs no block, and for its sake the index
+//! notes the heights at which it has abandoned one. Writing and merging runs happens on other threads.
 
 mod catalog;
 mod part;
@@ -19,7 +20,7 @@ use itertools::Itertools;
 use marrowgate_disk::{Disk, DiskError};
 use marrowgate_types::{Address, ChainId, Height, Nonce, Ranges, TxId};
 
-use self::catalog::Catalog;
+use self::catalog::{Catalog, Covered};
 pub(super) use self::part::Keys;
 use self::part::{Part, Salt};
 use self::run::Run;
@@ -76,6 +77,10 @@ pub(super) struct Index {
     blocks_in_memory: u64,
     flushing: Option<(Vec<Part>, Job)>,
     merging: Option<Job>,
+    /// The heights that may have hints of an abandoned block.
+    abandoned: Ranges,
+    /// What the catalog was last told is final.
+    settled: Height,
 }
 
 impl Index {
@@ -86,10 +91,16 @@ impl Index {
         chain: ChainId,
     ) -> Result<(Self, Height, Ranges), DiskError> {
         let (catalog, settled, gaps) = Catalog::open(disk, chain)?;
-        let (catalog, (memory, entries_in_memory, blocks_in_memory, flushing, merging)) =
-            (Arc::new(catalog), Default::default());
-        let index =
-            Self { catalog, memory, entries_in_memory, blocks_in_memory, flushing, merging };
+        let index = Self {
+            abandoned: catalog.abandoned(),
+            catalog: Arc::new(catalog),
+            memory: Vec::new(),
+            entries_in_memory: 0,
+            blocks_in_memory: 0,
+            flushing: None,
+            merging: None,
+            settled,
+        };
         Ok((index, settled, gaps))
     }
 
@@ -105,6 +116,15 @@ impl Index {
             self.memory.push(Part::new(height, self.catalog.salt, keys));
         }
         self.blocks_in_memory += 1;
+    }
+
+    /// Notes that the block which was added at `height` no longer counts.
+    pub(super) fn abandon(&mut self, height: Height) {
+        self.abandoned.set(height.0, true);
+        // The chain's disk is older than the index, and after a crash nothing else would show it.
+        if height <= self.settled {
+            self.blocks_in_memory = FLUSH_BLOCKS;
+        }
     }
 
     /// Starts the writing that is due, and reports the failure of any that has ended. Every block
@@ -128,7 +148,9 @@ impl Index {
             let entries = std::mem::take(&mut self.memory);
             let (catalog, written) = (self.catalog.clone(), entries.clone());
             let floor = Location { height: oldest, ordinal: 0 }.pack();
-            let covered = (settled, gaps.clone());
+            self.settled = settled;
+            let covered =
+                Covered { settled, gaps: gaps.clone(), abandoned: self.abandoned.clone() };
             self.flushing = Some((entries, spawn(move || catalog.add(&written, covered, floor))));
         }
         if self.merging.is_none() && self.catalog.due_for_merge().is_some() {
@@ -149,7 +171,8 @@ impl Index {
     pub(super) fn snapshot(&self) -> Hints {
         let flushing = self.flushing.iter().flat_map(|(parts, _)| parts);
         let memory = flushing.chain(&self.memory).cloned().collect();
-        Hints { salt: self.catalog.salt, memory, runs: self.catalog.runs() }
+        let abandoned = self.abandoned.clone();
+        Hints { salt: self.catalog.salt, memory, runs: self.catalog.runs(), abandoned }
     }
 }
 
@@ -177,9 +200,45 @@ pub(super) struct Hints {
     /// These two are oldest first.
     memory: Vec<Part>,
     runs: Arc<[Run]>,
+    abandoned: Ranges,
 }
 
 impl Hints {
+    /// A place that both keys name, in a block that still counts.
+    ///
+    /// One hint proves nothing, since any of millions of entries may have its hash. But if `second`
+    /// is the true key of a record, `first` meets that record's other key by chance once in 2^40 tries.
+    pub(super) fn shared_place(
+        &self,
+        first: Key,
+        second: Key,
+    ) -> Result<Option<Location>, DiskError> {
+        let second = second.hash(&self.salt);
+        for place in self.find(first) {
+            let place = place?;
+            if !self.abandoned.contains(place.height.0) && self.has(second, place)? {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    fn has(&self, key: u64, place: Location) -> Result<bool, DiskError> {
+        let (value, mut parts) = (place.pack(), self.memory.iter());
+        if parts.any(|part| part.height == place.height && part.values(key).contains(&value)) {
+            return Ok(true);
+        }
+        for run in self.runs.iter() {
+            if run.label.lowest_height <= place.height.0
+                && run.label.highest_value >= value
+                && run.find_from(run::entry(key, value), 1)?.contains(&value)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Where `key` may be, from `start` on: the first `count` places.
     pub(super) fn from(
         &self,
