@@ -13,3 +13,5 @@ A member who had voted on another device read "You have not voted". A ballot who
 
 **Cost, and what is left.** A member's page makes two more views every 4 s. A treasury's page lists a ballot only once its opening is final, under the banner that finality lags,
 so until then members need its link. A closing by the officers that is not final shows only when a choice is picked, as "the ballot is closed".
+
+**Later.** The treasury's page and the ballot's now both show an opening and a closing that are not final, and call them so. A fourth test covers that.

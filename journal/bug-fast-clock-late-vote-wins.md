@@ -12,3 +12,5 @@
 
 **Cost, and what is left.** Over a link that takes over 2 s, a member needs a right clock, and must wait a few seconds between votes. A clock that is fast by less than the delay
 still wins over a later vote that the slow node did not show.
+
+**Since rules 4.** A vote names those that it replaces and carries no time, so nothing is left of this. See [Calls that carry their context](calls-with-context.md).

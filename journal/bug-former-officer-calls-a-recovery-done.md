@@ -6,6 +6,6 @@
 
 **Cause.** `report_done` takes any refusal of the recovery's second call to mean that nothing is left, and one who has left the board is refused too.
 
-**Why it is open.** There was no time.
+**Fix.** The command asks whether the ballots still hold their part, whoever runs it. If they do and the key is no officer's, it fails and says who must finish.
 
 **Test.** `known-bugs/run F387`.

@@ -20,3 +20,5 @@ nowhere, and notes the address in the member's `Past`, which is then enough.
 `crates/treasury/tests/sandbox/heritage.rs`. `known-bugs/run F193` shows what is left.
 
 **Cost.** A member can have only one such address at a time.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

@@ -13,3 +13,5 @@ no longer, and two of them fail without the fix. The stories of the register now
 
 **What is left.** Her waiting vote is still refused, since to take it would let a newcomer cast another's: see [F200](bug-reused-id-after-a-move.md). The script shows that with `--lost`.
 A newcomer with a reused id sees the older ballots' rows again, as they do the dividends'.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

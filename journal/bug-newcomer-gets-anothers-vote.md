@@ -18,3 +18,5 @@ failed without the fix, and passes 30,000 seeds with it. It also found [F200](bu
 
 **Cost.** A member of 0.1.0 loses its rows if 0.2.0 passed their address to another, who then left it. That replaced the only
 record of who had been there. The guess was usually right about them.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

@@ -6,6 +6,6 @@
 
 **Cause.** 0.1.0 recorded too little to tell her from a member whom it only moved, whose counted vote F344 was about.
 
-**Why it is open.** One of the two is shown something wrong. A move is common and that story is rare, so the fix of F344 stays.
+**Fix.** Neither is shown the row, and both are told that it is unknown. See [Calls that carry their context](calls-with-context.md).
 
 **Test.** `known-bugs/run F386`.

@@ -18,3 +18,5 @@ begun before it kept a register with the same term, and for a payout the same re
 
 **Cost, and what is left.** Officers give sound approvals again too. Where 0.2.0 has already added a second approval to a
 doubtful one, nothing tells the two apart.
+
+**Since rules 4.** Every pending approval lapses with the move, so nothing is left of this. See [Calls that carry their context](calls-with-context.md).

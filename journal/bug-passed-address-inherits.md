@@ -16,3 +16,5 @@ lacked the last two conditions, and the model found both once it stopped skippin
 
 **Cost, and what is left.** If a later leaver also replaced the record of her last address, nothing tells this from a
 correction.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

@@ -21,3 +21,5 @@ and `known-bugs/run F200`. The model's stories excuse a vote no longer for a reu
 **Cost, and what is left.** Those members need the two moves. A statement pays and counts nothing, and failing safe there would empty
 that of every member whom 0.1.0 moved before an import. So the newcomer's still shows the older rows:
 `known-bugs/cases/upgrade/reused_id_shows_anothers_dividend.py`. A key that 0.1.0 passed on also still carries its vote, once the record of that is replaced.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

@@ -20,3 +20,5 @@ has their own row or none.
 **Cost, and what is left.** A true member whose address an import of 0.1.0 changed may lose older rows from their
 statement, and their vote in a ballot that is still open. Equal shares would be a hint, but where everyone holds one
 share they would let any newcomer in.
+
+**Since rules 4.** The inference above is gone, with its tests. Such a row is unknown until the board links it, as `crates/treasury/tests/sandbox/heritage.rs` shows. See [Calls that carry their context](calls-with-context.md).

@@ -34,3 +34,5 @@ a cost and no proof. They now lapse in a treasury that may have had a board unde
 newer commands than 0.1.0's. Where 0.2.0 has run, an approval with no basis is still taken, since its manual lists that call and programs
 may rely on it. So a copy of one that was revoked before the upgrade counts there. 0.2.0's own commands send none.
 `known-bugs/cases/upgrade/bare_copy_revoked_under_second_release.py` shows it.
+
+**Since rules 4.** No approval that was signed before the move counts if it arrives after it. See [Calls that carry their context](calls-with-context.md).

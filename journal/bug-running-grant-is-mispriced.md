@@ -14,3 +14,5 @@
 ends. After members have left, one may be sent that the fund then refuses, at the cost of its fee: `running_grant_is_underpriced` shows that.
 The true count is in the running call's snapshot, and no view that the commands use shows it. Taking every grant whose register has changed to
 leave nothing would refuse all payments after a mere `move`. An exact fix needs the contracts or the node to tell the count, and was not tried.
+
+**Since rules 4.** The register keeps its totals for each revision, so the price is exact. That of a grant which an earlier release began may be unknown, and the commands then say so. See [Calls that carry their context](calls-with-context.md).

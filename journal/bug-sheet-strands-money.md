@@ -19,3 +19,5 @@
 address is a contract's, and another treasury's fund is a sound member. A new host call could tell, but the register first sees a row in
 `load`, where a refusal leaves it half loaded. To stop those commands sooner is to stop all their imports. The other treasury's officers can `recover` the money.
 `known-bugs/cases/admitted/second_release_strands_money.py` shows it.
+
+**Since rules 4.** The commands of earlier releases can approve no import. See [Calls that carry their context](calls-with-context.md).

@@ -14,3 +14,5 @@ Sending the change anyway would be surer, but that is F208: it lapses everyone's
 
 **Cost, and what is left.** A command that changes nothing takes three blocks longer. A mistake that a cut-off node holds can still land later, like any
 transaction whose outcome is unknown. `cancel` settles that.
+
+**Since rules 4.** The command voids its officer's earlier approvals in place of waiting. See [Calls that carry their context](calls-with-context.md).

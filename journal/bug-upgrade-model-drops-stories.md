@@ -12,3 +12,5 @@
 row, except in the stories of [F200](bug-reused-id-after-a-move.md), which it names exactly.
 
 **What is left.** In the stories of approvals and votes, a step before the upgrade is still dropped if the old contracts run it wrongly. No story moves a member back to an address in doubt, or votes with a key that has two possible voters.
+
+**Since rules 4.** No step is dropped. See [Calls that carry their context](calls-with-context.md).

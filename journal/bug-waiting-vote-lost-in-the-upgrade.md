@@ -13,3 +13,5 @@
 
 **Cost, and what is left.** It cannot be known which came first. So a thief's vote that waited across the upgrade counts
 for a member who never votes, and a member's true change of mind is refused.
+
+**Since rules 4.** Such a vote is refused as unknown, and the member can vote with their new key. See [Calls that carry their context](calls-with-context.md).

@@ -229,6 +229,16 @@ class Net:
         self.json("transfer", someone(name), "0.000001")
         return someone(name)
 
+    def address(self) -> str:
+        """That of the rich key, which commands use by default."""
+        return str(self.json("key", "show", self.key)["address"])
+
+    def officer(self, coins: int = 1000) -> tuple[Path, str]:
+        """A user whose key has signed, so that a board may need it."""
+        key, address = self.user(coins)
+        self.json("transfer", self.address(), 0, key=key)
+        return key, address
+
     def treasury(self, file: Path) -> dict[str, str]:
         """A new treasury that holds 1,000 coins."""
         made: dict[str, str] = self.json("treasury", "create", file)
@@ -237,9 +247,19 @@ class Net:
 
     def board(self, treasury: str, count: int, threshold: int) -> list[tuple[Path, str]]:
         """Hands a new treasury to that many new officers, and gives their keys and addresses."""
-        officers = [self.user() for _ in range(count)]
+        officers = [self.officer() for _ in range(count)]
         self.json("treasury", "officers", treasury, *(it[1] for it in officers), "--threshold", threshold)
         return officers
+
+    def basis(self, contract: str) -> Any:
+        """The reply of a treasury's view `basis`: its `result`, and the bytes of that in `output`."""
+        return self.json("contract", "view", contract, "basis")
+
+    def link_if_unknown(self, treasury: str, member: str, old_id: str, old_address: str) -> None:
+        """Does what a statement advises if it calls a part of the member's past unknown."""
+        statement = self.json("treasury", "statement", treasury, member)
+        if statement.get("unknown_dividends") or statement.get("unknown_ballots"):
+            self.json("treasury", "link", treasury, member, old_address, "--old-id", old_id)
 
     def deploy(self, code: bytes) -> str:
         (WORK / "module.wasm").write_bytes(code)

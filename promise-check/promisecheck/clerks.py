@@ -51,14 +51,18 @@ class Clerks:
 
     async def create(self) -> None:
         self.fund = (await self.commands.create("clerks", self.members)).fund
-        await self.insist("officers", self.fund, *self.officers, "--threshold", "2")
 
     async def set_up(self, funder: Signer) -> None:
         self.client.add(rec.Imported(self.members))
         await self.sender.settle(
             [funder.sign(api.Transfer(to, str(FUNDS))) for to in (self.fund, *self.officers)]
         )
+        # A board cannot come to need a key that has never signed.
+        seeds = (bytes.fromhex(json.loads(key.read_text())["seed"]) for key in self.keys)
+        signers = (Signer(seed, funder.chain) for seed in seeds)
+        await self.sender.settle([key.sign(api.Transfer(funder.address, "0")) for key in signers])
         self.since = self.sender.height
+        await self.insist("officers", self.fund, *self.officers, "--threshold", "2")
 
     async def informed_node(self) -> int:
         async def ask(node: int) -> int | None:

@@ -110,6 +110,8 @@ class Model:
         self.books: History[Books | None] = History(None)
         for treasury in self.setup.treasuries:
             self.found(treasury)
+        self.first_revisions: dict[str, int] = {}
+        """The revision at which each register was loaded, as its first approval names it."""
         self.named: dict[str, Proposal] = {}
         """The proposal that each hash in a result has last stood for."""
         self.hashes: dict[Proposal, str] = {}
@@ -330,6 +332,11 @@ class Model:
         if call.contract in self.roles:
             books, held_ms = self.books_at(call.contract, self.height), self.blocks[life.held].block.time
             caller, role = life.signed.transaction.sender, self.roles[call.contract][1]
+            args = abi.decode_input(self.interface(call.contract), call.method, call.input)
+            if basis := args.get("basis"):
+                register = self.roles[call.contract][0].register
+                first = self.first_revisions.setdefault(register, basis["revision"] - books.register.revision)
+                basis = basis | {"revision": basis["revision"] - first}
             run = Run(
                 role,
                 books,
@@ -341,8 +348,9 @@ class Model:
                 self.books_at(call.contract, life.held).register,
                 self.halts,
                 self.named,
+                int(life.signed.transaction.nonce),
+                basis,
             )
-            args = abi.decode_input(self.interface(call.contract), call.method, call.input)
             life.effect = run.effect(call.method, args)
 
     def land(self, life: Life, call: api.Call, outcome: api.Outcome) -> None:

@@ -8,9 +8,9 @@ import random
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from . import api
+from . import abi, api
 from .client import Client, now
-from .record import Archived, Signed
+from .record import Archived, Signed, Treasury
 
 T = TypeVar("T")
 BATCH = 500
@@ -47,6 +47,16 @@ class Sender:
                 raise Stalled(f"no node answered for {PATIENCE_S} s")
             await asyncio.sleep(0.1)
         return reply
+
+    async def basis(self, treasury: Treasury, contract: str) -> abi.Json:
+        """What an approval for `contract` names, on a final state that has all that has ended so far."""
+        since, path = self.height, f"/v1/contracts/{contract}/view?at=final"
+
+        async def ask(node: int) -> api.View | None:
+            reply = await self.client.found(node, path, api.View, {"method": "basis", "input": ""})
+            return reply if reply and reply.height >= since else None
+
+        return abi.decode_output(treasury.interfaces[contract], "basis", (await self.from_any(ask)).output)
 
     def note(self, batch: Sequence[Signed]) -> None:
         for signed in batch:

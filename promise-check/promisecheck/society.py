@@ -42,6 +42,10 @@ class Society:
         """A height by which each ballot was open."""
         self.results: dict[str, asyncio.Task[Json]] = {}
         """Those of the officers' calls in the story so far."""
+        self.bases: dict[str, Json] = {}
+        """What approvals name, by contract."""
+        self.voted: dict[tuple[str, str], list[int]] = {}
+        """The nonces of each key's votes in each ballot."""
 
     def new_key(self) -> Signer:
         key = Signer(os.urandom(32), self.funder.chain)
@@ -56,17 +60,27 @@ class Society:
         members += [Member(new_name(), address(os.urandom(32)), 1) for _ in range(SILENT_MEMBERS)]
         self.treasury = await self.commands.create(name, members)
 
+    async def settle(self, transactions: Sequence[Signed]) -> None:
+        """Waits for them to end, and then reads what the next approvals name."""
+        await self.sender.settle(transactions)
+        contracts = list(self.treasury.interfaces)
+        bases = await asyncio.gather(*(self.sender.basis(self.treasury, it) for it in contracts))
+        self.bases = dict(zip(contracts, bases, strict=True))
+
     async def set_up(self) -> None:
+        await self.settle([])
         appointment = self.call(self.funder, self.treasury.register, "propose", action=self.appointment())
-        await self.sender.settle([*self.fund([*self.accounts, self.treasury.fund]), appointment])
+        await self.settle([*self.fund([*self.accounts, self.treasury.fund]), appointment])
 
     def appointment(self) -> Json:
         return {"SetOfficers": {"addresses": sorted(key.address for key in self.officers), "threshold": 2}}
 
     def call(self, key: Signer, contract: str, method: str, hurry: bool = True, **args: Json) -> Signed:
+        if method in ("propose", "approve"):
+            method, args = f"{method}_on", args | {"basis": self.bases[contract]}
         data = abi.encode_input(self.treasury.interfaces[contract], method, args)
         signed = key.sign(api.Call(contract, method, data, "0", MAX_UNITS, str(self.tip * hurry)))
-        if method != "vote":
+        if method != "cast_vote":
             self.results[signed.id] = asyncio.create_task(self.read_result(signed))
         return signed
 
@@ -121,7 +135,7 @@ class Society:
 
     async def payments(self) -> None:
         """Approvals that add up, repeat, are revoked, lapse and end, while the register changes."""
-        fund, register, settle = self.treasury.fund, self.treasury.register, self.sender.settle
+        fund, register, settle = self.treasury.fund, self.treasury.register, self.settle
         first, second, third = self.officers
 
         def propose(key: Signer, order: Json) -> Signed:
@@ -162,14 +176,21 @@ class Society:
     async def open_ballot(self, closes_ms: int | None) -> str:
         id, question = new_name(), {"text": "Well?", "choices": ["a", "b", "c"], "closes_ms": closes_ms}
         opening = self.enact(self.treasury.ballots, {"Open": {"id": id, "question": question}})
-        await self.sender.settle(opening)
+        await self.settle(opening)
         if any("Done" in result for result in await asyncio.gather(*map(self.result, opening))):
             self.opened[id] = self.sender.height
         return id
 
     def votes(self, id: str, keys: Sequence[Signer], choices: range = range(3)) -> list[Signed]:
-        ballots = self.treasury.ballots
-        return [self.call(key, ballots, "vote", ballot=id, choice=self.rng.choice(choices)) for key in keys]
+        return [self.vote(key, id, self.rng.choice(choices)) for key in keys]
+
+    def vote(self, key: Signer, id: str, choice: int) -> Signed:
+        earlier = self.voted.setdefault((id, key.address), [])
+        signed = self.call(
+            key, self.treasury.ballots, "cast_vote", ballot=id, choice=choice, replaces=earlier
+        )
+        earlier.append(signed.transaction.nonce)
+        return signed
 
     def some(self, part: float) -> list[Signer]:
         return self.rng.sample(list(self.keys.values()), round(part * len(self.keys)))
@@ -182,15 +203,15 @@ class Society:
         votes = self.votes(plain, self.some(0.9))
         amendment, concerned = self.amendment()
         funding = self.fund([key.address for key in concerned[-2:]])
-        await sender.settle([*votes, *self.enact(self.treasury.register, amendment), *funding])
+        await self.settle([*votes, *self.enact(self.treasury.register, amendment), *funding])
 
         votes = self.votes(plain, [*self.some(0.2), *concerned, self.stranger])
         spoilt = self.votes(plain, self.some(0.02), range(3, 4))
-        await sender.settle([*votes, *spoilt, self.call(first, ballots, "tally", id=plain)])
+        await self.settle([*votes, *spoilt, self.call(first, ballots, "tally", id=plain)])
 
         deadline = sender.time_ms + DEADLINE_BLOCKS * self.params.block_time_ms
         closing = self.enact(ballots, {"Close": {"id": plain}})
-        timed, _ = await asyncio.gather(self.open_ballot(deadline), sender.settle(closing))
+        timed, _ = await asyncio.gather(self.open_ballot(deadline), self.settle(closing))
 
         # Without a tip this tally keeps the lock until it is cancelled.
         slow = self.call(first, ballots, "tally", hurry=False, id=plain)
@@ -207,10 +228,11 @@ class Society:
         await sender.wait([*timely, *late], sender.held)
         await sender.send([first.sign(api.Cancel(slow.transaction.nonce))])
         await sender.wait([*timely, *late], sender.ended)
+        await self.settle([])
 
         await self.cancel_in_line(plain)
         tallies = [self.call(second, ballots, "tally", id=id) for id in (plain, timed)]
-        await sender.settle([self.call(self.stranger, ballots, "tally", id=plain), *tallies])
+        await self.settle([self.call(self.stranger, ballots, "tally", id=plain), *tallies])
         await self.read_results()
 
     async def cancel_in_line(self, uncounted: str) -> None:
@@ -218,7 +240,7 @@ class Society:
         sender, ballots = self.sender, self.treasury.ballots
         question = {"text": "Still?", "choices": ["a", "b"], "closes_ms": None}
         earlier, later = self.enact(ballots, {"Open": {"id": new_name(), "question": question}})
-        await sender.settle([earlier])
+        await self.settle([earlier])
         lock = self.call(self.officers[0], ballots, "tally", hurry=False, id=uncounted)
         await sender.send([lock])
         await sender.wait([lock], sender.held)
@@ -226,8 +248,9 @@ class Society:
         regretted = self.votes(uncounted, [key])
         await sender.send([*regretted, later])
         await sender.wait(regretted, sender.held)
-        await sender.settle([key.sign(api.Cancel(regretted[0].transaction.nonce))])
+        await self.settle([key.sign(api.Cancel(regretted[0].transaction.nonce))])
         await sender.wait([lock, later], sender.ended)
+        await self.settle([])
 
     def question(self, height: int) -> tuple[str, str, Json]:
         """A view that a node at this height can answer: its contract, method and arguments."""

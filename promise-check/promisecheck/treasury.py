@@ -100,6 +100,8 @@ class Ballot:
     question: Json
     register: Register
     votes: Mapping[str, int] = field(default_factory=dict)
+    names: Mapping[str, tuple[str, int]] = field(default_factory=dict)
+    """The key and the nonce of each member's vote."""
     closed: bool = False
     tally: Json = None
 
@@ -154,10 +156,14 @@ class Run:
     halts: Halts
     named: Mapping[str, Proposal]
     """The proposal that each hash has stood for."""
+    nonce: int
+    basis: Json
+    """The one that the call names, with its revision counted as here. Records of rules 3 have none."""
 
     def effect(self, method: str, args: Json) -> Effect:
-        if method == "vote":
-            return self.vote(args["ballot"], args["choice"])
+        method = method.removesuffix("_on")
+        if method in ("vote", "cast_vote"):
+            return self.vote(args["ballot"], args["choice"], args.get("replaces"))
         if self.caller not in self.books.register.officers:
             return Effect(APPROVALS, "refusals of a stranger")
         if method == "tally":
@@ -184,7 +190,13 @@ class Run:
         return Proposal(json.dumps(action), register.term, revision, cancels)
 
     def lapsed_in_line(self, proposal: Proposal) -> bool:
-        """Whether what it depends on has changed since a block first held the call."""
+        """Whether what it depends on has changed since it was signed, or else since a block first held it."""
+        if self.basis:
+            return (
+                self.basis["term"] != proposal.term
+                or proposal.revision not in (None, self.basis["revision"])
+                or proposal.cancels not in (None, self.basis["cancels"])
+            )
         register, waited = self.books.register, self.held_ms < self.time_ms
         reads_apart = proposal.revision is not None and self.role != "register"
         changed_ms = max(register.appointed_ms, register.changed_ms * reads_apart)
@@ -280,7 +292,7 @@ class Run:
         ballot = replace(ballot, closed=True)
         return self.keep("closings", books, terms["id"], ballot, {"Done": {"closed": True}})
 
-    def vote(self, id: str, choice: int) -> Effect:
+    def vote(self, id: str, choice: int, replaces: list[int] | None) -> Effect:
         ballot, now = self.books.ballots.get(id), self.books.register
         if not ballot or choice >= len(ballot.question["choices"]):
             return self.refuse("refusals of a vote for nothing")
@@ -292,6 +304,10 @@ class Run:
         member = keys.by_address.get(self.caller) or ballot.register.by_address.get(self.caller)
         if not member or member.id not in ballot.register.members:
             return self.refuse("refusals of a vote without shares")
+        key, nonce = ballot.names.get(member.id, (None, None))
+        if key == self.caller and replaces is not None and nonce not in replaces:
+            return self.refuse("refusals of a vote that another has passed")
+        ballot = replace(ballot, names={**ballot.names, member.id: (self.caller, self.nonce)})
         what = "changed votes" if member.id in ballot.votes else "votes"
         if now.members.get(member.id) != ballot.register.members[member.id]:
             what = "votes of members amended since"

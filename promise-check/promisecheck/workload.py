@@ -119,10 +119,12 @@ class Workload:
         self.calls.append(signed.id)
         return signed
 
-    def order(self, order: Json, max_units: int, tip: int = 0) -> api.Call:
+    def order(self, order: Json, basis: Json, max_units: int, tip: int = 0) -> api.Call:
         fund = self.treasury.fund
-        data = abi.encode_input(self.treasury.interfaces[fund], "propose", {"order": order})
-        return api.Call(fund, "propose", data, "0", max_units, str(tip * self.price))
+        data = abi.encode_input(
+            self.treasury.interfaces[fund], "propose_on", {"order": order, "basis": basis}
+        )
+        return api.Call(fund, "propose_on", data, "0", max_units, str(tip * self.price))
 
     def cancel(self, signed: Signed) -> Signed:
         signer = next(key for key in self.keys if key.address == signed.transaction.sender)
@@ -212,16 +214,19 @@ class Workload:
             name = f"{rng.getrandbits(48):012x}"
             order = {"id": name, "kind": "Dividend", "amount": rng.randint(10**9, 10**10)}
             self.commands.dividends.setdefault(self.treasury.fund, []).append(name)
-            units = await self.simulate(self.order(order, UNLIMITED))
-            await self.simulate(self.order(order, units - 100))
+            basis = await sender.basis(self.treasury, self.treasury.fund)
+            units = await self.simulate(self.order(order, basis, UNLIMITED))
+            await self.simulate(self.order(order, basis, units - 100))
             # One in four runs out of units near its end, and then the second order is the one that pays.
-            first = self.funder.sign(self.order(order, units + rng.choice((-100, 0, 100, 100)), DIVIDEND_TIP))
+            first = self.funder.sign(
+                self.order(order, basis, units + rng.choice((-100, 0, 100, 100)), DIVIDEND_TIP)
+            )
             await sender.send([first])
-            behind = [self.funder.sign(self.order(order, units + 100, DIVIDEND_TIP))]
+            behind = [self.funder.sign(self.order(order, basis, units + 100, DIVIDEND_TIP))]
             for n in range(self.load.waiting // 20):
                 kind = {"Withdrawal": {"to": self.accounts[1 + n // 2 % KEYS]}}
                 withdrawal = {"id": f"{name}-{n // 2}", "kind": kind, "amount": 1000 + n // 2}
-                behind.append(self.funder.sign(self.order(withdrawal, 250)))
+                behind.append(self.funder.sign(self.order(withdrawal, basis, 250)))
             self.calls += [first.id, behind[0].id]
             await sender.send(behind)
             await sender.wait([first, *behind], sender.ended)

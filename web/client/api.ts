@@ -150,6 +150,7 @@ export interface Account {
   height: number;
   address: Address;
   balance: Amount;
+  has_signed: boolean;
   locked: boolean;
   computation: Hex | null;
 }
@@ -265,6 +266,7 @@ export interface OpenCalls {
 export interface Waiting {
   contract: Address;
   behind: Hex | null;
+  held_height: number | null;
   place: number;
   /** With its top-ups, as is `tip`. */
   max_units: Whole;

@@ -5,7 +5,6 @@
 import type { Address, Amount, Level } from "./api.ts";
 import type { Client } from "./client.ts";
 import type { Contract, PreparedCall } from "./contract.ts";
-import { castMs } from "./dating.ts";
 import { Refused, WouldFail } from "./errors.ts";
 import { stopwatch } from "./stopwatch.ts";
 
@@ -43,8 +42,10 @@ export interface Row {
 
 export interface StatementLine {
   dividend: Payment;
-  /** Null if they were no member then. */
+  /** Null unless they are known to have been a member then. */
   row: Row | null;
+  /** Set if 0.1.0 recorded too little to tell whether one of the rows is theirs. */
+  is_unknown: boolean;
 }
 
 export interface Ballot {
@@ -64,24 +65,36 @@ export interface Standing {
   choice: number | null;
 }
 
-export interface PreparedVote extends PreparedCall {
-  /** The date of the member's vote that stands, if any does. */
-  lastMs: string | null;
+/** A vote that stands or waits, as the member's next vote must name it. */
+export interface SeenVote {
+  nonce: string;
+  /** The first block that held it, or 0 if an earlier release recorded it. */
+  held_height: string;
 }
+
+/** The most votes that one can name. */
+export const MAX_REPLACED = 8;
+/** Votes that are read within this time of the asking were cast before it. */
+const PROMPT_MS = 2_000;
 
 const VOTED_MEANWHILE = {
   code: "voted_meanwhile",
   winner: null,
   step: null,
   stack: [],
-  message: "this device's clock is wrong, or you may have voted elsewhere meanwhile: vote again",
+  message: "the node was slow, and you may have voted elsewhere meanwhile: vote again",
 };
 
 /** Joins the pages of a view whose argument `skip` counts items. */
-async function all<T>(contract: Contract, method: string, args: object = {}): Promise<T[]> {
+async function all<T>(
+  contract: Contract,
+  method: string,
+  args: object = {},
+  level?: Level,
+): Promise<T[]> {
   const items: T[] = [];
   for (;;) {
-    const page = await contract.view<T[]>(method, { ...args, skip: items.length });
+    const page = await contract.view<T[]>(method, { ...args, skip: items.length }, level);
     if (page.length === 0) return items;
     items.push(...page);
   }
@@ -157,13 +170,18 @@ export class Treasury {
   }
 
   /** Every ballot, oldest first. */
-  ballots(): Promise<Ballot[]> {
-    return all(this.ballotBox, "ballots");
+  ballots(level?: Level): Promise<Ballot[]> {
+    return all(this.ballotBox, "ballots", {}, level);
   }
 
   /** A member's weight and vote, or null if they may not vote. */
   standing(ballot: string, who: Who, level?: Level): Promise<Standing | null> {
     return this.ballotBox.view("standing", { ballot, who }, level);
+  }
+
+  /** Whether a member has no standing only because 0.1.0 recorded too little to find their row. */
+  standingIsUnknown(ballot: string, who: Who, level?: Level): Promise<boolean> {
+    return this.ballotBox.view("standing_is_unknown", { ballot, who }, level);
   }
 
   /** When the ballot closes: its `closes_ms`, moved by the length of each halt that it fell in. */
@@ -172,68 +190,73 @@ export class Treasury {
   }
 
   /**
-   * A vote to sign, for the choice with this index. It replaces the member's earlier one, and
-   * carries the date of this call, so that it replaces no later one however late it arrives. `nowMs`
-   * is the device's clock, which the chain's time bounds.
+   * A vote to sign, for the choice with this index. It `replaces` only the votes with these nonces,
+   * by default the key's that stand or wait now, and so no later one however late it arrives.
    */
   async prepareVote(
     voter: Address,
     ballot: string,
     choice: number,
-    nowMs = Date.now(),
-  ): Promise<PreparedVote> {
-    const [who, elapsedMs] = [{ Address: voter }, stopwatch()];
-    const dates = this.#waitingDates(voter, ballot);
-    // The vote will run on the confirmed state, which is known even while the final one is not.
-    // Read last, so that a vote which lands meanwhile is not missed.
-    const last = dates
-      .then(() => this.ballotBox.view<string | null>("last_cast_ms", { ballot, who }, "confirmed"))
-      .catch((error) => {
-        // The simulation fails likewise, and `WouldFail` says why.
-        if (error instanceof Refused && error.code === "call_failed") return null;
-        throw error;
-      });
-    const [lastMs, waiting, chain_ms, { params }] = await Promise.all([
-      last,
-      dates,
-      this.client.time(),
-      this.client.genesis(),
-    ]);
-    // A vote that the node cannot show may have taken the next date.
-    const unread = BigInt(waiting.filter((date) => date === null).length);
-    const latest = waiting.reduce<bigint>(
-      (most, date) => (date !== null && date > most ? date : most),
-      BigInt(lastMs ?? 0),
-    );
-    const cast_ms = castMs({
-      asked_ms: nowMs,
-      chain_ms,
-      slot_ms: params.block_time_ms,
-      last_ms: String(latest + unread),
-      elapsed_ms: elapsedMs(),
-    });
-    if (cast_ms === null) throw new WouldFail(VOTED_MEANWHILE);
-    return {
-      ...(await this.ballotBox.prepare(voter, "cast", { ballot, choice, cast_ms })),
-      lastMs,
-    };
+    replaces?: string[],
+  ): Promise<PreparedCall> {
+    replaces ??= await this.#earlierVotes(voter, ballot);
+    return this.ballotBox.prepare(voter, "cast_vote", { ballot, choice, replaces });
   }
 
-  /** The dates of a voter's calls that wait: 0 for another ballot, and null if the node lacks one. */
-  async #waitingDates(voter: Address, ballot: string): Promise<(bigint | null)[]> {
-    const { calls } = await this.client.openCalls(voter);
-    const box = this.ballotBox.info.address;
-    const casts = calls.filter((call) => call.contract === box && call.method === "cast");
-    return Promise.all(
-      casts.map(async ({ id }) => {
-        const signed = await this.client.signedTransaction(id).catch((error) => {
-          if (error instanceof Refused) return null;
-          throw error;
-        });
-        if (signed === null) return null;
-        const vote = signed.args as { ballot: string; cast_ms: string } | null;
-        return vote?.ballot === ballot ? BigInt(vote.cast_ms) : 0n;
-      }),
-    );
+  /** A key's vote that stands, and then its latest that wait. */
+  async seenVotes(voter: Address, ballot: string): Promise<SeenVote[]> {
+    const waiting = await this.#waitingVotes(voter, ballot);
+    // The vote will run on the confirmed state, which is known even while the final one is not.
+    // Read last, so that a vote which lands meanwhile is not missed.
+    const stands = await this.ballotBox
+      .view<SeenVote | null>("last_vote", { ballot, who: { Address: voter } }, "confirmed")
+      // The simulation fails likewise, and `WouldFail` says why.
+      .catch(nullIf((error) => error.code === "call_failed"));
+    return [...(stands ? [stands] : []), ...waiting].slice(0, MAX_REPLACED);
   }
+
+  /** Their nonces. It refuses if the connection stalled, and one may have been cast meanwhile. */
+  async #earlierVotes(voter: Address, ballot: string): Promise<string[]> {
+    const sinceAsked = stopwatch();
+    const seen = await this.seenVotes(voter, ballot);
+    if (sinceAsked() > PROMPT_MS && seen.length > 0) {
+      const [{ height }, { params }] = await Promise.all([
+        this.client.openCalls(voter),
+        this.client.genesis(),
+      ]);
+      const isRecent = ({ held_height }: SeenVote) =>
+        held_height !== "0" &&
+        (height - Number(held_height) - 1) * params.block_time_ms < sinceAsked();
+      if (seen.some(isRecent)) throw new WouldFail(VOTED_MEANWHILE);
+    }
+    return seen.map(({ nonce }) => nonce);
+  }
+
+  /** The latest first. One that the node cannot show is included, since a name too many is harmless. */
+  async #waitingVotes(voter: Address, ballot: string): Promise<SeenVote[]> {
+    const { calls, height } = await this.client.openCalls(voter);
+    const box = this.ballotBox.info.address;
+    const isVote = (method: string) => ["cast_vote", "vote", "cast"].includes(method);
+    const read = calls
+      .filter(({ contract, method }) => contract === box && isVote(method))
+      .map(async ({ id, nonce }) => {
+        const [signed, info] = await Promise.all([
+          this.client.signedTransaction(id).catch(nullIf(() => true)),
+          this.client.transaction(id),
+        ]);
+        const named = (signed?.args as { ballot: string } | null | undefined)?.ballot ?? ballot;
+        const held_height = String(info?.waiting?.held_height ?? height);
+        return named === ballot ? [{ nonce: String(nonce), held_height }] : [];
+      });
+    const votes = (await Promise.all(read)).flat();
+    return votes.sort((one, other) => Number(other.held_height) - Number(one.held_height));
+  }
+}
+
+/** For `catch`: turns a refusal that is `expected` into null. */
+function nullIf(expected: (refusal: Refused) => boolean): (error: unknown) => null {
+  return (error) => {
+    if (error instanceof Refused && expected(error)) return null;
+    throw error;
+  };
 }

@@ -26,6 +26,7 @@ interface Note {
   /** What it is about, such as one member's vote in one ballot. It begins with the chain's id. */
   subject: string;
   id: Hex;
+  nonce?: string;
   /** The index of a vote's choice. */
   choice?: number;
   /** Its final status, which a node that deletes old blocks would forget. */
@@ -79,7 +80,7 @@ export async function signAndSend(
   const transaction = new Signer(chain, key).sign(action);
   const id = transactionId(transaction);
   sending.value = [...sending.value, id];
-  rewrite((all) => [...all, { ...about, id }]);
+  rewrite((all) => [...all, { ...about, id, nonce: String(transaction.nonce) }]);
   deliver(id, transaction);
 }
 

@@ -9,6 +9,7 @@ import { keyFile, launch, PHONE, visit } from "./browser.ts";
 import { crowd, Devnet, endless, until } from "./devnet.ts";
 
 const MARKUP = '<img src=x onerror="alert(1)">';
+const DIVIDEND_ID = "q.1_a-b";
 const ODD_ID = "<b>q/1</b> #?%";
 const QUESTION = `<script>alert(2)</script> \u202eevil ${"W".repeat(300)}`;
 
@@ -19,7 +20,7 @@ after(() => Promise.all([net.stop(), browser.close()]));
 const member = Key.generate();
 const fund = await net.createTreasury([[MARKUP, member.address, 700], ...crowd(97)]);
 await net.run("treasury", "grant", fund, "1", "--id", "fees");
-const dividend = await net.run("treasury", "dividend", fund, "1000", "--id", ODD_ID);
+const dividend = await net.run("treasury", "dividend", fund, "1000", "--id", DIVIDEND_ID);
 const ballot = (verb: string, id: string, ...rest: string[]) =>
   net.run("treasury", "ballot", verb, fund, "--id", id, ...rest);
 await ballot("open", ODD_ID, QUESTION, "--choice", MARKUP, "--choice", "no");
@@ -41,17 +42,17 @@ for (const [look, options] of [
       [
         ["transaction", `${dividend.id}`],
         "succeeded",
-        ODD_ID,
+        DIVIDEND_ID,
         '"amount": "1,000.00 coins"',
         '"paid": "999.999951 coins"',
       ],
       [["transaction", failed.id], "no effect but its fee", MARKUP],
       [["transaction", running], "prepaid units"],
       [["transaction", waiting], "Number 1 in line"],
-      [["treasury", fund], ODD_ID, "<script>alert(2)</script>"],
+      [["treasury", fund], DIVIDEND_ID, "<script>alert(2)</script>"],
       [["account", member.address], "verified in this browser", MARKUP, "adds up"],
       [["account", fund], "Dividends and ballots", "dry_run"],
-      [["dividend", fund, ODD_ID], "1–25 of 98", "Shares"],
+      [["dividend", fund, DIVIDEND_ID], "1–25 of 98", "Shares"],
       [["ballot", fund, ODD_ID], MARKUP, "\\u{202e}evil"],
       [["dividend", fund, "fees"], "the name of a grant"],
       [["key"], "Open key file"],
@@ -141,7 +142,7 @@ test("a new key has no vote, and is remembered only on request", async (t) => {
 
 test("a dividend turns its pages and works out a member's part", async (t) => {
   const { page, open, see } = await visit(t, browser, net.api);
-  await open("dividend", fund, ODD_ID);
+  await open("dividend", fund, DIVIDEND_ID);
   const ids = new Set<string>();
   for (const range of ["1–25", "26–50", "51–75", "76–98"]) {
     await see(`${range} of 98`);
@@ -159,7 +160,7 @@ test("a dividend turns its pages and works out a member's part", async (t) => {
 test("a lookup that matches nobody says so with a hint, and denies nobody's dividend", async (t) => {
   const { page, open, see, miss, shoot } = await visit(t, browser, net.api, PHONE);
   for (const route of [
-    ["dividend", fund, ODD_ID],
+    ["dividend", fund, DIVIDEND_ID],
     ["treasury", fund],
   ]) {
     await open(...route);

@@ -80,6 +80,21 @@ test("a ballot whose opening is not final says so, and takes votes", async (t) =
   await tab.page.getByText("The opening of this ballot").waitFor({ state: "detached" });
 });
 
+test("an opening and a closing that are not final are shown, and called so", async (t) => {
+  await openBallot("ending");
+  const [list, voter] = [await visit(t, browser, net.api), await asAnn(t, "ending")];
+  await voter.see("You have not voted");
+  await withoutFinality(async () => {
+    await openBallot("listed", "--wait", "confirmed");
+    await net.run("treasury", "ballot", "close", fund, "--id", "ending", "--wait", "confirmed");
+    await list.open("treasury", fund);
+    await list.see("open, not final");
+    await list.see("closed, not final");
+    await voter.see("closed, not final");
+    await voter.miss(/Sign and/);
+  });
+});
+
 test("a deadline that no final block has passed ends the voting", async (t) => {
   await openBallot("soon", "--closes", new Date(Date.now() + 15_000).toISOString());
   const tab = await asAnn(t, "soon");

@@ -6,7 +6,6 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { inspect } from "node:util";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { castMs, type Dating } from "../client/dating.ts";
 import * as mg from "../client/index.ts";
 import { ROOT } from "./devnet.ts";
 
@@ -137,12 +136,6 @@ test("like payments of signers that drew one word are two transactions", () => {
   const sign = () => new mg.Signer(mg.chainId(genesis), key).sign(pay);
   const [one, other] = [sign(), sign()];
   assert.notEqual(mg.transactionId(one), mg.transactionId({ ...other, nonce: one.nonce }));
-});
-
-test("each vote gets the date that both clients agree on", () => {
-  const file = new URL("../../../crates/treasury/tests/vote_dates.json", import.meta.url);
-  const cases: (Dating & { cast_ms: number | null })[] = JSON.parse(readFileSync(file, "utf8"));
-  for (const it of cases) assert.equal(castMs(it), it.cast_ms && BigInt(it.cast_ms));
 });
 
 test("a negative amount, as in an account's history, keeps its sign in front", () => {

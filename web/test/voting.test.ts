@@ -143,14 +143,14 @@ test("a vote that arrives after a later one does not replace it, whatever the cl
   assert.equal(await counted("twice"), 1);
 });
 
-/** Keeps back what the page asks about the date of its member's vote, until the function is called. */
+/** Keeps back what the page asks about its member's last vote, until the function is called. */
 async function stall({ page }: Visit): Promise<() => void> {
   let release = () => {};
   const released = new Promise<void>((resolve) => {
     release = resolve;
   });
   await page.route(/\/view\?/, async (route) => {
-    if (route.request().postData()?.includes("last_cast_ms")) await released;
+    if (route.request().postData()?.includes("last_vote")) await released;
     await route.continue().catch(() => {});
   });
   return release;
@@ -164,18 +164,32 @@ async function pressStalled(tab: Visit, choice: string): Promise<() => void> {
   return release;
 }
 
-const hasSigned = ({ sent }: Visit) => sent.some((request) => request.includes("signature"));
-
 test("a press that a stalled connection held up replaces no later vote", async (t) => {
   await ballot("open", "stalled", "Sure?");
   const [phone, laptop] = [await asAnn(t, "stalled"), await asAnn(t, "stalled")];
+  const { held } = await phone.holdSending();
   const release = await pressStalled(phone, "yes");
+  const send = await held;
   await vote(laptop, "no");
   await laptop.see("Your vote for no is final");
-  const signing = await phone.page.getByText("Signing your vote for yes").count();
   release();
-  await phone.see(/Your vote was not signed|Your vote for yes is final/);
-  assert.deepEqual([await counted("stalled"), hasSigned(phone), signing], [1, false, 1]);
+  send();
+  await phone.see("Your vote for yes does not count");
+  assert.equal(await counted("stalled"), 1);
+});
+
+test("a slow link and a clock that is out keep nobody from voting, or from voting again", async (t) => {
+  await ballot("open", "far", "Sure?");
+  const tab = await asAnn(t, "far");
+  await tab.page.clock.setSystemTime(Date.now() + 10_000);
+  await tab.page.route(/\/v1\//, async (route) => {
+    await setTimeout(1_100);
+    await route.continue().catch(() => {});
+  });
+  for (const [index, choice] of ["yes", "no"].entries()) {
+    await vote(tab, choice);
+    await until(async () => (await counted("far")) === index);
+  }
 });
 
 test("a press that a sleep of the device held up replaces no later vote", async (t) => {
@@ -226,17 +240,14 @@ test("a press in a hidden tab is not replaced by an earlier vote that arrives af
   assert.equal(await counted("behind"), 0);
 });
 
-test("nothing is signed once the member has left the ballot's page", async (t) => {
+test("a vote is cast though the member leaves the page before the node answers", async (t) => {
   await ballot("open", "left", "Sure?");
   const tab = await asAnn(t, "left");
   const release = await pressStalled(tab, "yes");
   await tab.open("key");
   await tab.see("Forget this key");
-  const simulated = tab.page.waitForResponse(/\/simulate\?/);
+  await until(async () => (await counted("left")) === 0);
   release();
-  await simulated;
-  await setTimeout(2_000);
-  assert.ok(!hasSigned(tab));
 });
 
 test("a vote that failed is no news once the same choice has been counted", async (t) => {
@@ -305,10 +316,10 @@ test("a vote behind a tally is shown waiting, after a reload and after the deadl
   await elsewhere.see("You voted no");
 });
 
-test("of two votes that wait behind one from a fast clock, the later stands", async () => {
+test("of two votes that wait to replace a third, the later stands", async () => {
   await ballot("open", "fast", "Sure?");
   const [box, signer] = [treasury.ballotBox, await net.client.signer(bob)];
-  const early = box.call("cast", { ballot: "fast", choice: 1, cast_ms: 2 ** 50 }, 250);
+  const early = box.call("vote", { ballot: "fast", choice: 1 }, 250);
   await net.client.send(signer.sign(early));
   const tally = net.signer.sign(box.call("tally", { id: "hall" }, 100_000_000));
   const tallying = await net.client.submit(tally);
@@ -323,13 +334,13 @@ test("of two votes that wait behind one from a fast clock, the later stands", as
   assert.equal((await net.client.wait(last)).status, "succeeded");
 });
 
-test("a vote is dated after one from a fast clock that still waits", async () => {
+test("a vote replaces one that another program sent and that still waits", async () => {
   await ballot("open", "faster", "Sure?");
   const [box, signer] = [treasury.ballotBox, await net.client.signer(bob)];
   const tally = net.signer.sign(box.call("tally", { id: "hall" }, 100_000_000));
   const tallying = await net.client.submit(tally);
   await until(async () => (await net.client.transaction(tallying))?.progress);
-  const early = box.call("cast", { ballot: "faster", choice: 1, cast_ms: 2 ** 50 }, 250);
+  const early = box.call("vote", { ballot: "faster", choice: 1 }, 250);
   const first = await net.client.submit(signer.sign(early));
   await until(async () => (await net.client.transaction(first))?.waiting);
   const { action } = await treasury.prepareVote(bob.address, "faster", 0);

@@ -9,21 +9,23 @@
 
 #![no_std]
 
+mod roll;
 mod votes;
 
 use marrowgate_sdk::moved_deadline;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Ballot, BallotAction, Basis, Decision, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
-    MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Standing, Tally, Who,
-    check_text, skeleton,
+    Ballot, BallotAction, Basis, Decision, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_ID_BYTES,
+    MAX_QUESTION_BYTES, MAX_REPLACED, NO_UNPAID_RECOVERY, Proposal, ProposalId, Question, Standing,
+    Tally, Who, check_text, skeleton,
 };
 use treasury_core::approvals::{Approvals, Proposals, require_no_cancel_meanwhile};
+use treasury_core::identity::Claim;
 use treasury_core::labels;
 use treasury_core::layout::{RECOVERY, Register, member};
-use treasury_core::ledger_only;
 
-use crate::votes::Roll;
+use crate::roll::Roll;
+use crate::votes::Replaces;
 
 // The officers' calls keep their places in line, so that a tally never passes a vote.
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
@@ -31,8 +33,8 @@ marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = false);
 const BALLOTS_PER_PAGE: usize = 100;
 /// Room for the longest question and its basis.
 const MAX_INPUT_BYTES: usize = 3_400;
-/// The length of an id, the id, a choice and a time. Anyone may send a vote, so it must be short to decode.
-const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 8;
+/// An id, a choice and the votes that it replaces. Anyone may send a vote, so it must be short to decode.
+const MAX_VOTE_BYTES: usize = 4 + MAX_ID_BYTES + 1 + 4 + 8 * MAX_REPLACED;
 
 const REGISTER: Register = Register::NAMED;
 const PROPOSALS: Proposals<BallotAction> = Map::new(b'p');
@@ -93,6 +95,7 @@ mod methods {
         closed_ms: u64,
     }
 
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: BallotAction) -> Decision<Ballot> {
         decide(action, None)
@@ -103,14 +106,15 @@ mod methods {
         decide(action, Some(basis))
     }
 
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal), None)
+        decide(APPROVALS.action(proposal, None), None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Ballot> {
-        decide(APPROVALS.action(proposal), Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -123,17 +127,28 @@ mod methods {
         APPROVALS.revoke_all(proposal)
     }
 
-    /// A vote that replaces the member's earlier one, unless that is another choice and its
-    /// `cast_ms` is no earlier.
+    /// A member's vote. If one of this key stands, `replaces` must hold its nonce. So it lists the
+    /// view `last_vote` and the key's votes that wait, and then replaces none that its signer did not see.
     #[call(max_input = MAX_VOTE_BYTES)]
-    fn cast(ballot: String, choice: u8, cast_ms: u64) {
-        take_vote(&ballot, choice, Some(cast_ms));
+    fn cast_vote(ballot: String, choice: u8, replaces: Vec<u64>) {
+        take_vote(&ballot, choice, Replaces::Named(replaces));
     }
 
-    /// A vote that counts as cast when a block first held it.
+    /// A vote that names none to replace, as a member's first does.
     #[call(max_input = MAX_VOTE_BYTES)]
     fn vote(ballot: String, choice: u8) {
-        take_vote(&ballot, choice, None);
+        let has_waited = REGISTER.has_waited_since_rules_3();
+        let replaces =
+            if has_waited { Replaces::Before(None) } else { Replaces::Named(Vec::new()) };
+        take_vote(&ballot, choice, replaces);
+    }
+
+    /// Only for calls that waited at the move to rules 4.
+    #[call(max_input = MAX_VOTE_BYTES)]
+    fn cast(ballot: String, choice: u8, cast_ms: u64) {
+        let why = "a vote no longer carries a time: send it with `cast_vote`, as the commands do";
+        require!(REGISTER.has_waited_since_rules_3(), "{why}");
+        take_vote(&ballot, choice, Replaces::Before(Some(cast_ms)));
     }
 
     /// The result is fixed once the ballot is closed, so one officer is enough.
@@ -146,7 +161,7 @@ mod methods {
         }
         require!(!poll.takes_votes(), "the ballot is still open");
         require_no_cancel_meanwhile();
-        let tally = poll.roll(&id).count(poll.choices);
+        let tally = votes::count(&poll.roll(&id), poll.choices);
         save(poll.number, &Ballot { closed: true, tally: Some(tally.clone()), ..ballot });
         let tallied = Tallied { id, tally };
         emit(&tallied);
@@ -168,12 +183,6 @@ mod methods {
         RECOVERED.set(&number);
         transfer(&recovery.to, recovery.from_ballots);
         recovery.from_ballots
-    }
-
-    /// Indexes the ids of the ballots that an earlier release has opened.
-    #[call(guard = ledger_only)]
-    fn take_over() {
-        POLLS.heads::<()>().iter().for_each(|(id, ())| labels::enter(&id));
     }
 
     #[view]
@@ -200,24 +209,25 @@ mod methods {
         BALLOTS.iter_from(&skip).take(BALLOTS_PER_PAGE).map(|(_, ballot)| ballot).collect()
     }
 
-    /// A member's weight and vote, if they are on the roll.
+    /// A member's weight and vote, if they are known to be on the roll.
     #[view]
     fn standing(ballot: String, who: Who) -> Option<Standing> {
         let roll = Poll::of(&ballot).roll(&ballot);
-        let seat = roll.voter(&who)?;
-        Some(Standing { choice: roll.vote_of(&seat).map(|vote| vote.choice), member: member(seat) })
+        let seat = roll.claim_of(&who).seat()?;
+        Some(Standing { choice: votes::of(&roll, &seat).map(|it| it.choice), member: member(seat) })
     }
 
-    /// When the member's vote was cast, unless by a key other than the one that is named. The next
-    /// one's `cast_ms` should be later.
+    /// Whether a member has no `standing` only because 0.1.0 recorded too little to find their row.
     #[view]
-    fn last_cast_ms(ballot: String, who: Who) -> Option<u64> {
+    fn standing_is_unknown(ballot: String, who: Who) -> bool {
+        matches!(Poll::of(&ballot).roll(&ballot).claim_of(&who), Claim::Unknown)
+    }
+
+    /// The member's vote that stands, which their next must name.
+    #[view]
+    fn last_vote(ballot: String, who: Who) -> Option<LastVote> {
         let roll = Poll::of(&ballot).roll(&ballot);
-        let cast = roll.vote_of(&roll.voter(&who)?)?.cast.0?;
-        match who {
-            Who::Address(key) if !cast.is_by(key) => None,
-            _ => Some(cast.time_ms),
-        }
+        votes::of(&roll, &roll.claim_of(&who).seat()?).map(|vote| vote.name())
     }
 
     #[view]
@@ -230,11 +240,11 @@ fn officers_only() {
     REGISTER.require_officer();
 }
 
-fn take_vote(ballot: &String, choice: u8, cast_ms: Option<u64>) {
+fn take_vote(ballot: &String, choice: u8, replaces: Replaces) {
     let poll = Poll::of(ballot);
     require!(poll.takes_votes(), "the ballot is closed");
     require!(choice < poll.choices, "the choices are numbered 0 to {}", poll.choices - 1);
-    poll.roll(ballot).record(choice, cast_ms);
+    votes::record(&poll.roll(ballot), choice, replaces);
 }
 
 fn decide(action: BallotAction, basis: Option<Basis>) -> Decision<Ballot> {

@@ -8,18 +8,17 @@
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
     Basis, Decision, FundAction, Member, NOBODY, Order, Page, Payment, PaymentKind, Proposal,
-    ProposalId, Row, StatementLine, Who, share_of,
+    ProposalId, Row, StatementLine, Who, check_new_name, check_title, share_of,
 };
 use treasury_core::approvals::{Approvals, Proposals};
+use treasury_core::identity::Claim;
 use treasury_core::labels;
 use treasury_core::layout::{Register, member};
-use treasury_core::ledger_only;
-use treasury_core::past::Purpose;
 
 marrowgate_sdk::board!(store = 1, key = b"o", skip = 4, goes_first = true);
 
-/// Room for the longest order and its basis.
-const MAX_INPUT_BYTES: usize = 256;
+/// Room for the longest order, its title and its basis.
+const MAX_INPUT_BYTES: usize = 384;
 /// Each line of a statement opens a kept snapshot, and a call may open 16.
 const DIVIDENDS_PER_PAGE: usize = 16;
 
@@ -30,6 +29,8 @@ const BALLOTS: Value<Address> = Value::new(b'b');
 const PAYMENTS: Map<String, Payment> = Map::new(b'i');
 /// The id that each proposal paid.
 const PAID_PROPOSALS: Map<ProposalId, String> = Map::new(b'P');
+/// By the hash of an order: what it is for, in its proposer's words.
+const TITLES: Map<[u8; 32], String> = Map::new(b't');
 /// The dividends' ids, numbered from 0 in the order in which they were paid.
 const DIVIDENDS: Map<u32, String> = Map::new(b'd');
 const DIVIDEND_COUNT: Value<u32> = Value::new(b'n');
@@ -47,6 +48,7 @@ mod methods {
         BALLOTS.set(&ballots);
     }
 
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(order: Order) -> Decision<Payment> {
         decide(order, None)
@@ -57,14 +59,33 @@ mod methods {
         decide(order, Some(basis))
     }
 
+    /// The same with a title for people to read. Only that of the order's first approval is kept.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn propose_titled_on(order: Order, title: String, basis: Basis) -> Decision<Payment> {
+        if let Err(why) = check_title(&title) {
+            fail!("a title {why}");
+        }
+        let (key, decision) = (hash_of(&order), decide(order, Some(basis)));
+        let is_first = match decision {
+            Decision::Pending { approvals, .. } => approvals == 1,
+            Decision::Done(_) => !TITLES.contains(&key),
+            Decision::AlreadyDone(_) => false,
+        };
+        if is_first {
+            TITLES.insert(&key, &title);
+        }
+        decision
+    }
+
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal).order, None)
+        decide(APPROVALS.action(proposal, None).order, None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Payment> {
-        decide(APPROVALS.action(proposal).order, Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)).order, Some(basis))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -77,12 +98,6 @@ mod methods {
         APPROVALS.revoke_all(proposal)
     }
 
-    /// Indexes the ids that an earlier release has paid.
-    #[call(guard = ledger_only)]
-    fn take_over() {
-        PAYMENTS.heads::<()>().iter().for_each(|(id, ())| labels::enter(&id));
-    }
-
     fn decide(order: Order, basis: Option<Basis>) -> Decision<Payment> {
         if let Some(payment) = PAYMENTS.get(&order.id) {
             let id = &order.id;
@@ -90,6 +105,9 @@ mod methods {
             return Decision::AlreadyDone(payment);
         }
         labels::check(&order.id);
+        if let Err(why) = check_new_name(&order.id) {
+            require!(!basis.is_some_and(Basis::is_current), "the id {why}");
+        }
         require!(order.amount > Amount::ZERO, "the amount is zero");
         let revision = match order.kind {
             PaymentKind::Dividend => Some(REGISTER.weighable().revision),
@@ -112,10 +130,9 @@ mod methods {
         APPROVALS.basis()
     }
 
-    /// Always 0. The second release's clients prepay for this many ids that are not indexed yet.
     #[view]
-    fn backlog() -> u64 {
-        0
+    fn title(order: Order) -> Option<String> {
+        TITLES.get(&hash_of(&order))
     }
 
     #[view]
@@ -167,11 +184,11 @@ mod methods {
     fn statement(who: Who, skip: u32) -> Vec<StatementLine> {
         let person = REGISTER.person(&who);
         let line = |dividend: Payment| {
-            let seat = person
-                .as_ref()
-                .and_then(|it| REGISTER.row_in(paid_from(&dividend), it, Purpose::Statement));
+            let claim = |person| REGISTER.row_in(paid_from(&dividend), person);
+            let claim = person.as_ref().map_or(Claim::Absent, claim);
+            let (is_unknown, seat) = (matches!(claim, Claim::Unknown), claim.seat());
             let row = seat.map(|it| row(member(it), dividend.order.amount, dividend.total_shares));
-            StatementLine { dividend, row }
+            StatementLine { dividend, row, is_unknown }
         };
         dividends(skip).into_iter().map(line).collect()
     }

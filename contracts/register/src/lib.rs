@@ -6,21 +6,19 @@
 
 #![no_std]
 
-mod heritage;
+mod links;
 mod members;
 
 use marrowgate_sdk::is_contract;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    Basis, Cause, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk,
-    MAX_AMENDMENTS, MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page,
-    Proposal, ProposalId, Recovery, RegisterAction, Summary, Who,
+    Basis, Change, Chunk, Decision, Digest, Former, Identity, Import, LoadedChunk, MAX_AMENDMENTS,
+    MAX_OFFICERS, MAX_PAGE, MAX_PIECE_BYTES, Member, NOBODY, Officers, Page, Proposal, ProposalId,
+    Recovery, RegisterAction, Summary, Who,
 };
 use treasury_core::approvals::{Approvals, Proposals};
-use treasury_core::layout::{
-    ADDRESSES, Departure, FORMER, HOLDINGS, RECOVERY, Register, TERM, Term, key_of,
-};
-use treasury_core::{Added, ledger_only, page};
+use treasury_core::layout::{BEFORE_RULES_4_MS, Departure, FORMER, RECOVERY, Register, TERM, Term};
+use treasury_core::{Added, page};
 
 use crate::members::Edit;
 
@@ -39,6 +37,9 @@ const LOADED: Map<u32, (u64, Digest)> = Map::new(b'c');
 const PUBLISHED: Map<(Digest, u32), Vec<u8>> = Map::new(b'u');
 /// The proposals whose action was taken, and has not been proposed since. One that recurs keeps its id.
 const TAKEN: Map<ProposalId, ()> = Map::new(b'P');
+/// By revision: how many members and shares the register had, once it has changed since. A payout runs
+/// on the register of its start, which no view can read until it ends.
+const TOTALS: Map<u64, (u64, u128)> = Map::new(b'S');
 
 #[contract]
 mod methods {
@@ -50,6 +51,7 @@ mod methods {
         TERM.set(&Term { number: 0, officers, since_ms: Added(None) });
     }
 
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn propose(action: RegisterAction) -> Decision<Summary> {
         decide(action, None)
@@ -60,14 +62,15 @@ mod methods {
         decide(action, Some(basis))
     }
 
+    /// Only for calls that waited at the move to rules 4.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve(proposal: ProposalId) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal), None)
+        decide(APPROVALS.action(proposal, None), None)
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn approve_on(proposal: ProposalId, basis: Basis) -> Decision<Summary> {
-        decide(APPROVALS.action(proposal), Some(basis))
+        decide(APPROVALS.action(proposal, Some(basis)), Some(basis))
     }
 
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
@@ -80,6 +83,12 @@ mod methods {
         APPROVALS.revoke_all(proposal)
     }
 
+    /// Voids every approval that the caller has signed for the register and that has not run yet.
+    #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
+    fn void_earlier() {
+        APPROVALS.void_earlier();
+    }
+
     /// Loading a chunk again changes nothing, so a client can resend whatever it is unsure of.
     #[call(guard = officers_only, max_input = MAX_INPUT_BYTES)]
     fn load(chunk: Chunk) {
@@ -88,6 +97,8 @@ mod methods {
         let leaf = chunk.leaf_in(import).or_fail("the chunk is not part of the approved import");
         let moves_back = chunk.changes.iter().any(|it| matches!(it, Change::MoveBack { .. }));
         require!(!moves_back, "an import cannot bring back an address that a move retired");
+        let links = chunk.changes.iter().any(|it| matches!(it, Change::Link { .. }));
+        require!(!links, "an import cannot link a row of 0.1.0 to a member");
         let mark = (import.revision, leaf);
         if LOADED.get(&chunk.index) != Some(mark) {
             LOADED.insert(&chunk.index, &mark);
@@ -107,10 +118,10 @@ mod methods {
         }
     }
 
-    /// Works out what an earlier release did not record.
+    /// Records the time of the move to rules 4, which tells the calls that already wait from later ones.
     #[call(guard = ledger_only)]
-    fn take_over() {
-        heritage::take_over();
+    fn take_over_from_rules_3() {
+        BEFORE_RULES_4_MS.set(&context().time_ms);
     }
 
     /// A page of consecutive pieces, beginning with the index `from`. An empty page is the end.
@@ -128,6 +139,17 @@ mod methods {
     #[view]
     fn summary() -> Summary {
         REGISTER.summary()
+    }
+
+    /// How many members and shares the register had at a revision on which a payout could begin,
+    /// unless an earlier release changed that.
+    #[view]
+    fn totals_at(revision: u64) -> Option<(u64, u128)> {
+        let now = REGISTER.summary();
+        if revision == now.revision {
+            return Some((now.members, now.total_shares));
+        }
+        TOTALS.get(&revision)
     }
 
     /// The latest recovery that the officers have approved.
@@ -159,34 +181,13 @@ mod methods {
 
     /// The addresses that members have left, among them the retired ones.
     #[view]
-    fn departures(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
+    fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
         let former = |address, it: Departure| Former {
             address,
             cause: REGISTER.cause(&it),
             id: it.id.into(),
         };
         REGISTER.page_of(FORMER, from, limit, former)
-    }
-
-    /// The same for the first release's commands, which read it before they change any member. They
-    /// do not check a sheet for all that would fail it midway or strand money, so they may only finish a load.
-    ///
-    /// To them, one who has left counts as removed. If their id has another address now, this one may be
-    /// a lost key. It is given as retired, so that they too refuse a sheet that holds it.
-    #[view]
-    fn former(from: Option<Address>, limit: Option<u32>) -> Page<Former> {
-        let summary = REGISTER.summary();
-        require!(
-            summary.members == 0 || summary.unfinished_import().is_some(),
-            "the commands of 0.1.0 can no longer change the members: use the present ones"
-        );
-        let mut page = departures(from, limit);
-        for left in page.items.iter_mut().filter(|it| it.cause == Cause::Left) {
-            let is_lost =
-                ADDRESSES.contains(&key_of(&left.id)) && !HOLDINGS.contains(&left.address);
-            left.cause = if is_lost { Cause::Replaced } else { Cause::Removed };
-        }
-        page
     }
 
     /// The latest import's loaded chunks among the `MAX_PAGE` indexes that begin at `from`.
@@ -216,6 +217,12 @@ mod methods {
 
 fn officers_only() {
     REGISTER.require_officer();
+}
+
+/// The ledger calls in the contract's own name, and no key signs for a contract.
+fn ledger_only() {
+    let context = context();
+    require!(context.caller == context.contract, "only the ledger may do this");
 }
 
 fn check_officers(Officers { addresses, threshold }: &Officers) {
@@ -261,16 +268,22 @@ fn decide(action: RegisterAction, basis: Option<Basis>) -> Decision<Summary> {
     decision
 }
 
+fn begin_change() -> Edit {
+    let edit = Edit::begin();
+    TOTALS.insert(&edit.summary.revision, &(edit.summary.members, edit.summary.total_shares));
+    edit
+}
+
 fn take(action: RegisterAction) -> Summary {
     match action {
         RegisterAction::Import { revision, root, chunks } => {
-            let mut edit = Edit::begin();
+            let mut edit = begin_change();
             edit.summary.import = Some(Import { revision, root, chunks, loaded: 0 });
             edit.apply(Vec::new())
         }
         RegisterAction::Amend(changes) => {
             REGISTER.settled();
-            Edit::begin().amend(changes)
+            begin_change().amend(changes)
         }
         RegisterAction::SetOfficers(officers) => {
             let since_ms = Added(Some(context().time_ms));

@@ -7,13 +7,12 @@ use marrowgate_treasury_types::{
     BadName, Cause, Change, MAX_ID_BYTES, Member, NOBODY, Summary, check_name,
 };
 use treasury_core::layout::{
-    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDOVERS, HOLDINGS, Holding, LATEST,
-    PASTS, RENAMES, SUMMARY, Seat, TRACES, Trace, key_of,
+    ADDRESSES, ALIASES, Counts, Departure, Detail, FORMER, HANDED_ON_AT, HANDOVERS, HOLDINGS,
+    Holding, LATEST, RENAMES, SUMMARY, Seat, TRACES, Trace, key_of,
 };
-use treasury_core::past::Past;
 use treasury_core::{Added, Id};
 
-use crate::{REGISTER, heritage};
+use crate::{REGISTER, links};
 
 /// The register while one call changes it.
 pub(crate) struct Edit {
@@ -75,6 +74,10 @@ impl Edit {
                 mark(&address, Cause::Replaced);
             }
             Change::Restore { address } => mark(&address, Cause::Removed),
+            Change::Link { id: Some(id), old_id, old_address } => {
+                links::link(find(&id).1.number(), &old_id, old_address);
+            }
+            Change::Link { id: None, old_id, old_address } => links::unlink(&old_id, old_address),
         }
     }
 
@@ -86,10 +89,8 @@ impl Edit {
             (&id, Id::new(&id).unwrap_or_else(|| refuse_id(BadName::Length(MAX_ID_BYTES))));
         let may_be_back = self.counts.awaits || self.counts.inherited || last.is_some();
         let trace = may_be_back.then(|| TRACES.get(&key)).flatten();
-        let number = trace
-            .as_ref()
-            .and_then(|trace| self.awaited(trace, &id, &address))
-            .unwrap_or_else(|| {
+        let number =
+            trace.as_ref().and_then(|trace| self.awaited(trace, &id)).unwrap_or_else(|| {
                 check_name(text).unwrap_or_else(|why| refuse_id(why));
                 let returning =
                     last.as_ref().and_then(|last| self.returning(&id, trace, &address, last));
@@ -103,16 +104,10 @@ impl Edit {
     }
 
     /// The member whom this spell took out under an id. They have then not left after all.
-    fn awaited(&mut self, trace: &Trace, id: &Id, address: &Address) -> Option<u64> {
+    fn awaited(&mut self, trace: &Trace, id: &Id) -> Option<u64> {
         trace.awaited_in.filter(|&spell| spell == self.counts.spell)?;
         if is_back(trace, id) {
             self.part_from(trace.number, id);
-        }
-        // The first release may have taken this id out long before, and this be a newcomer.
-        if trace.is_guess && trace.address != *address {
-            let past = PASTS.get(&trace.number).unwrap_or_default();
-            let (stayed_at, vacant) = (Some(*address), Vec::new());
-            PASTS.insert(&trace.number, &Past { stayed_at, vacant, was_replaced: true, ..past });
         }
         if let Some(mut last) = FORMER.get(&trace.address)
             && let Some(detail) = last.detail.0.as_mut().filter(|it| it.number == trace.number)
@@ -214,10 +209,10 @@ impl Edit {
     fn move_back(&mut self, id: &str, from: Address, to: Address) {
         let (present, holding) = find(id);
         require!(present == from, "member {id} has moved since this was proposed");
-        let last = FORMER.get(&to).filter(|it| it.cause.retires());
-        if let Some(last) = &last {
+        if let Some(last) = &FORMER.get(&to).filter(|it| it.cause.retires()) {
             require!(
-                last.number() == holding.number() || heritage::has_lost_its_member(last),
+                last.number() == holding.number()
+                    || links::linked(last.id, to) == Some(holding.number()),
                 "member {id} cannot have a retired address of member {}",
                 last.id
             );
@@ -225,9 +220,6 @@ impl Edit {
             FORMER.remove(&to);
         }
         self.relocate(id, to);
-        if last.is_some_and(|last| last.time_ms().is_none()) {
-            heritage::vouch(holding.number(), to);
-        }
     }
 
     fn relocate(&mut self, id: &str, to: Address) {
@@ -249,8 +241,8 @@ impl Edit {
         awaited_in: Option<u64>,
     ) -> u64 {
         let number = holding.number();
-        if holding.number.0.is_none() && !PASTS.contains(&number) {
-            PASTS.insert(&number, &Past { stayed_at: Some(*from), ..Past::default() });
+        if holding.number.0.is_none() {
+            HANDED_ON_AT.insert(&number, &Some(*from));
         }
         if let Some(came_ms) = holding.came_ms.0
             && let Some(last) = FORMER.get(from)

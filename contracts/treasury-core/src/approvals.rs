@@ -14,25 +14,23 @@ use marrowgate_sdk::interface::Describe;
 use marrowgate_sdk::origin;
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{
-    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE, MAY_BE_REVOKED,
-    Proposal, ProposalId, RegisterAction, proposal_id,
+    BallotAction, Basis, Decision, FundAction, IS_REVOKED, MAX_PROPOSALS_PER_PAGE,
+    NEEDS_CURRENT_BASIS, Proposal, ProposalId, RegisterAction, proposal_id,
 };
 
-use crate::layout::{MAY_HIDE_REVOCATIONS, Register, TAKEN_OVER_MS, Term, waited_since_ms};
-use crate::{Added, page};
+use crate::layout::{Register, Term};
+use crate::{Added, page, waiting};
 
-/// It begins at 1, which stands for those that earlier releases did not count. Their bases have 0.
 #[collection]
 const REVOCATION_COUNT: Value<u32> = Value::new(b'y');
 /// The count just after each officer last revoked their approval of a proposal.
 #[collection]
 const REVOKED: Map<(ProposalId, Address), u32> = Map::new(b'w');
+/// Stands in [`REVOKED`] for every proposal.
+const EVERY_PROPOSAL: ProposalId = [0; 32];
 
 /// What officers approve.
 pub trait Action: BorshSerialize + BorshDeserialize + Describe {
-    /// Whether its call waits in another line than the register's changes, which can so pass it.
-    const WAITS_APART: bool = true;
-
     /// Whether what it does depends on who the members are.
     fn reads_members(&self) -> bool;
 
@@ -64,8 +62,6 @@ impl Action for BallotAction {
 }
 
 impl Action for RegisterAction {
-    const WAITS_APART: bool = false;
-
     fn reads_members(&self) -> bool {
         matches!(self, Self::Import { .. } | Self::Amend(_))
     }
@@ -93,8 +89,10 @@ pub enum Lapse {
     Unrecorded,
     /// Its own officer has taken it back.
     Revoked,
-    /// Perhaps that, under an earlier release, which left no trace of it.
-    MaybeRevoked,
+    /// The rules, since others' approvals were recorded.
+    Upgrade,
+    /// The rules, since this one was signed, or it names no basis.
+    Release,
 }
 
 impl Lapse {
@@ -105,7 +103,8 @@ impl Lapse {
             Self::Members => "the register has changed",
             Self::Cancel => "an officer's call was cancelled or stopped",
             Self::Unrecorded => "the first release may have changed the register or the officers",
-            Self::MaybeRevoked => fail!("{MAY_BE_REVOKED}"),
+            Self::Upgrade => "the chain has been upgraded",
+            Self::Release => fail!("{NEEDS_CURRENT_BASIS}"),
             Self::Revoked => fail!("{IS_REVOKED}"),
         };
         fail!("the approval has lapsed, because {cause} since it was given: propose it again")
@@ -120,22 +119,27 @@ pub fn require_no_cancel_meanwhile() {
 }
 
 fn revocations() -> u32 {
-    REVOCATION_COUNT.get().unwrap_or(1)
+    REVOCATION_COUNT.get().unwrap_or(0) | Basis::FIRST.revocations
+}
+
+fn count_revocation(id: ProposalId) {
+    let count = revocations() + 1;
+    REVOCATION_COUNT.set(&count);
+    REVOKED.insert(&(id, context().caller), &count);
 }
 
 /// What approvals are held against.
 struct Present {
     term: Term,
     basis: Basis,
-    changed_ms: u64,
 }
 
 impl Present {
     fn of(register: Register) -> Self {
-        let (term, (summary, counts)) = (register.term(), register.whole());
+        let (term, summary) = (register.term(), register.summary());
         let (cancels, revocations) = (origin().cancels as u32, revocations());
         let basis = Basis { revision: summary.revision, term: term.number, cancels, revocations };
-        Self { term, basis, changed_ms: counts.changed_ms }
+        Self { term, basis }
     }
 
     fn lapse<A: Action>(&self, action: &A, given: Basis) -> Option<Lapse> {
@@ -149,63 +153,24 @@ impl Present {
             (action.lapses_on_cancel() && given.cancels != now.cancels).then_some(Lapse::Cancel)
         }
     }
-
-    /// The basis of an approval that names none: the one on which a block first held it. It may have
-    /// been signed before any revocation.
-    fn when_held<A: Action>(&self) -> Basis {
-        let since_ms = waited_since_ms();
-        let came_meanwhile = |ms: u64| since_ms <= ms;
-        let term = self.basis.term - u32::from(self.term.since_ms.0.is_some_and(came_meanwhile));
-        let register_has_changed = A::WAITS_APART && came_meanwhile(self.changed_ms);
-        let revision = self.basis.revision - u64::from(register_has_changed);
-        Basis { revision, term, cancels: origin().cancels_when_held as u32, revocations: 0 }
-    }
-
-    /// What has changed under recorded approvals. The first release recorded no basis and no cancels,
-    /// so those of its approvals that could have been overtaken, or stopped in mid-run, have lapsed.
-    fn lapse_of_recorded<A: Action>(
-        &self,
-        action: &A,
-        Added(given): Added<Basis>,
-    ) -> Option<Lapse> {
-        if given.is_none() && action.reads_members() {
-            return Some(Lapse::Unrecorded);
-        }
-        self.lapse(action, given.unwrap_or(Basis { cancels: 0, ..self.basis }))
-    }
-
-    /// Whether the first release may have changed what `action` depends on while its approval waited.
-    /// It recorded no times, so only a register that was `kept` before then can show that it did not.
-    fn may_be_overtaken<A: Action>(&self, action: &A, kept: Option<Register>) -> bool {
-        let Term { number, since_ms, .. } = self.term;
-        let has_same_term = number == 0
-            || since_ms.0.is_some()
-            || kept.is_some_and(|it| it.term().number == number);
-        let has_same_members = !(A::WAITS_APART && action.reads_members())
-            || kept.is_some_and(|it| it.summary().revision == self.basis.revision);
-        !(has_same_term && has_same_members)
-    }
 }
 
 type Key = (u32, ProposalId);
-/// By term, so that a change of officers leaves the old proposals out of sight.
+/// A contract's proposals, by term, so that a change of officers leaves the old ones out of sight.
 pub type Proposals<A> = Map<Key, (Proposal<A>, Added<Basis>)>;
+/// Gives the last register that a contract had kept by a time, if it can tell.
+pub type KeptBy = fn(u64) -> Option<Register>;
 
 /// One contract's pending proposals. Its methods must be guarded by [`Register::require_officer`].
 pub struct Approvals<A> {
     register: Register,
-    kept_by: fn(u64) -> Option<Register>,
+    kept_by: KeptBy,
     proposals: Proposals<A>,
 }
 
 impl<A: Action> Approvals<A> {
-    /// The proposals stored in `proposals`, for the officers of `register`. `kept_by` gives the last
-    /// register that the contract had kept by a time, if it can tell.
-    pub const fn new(
-        proposals: Proposals<A>,
-        register: Register,
-        kept_by: fn(u64) -> Option<Register>,
-    ) -> Self {
+    /// The `proposals` of the officers of `register`.
+    pub const fn new(proposals: Proposals<A>, register: Register, kept_by: KeptBy) -> Self {
         Self { register, kept_by, proposals }
     }
 
@@ -223,30 +188,24 @@ impl<A: Action> Approvals<A> {
         take: impl FnOnce(A, ProposalId) -> T,
     ) -> Decision<T> {
         let (context, present) = (context(), Present::of(self.register));
-        let basis = given.unwrap_or_else(|| present.when_held::<A>());
+        let basis = given
+            .filter(|basis| basis.is_current())
+            .unwrap_or_else(|| waiting::basis_of(self.register, self.kept_by, &action, given));
         if let Some(lapse) = present.lapse(&action, basis) {
             lapse.fail();
         }
-        if given.is_none()
-            && self.register.has_waited_since_first_release()
-            && present.may_be_overtaken(&action, (self.kept_by)(context.held_ms))
-        {
-            Lapse::Unrecorded.fail();
-        }
-        // An approval that is enough alone was never recorded, and so never revoked.
-        if present.term.officers.threshold > 1 && self.may_be_a_revoked_copy(given, context.held_ms)
-        {
-            Lapse::MaybeRevoked.fail();
-        }
         let id = proposal_id(context.contract, present.term.number, &action);
-        if REVOKED.get(&(id, context.caller)).is_some_and(|count| count > basis.revocations) {
+        let is_revoked = |id| REVOKED.get(&(id, context.caller)) > Some(basis.revocations);
+        if is_revoked(id) || is_revoked(EVERY_PROPOSAL) {
             Lapse::Revoked.fail();
         }
         let key = (present.term.number, id);
         let known = self.proposals.get(&key);
         let was_known = known.is_some();
         let mut approvers = known
-            .filter(|(_, basis)| present.lapse_of_recorded(&action, *basis).is_none())
+            .filter(|(_, then)| {
+                self.lapse_of_recorded(&present, &action, *then, Some(basis)).is_none()
+            })
             .map_or(vec![], |(proposal, _)| proposal.approvers);
         if !approvers.contains(&context.caller) {
             approvers.push(context.caller);
@@ -254,7 +213,11 @@ impl<A: Action> Approvals<A> {
         let (approvals, threshold) = (approvers.len() as u8, present.term.officers.threshold);
         if approvals < threshold {
             let proposal = Proposal { id, action, approvers };
-            self.proposals.insert(&key, &(proposal, Added(Some(present.basis))));
+            let recorded = Basis {
+                revocations: basis.revocations.max(waiting::RECORDED_SINCE),
+                ..present.basis
+            };
+            self.proposals.insert(&key, &(proposal, Added(Some(recorded))));
             return Decision::Pending { proposal: id, approvals, threshold };
         }
         if was_known {
@@ -263,22 +226,27 @@ impl<A: Action> Approvals<A> {
         Decision::Done(take(action, id))
     }
 
-    /// Whether an approval has reached the chain since the upgrade, and may have been signed and revoked
-    /// before it. One with no basis does not say when it was signed. It is let through only where the
-    /// second release has run, whose programs may go on sending such.
-    fn may_be_a_revoked_copy(&self, given: Option<Basis>, held_ms: u64) -> bool {
-        let may_be_old = match given {
-            Some(basis) => basis.revocations == 0,
-            None => MAY_HIDE_REVOCATIONS.at(self.register.0).get().is_some(),
+    /// What has changed under the approvals that were recorded `then`, for one that is `given` now.
+    fn lapse_of_recorded(
+        &self,
+        present: &Present,
+        action: &A,
+        Added(then): Added<Basis>,
+        given: Option<Basis>,
+    ) -> Option<Lapse> {
+        let then = match then {
+            Some(then) if then.is_current() => Some(then),
+            _ if given.is_some_and(Basis::is_current) => None,
+            _ => waiting::basis_of_recorded(self.register, action, then, present.basis),
         };
-        may_be_old && TAKEN_OVER_MS.at(self.register.0).get().is_some_and(|ms| ms < held_ms)
+        then.map_or(Some(Lapse::Upgrade), |then| present.lapse(action, then))
     }
 
-    /// The action of a proposal that has not lapsed.
-    pub fn action(&self, id: ProposalId) -> A {
+    /// The action of a proposal that has not lapsed, for an approval on the basis `given`.
+    pub fn action(&self, id: ProposalId, given: Option<Basis>) -> A {
         let present = Present::of(self.register);
-        let (Proposal { action, .. }, basis) = self.recorded(&(present.term.number, id));
-        present.lapse_of_recorded(&action, basis).map_or(action, |lapse| lapse.fail())
+        let (Proposal { action, .. }, then) = self.recorded(&(present.term.number, id));
+        self.lapse_of_recorded(&present, &action, then, given).map_or(action, |lapse| lapse.fail())
     }
 
     /// The action of a proposal of any term that is still recorded, though it may have lapsed.
@@ -296,9 +264,7 @@ impl<A: Action> Approvals<A> {
     /// has arrived, and says whether one was recorded. A proposal that nobody approves is removed.
     pub fn revoke_all(&self, id: ProposalId) -> bool {
         let (key, caller) = ((self.register.term().number, id), context().caller);
-        let count = revocations() + 1;
-        REVOCATION_COUNT.set(&count);
-        REVOKED.insert(&(id, caller), &count);
+        count_revocation(id);
         let recorded = self.proposals.get(&key).filter(|(it, _)| it.approvers.contains(&caller));
         let Some((mut proposal, basis)) = recorded else { return false };
         proposal.approvers.retain(|approver| *approver != caller);
@@ -310,12 +276,19 @@ impl<A: Action> Approvals<A> {
         true
     }
 
+    /// Voids every approval that the caller has signed so far and that has not run yet.
+    pub fn void_earlier(&self) {
+        count_revocation(EVERY_PROPOSAL);
+    }
+
     /// A page of the proposals that have not lapsed, in the order of their ids.
     pub fn pending(&self, after: Option<ProposalId>) -> Vec<Proposal<A>> {
         let present = Present::of(self.register);
         let entries = self.proposals.iter_from(&(present.term.number, after.unwrap_or_default()));
         let standing = entries
-            .filter(|(_, (it, basis))| present.lapse_of_recorded(&it.action, *basis).is_none())
+            .filter(|(_, (it, then))| {
+                self.lapse_of_recorded(&present, &it.action, *then, Some(present.basis)).is_none()
+            })
             .map(|(_, (proposal, _))| proposal)
             .filter(|proposal| Some(proposal.id) != after)
             .take(MAX_PROPOSALS_PER_PAGE);

@@ -10,7 +10,6 @@ use crate::layout::{
     ALIASES, Departure, FORMER, HANDOVERS, RENAMES, Register, SUMMARY, Seat, TRACES, first_number,
     key_of, member,
 };
-use crate::past::Purpose;
 use crate::{Added, Id};
 
 /// A member's number, with an id and an address that they have had.
@@ -21,17 +20,38 @@ pub struct Person {
     pub id: Id,
     /// The address, if one is known.
     pub address: Option<Address>,
+    /// Whether the register has followed them since. It has not if they gave up that id or address
+    /// under the first release, and their number may then be another's too.
+    pub is_followed: bool,
+}
+
+/// What the record says of someone's row in a register that was kept.
+pub enum Claim {
+    /// This one is theirs.
+    Own(Seat),
+    /// They have none.
+    Absent,
+    /// The first release recorded too little to tell.
+    Unknown,
+}
+
+impl Claim {
+    /// The row, if one is known to be theirs.
+    pub fn seat(self) -> Option<Seat> {
+        if let Self::Own(seat) = self { Some(seat) } else { None }
+    }
 }
 
 impl Person {
     /// Whoever has this row.
     pub fn seated((address, holding): Seat) -> Self {
-        Self { number: holding.number(), id: holding.id, address: Some(address) }
+        Self { number: holding.number(), id: holding.id, address: Some(address), is_followed: true }
     }
 
     /// Whoever made this departure from `address`.
     pub fn departed(address: Address, departure: &Departure) -> Self {
-        Self { number: departure.number(), id: departure.id, address: Some(address) }
+        let is_followed = departure.time_ms().is_some();
+        Self { number: departure.number(), id: departure.id, address: Some(address), is_followed }
     }
 }
 
@@ -62,7 +82,9 @@ impl Register {
             Who::Id(id) => {
                 let trace = TRACES.at(self.0).get(&key_of(id));
                 let number = trace.as_ref().map_or_else(|| first_number(id), |trace| trace.number);
-                Some(Person { number, id: Id::new(id)?, address: trace.map(|it| it.address) })
+                let is_followed = trace.as_ref().is_some_and(|trace| !trace.is_guess);
+                let address = trace.map(|trace| trace.address);
+                Some(Person { number, id: Id::new(id)?, address, is_followed })
             }
         }
     }
@@ -70,25 +92,37 @@ impl Register {
     /// The same, with what has become of them.
     pub fn identity(self, who: &Who) -> Option<Identity> {
         let person = self.person(who)?;
-        let member = self.own_row_in(self, self.summary().revision, &person).map(member);
+        let own_row = || self.own_row_in(self, self.summary().revision, &person);
+        let member = person.is_followed.then(own_row).flatten().map(member);
         let left = match who {
             Who::Address(address) if self.holding(who).is_none() => self.departure(address),
             _ => None,
         };
         let is_known =
             member.is_some() || left.is_some() || TRACES.at(self.0).contains(&key_of(person.id));
-        let (Person { number, id, .. }, left) = (person, left.map(|it| self.cause(&it)));
-        is_known.then_some(Identity { number, id: id.into(), member, left })
+        let (Person { number, id, is_followed, .. }, left) =
+            (person, left.map(|it| self.cause(&it)));
+        is_known.then_some(Identity {
+            number,
+            id: id.into(),
+            member,
+            left,
+            is_unknown: !is_followed,
+        })
     }
 
     /// The row that `person` had in the register as it was `kept`.
-    pub fn row_in(self, kept: Self, person: &Person, purpose: Purpose) -> Option<Seat> {
-        let (summary, Added(counts)) = SUMMARY.at(kept.0).get()?;
+    pub fn row_in(self, kept: Self, person: &Person) -> Claim {
+        if !person.is_followed {
+            let may_have_one = person.address.is_some() || kept.holding_of(person.id).is_some();
+            let otherwise = if may_have_one { Claim::Unknown } else { Claim::Absent };
+            return kept.exact_row(person).map_or(otherwise, Claim::Own);
+        }
+        let Some((summary, Added(counts))) = SUMMARY.at(kept.0).get() else { return Claim::Absent };
         let own = self.own_row_in(kept, summary.revision, person);
-        if counts.is_some() {
-            own
-        } else {
-            self.first_row_in(kept, summary.revision, person, own, purpose)
+        match counts {
+            Some(_) => own.map_or(Claim::Absent, Claim::Own),
+            None => self.first_row_in(kept, person, own),
         }
     }
 

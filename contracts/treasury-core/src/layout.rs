@@ -4,11 +4,11 @@
 //! Long loops follow `HOLDINGS`: a payout then credits accounts in the order in which the chain
 //! keeps them, and needs no second look-up.
 
+use marrowgate_sdk::Context;
 use marrowgate_sdk::borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_sdk::prelude::*;
 use marrowgate_treasury_types::{Cause, MAX_PAGE, Member, Officers, Page, Recovery, Summary, Who};
 
-use crate::past::Past;
 use crate::{Added, Id};
 
 /// The members by address.
@@ -36,9 +36,16 @@ pub const LATEST: u64 = u64::MAX;
 /// By number: the ids that earlier releases corrected, which did not record when.
 #[collection]
 pub const ALIASES: Map<u64, Vec<Alias>> = Map::new(b'e');
-/// By number: where a member was under the first release, if they have left any address.
+/// By number: the address that a member had when the first release ended, once they have left it.
+/// Rules 3 stored more after it, so only `heads` can read it.
 #[collection]
-pub const PASTS: Map<u64, Past> = Map::new(b'q');
+pub const HANDED_ON_AT: Map<u64, Option<Address>> = Map::new(b'q');
+/// By the address and the id of a row of the first release: the member whose the officers say it is.
+#[collection]
+pub const LINKS: Map<(Address, IdKey), u64> = Map::new(b'L');
+/// By number: the addresses of the rows that have ever been linked to a member.
+#[collection]
+pub const LINKED_ADDRESSES: Map<(u64, Address), ()> = Map::new(b'K');
 /// The register as a whole.
 #[collection]
 pub const SUMMARY: Value<(Summary, Added<Counts>)> = Value::new(b's');
@@ -54,12 +61,12 @@ pub const FIRST_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'z');
 /// When the second release, which recorded no [`HANDOVERS`], last changed the register.
 #[collection]
 pub const SECOND_RELEASE_UNTIL_MS: Value<u64> = Value::new(b'Z');
-/// The time of the last block before this code replaced that of an earlier release, if it did.
+/// The time of the last block before the move to rules 3, if an earlier release made the treasury.
 #[collection]
-pub const TAKEN_OVER_MS: Value<u64> = Value::new(b'T');
-/// Set if it replaced the first release's directly, and that may have had a board, whose officers could revoke.
+pub const BEFORE_RULES_3_MS: Value<u64> = Value::new(b'T');
+/// The same for rules 4.
 #[collection]
-pub const MAY_HIDE_REVOCATIONS: Value<()> = Value::new(b'R');
+pub const BEFORE_RULES_4_MS: Value<u64> = Value::new(b'M');
 /// The least of the numbers that come from the first release's ids.
 pub const FIRST_NUMBERS: u64 = 1 << 63;
 
@@ -199,6 +206,11 @@ impl Register {
         waited_since_ms() <= FIRST_RELEASE_UNTIL_MS.at(self.0).get().unwrap_or(0)
     }
 
+    /// Whether this call was already waiting at the move to rules 4.
+    pub fn has_waited_since_rules_3(self) -> bool {
+        waited_since_ms() <= BEFORE_RULES_4_MS.at(self.0).get().unwrap_or(0)
+    }
+
     /// Fails the call unless an officer made it.
     pub fn require_officer(self) {
         let is_officer = self.term().officers.addresses.contains(&context().caller);
@@ -292,15 +304,10 @@ impl Register {
     }
 }
 
-/// When a block first held this call, or the end of time if it did not wait. No branch depends on which,
-/// so that a call costs what its simulation did.
-pub(crate) fn waited_since_ms() -> u64 {
-    let context = context();
-    core::hint::black_box(if context.held_ms < context.time_ms {
-        context.held_ms
-    } else {
-        u64::MAX
-    })
+/// When a block first held this call, or the end of time if it did not wait or is a view.
+fn waited_since_ms() -> u64 {
+    let Context { held_ms, time_ms, .. } = context();
+    if (1..time_ms).contains(&held_ms) { held_ms } else { u64::MAX }
 }
 
 /// Half of an id's hash. As keys themselves, ids that extend one another would lie so deep in the

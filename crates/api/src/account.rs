@@ -19,6 +19,9 @@ pub struct Account {
     /// Its balance, with every credit that has landed.
     #[schema(value_type = schema::Amount)]
     pub balance: Amount,
+    /// Whether a block has held a transaction that its key signed.
+    #[serde(default)]
+    pub has_signed: bool,
     /// Whether it is a contract with a live computation.
     pub locked: bool,
     /// The computation that locks it.

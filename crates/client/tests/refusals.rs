@@ -134,7 +134,14 @@ fn ledger(is_spent: Arc<AtomicBool>) -> (ChainId, Router) {
     let info = GenesisInfo { height, hash: BlockHash::ZERO, chain, genesis };
     let account = async move || {
         let balance = Amount(if is_spent.load(Ordering::Relaxed) { 0 } else { 1 << 60 });
-        let account = Account { height, address, balance, locked: false, computation: None };
+        let account = Account {
+            height,
+            address,
+            balance,
+            has_signed: false,
+            locked: false,
+            computation: None,
+        };
         serde_json::to_vec(&account).unwrap()
     };
     let unknown = serde_json::to_vec(&Problem::new(ErrorCode::NotFound, "no")).unwrap();

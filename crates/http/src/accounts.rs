@@ -25,7 +25,8 @@ pub(super) async fn account(
         let account = snapshot.tip(at).state.account(address)?;
         let (height, balance, computation) =
             (snapshot.height(at), account.balance, account.locked_by);
-        Ok(json(&Account { height, address, balance, locked: computation.is_some(), computation }))
+        let (has_signed, locked) = (account.has_signed, computation.is_some());
+        Ok(json(&Account { height, address, balance, has_signed, locked, computation }))
     })
     .await
 }

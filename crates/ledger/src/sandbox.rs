@@ -84,6 +84,11 @@ impl Sandbox {
         self.rules = rules;
     }
 
+    /// The rules of the next block.
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
     /// A chain whose state is in `store`.
     pub fn with_store(params: Params, store: Store) -> Self {
         let genesis = Genesis {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::LazyLock;
 
-use marrowgate_treasury::{ImportPlan, Officers, Treasury};
+use marrowgate_treasury::{Basis, ImportPlan, Officers, Treasury, on};
 use marrowgate_types::{
     Action, Address, Amount, Body, Call, ChainId, MAX_INPUT_BYTES, Nonce, SecretKey, Transaction,
     Units,
@@ -29,6 +29,8 @@ pub struct Clients {
     pub calls: bool,
     /// Whether it includes rivals for a nonce that are large enough to pay if they lose.
     pub(crate) large_rivals: bool,
+    /// The fund's basis, as its officer last read it.
+    pub(crate) basis: Basis,
 }
 
 /// Clients sign for real, because a node checks what it finds after damage in its inbox.
@@ -50,6 +52,7 @@ impl Clients {
             recent: Vec::new(),
             calls: true,
             large_rivals: false,
+            basis: Basis::FIRST,
         }
     }
 
@@ -71,7 +74,7 @@ impl Clients {
     /// The officer's call for a dividend. One id is paid once.
     pub fn dividend(&mut self, setup: &Setup, id: u64, tip: Amount) -> Transaction {
         let (amount, members) = (Amount(1_000_003 + u128::from(id)), setup.members as u64);
-        let call = Setup::treasury().dividend(&id.to_string(), amount, members);
+        let call = on(Setup::treasury().dividend(&id.to_string(), amount, members), self.basis);
         signed(self.body(Setup::officer(), Action::Call(Call { tip, ..call })))
     }
 
@@ -90,7 +93,9 @@ impl Clients {
             bodies.pop();
             let plan = ImportPlan::first(&setup.register()).expect("the members are distinct");
             let calls = treasury.init(&Officers::sole(officer)).into_iter();
-            let calls = calls.chain([treasury.begin_import(&plan)]).chain(treasury.chunks(&plan));
+            let calls = calls
+                .chain([on(treasury.begin_import(&plan), Basis::FIRST)])
+                .chain(treasury.chunks(&plan));
             bodies.extend(calls.map(|call| self.body(officer, Action::Call(call))));
         }
         bodies.into_iter().map(signed).collect()
@@ -118,7 +123,7 @@ impl Clients {
 
     fn draw(&mut self, cluster: &mut Cluster) -> Body {
         let expires = cluster.now().after_ms(cluster.slot_ms());
-        let Cluster { random, setup, .. } = cluster;
+        let Cluster { random, setup, audit, .. } = cluster;
         let sender = address("user", random.random_range(0..USERS));
         let worker = Setup::worker(random.random_range(0..setup.workers));
         let user = address("user", random.random_range(0..USERS + 2));
@@ -139,6 +144,7 @@ impl Clients {
             }
             (4, _) => return Body { expires: Some(expires), ..self.body(sender, transfer) },
             (5 | 6, _) if setup.members > 0 => {
+                self.basis = audit.final_basis();
                 return self
                     .dividend(setup, random.random_range(0..3), Amount::ZERO)
                     .body()

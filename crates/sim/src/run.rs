@@ -72,6 +72,7 @@ impl Run {
                 // A block that holds a chunk may only have parked it.
                 founding.is_empty() && cluster.audit.open_calls() == 0
             })?;
+            run.clients.basis = run.cluster.audit.final_basis();
         }
         run.traffic_ms = Some(run.cluster.slot_ms());
         Ok(run)

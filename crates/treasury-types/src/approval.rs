@@ -9,12 +9,13 @@ pub const MAX_OFFICERS: usize = 32;
 pub const MAX_PROPOSALS_PER_PAGE: usize = 100;
 
 /// What an approval fails with if its officer has taken it back.
-pub const IS_REVOKED: &str = "you have revoked this approval: to give it again, send it with the \
-    present basis, as the `treasury` commands do";
+pub const IS_REVOKED: &str = "you have revoked this approval, or voided it with a later command: \
+    to give it again, send it with the present basis, as the `treasury` commands do";
 
-/// Why an approval fails that an earlier release's command has signed, if it arrives after the upgrade.
-pub const MAY_BE_REVOKED: &str = "the approval has lapsed, because an earlier release may have taken \
-    its revocation: send it with the present basis, as the present `treasury` commands do";
+/// What an approval fails with if it names no basis, or one from before the move to rules 4.
+pub const NEEDS_CURRENT_BASIS: &str = "the approval has lapsed, because it does not name a basis of \
+    this release: send it with `propose_on` or `approve_on` and the result of the view `basis`, as the \
+    `treasury` commands do";
 
 /// The hash of an action, of the contract that would take it, and of the officers' term.
 pub type ProposalId = [u8; 32];
@@ -51,10 +52,19 @@ pub struct Basis {
     pub term: u32,
     /// How many of the contract's calls have been cancelled or stopped, running or an officer's.
     pub cancels: u32,
-    /// One more than the number of its approvals that were revoked. This bears only on those very
-    /// approvals. It takes the upper half of what were 8 bytes of `cancels`, so bases of earlier
-    /// releases have 0.
+    /// How many revocations the contract has taken, with the top bit set. It bears only on approvals
+    /// that were revoked. Bases of earlier releases lack the top bit, and those of 0.2.0 have 0.
     pub revocations: u32,
+}
+
+impl Basis {
+    /// The basis of a treasury that has just been deployed.
+    pub const FIRST: Self = Self { revision: 0, term: 0, cancels: 0, revocations: 1 << 31 };
+
+    /// Whether this release gave it.
+    pub fn is_current(self) -> bool {
+        self.revocations >= Self::FIRST.revocations
+    }
 }
 
 /// An action that some officers have approved, but not yet enough.

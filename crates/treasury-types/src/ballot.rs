@@ -10,6 +10,8 @@ pub const MAX_QUESTION_BYTES: usize = 1024;
 pub const MAX_CHOICES: usize = 16;
 /// The longest choice.
 pub const MAX_CHOICE_BYTES: usize = 128;
+/// The most votes that one vote can name as those that it replaces.
+pub const MAX_REPLACED: usize = 8;
 /// What the ballots' `recover` fails with once it has paid.
 pub const NO_UNPAID_RECOVERY: &str = "the officers have approved no recovery that is unpaid";
 
@@ -70,4 +72,19 @@ pub struct Standing {
     pub member: Member,
     /// Their last vote.
     pub choice: Option<u8>,
+}
+
+/// The vote of a member that stands, as the next one must name it.
+#[data]
+#[derive(Copy)]
+pub struct LastVote {
+    /// The nonce of its transaction.
+    pub nonce: u64,
+    /// The first block that held it.
+    pub held_height: u64,
+}
+
+impl LastVote {
+    /// Stands for a vote that an earlier release recorded, without its transaction.
+    pub const OLD: Self = Self { nonce: u64::MAX, held_height: 0 };
 }

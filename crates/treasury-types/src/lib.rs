@@ -16,12 +16,12 @@ mod register;
 mod skeleton;
 
 pub use approval::{
-    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, MAY_BE_REVOKED, Officers,
-    Proposal, ProposalId, proposal_id,
+    Basis, Decision, IS_REVOKED, MAX_OFFICERS, MAX_PROPOSALS_PER_PAGE, NEEDS_CURRENT_BASIS,
+    Officers, Proposal, ProposalId, proposal_id,
 };
 pub use ballot::{
-    Ballot, BallotAction, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES, NO_UNPAID_RECOVERY,
-    Question, Standing, Tally,
+    Ballot, BallotAction, LastVote, MAX_CHOICE_BYTES, MAX_CHOICES, MAX_QUESTION_BYTES,
+    MAX_REPLACED, NO_UNPAID_RECOVERY, Question, Standing, Tally,
 };
 pub use import::{
     Chunk, Digest, Import, LoadedChunk, MAX_PIECE_BYTES, leaf_of, parent_of, proof_len,

@@ -70,8 +70,10 @@ pub struct Row {
 pub struct StatementLine {
     /// The dividend.
     pub dividend: Payment,
-    /// Their part, if they were a member then.
+    /// Their part, if they are known to have been a member then.
     pub row: Option<Row>,
+    /// Set if 0.1.0 recorded too little to tell whether one of the rows is theirs.
+    pub is_unknown: bool,
 }
 
 /// A member's part of a dividend: floor(`amount` × `shares` / `total_shares`).

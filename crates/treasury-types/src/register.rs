@@ -25,10 +25,12 @@ pub struct Identity {
     pub number: u64,
     /// The id that they had when they last answered to what was asked for.
     pub id: String,
-    /// Their row, unless they have left.
+    /// Their row, unless they have left or that is unknown.
     pub member: Option<Member>,
     /// Set if they were asked for by an address that they have left.
     pub left: Option<Cause>,
+    /// Set if they gave up that id or address under 0.1.0, which did not record what became of them.
+    pub is_unknown: bool,
 }
 
 /// A way to name a member.
@@ -66,6 +68,9 @@ pub enum Change {
     /// Takes a member out whose id will not be added again. The same import can then correct the
     /// id, by adding another at their address.
     Leave { id: String },
+    /// States that the rows with `old_id` at `old_address`, in the dividends and ballots of 0.1.0, are
+    /// those of the member `id`, or with no `id` takes that back. No import may hold this.
+    Link { id: Option<String>, old_id: String, old_address: Address },
 }
 
 /// How a member came to leave an address.

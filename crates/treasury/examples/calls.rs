@@ -78,5 +78,9 @@ fn main() {
         chain.sandbox.send(ANN, Action::Transfer { to: member.address, amount: Amount(1_000_000) });
     }
     chain.sandbox.block();
-    measure(&mut chain, "votes", members.iter().map(|it| (it.address, treasury.cast("agm", 1, 1))));
+    measure(
+        &mut chain,
+        "votes",
+        members.iter().map(|it| (it.address, treasury.cast_vote("agm", 1, &[]))),
+    );
 }

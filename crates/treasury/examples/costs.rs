@@ -16,7 +16,7 @@ use marrowgate_types::{Action, Address, Amount, Call, Params, Units};
 
 fn measure(chain: &mut Chain, name: &str, sender: Address, call: Call) {
     let (max_units, began) = (call.max_units, Instant::now());
-    let receipt = chain.sandbox.call(sender, Call { max_units: Units(1 << 40), ..call });
+    let receipt = chain.call(sender, Call { max_units: Units(1 << 40), ..call });
     assert_eq!(receipt.failure(), None);
     let (used, blocks) = (receipt.call().unwrap().used, receipt.call().unwrap().steps + 1);
     println!(

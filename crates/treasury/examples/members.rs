@@ -107,6 +107,8 @@ fn block(state: &mut State, transactions: &[Transaction]) -> Duration {
 fn dividend(state: &mut State, treasury: Treasury, addresses: &[Address]) {
     let count = addresses.len() as u64;
     let call = treasury.dividend("d", Amount(EACH * u128::from(count)), count);
+    let basis = state.view(ANN, treasury.fund, "basis", &[], Units(1_000)).unwrap().unwrap();
+    let call = marrowgate_treasury::on(call, borsh::from_slice(&basis).unwrap());
     let (nonce, began) = (state.account(ANN).unwrap().next_nonce, cpu_time());
     block(state, &[transaction(ANN, nonce, Action::Call(call))]);
     while state.would_wait(treasury.fund).unwrap() || state.unfolded_credits() > 0 {

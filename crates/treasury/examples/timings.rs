@@ -7,10 +7,10 @@
 use std::error::Error;
 use std::time::Instant;
 
-use marrowgate_client::api::TxStatus;
+use marrowgate_client::api::{CallRequest, Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
 use marrowgate_treasury::{
-    self as treasury, Member, Question, Reader, Replaced, Sender, Tally, Treasury, Who,
+    self as treasury, Member, Question, Reader, Replaced, Sender, Tally, Treasury, Who, on,
 };
 use marrowgate_types::{Action, Amount, Call, Hash, SecretKey, encode};
 
@@ -62,6 +62,10 @@ async fn send(sender: Sender<'_>, action: Action) -> Result<Vec<u8>> {
 }
 
 async fn call(sender: Sender<'_>, call: Call) -> Result<Vec<u8>> {
+    let is_approval = call.method == "propose";
+    let basis = CallRequest::new("basis", Vec::new());
+    let basis = sender.client.at(Level::Confirmed).view(call.contract, &basis).await?.output;
+    let call = if is_approval { on(call, borsh::from_slice(&basis)?) } else { call };
     send(sender, Action::Call(call)).await
 }
 

@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::BorshDeserialize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, Level, Simulation, TxStatus};
-use marrowgate_treasury_types::{IS_REVOKED, MAY_BE_REVOKED, proposal_id, skeleton};
+use marrowgate_treasury_types::{IS_REVOKED, proposal_id, skeleton};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Rules, TxId};
 
 use crate::{
-    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, Who,
-    units, without_basis,
+    Basis, Decision, Error, FundAction, Order, PaymentKind, Proposal, ProposalId, Reader, units,
+    without_basis,
 };
 
 /// How many reads are under way at once, so that a long line takes few round trips.
@@ -20,6 +21,10 @@ const READS_AT_ONCE: usize = 16;
 pub struct Ahead {
     /// What they leave in the fund, not counting a dividend's remainder.
     pub balance: Amount,
+    /// Set if that is unknown, because the size of a grant that runs is. The balance is then 0.
+    pub is_balance_unknown: bool,
+    /// The dividend or grant that runs, if one does.
+    pub running: Option<RunningPayout>,
     /// Each with its call, in the order in which they are made.
     pub payments: Vec<(Order, TxId)>,
     /// Their indexes, by the skeletons of their ids.
@@ -32,6 +37,19 @@ pub struct Ahead {
     basis: Basis,
     threshold: usize,
     members: u64,
+}
+
+/// A payout that has begun. It pays the register of its start, whatever has changed since.
+#[derive(Debug, Clone)]
+pub struct RunningPayout {
+    /// What it pays.
+    pub order: Order,
+    /// Its call.
+    pub call: TxId,
+    /// Whether the register is known to be as it was at the start.
+    pub has_present_register: bool,
+    /// How many members and shares it pays, unless an earlier release recorded too little.
+    pub totals: Option<(u64, u128)>,
 }
 
 /// A call that runs or waits.
@@ -54,6 +72,8 @@ impl Ahead {
         };
         let mut ahead = Self {
             balance: client.account(fund).await?.balance,
+            is_balance_unknown: false,
+            running: None,
             payments: Vec::new(),
             taken: BTreeMap::new(),
             proposals: reader.proposals_of(fund).await?.into_iter().map(standing).collect(),
@@ -63,8 +83,8 @@ impl Ahead {
             threshold: officers.threshold.into(),
             members: reader.summary().await?.members,
         };
-        if let Some(running) = line.iter().find(|it| it.is_running) {
-            ahead.recall(&reader, &running.call).await?;
+        for InLine { call, .. } in line.iter().filter(|it| it.is_running || is_old(&it.call)) {
+            ahead.recall(&reader, call).await?;
         }
         // Asked after the balance was read, so that a payment which lands now counts only once.
         let orders = line.iter().filter_map(|it| ahead.order_of(&without_basis(it.call.clone()).0));
@@ -72,14 +92,14 @@ impl Ahead {
         let paid = read_all(&ids, |id| reader.payment(id)).await?;
         let paid = BTreeSet::from_iter(paid.into_iter().map(|payment| payment.order.id));
         for next in line {
-            ahead.pass(client, next, &paid).await?;
+            ahead.pass(&reader, next, &paid).await?;
         }
         Ok(ahead)
     }
 
-    /// Finds what a `running` approval pays. Its proposal is not listed if it has lapsed since.
-    async fn recall(&mut self, reader: &Reader, running: &Call) -> Result<(), Error> {
-        let (call, given) = without_basis(running.clone());
+    /// Finds what an `approval` pays that may go ahead though its proposal has lapsed, and is not listed.
+    async fn recall(&mut self, reader: &Reader, approval: &Call) -> Result<(), Error> {
+        let (call, given) = without_basis(approval.clone());
         if let ("approve", Ok(proposal)) = (&*call.method, call.input[..].try_into())
             && let Some(order) = reader.order_of(given.unwrap_or(self.basis).term, proposal).await?
         {
@@ -91,10 +111,11 @@ impl Ahead {
     /// Takes the next call into account.
     async fn pass(
         &mut self,
-        client: &Client,
+        reader: &Reader,
         next: InLine,
         paid: &BTreeSet<String>,
     ) -> Result<(), Error> {
+        let client = reader.client();
         let (id, sender, (call, given)) = (next.id, next.sender, without_basis(next.call.clone()));
         if let ("revoke" | "revoke_all", Ok(proposal)) = (&*call.method, call.input[..].try_into())
         {
@@ -106,29 +127,54 @@ impl Ahead {
         }
         let is_free = |order: &Order| self.like(order).is_none() && !paid.contains(&order.id);
         let Some(order) = self.order_of(&call).filter(is_free) else { return Ok(()) };
-        let is_paying = next.is_running && !only_approves(client, id).await?;
-        if !is_paying {
+        let mut cost = self.cost(&order);
+        if next.is_running && !only_approves(client, id).await? {
+            cost = self.note_running(reader, (order.clone(), id), given).await?;
+        } else {
             let then = given.unwrap_or(self.basis);
             if !stands(&order, then, self.basis)
                 || self.revocation(&order, sender).is_some()
-                || is_revoked(client, (id, sender), &next.call, self.basis).await?
+                || is_void(client, (id, sender), &next.call, self.basis).await?
             {
                 return Ok(());
             }
-            if !self.is_decided_by(&order, sender) {
+            // The approvals that an old one completes are not listed, so it is taken to be the last.
+            if !is_old(&next.call) && !self.is_decided_by(&order, sender) {
                 let proposal = self.proposals.entry(self.proposal_of(&order));
                 proposal.or_insert((order, BTreeSet::new())).1.insert(sender);
                 return Ok(());
             }
         }
-        // A grant that runs was affordable for the members that it pays, though there may be more now.
-        let left = self.balance.checked_sub(self.cost(&order));
-        if let Some(left) = left.or(is_paying.then_some(Amount::ZERO)) {
+        if let Some(left) = self.balance.checked_sub(cost) {
             self.balance = left;
             self.taken.insert(skeleton(&order.id), self.payments.len());
             self.payments.push((order, id));
         }
         Ok(())
+    }
+
+    /// Notes the payment that runs, on the basis that was `given`, and returns what it costs.
+    async fn note_running(
+        &mut self,
+        reader: &Reader,
+        (order, call): (Order, TxId),
+        given: Option<Basis>,
+    ) -> Result<Amount, Error> {
+        let Order { kind, amount, .. } = order;
+        if let PaymentKind::Withdrawal { .. } = kind {
+            return Ok(amount.min(self.balance));
+        }
+        let revision = given.map(|basis| basis.revision);
+        let totals = match revision {
+            Some(revision) => reader.totals_at(revision).await?,
+            None => None,
+        };
+        let has_present_register = revision == Some(self.basis.revision);
+        self.running = Some(RunningPayout { order, call, has_present_register, totals });
+        let times = if kind == PaymentKind::Grant { totals.map(|it| it.0) } else { Some(1) };
+        self.is_balance_unknown = times.is_none();
+        let cost = times.map(|times| Amount(amount.0.saturating_mul(times.into())));
+        Ok(cost.unwrap_or(self.balance).min(self.balance))
     }
 
     /// What the fund must hold for `order` to begin.
@@ -165,7 +211,7 @@ impl Ahead {
 
     fn order_of(&self, call: &Call) -> Option<Order> {
         match call.method.as_str() {
-            "propose" => borsh::from_slice(&call.input).ok(),
+            "propose" | "propose_titled" => Order::deserialize(&mut &call.input[..]).ok(),
             "approve" => Some(self.proposals.get(&call.input[..])?.0.clone()),
             _ => None,
         }
@@ -194,28 +240,30 @@ pub(crate) fn stands(order: &Order, then: Basis, now: Basis) -> bool {
     now == Basis { revision, revocations: now.revocations, ..then }
 }
 
-/// Whether `officer`'s `approval`, the call `id`, is void by a revocation that has run, or that an
-/// earlier release may have taken.
-pub(crate) async fn is_revoked(
+/// Whether `approval` names no basis, or one from before the move to rules 4.
+fn is_old(approval: &Call) -> bool {
+    !without_basis(approval.clone()).1.is_some_and(Basis::is_current)
+}
+
+/// Whether `officer`'s `approval`, the call `id` that waits, is void by a revocation that has run, or
+/// is an old one that came after the move to rules 4.
+pub(crate) async fn is_void(
     client: &Client,
     (id, officer): (TxId, Address),
     approval: &Call,
     now: Basis,
 ) -> Result<bool, Error> {
-    // The count begins at 1, and earlier releases named none.
-    let seen = without_basis(approval.clone()).1.map_or(0, |then| then.revocations);
-    if seen >= now.revocations {
-        return Ok(false);
+    match without_basis(approval.clone()).1.filter(|then| then.is_current()) {
+        Some(then) if then.revocations >= now.revocations => Ok(false),
+        Some(_) => {
+            let failure = trial(client, officer, approval).await?.failure;
+            Ok(failure.is_some_and(|it| it.message.contains(IS_REVOKED)))
+        }
+        None => match client.transaction(id).await?.and_then(|it| it.waiting?.held_height) {
+            Some(held) => Ok(client.raw_block(held).await?.block.rules > Rules::THIRD),
+            None => Ok(false),
+        },
     }
-    let Some(failure) = trial(client, officer, approval).await?.failure else { return Ok(false) };
-    if !failure.message.contains(MAY_BE_REVOKED) {
-        return Ok(failure.message.contains(IS_REVOKED));
-    }
-    // A trial is held now, but a call that an earlier release held still counts.
-    let Some(held) = client.transaction(id).await?.and_then(|it| it.waiting?.held_height) else {
-        return Ok(false);
-    };
-    Ok(client.raw_block(held).await?.block.rules > Rules::SECOND)
 }
 
 /// Whether the running call `id` only records an approval, and leaves its action to a later one.
@@ -224,21 +272,6 @@ pub async fn only_approves(client: &Client, id: TxId) -> Result<bool, Error> {
     let trial = trial(client, sender, &call).await?;
     Ok(trial.failure.is_none()
         && matches!(borsh::from_slice(&trial.output), Ok(Decision::<()>::Pending { .. })))
-}
-
-/// The date that a vote of `voter`'s must pass to replace the one that stands and all that wait, or 0.
-pub async fn date_to_pass(reader: &Reader, ballot: &str, voter: Address) -> Result<u64, Error> {
-    let (client, ballots) = (reader.client(), reader.treasury().ballots);
-    let open = client.open_calls(voter).await?.calls;
-    let casts = open.iter().filter(|it| it.contract == ballots && it.method == "cast");
-    let waiting = read_all(casts, async |it| sent(client, it.id).await.map(Some)).await?;
-    // Read last, so that a vote which lands meanwhile is not missed.
-    let stands = reader.last_cast_ms(ballot, &Who::Address(voter)).await?.unwrap_or(0);
-    // A vote that the node cannot show may have taken the next date.
-    let unread = waiting.iter().filter(|it| it.is_none()).count() as u64;
-    let votes = waiting.iter().flatten().flat_map(|(_, call)| borsh::from_slice(&call.input));
-    let dates = votes.filter_map(|(id, _, ms): (String, u8, u64)| (id == ballot).then_some(ms));
-    Ok(dates.fold(stands, u64::max).saturating_add(unread))
 }
 
 async fn trial(client: &Client, sender: Address, call: &Call) -> Result<Simulation, Error> {

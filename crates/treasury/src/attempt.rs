@@ -21,7 +21,7 @@ use marrowgate_client::{Client, NonceUse, Wait, start_of_word};
 use marrowgate_treasury_types::proposal_id;
 use marrowgate_types::{Address, Call, Hash, Nonce, TxId, encode};
 
-use crate::ahead::{action_on, is_revoked, sent, stands};
+use crate::ahead::{action_on, is_void, sent, stands};
 use crate::{Decision, Error, Order, Payment, ProposalId, Reader, Treasury, without_basis};
 
 /// What an officer who wants an order paid does next.
@@ -67,13 +67,12 @@ pub async fn next_attempt(
     let ((call, given), now) = (without_basis(signed.clone()), reader.basis(treasury.fund).await?);
     let then = given.unwrap_or(now);
     let is_for_order = match call.method.as_str() {
-        "propose" => call.input == encode(order),
+        "propose" | "propose_titled" => call.input.starts_with(&encode(order)),
         "approve" => call.input == proposal_id(call.contract, then.term, &action_on(order, then)),
         _ => false,
     };
     let counts = own.status == TxStatus::Running
-        || (stands(order, then, now)
-            && !is_revoked(client, (own.id, officer), &signed, now).await?);
+        || (stands(order, then, now) && !is_void(client, (own.id, officer), &signed, now).await?);
     if is_for_order && counts { Ok(Attempt::Follow(own.id)) } else { Err(under_way(own.id)) }
 }
 

@@ -9,7 +9,7 @@ const BASIS_BYTES: usize = 8 + 4 + 4 + 4;
 
 /// A call of `propose` or `approve`, as an approval that holds only on `basis`.
 ///
-/// Without one it has the basis on which a block first holds it, however late that is.
+/// The contracts refuse an approval without one.
 pub fn on(call: Call, basis: Basis) -> Call {
     Call { method: call.method + SUFFIX, input: [call.input, encode(&basis)].concat(), ..call }
 }

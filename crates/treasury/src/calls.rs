@@ -55,6 +55,7 @@ pub(crate) fn call(
     Call { contract, method, input, value: Amount::ZERO, max_units, tip: Amount::ZERO }
 }
 
+/// An approval that these build must get its basis from [`on`](crate::on) before it is signed.
 impl Treasury {
     /// Hands the three deployments to `deploy` in order, which returns each contract's address.
     pub fn deploy<E>(mut deploy: impl FnMut(Action) -> Result<Address, E>) -> Result<Self, E> {
@@ -125,6 +126,12 @@ impl Treasury {
         call(self.fund, "propose", order, units::payout(recipients))
     }
 
+    /// The same with a title for people to read. Only that of the order's first approval is kept.
+    pub fn pay_titled(&self, order: &Order, title: &str, members: u64) -> Call {
+        let (method, input) = ("propose_titled".into(), encode(&(order, title)));
+        Call { method, input, ..self.pay(order, members) }
+    }
+
     /// Approves a dividend, in which the members share `amount`.
     pub fn dividend(&self, id: &str, amount: Amount, members: u64) -> Call {
         self.pay(&Order { id: id.into(), kind: PaymentKind::Dividend, amount }, members)
@@ -146,13 +153,13 @@ impl Treasury {
         call(self.ballots, "propose", &action, units::OPENING)
     }
 
-    /// A member's vote for the choice with this index, which no vote with an earlier `cast_ms` can
-    /// replace. [`Dating`](crate::Dating) gives that.
-    pub fn cast(&self, ballot: &str, choice: u8, cast_ms: u64) -> Call {
-        call(self.ballots, "cast", &(ballot, choice, cast_ms), units::VOTE)
+    /// A member's vote for the choice with this index. It `replaces` only the votes with these nonces,
+    /// which [`SeenVotes`](crate::SeenVotes) gives.
+    pub fn cast_vote(&self, ballot: &str, choice: u8, replaces: &[u64]) -> Call {
+        call(self.ballots, "cast_vote", &(ballot, choice, replaces), units::VOTE)
     }
 
-    /// A vote that counts as cast when a block first holds it.
+    /// A member's first vote. It fails if one of that key stands.
     pub fn vote(&self, ballot: &str, choice: u8) -> Call {
         call(self.ballots, "vote", &(ballot, choice), units::VOTE)
     }
@@ -186,6 +193,11 @@ impl Treasury {
     /// later. Its output says whether one was recorded.
     pub fn revoke_all(&self, part: Part, proposal: ProposalId) -> Call {
         call(self.address_of(part), "revoke_all", &proposal, units::PROPOSAL)
+    }
+
+    /// Voids every approval for the register that the sender has signed and that has not run yet.
+    pub fn void_earlier(&self) -> Call {
+        call(self.register, "void_earlier", &(), units::SHORT)
     }
 
     /// One of the three addresses.

@@ -10,9 +10,9 @@ use marrowgate_types::{Action, Address, Call, Transaction, TxId, Units, encode};
 use crate::plan::check;
 use crate::reader::ATTEMPTS;
 use crate::{
-    BadMembers, Decision, Difference, Error, Import, ImportPlan, LoadedChunk, MAX_PIECE_BYTES,
-    Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary, Treasury,
-    approval_nonce, check_payable, on,
+    BadMembers, Basis, Decision, Difference, Error, Import, ImportPlan, LoadedChunk,
+    MAX_PIECE_BYTES, Member, Officers, Reader, Register, RegisterAction, Replaced, Review, Summary,
+    Treasury, approval_nonce, check_payable, on,
 };
 
 /// How many chunks are signed and in flight at once. The largest fill four blocks, and 80 MB.
@@ -115,8 +115,8 @@ async fn found_in_stages(
         Ok::<_, Error>(contract)
     })?;
     let init = treasury.init(&Officers::sole(sender.signer.address()));
-    transactions
-        .extend(sender.sign(init.into_iter().chain(first.map(|it| treasury.begin_import(it))))?);
+    let begin = first.map(|plan| on(treasury.begin_import(plan), Basis::FIRST));
+    transactions.extend(sender.sign(init.into_iter().chain(begin))?);
     let mut transactions = transactions.into_iter();
     for &stage in stages {
         sender.send_all(&Vec::from_iter(transactions.by_ref().take(stage)), drop).await?;
@@ -221,7 +221,7 @@ pub async fn import(
     progress: impl FnMut(u64, u64),
 ) -> Result<Decision<Summary>, Error> {
     let reader = Reader::new(&sender.client.at(Level::Confirmed), treasury);
-    let begin = on(treasury.begin_import(plan), reader.basis(treasury.register).await?);
+    let begin = reader.bind(treasury.begin_import(plan)).await?;
     let nonce = approval_nonce(sender.client, sender.signer.address(), &begin).await?;
     let begin = sender.signer.sign_with(nonce, Action::Call(begin))?;
     let begun = sender.client.send(&begin, sender.wait, |_| {}).await?;

@@ -9,7 +9,6 @@ mod ahead;
 mod attempt;
 mod basis;
 mod calls;
-mod dating;
 mod error;
 mod export;
 mod import;
@@ -23,12 +22,12 @@ pub mod sheet;
 mod stranding;
 mod table;
 pub mod units;
+mod voting;
 
-pub use ahead::{Ahead, date_to_pass, only_approves, sent};
+pub use ahead::{Ahead, RunningPayout, only_approves, sent};
 pub use attempt::{Attempt, approval_nonce, deciding_call, is_taken, next_attempt, paying_call};
 pub use basis::{on, without_basis};
 pub use calls::{Part, Treasury};
-pub use dating::Dating;
 pub use error::Error;
 pub use export::Dividend;
 pub use import::{
@@ -36,7 +35,7 @@ pub use import::{
 };
 pub use marrowgate_treasury_types::{
     BadName, Ballot, BallotAction, Basis, Cause, Change, Chunk, Decision, Digest, Former,
-    FundAction, Identity, Import, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member,
+    FundAction, Identity, Import, LastVote, LoadedChunk, MAX_ID_BYTES, MAX_PIECE_BYTES, Member,
     NO_UNPAID_RECOVERY, NOBODY, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
     Question, Recovery, RegisterAction, Row, Standing, StatementLine, Summary, Tally, Who,
     check_label, check_name, check_new_name, check_title, likeness, share_of, spaced_skeleton,
@@ -46,3 +45,4 @@ pub use reader::{Proposals, Reader};
 pub use retirement::Replaced;
 pub use review::{Large, Review, RowChange, Totals};
 pub use stranding::{check_payable, strands, strands_money};
+pub use voting::SeenVotes;

@@ -4,12 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_client::Client;
 use marrowgate_client::api::{CallRequest, ErrorCode};
 use marrowgate_treasury_types::{MAX_PAGE, Recovery, proposal_id};
-use marrowgate_types::{Address, Amount, encode};
+use marrowgate_types::{Address, Amount, Call, encode};
 
 use crate::{
     Ballot, BallotAction, Basis, Digest, Dividend, Error, Former, FundAction, Identity, Import,
-    LoadedChunk, Member, Officers, Order, Page, Payment, PaymentKind, Proposal, ProposalId,
-    RegisterAction, Row, Standing, StatementLine, Summary, Treasury, Who,
+    LastVote, LoadedChunk, Member, Officers, Order, Page, Payment, PaymentKind, Proposal,
+    ProposalId, RegisterAction, Row, Standing, StatementLine, Summary, Treasury, Who, on,
 };
 
 /// How often the register is read, when it changes in the middle of each reading.
@@ -74,6 +74,12 @@ impl Reader {
         view(&self.client, self.treasury.register, "summary", &()).await
     }
 
+    /// How many members and shares the register had at the revision on which a payout began, unless
+    /// an earlier release changed that.
+    pub async fn totals_at(&self, revision: u64) -> Result<Option<(u64, u128)>> {
+        view(&self.client, self.treasury.register, "totals_at", &revision).await
+    }
+
     /// The officers.
     pub async fn officers(&self) -> Result<Officers> {
         view(&self.client, self.treasury.register, "officers", &()).await
@@ -94,6 +100,12 @@ impl Reader {
         view(&self.client, contract, "basis", &()).await
     }
 
+    /// `approval` on the present basis, so that it lapses if what it depends on changes from now on.
+    pub async fn bind(&self, approval: Call) -> Result<Call> {
+        let basis = self.basis(approval.contract).await?;
+        Ok(on(approval, basis))
+    }
+
     /// The pieces that an officer has published of the import with this root. They may be anything.
     /// Pieces that are too large for the view to return count as none.
     pub async fn published(&self, root: Digest) -> Result<Vec<Vec<u8>>> {
@@ -110,7 +122,7 @@ impl Reader {
 
     /// Every address that a member has left, in order.
     pub async fn former(&self) -> Result<Vec<Former>> {
-        self.whole(self.treasury.register, "departures", &()).await
+        self.whole(self.treasury.register, "former", &()).await
     }
 
     /// The loaded chunks of the latest import.
@@ -126,6 +138,11 @@ impl Reader {
     /// The dividend, grant or withdrawal with this id, if it has been paid.
     pub async fn payment(&self, id: &str) -> Result<Option<Payment>> {
         view(&self.client, self.treasury.fund, "payment", &id).await
+    }
+
+    /// The title that the first approval of `order` gave it.
+    pub async fn title(&self, order: &Order) -> Result<Option<String>> {
+        view(&self.client, self.treasury.fund, "title", order).await
     }
 
     /// Every dividend, oldest first.
@@ -201,9 +218,14 @@ impl Reader {
         view(&self.client, self.treasury.ballots, "deadline", &ballot).await
     }
 
-    /// When the vote that stands for a member was cast.
-    pub async fn last_cast_ms(&self, ballot: &str, who: &Who) -> Result<Option<u64>> {
-        view(&self.client, self.treasury.ballots, "last_cast_ms", &(ballot, who)).await
+    /// Whether a member has no standing only because 0.1.0 recorded too little to find their row.
+    pub async fn standing_is_unknown(&self, ballot: &str, who: &Who) -> Result<bool> {
+        view(&self.client, self.treasury.ballots, "standing_is_unknown", &(ballot, who)).await
+    }
+
+    /// The member's vote that stands.
+    pub async fn last_vote(&self, ballot: &str, who: &Who) -> Result<Option<LastVote>> {
+        view(&self.client, self.treasury.ballots, "last_vote", &(ballot, who)).await
     }
 
     /// The pending proposals of all three contracts.

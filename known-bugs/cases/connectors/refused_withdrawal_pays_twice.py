@@ -20,7 +20,7 @@ from harness.loopback import serve
 link = Laggard(block_time="2s")
 net, payee = link.net, someone("payee")
 treasury = net.treasury(sheet([("ann", someone("ann"), 1)]))["treasury"]
-key, officer = net.user(100)
+key, officer = net.officer(100)
 net.json("treasury", "officers", treasury, officer, "--threshold", 1)
 time.sleep(3)
 

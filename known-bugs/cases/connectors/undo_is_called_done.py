@@ -44,7 +44,7 @@ net.json("treasury", "dividend", treasury, 100, "--id", "Q1")
 say("ann has", net.balance(ann) // 10**6, "coins, and the stranger", net.balance(wrong) // 10**6)
 shows = undo.returncode == 0 and net.balance(wrong)
 if not CONTROL:
-    mistake = interrupted("officers", treasury, wrong, "--threshold", 1)
+    mistake = interrupted("officers", treasury, net.officer()[1], "--threshold", 1)
     net.run("treasury", "officers", treasury, me, "--threshold", 1)
     net.ended(mistake)
     say("the officers are", net.json("treasury", "show", treasury)["officers"], "and this key is", me)

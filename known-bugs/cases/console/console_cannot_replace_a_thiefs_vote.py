@@ -9,17 +9,18 @@ import json
 import time
 
 from harness.addresses import crowd, sheet
-from harness.case import CONTROL, say, verdict
+from harness.case import CONTROL, say, third_release, verdict
 from harness.net import Net, ballot
 from harness.web import in_browser
 
-net = Net()
+net = Net(binary=third_release())
 (lost, lost_at), (new, new_at) = net.user(), net.user()
 made = net.treasury(sheet([*crowd(3), ("ann", lost_at, 90)]))
 treasury = made["treasury"]
 net.json(*ballot(treasury, "open", "agm", "Merge?"))
 vote = {"ballot": "agm", "choice": 0, "cast_ms": str(int(time.time() * 1000) if CONTROL else 2**64 - 1)}
 net.json("contract", "call", made["ballots"], "cast", json.dumps(vote), key=lost)
+net.upgrade()
 net.json("treasury", "move", treasury, "ann", new_at)
 steps = f"""await open("ballot/{treasury}/agm");
   await page.getByLabel("Open key file").setInputFiles({json.dumps(str(new))});

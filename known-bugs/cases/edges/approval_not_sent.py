@@ -14,7 +14,7 @@ from harness.case import CONTROL, say, spawn, verdict
 from harness.net import Net
 
 net = Net(1, block_time="2s")
-key, second = net.user()
+key, second = net.officer()
 first = net.json("key", "show", net.key)["address"]
 treasury = net.json("treasury", "create", sheet([("a", someone("a"), 1), ("b", someone("b"), 2)]))["treasury"]
 net.json("treasury", "officers", treasury, first, second, "--threshold", 2)

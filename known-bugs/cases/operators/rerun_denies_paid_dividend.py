@@ -11,19 +11,18 @@ import json
 import subprocess
 
 from harness.addresses import sheet, someone
-from harness.case import CONTROL, WORK, say, spawn, until, verdict
+from harness.case import CONTROL, say, spawn, until, verdict
 from harness.net import Net
 
 net = Net()
 treasury = net.treasury(sheet([(f"m{i}", someone(f"m{i}"), 1) for i in range(10_000)]))["treasury"]
-key = WORK / "treasurer.json"
-address = net.json("key", "new", key)["address"]
+key, address = net.officer(1)
 net.json("treasury", "officers", treasury, address, "--threshold", 1)
 words = ("treasury", "dividend", treasury, 100, "--id", "2027-Q1")
 fee = int(json.loads(net.attempt("--json", *words, "--dry-run", key=key).stdout)["max_fee"]) * (
     10 if CONTROL else 1.5
 )
-net.json("transfer", address, f"{fee / 1e6:.6f}")
+net.json("transfer", net.address(), f"{(net.balance(address) - fee) / 1e6:.6f}", key=key)
 first = spawn(*net.command(*words, key=key), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 assert until(lambda: net.get("/v1/computations")["computations"], 10)
 first.kill()

@@ -27,8 +27,13 @@ def amend(i: int) -> None:
         "contract",
         "call",
         made["register"],
-        "propose",
-        json.dumps({"action": {"Amend": [{"Remove": {"id": f"{i:0130}"}}] * 32}}),
+        "propose_on",
+        json.dumps(
+            {
+                "action": {"Amend": [{"Remove": {"id": f"{i:0130}"}}] * 32},
+                "basis": net.basis(made["register"])["result"],
+            }
+        ),
         key=b,
     )
 

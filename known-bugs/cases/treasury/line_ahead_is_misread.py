@@ -27,9 +27,8 @@ net.begin("running", "treasury", "dividend", two, 500, "--id", "d", key=bob)
 net.begin("waiting", "treasury", "revoke", two, proposal, key=ann)
 if not CONTROL:
     # `treasury approve` would see the revocation, and send nothing.
-    net.begin(
-        "waiting", "contract", "call", two, "approve", "--input", proposal, "--max-units", 2000, key=bob
-    )
+    by_hand = ("approve_on", "--input", proposal + net.basis(two)["output"], "--max-units", 2000)
+    net.begin("waiting", "contract", "call", two, *by_hand, key=bob)
 refuses = net.run("treasury", "grant", two, "0.005", "--id", "g", "--dry-run", key=cat).returncode != 0
 wrong = f"passes a grant that must fail: {passes}; refuses a sound one: {refuses}"
 verdict(passes or refuses, wrong, "both dry runs were right")

@@ -17,7 +17,7 @@ dividend = ("treasury", "dividend", treasury, 900, "--id", "Q1")
 proposal = net.json(*dividend, key=ann)["proposal"]
 payout = net.begin("running", "treasury", "approve", treasury, proposal, key=bob)
 for key in () if CONTROL else (ann, cat):
-    net.json("treasury", "move", treasury, "m1", someone("new"), key=key)
+    net.json("treasury", "move", treasury, "m1", someone("new"), "--despite-payout", key=key)
 
 passes = net.run("treasury", "grant", treasury, "0.01", "--id", "g", "--dry-run", key=cat).returncode == 0
 before = net.balance(ann_at)

@@ -9,16 +9,17 @@ import json
 import time
 
 from harness.addresses import crowd, sheet
-from harness.case import CONTROL, verdict
+from harness.case import CONTROL, third_release, verdict
 from harness.net import Net, ballot
 
-net = Net()
+net = Net(binary=third_release())
 (lost, lost_at), (new, new_at) = net.user(), net.user()
 made = net.treasury(sheet([*crowd(3), ("ann", lost_at, 90)]))
 treasury = made["treasury"]
 net.json(*ballot(treasury, "open", "agm", "Merge?"))
 vote = {"ballot": "agm", "choice": 0, "cast_ms": str(int(time.time() * 1000) if CONTROL else 2**64 - 1)}
 net.json("contract", "call", made["ballots"], "cast", json.dumps(vote), key=lost)
+net.upgrade()
 net.json("treasury", "move", treasury, "ann", new_at)
 for choice in ("no", "yes", "yes"):
     net.run(*ballot(treasury, "vote", "agm", choice), key=new)

@@ -6,7 +6,7 @@ import { counted, moment, percent, share } from "../format.ts";
 import { SLOW, useLoad } from "../node.ts";
 import { Bar, BlockLink, Card, Fact, Heading, Loaded, Notice, Text } from "../parts/basics.tsx";
 import { KeyForm } from "../parts/keyform.tsx";
-import { Stage, useTiming } from "../parts/stage.tsx";
+import { asShown, Stage, useTiming } from "../parts/stage.tsx";
 import { Vote } from "../parts/vote.tsx";
 import { TreasuryLink } from "./treasury.tsx";
 
@@ -96,12 +96,10 @@ function Opened({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
   );
 }
 
-/** Votes are taken from the confirmed opening on, and the deadline does not wait for finality. */
 async function find(treasury: Treasury, id: string) {
   const final = await treasury.ballot(id);
-  if (final) return { ...final, isFinal: true };
-  const early = await treasury.ballot(id, "confirmed");
-  return early && { ...early, tally: null, isFinal: false };
+  const confirmed = final?.closed ? final : await treasury.ballot(id, "confirmed");
+  return confirmed && asShown(confirmed, final);
 }
 
 export function BallotPage({ treasury, id }: { treasury: Treasury; id: string }) {
@@ -123,7 +121,7 @@ export function BallotPage({ treasury, id }: { treasury: Treasury; id: string })
       >
         {ballot.value && <Stage treasury={treasury} ballot={ballot.value} />}
       </Heading>
-      {ballot.value?.isFinal === false && (
+      {ballot.value?.isOpeningFinal === false && (
         <Notice tone="warn">The opening of this ballot is not final yet.</Notice>
       )}
       <Loaded from={ballot}>

@@ -52,7 +52,7 @@ function Paying({ dividend, row }: { dividend: Payment; row: Row | null }) {
           was paid at <AccountLink address={row.member.address} />.
         </p>
       )}
-      <Arithmetic dividend={dividend} row={row} />
+      <Arithmetic dividend={dividend} row={row} is_unknown={false} />
     </>
   );
 }
@@ -100,7 +100,8 @@ function Part({ who, ...props }: Props & { who: Who }) {
   const show = (found: Statement | null) => {
     const line = found?.lines.find((line) => line.dividend.order.id === dividend.order.id);
     const row = line?.row ?? null;
-    const none = found ? undefined : <NoMatch treasury={treasury} who={who} />;
+    const unknown = line?.is_unknown ? <Arithmetic {...line} /> : undefined;
+    const none = found ? unknown : <NoMatch treasury={treasury} who={who} />;
     if ("Id" in who && row?.member.id !== who.Id) {
       return <EarlierHolder key={who.Id} {...props} id={who.Id} present={row} none={none} />;
     }

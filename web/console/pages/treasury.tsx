@@ -18,7 +18,7 @@ import {
 import { NoMatch, type Statement, useMember, useStatement } from "../parts/member.tsx";
 import { Progress } from "../parts/progress.tsx";
 import { MemberSearch } from "../parts/search.tsx";
-import { Stage } from "../parts/stage.tsx";
+import { asShown, Stage } from "../parts/stage.tsx";
 import { Arithmetic } from "../parts/statement.tsx";
 import { Paged, PagedTable } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
@@ -71,19 +71,19 @@ export function MemberStatement({ treasury, who }: { treasury: Treasury; who: Wh
         </p>
       )}
       <Paged
-        items={lines.filter(({ row }) => row).reverse()}
+        items={lines.filter(({ row, is_unknown }) => row || is_unknown).reverse()}
         size={3}
         empty="No dividend has paid them."
       >
         {(page) =>
-          page.map(({ dividend, row }) => (
+          page.map(({ dividend, ...part }) => (
             <div key={dividend.order.id}>
               <h3>
                 <a href={routes.dividend(treasury.address, dividend.order.id)}>
                   <Text>{dividend.order.id}</Text>
                 </a>
               </h3>
-              <Arithmetic dividend={dividend} row={row} />
+              <Arithmetic dividend={dividend} {...part} />
             </div>
           ))
         }
@@ -111,6 +111,12 @@ function Running({ treasury: { fund, register, ballotBox } }: { treasury: Treasu
   );
 }
 
+async function listBallots(treasury: Treasury) {
+  const final = await treasury.ballots();
+  const confirmed = await treasury.ballots("confirmed");
+  return confirmed.map((ballot, index) => asShown(ballot, final[index]));
+}
+
 export function TreasuryPage({ treasury }: { treasury: Treasury }) {
   const { address } = treasury;
   const [who, choose] = useMember();
@@ -121,7 +127,7 @@ export function TreasuryPage({ treasury }: { treasury: Treasury }) {
         treasury.summary(),
         treasury.officers(),
         treasury.dividends(),
-        treasury.ballots(),
+        listBallots(treasury),
       ]),
     [address],
     SLOW,

@@ -25,7 +25,7 @@ export interface Statement {
 export function useStatement(treasury: Treasury, who: Who): Loading<Statement | null> {
   const load = async () => {
     const [member, lines] = await Promise.all([treasury.member(who), treasury.statement(who)]);
-    return member || lines.some(({ row }) => row) ? { member, lines } : null;
+    return member || lines.some((line) => line.row || line.is_unknown) ? { member, lines } : null;
   };
   return useLoad(load, [JSON.stringify(who)], SLOW);
 }

@@ -8,7 +8,7 @@ import { AccountLink, Badge, Bar, Text } from "./basics.tsx";
 
 /** A treasury starts a payment with `propose`, which tells a member less than the order does. */
 async function orderName({ id, method }: Computation): Promise<string> {
-  if (method !== "propose" && method !== "propose_on") return method;
+  if (!method.startsWith("propose")) return method;
   const { args } = await node.signedTransaction(id);
   const order = (args as { order?: Partial<Payment["order"]> } | null)?.order;
   const named =

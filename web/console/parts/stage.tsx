@@ -10,6 +10,24 @@ export interface Timing {
   deadline: string | null;
 }
 
+export interface ShownBallot extends Ballot {
+  isOpeningFinal: boolean;
+  isClosingFinal: boolean;
+}
+
+/**
+ * Votes run on the confirmed state, so that says whether a ballot exists and takes them. A result is
+ * shown only once it is final.
+ */
+export function asShown(confirmed: Ballot, final: Ballot | null | undefined): ShownBallot {
+  return {
+    ...confirmed,
+    tally: final?.tally ?? null,
+    isOpeningFinal: !!final,
+    isClosingFinal: !confirmed.closed || final?.closed === true,
+  };
+}
+
 const NO_DEADLINE = { deadline: null, leftMs: Number.POSITIVE_INFINITY, isSettled: true };
 
 /** Undefined until it is known. */
@@ -31,9 +49,11 @@ export function useTiming(treasury: Treasury, ballot: Ballot): Timing | undefine
   return value && { open: !closed && value.leftMs >= 0, deadline: value.deadline };
 }
 
-export function Stage({ treasury, ballot }: { treasury: Treasury; ballot: Ballot }) {
+export function Stage({ treasury, ballot }: { treasury: Treasury; ballot: ShownBallot }) {
   const timing = useTiming(treasury, ballot);
   if (ballot.tally) return <Badge tone="plain">tallied</Badge>;
   if (!timing) return null;
-  return timing.open ? <Badge tone="good">open</Badge> : <Badge tone="plain">closed</Badge>;
+  const doubt = ballot.isOpeningFinal && ballot.isClosingFinal ? "" : ", not final";
+  const [tone, word] = timing.open ? (["good", "open"] as const) : (["plain", "closed"] as const);
+  return <Badge tone={tone}>{word + doubt}</Badge>;
 }

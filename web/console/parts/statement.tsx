@@ -1,10 +1,18 @@
 // A member's part of a dividend, with its arithmetic worked again in this browser.
 
-import type { Payment, Row } from "../../client/index.ts";
+import type { StatementLine } from "../../client/index.ts";
 import { count } from "../format.ts";
 import { Badge, Coins } from "./basics.tsx";
 
-export function Arithmetic({ dividend, row }: { dividend: Payment; row: Row | null }) {
+export function Arithmetic({ dividend, row, is_unknown }: StatementLine) {
+  if (is_unknown) {
+    return (
+      <p class="soft">
+        It is unknown whether they had a part in this dividend, because 0.1.0 recorded too little.
+        If they had another id or address then, the treasurer can link it to them.
+      </p>
+    );
+  }
   if (!row) return <p class="soft">Not a member when this dividend began.</p>;
   const part =
     (BigInt(dividend.order.amount) * BigInt(row.member.shares)) / BigInt(dividend.total_shares);

@@ -3,10 +3,11 @@
 // Three things are kept apart, and each names its choice: what is selected, what was signed, and
 // what the ballot has counted.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import {
   type Address,
   type Ballot,
+  MAX_REPLACED,
   maxFee,
   messageOf,
   type Standing,
@@ -19,7 +20,8 @@ import { AccountLink, Coins, Loaded, Notice, Text, TransactionLink } from "./bas
 import { Deliberate } from "./deliberate.tsx";
 import { Place } from "./progress.tsx";
 
-const VOTED_MEANWHILE = "your vote was changed elsewhere meanwhile. To replace it, vote again";
+const UNKNOWN =
+  "It is unknown whether this key has a vote here, because 0.1.0 recorded too little. If you had another id or address when the ballot opened, ask your treasurer to link it to you.";
 const MAY_BE_WAITING =
   "No vote of yours has been counted yet. If you voted from another device, that vote may be among those that wait in line.";
 const CHANGE_MAY_BE_WAITING =
@@ -109,33 +111,33 @@ function Outcome({ ballot, attempt, open }: { ballot: Ballot; attempt: Attempt; 
 interface CastProps extends Props {
   subject: string;
   sending: boolean;
-  /** Whether the vote that stands may be one that this browser has only just signed. */
-  sentHere: boolean;
+  /** The nonces of the latest votes that this browser has signed, which no node may show yet. */
+  signed: string[];
   /** The choice that was last signed or counted. */
   cast: number | null;
   /** Told why nothing was signed. This form goes at the deadline, and the reason must stay. */
   onTrouble: (reason: string | null) => void;
 }
 
-function Cast({ treasury, ballot, voter, subject, sending, sentHere, cast, onTrouble }: CastProps) {
+function Cast({ treasury, ballot, voter, subject, sending, signed, cast, onTrouble }: CastProps) {
   const [signing, setSigning] = useState(false);
   const busy = sending || signing;
   const [choice, setChoice] = useState<number | null>(null);
   const { genesis, moving } = useChain();
-  const shown = useRef(true);
-  useEffect(
-    () => () => {
-      shown.current = false;
-    },
-    [],
-  );
+  // The vote is made ready before the press, which then needs no answer from the node. So it names
+  // no vote that was cast after the press.
   const quote = useLoad(
     async () => {
       if (choice === null) return null;
-      const { action, lastMs } = await treasury.prepareVote(voter, ballot.id, choice);
-      return { action, lastMs, balance: (await confirmed.account(voter)).balance };
+      const [seen, { balance }] = await Promise.all([
+        treasury.seenVotes(voter, ballot.id),
+        confirmed.account(voter),
+      ]);
+      const nonces = [...new Set([...signed, ...seen.map(({ nonce }) => nonce)])];
+      const replaces = nonces.slice(0, MAX_REPLACED);
+      return { ...(await treasury.prepareVote(voter, ballot.id, choice, replaces)), balance };
     },
-    [choice, Number(sentHere)],
+    [choice, ...signed],
     SLOW,
   );
   const fee = quote.value && maxFee(quote.value.action, genesis.params.unit_price);
@@ -145,11 +147,7 @@ function Cast({ treasury, ballot, voter, subject, sending, sentHere, cast, onTro
     onTrouble(null);
     setSigning(true);
     try {
-      const { action, lastMs } = await treasury.prepareVote(voter, ballot.id, choice);
-      if (!shown.current) throw new Error("the form was closed before the node answered");
-      if (lastMs !== quote.value.lastMs && !sentHere) throw new Error(VOTED_MEANWHILE);
-      const { max_units } = quote.value.action;
-      await signAndSend(voter, { ...action, max_units }, { subject, choice });
+      await signAndSend(voter, quote.value.action, { subject, choice });
       setChoice(null);
     } catch (error) {
       onTrouble(messageOf(error));
@@ -231,7 +229,8 @@ export function Vote(props: Props) {
     const final = (await treasury.ballot(ballot.id)) && (await treasury.standing(ballot.id, who));
     // Read last, so that it is no older than the final one.
     const standing = await treasury.standing(ballot.id, who, "confirmed");
-    return { ended, waiting, final, standing };
+    const isUnknown = !standing && (await treasury.standingIsUnknown(ballot.id, who, "confirmed"));
+    return { ended, waiting, final, standing, isUnknown };
   };
   const { reload, ...loaded } = useLoad(load, [voter], SLOW);
   useEffect(reload, [ended]);
@@ -268,14 +267,16 @@ export function Vote(props: Props) {
           {...props}
           subject={subject}
           sending={attempts.some((it) => it.sending)}
-          sentHere={!settled}
+          signed={attempts.flatMap(({ nonce }) => nonce ?? []).slice(-3)}
           onTrouble={setTrouble}
           cast={cast}
         />
       )}
     </>
   );
-  const stranger = (
+  const stranger = loaded.value?.isUnknown ? (
+    <Notice tone="warn">{UNKNOWN}</Notice>
+  ) : (
     <Notice tone="warn">
       The key <AccountLink address={voter} /> has no vote here. Only those who were members when the
       ballot was opened vote, and a key that has been replaced does not.

@@ -45,12 +45,14 @@ fn a_late_archive_tells_which_transaction_changed_each_balance_and_its_entries_a
     let network = &office.network;
     let (payee, sender) = (Address([9; 32]), network.devnet.key().address());
     let sent = block_on(async {
-        let calls = Reader::open(&network.client, treasury).await.unwrap().treasury();
+        let reader = Reader::open(&network.client, treasury).await.unwrap();
+        let (calls, basis) = (reader.treasury(), reader.basis(treasury).await.unwrap());
         let withdrawal = Call { value: Amount(3), ..calls.withdraw("w", payee, Amount(7)) };
         let failing = Call { method: "missing".into(), ..withdrawal.clone() };
         let sound = calls.withdraw("x", payee, Amount(7));
         let calls = [calls.dividend("q1", Amount(5_000_000), 600), withdrawal, failing, sound];
-        let sent = calls.map(|call| network.sign(Action::Call(call)));
+        let sent =
+            calls.map(|call| network.sign(Action::Call(marrowgate_treasury::on(call, basis))));
         network.client.send_all(&sent, Wait::FINAL, drop).await.unwrap();
         sent
     });

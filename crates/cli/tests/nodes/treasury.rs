@@ -35,7 +35,13 @@ impl Office {
             support::json(office.dir(), &format!("key new {name}"));
         }
         office.run("ann", &format!("transfer {} 100", office.address("bob")));
+        office.prove("bob");
         office
+    }
+
+    /// Signs a transaction with a key, so that a board may need it.
+    fn prove(&self, key: &str) {
+        self.run(key, &format!("transfer {} 0", self.address("ann")));
     }
 
     fn dir(&self) -> &Path {
@@ -450,9 +456,9 @@ fn two_officers_approve_an_import_that_is_interrupted_and_then_a_withdrawal() {
     assert_eq!(office.run("ann", &format!("{import} --yes"))["decision"], "pending");
     let register = Register { revision, members: members[..20].into(), former: Vec::new() };
     let plan = ImportPlan::between(&register, &members, Replaced::Refuse).unwrap();
-    let begin = reader.treasury().begin_import(&plan);
+    let begin = block_on(reader.bind(reader.treasury().begin_import(&plan))).unwrap();
     let (register, input) = (begin.contract, hex::encode(begin.input));
-    office.run("bob", &format!("contract call {register} propose --input {input}"));
+    office.run("bob", &format!("contract call {register} propose_on --input {input}"));
     let chunks = reader.treasury().chunks(&plan).step_by(3);
     let some: Vec<_> = chunks.map(|call| office.network.sign(Action::Call(call))).collect();
     block_on(office.network.client(0).send_all(&some, Wait::FINAL, drop)).unwrap();

@@ -101,34 +101,34 @@ fn assert_the_past_is_served(devnet: &Devnet, dir: &Path, blocks: &[Value], top:
 }
 
 /// Starts the four homes of a folder as if they were the originals. None of their blocks may be lost.
-fn upgrade(folder: &str, pending: Pending) {
+fn upgrade(folder: &str) {
     let (scratch, devnet) = start_copy(&format!("{DATA}/{folder}"));
-    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()), pending);
+    carry_on(&devnet, scratch.path(), &old_blocks(scratch.path()));
 }
 
 #[test]
 fn four_producers_with_different_tails_end_their_work_exactly_and_serve_their_past() {
-    upgrade("format-1-four-producers", Pending::Lapses);
+    upgrade("format-1-four-producers");
 }
 
 #[test]
 fn so_do_four_of_format_2() {
-    upgrade("format-2-four-producers", Pending::Stands);
+    upgrade("format-2-four-producers");
 }
 
 #[test]
 fn so_do_four_of_format_3() {
-    upgrade("format-3-four-producers", Pending::Stands);
+    upgrade("format-3-four-producers");
 }
 
 #[test]
 fn so_do_four_whose_payout_is_frozen_across_both_moves() {
-    upgrade("format-2-moved", Pending::Lapses);
+    upgrade("format-2-moved");
 }
 
 #[test]
 fn so_do_four_whose_payout_has_run_under_every_release() {
-    upgrade("format-3-moved", Pending::Lapses);
+    upgrade("format-3-moved");
 }
 
 #[test]
@@ -145,12 +145,12 @@ fn so_do_four_that_have_lost_every_disk_and_restore_one_backup_of_format_3() {
 
     let backup: Value = read_json(&dir.join("backup.json"));
     let saved = backup["final_height"].as_u64().unwrap() as usize;
-    carry_on(&devnet, dir, &old_blocks(dir)[..saved], Pending::Stands);
+    carry_on(&devnet, dir, &old_blocks(dir)[..saved]);
 }
 
 #[test]
 fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
-    for (format, pending) in [(1, Pending::Lapses), (2, Pending::Stands)] {
+    for format in [1, 2] {
         let (scratch, devnet) = open_copy(&format!("{DATA}/format-{format}-four-producers"));
         let dir = scratch.path();
         for (at, node) in devnet.nodes().iter().enumerate() {
@@ -164,20 +164,13 @@ fn so_do_four_that_restore_the_copies_which_formats_1_and_2_called_backups() {
         devnet.wait_ready(PATIENCE).unwrap();
         // A restore takes only final blocks from a backup, so the locked one may be made anew.
         let final_blocks: Vec<Value> = read_json(&dir.join("blocks.json"));
-        carry_on(&devnet, dir, &final_blocks, pending);
+        carry_on(&devnet, dir, &final_blocks);
     }
-}
-
-/// What becomes of the proposed dividend. The first release cannot show that it was never cancelled.
-#[derive(PartialEq)]
-enum Pending {
-    Stands,
-    Lapses,
 }
 
 /// Finishes what the old release began, and demands exact balances and the same `old_blocks`. The
 /// audit at the end replays every block from the genesis, and compares each state root.
-fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value], pending: Pending) {
+fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value]) {
     let api = devnet.node(3).api();
     let story: Story = read_json(&dir.join("story.json"));
     let (treasury, client) = (story.treasury, client(api));
@@ -190,11 +183,9 @@ fn carry_on(devnet: &Devnet, dir: &Path, old_blocks: &[Value], pending: Pending)
         assert_eq!(outcome.status, TxStatus::Succeeded, "{outcome:?}");
     }
     let listed = run("bob", &format!("treasury proposals {treasury}")).to_string();
-    assert_eq!(listed.contains(&story.pending), pending == Pending::Stands);
-    if pending == Pending::Lapses {
-        let again = run("key", &format!("treasury dividend {treasury} 55.5 --id q3"));
-        assert_eq!(again["decision"], "pending");
-    }
+    assert!(!listed.contains(&story.pending), "the move lapses every pending approval");
+    let again = run("key", &format!("treasury dividend {treasury} 55.5 --id q3"));
+    assert_eq!(again["decision"], "pending");
     run("bob", &format!("treasury approve {treasury} {}", story.pending));
 
     // Members 1 and 2 voted yes before.

@@ -34,6 +34,8 @@ pub struct Account {
     pub balance: Amount,
     /// One past the highest used nonce below 2^32.
     pub next_nonce: Nonce,
+    /// Whether it has used any nonce.
+    pub has_signed: bool,
     /// Whether it is a contract.
     pub is_contract: bool,
     /// The computation that holds its lock.
@@ -199,6 +201,7 @@ impl State {
         Ok(Account {
             balance: world.accounts.balance(address)?,
             next_nonce: world.accounts.next_nonce(address)?,
+            has_signed: world.accounts.has_signed(address)?,
             is_contract: world.contracts.get(address.0)?.is_some(),
             locked_by: world.lock(address)?,
             waiting: world.lines.length(address)?,

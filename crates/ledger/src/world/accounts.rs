@@ -184,6 +184,10 @@ impl Accounts {
         Ok(())
     }
 
+    pub(crate) fn has_signed(&mut self, sender: Address) -> Result<bool> {
+        Ok(self.row(sender)?.highest.is_some())
+    }
+
     /// One past the highest used nonce in the words that senders count through. The tables must
     /// be committed.
     pub(crate) fn next_nonce(&mut self, sender: Address) -> Result<Nonce> {

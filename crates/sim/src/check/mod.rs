@@ -161,6 +161,14 @@ impl Audit {
         self.chain.finalized()
     }
 
+    /// What the treasury's officer reads as the fund's basis in the last final block.
+    pub(crate) fn final_basis(&self) -> marrowgate_treasury::Basis {
+        let state = &self.chain.get(self.finalized().hash).expect("it is known").state;
+        let read = state.view(Setup::officer(), Setup::treasury().fund, "basis", &[], Units(1_000));
+        let output = read.expect("the state is sound").expect("the treasury is founded");
+        borsh::from_slice(&output).expect("it is a basis")
+    }
+
     /// The greatest height that is confirmed anywhere.
     pub fn confirmed_height(&self) -> Height {
         self.chain.confirmed_height

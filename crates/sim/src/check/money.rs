@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_ledger::costs::FREE_LOSER_BYTES;
 use marrowgate_ledger::{CallReceipt, Cause, Kind, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
-use marrowgate_treasury::{Member, Order, PaymentKind};
+use marrowgate_treasury::{Member, Order, PaymentKind, without_basis};
 use marrowgate_types::{Action, Address, Amount, Body, Call, Genesis, Nonce, Rules, TxId, Units};
 
 use super::{Checked, demand, violation};
@@ -36,8 +36,11 @@ pub(super) struct Money {
     calls: BTreeMap<(Address, Nonce), TxId>,
     digests: BTreeMap<Address, Option<u64>>,
     pub(super) dividends: BTreeSet<String>,
-    /// The dividends that were waiting when another was cancelled or stopped. They must lapse.
+    /// The dividends that were signed before another was cancelled or stopped, and had not begun.
+    /// They must lapse.
     lapsing: BTreeSet<TxId>,
+    /// How many were cancelled or stopped.
+    cancels: u32,
     running: BTreeSet<TxId>,
 }
 
@@ -57,6 +60,7 @@ impl Money {
             digests: (0..setup.workers).map(|at| (Setup::worker(at), None)).collect(),
             dividends: BTreeSet::new(),
             lapsing: BTreeSet::new(),
+            cancels: 0,
             running: BTreeSet::new(),
         }
     }
@@ -91,11 +95,14 @@ impl Money {
                     })?,
                     receipt,
                 );
+                let basis = self.open.get(&id).and_then(|call| without_basis(call.clone()).1);
+                self.lapsing.extend(basis.filter(|it| it.cancels != self.cancels).map(|_| id));
             }
             self.running.extend((receipt.status == Status::Running).then_some(id));
             if receipt.sender == Setup::officer()
                 && matches!(receipt.kind, Kind::Cancel { ended: Some(_), .. })
             {
+                self.cancels += 1;
                 self.lapse_waiting_dividends();
             }
             if let Some(details) = receipt.call().filter(|_| receipt.ended())
@@ -220,6 +227,7 @@ impl Money {
             && details.started.is_some()
             && cause.is_some_and(Cause::is_interruption)
         {
+            self.cancels += u32::from(cause.is_some_and(|it| it.code() == "stopped"));
             self.lapse_waiting_dividends();
         }
         self.running.remove(&id);
@@ -302,6 +310,6 @@ impl Money {
 }
 
 fn dividend(call: &Call) -> Option<Order> {
-    let order = borsh::from_slice::<Order>(&call.input).ok();
+    let order = borsh::from_slice::<Order>(&without_basis(call.clone()).0.input).ok();
     order.filter(|it| it.kind == PaymentKind::Dividend && call.contract == Setup::treasury().fund)
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_client::api::{Outcome, TxStatus};
-use marrowgate_treasury::{Change, Treasury};
+use marrowgate_client::api::{CallRequest, Level, Outcome, TxStatus};
+use marrowgate_treasury::{Basis, Change, Treasury, on};
 use marrowgate_types::{Action, Address, Amount, Call, Height, ProducerId, Units};
 use serde::Serialize;
 
@@ -73,6 +73,13 @@ pub(super) async fn pay(
     heaps: &[Address],
 ) -> anyhow::Result<Option<PayoutFigures>> {
     let pays = Arc::new(amounts(&run.population));
+    let request = CallRequest::new("basis", Vec::new());
+    let (_, basis) = run
+        .ask(run.next_node(), async |client| {
+            client.at(Level::Confirmed).view(treasury.fund, &request).await
+        })
+        .await;
+    let basis: Basis = borsh::from_slice(&basis.output)?;
     run.wait_until(plan.at).await;
     if plan.beside_full_heaps {
         background::until_full(run, heaps).await;
@@ -85,6 +92,7 @@ pub(super) async fn pay(
     let members = run.population.len();
     let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
     let call = treasury.dividend("bench", dividend(&run.population), members.into());
+    let call = on(call, basis);
     let (sent, max_units) = (run.now(), call.max_units);
     let call = Action::Call(Call { tip: queue.leading_tip.max(LEAST_TIP), ..call });
     let mut payout = Operation::paying(run, call, Some(pays.clone()));
@@ -94,7 +102,7 @@ pub(super) async fn pay(
 
     let ((end, frozen_bytes_at_end), (ended, withdrawn)) = tokio::try_join!(
         async { Ok((follow(run, payout.clone(), max_units).await?, frozen().await)) },
-        meddle(run, treasury, payout.clone())
+        meddle(run, treasury, basis, payout.clone())
     )?;
     let (landed, outcome, seen) = end;
     let paid = outcome.status == TxStatus::Succeeded;
@@ -150,6 +158,7 @@ async fn follow(
 async fn meddle(
     run: &Arc<Run>,
     treasury: Treasury,
+    basis: Basis,
     mut payout: Operation,
 ) -> anyhow::Result<(Height, Amount)> {
     // A payout that still waits for a place holds no lock, and has not read the register.
@@ -158,9 +167,9 @@ async fn meddle(
     let (id, shares) = (run.population.member(last).id, amended_shares(&run.population, last));
     let change = Change::SetShares { id, shares };
     let withdraw = treasury.withdraw("rent", run.operator.address(), WITHDRAWAL);
-    let mut withdrawal = Operation::send(run, Action::Call(withdraw));
+    let mut withdrawal = Operation::send(run, Action::Call(on(withdraw, basis)));
     let mut deposit = Operation::send(run, Action::Transfer { to: treasury.fund, amount: DEPOSIT });
-    let mut amendment = Operation::send(run, Action::Call(treasury.amend(&[change])));
+    let mut amendment = Operation::send(run, Action::Call(on(treasury.amend(&[change]), basis)));
 
     let (held, status) = withdrawal.until(|progress| progress.first).await?;
     if status == TxStatus::Waiting {

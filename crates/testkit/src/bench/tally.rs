@@ -2,7 +2,8 @@
 
 use anyhow::Context;
 use marrowgate_client::Wait;
-use marrowgate_treasury::{Question, Tally, Treasury};
+use marrowgate_client::api::Level;
+use marrowgate_treasury::{Question, Reader, Tally, Treasury};
 use marrowgate_types::{Action, Call, Units};
 use serde::Serialize;
 
@@ -41,12 +42,13 @@ pub(super) async fn vote_and_tally(
     let signed = |call| Ok(run.operator.sign(Action::Call(call))?);
     let choices = CHOICES.map(String::from).into();
     let question = Question { text: "Adopt the accounts?".into(), choices, closes_ms: None };
-    setup
-        .send("opening the ballot", 1, |_| signed(treasury.open_ballot(BALLOT, &question)))
-        .await?;
+    let reader = Reader::new(&setup.client.at(Level::Confirmed), treasury);
+    let opening = reader.bind(treasury.open_ballot(BALLOT, &question)).await?;
+    setup.send("opening the ballot", 1, |_| signed(opening.clone())).await?;
     let vote = |account| Action::Call(treasury.vote(BALLOT, choice(account)));
     setup.send("voting", votes, |account| Ok(run.population.sign(account, vote(account)))).await?;
-    setup.send("closing the ballot", 1, |_| signed(treasury.close_ballot(BALLOT))).await?;
+    let closing = reader.bind(treasury.close_ballot(BALLOT)).await?;
+    setup.send("closing the ballot", 1, |_| signed(closing.clone())).await?;
 
     let call = Call { tip: LEAST_TIP, ..treasury.tally(BALLOT, votes.into()) };
     let total = call.max_units.0;

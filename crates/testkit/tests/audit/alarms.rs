@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use marrowgate_ledger::sandbox::{self, FAUCET, SUPPLY, Sandbox};
 use marrowgate_ledger::{Cause, Kind, Outcome, State, Status};
 use marrowgate_testkit::audit::{Check, Promises};
-use marrowgate_treasury::{ImportPlan, Member, Officers, Treasury};
+use marrowgate_treasury::{Basis, ImportPlan, Member, Officers, Treasury, on};
 use marrowgate_types::{Action, Address, Amount, Call, Nonce, Params, Transaction, Units, encode};
 
 /// `run` loops for 30,000 units, and returns whether its input is a contract, and its origin.
@@ -226,7 +226,8 @@ fn a_move_may_mend_a_treasury_and_do_nothing_else_to_it() {
     let mut fork = sandbox.clone();
     assert_eq!(Audited::of(sandbox.clone()).block(vec![failing.clone()], |_, _| ()), []);
 
-    fork.send(FAUCET, Action::Call(treasury.set_officers(&Officers::sole(Sandbox::user(0)))));
+    let change = treasury.set_officers(&Officers::sole(Sandbox::user(0)));
+    fork.send(FAUCET, Action::Call(on(change, Basis::FIRST)));
     fork.block();
     let found = Audited::of(sandbox).block(vec![failing], |_, after| *after = fork.state().clone());
     assert_eq!(found, [Check::P2]);

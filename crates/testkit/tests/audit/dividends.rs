@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use marrowgate_ledger::sandbox::{FAUCET, SUPPLY, Sandbox};
 use marrowgate_testkit::audit::{Check, Promises};
-use marrowgate_treasury::{ImportPlan, Member, Officers, Treasury, load};
+use marrowgate_treasury::{Basis, ImportPlan, Member, Officers, Treasury, load, on};
 use marrowgate_types::{Action, Address, Amount, Call, Transaction, Units};
 
 const COUNT: u64 = 3_000;
@@ -31,7 +31,10 @@ impl Audited {
         let plan = ImportPlan::first(&Vec::from_iter((0..COUNT).map(member))).unwrap();
         let plan = plan.fitted(Units(2_000));
         let calls = treasury.init(&Officers::sole(FAUCET)).into_iter();
-        for call in calls.chain([treasury.begin_import(&plan)]).chain(treasury.chunks(&plan)) {
+        for call in calls
+            .chain([on(treasury.begin_import(&plan), Basis::FIRST)])
+            .chain(treasury.chunks(&plan))
+        {
             assert_eq!(sandbox.call(FAUCET, call).failure(), None);
         }
         for account in (0..4).map(Sandbox::user).chain([treasury.fund]) {
@@ -63,9 +66,11 @@ impl Audited {
         let (treasury, user) = (audited.treasury, Sandbox::user);
         let endless =
             Call { max_units: Units(1_000_000), ..load::write_keys(audited.other, 100_000, 1) };
+        let basis = audited.sandbox.view(treasury.fund, "basis", &[]).unwrap();
+        let bound = |call| on(call, borsh::from_slice(&basis).unwrap());
         let calls = [
-            (FAUCET, Call { tip: Amount(1), ..treasury.dividend("q1", AMOUNT, COUNT) }),
-            (FAUCET, treasury.withdraw("w", user(9), Amount(77))),
+            (FAUCET, Call { tip: Amount(1), ..bound(treasury.dividend("q1", AMOUNT, COUNT)) }),
+            (FAUCET, bound(treasury.withdraw("w", user(9), Amount(77)))),
             (user(0), endless),
             (user(1), Call { value: Amount(5), ..treasury.withdraw("junk", user(1), Amount(1)) }),
         ];

@@ -1,6 +1,6 @@
 //! Stories of the register alone, told under each release in turn, with ids that are corrected and
-//! used again. Afterwards nobody has another's row, unless the first release recorded their
-//! story as one in which it is theirs, and only someone in doubt lacks their own.
+//! used again. Afterwards each answer is right or unknown, and right once the officers have linked
+//! what was unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,13 +27,10 @@ struct Story {
     keys: u8,
     /// The members at each dividend, and at the ballot that has its number.
     rolls: Vec<BTreeMap<Person, Member>>,
+    /// The register's revision at each.
+    revisions: Vec<u64>,
     /// Each id and address that someone has had together.
     seats: BTreeSet<(Person, String, Address)>,
-    /// Each id that the first release moved, and from where.
-    moves: BTreeSet<(String, Address)>,
-    /// How many rolls were kept before the last import that an earlier release began.
-    rolls_before_an_import: usize,
-    is_upgraded: bool,
     log: Vec<String>,
 }
 
@@ -44,19 +41,8 @@ impl Story {
         register.is_first_release = true;
         register.import(&sheet);
         let (chain, rng) = (released(&sheet), ChaCha8Rng::seed_from_u64(0));
-        let (rolls, seats, moves, rolls_before_an_import, is_upgraded, log) = Default::default();
-        let mut story = Self {
-            chain,
-            register,
-            rng,
-            keys: 3,
-            rolls,
-            seats,
-            moves,
-            rolls_before_an_import,
-            is_upgraded,
-            log,
-        };
+        let (rolls, revisions, seats, log) = Default::default();
+        let mut story = Self { chain, register, rng, keys: 3, rolls, revisions, seats, log };
         story.keep_a_roll();
         story.note_seats();
         story
@@ -67,7 +53,13 @@ impl Story {
         self.chain.done::<Payment>(ANN, treasury.dividend(&id, Amount(1_000), IDS.into()));
         self.chain.done::<Ballot>(ANN, treasury.open_ballot(&id, &yes_or_no(None)));
         self.rolls.push(self.register.members.clone());
+        self.revisions.push(self.chain.summary().revision);
         self.log.push(format!("roll {id}"));
+    }
+
+    /// How many rolls hold the register as the first release wrote it, which ended at `revision`.
+    fn undated_rolls(&self, revision: u64) -> usize {
+        self.revisions.iter().filter(|&&kept| kept <= revision).count()
     }
 
     fn new_key(&mut self) -> Address {
@@ -97,7 +89,6 @@ impl Story {
         let row = self.register.members.values().choose(&mut self.rng).unwrap().clone();
         let (id, address) = (row.id, self.new_key());
         self.log.push(format!("move {id} to {}", self.keys));
-        self.moves.extend(self.register.is_first_release.then(|| (id.clone(), row.address)));
         assert!(self.register.relocate(&id, address, false));
         self.chain.amend(&[Change::Move { id, address }]);
     }
@@ -126,14 +117,7 @@ impl Story {
         let id = self.register.members.values().choose(&mut self.rng).unwrap().id.clone();
         self.log.push(format!("half an import takes out {id}"));
         self.register.pass_through(&id);
-        self.half_load([vec![Change::Remove { id }], Vec::new()]);
-    }
-
-    fn half_load(&mut self, halves: [Vec<Change>; 2]) -> Call {
-        if !self.is_upgraded {
-            self.rolls_before_an_import = self.rolls.len();
-        }
-        half_load(&mut self.chain, halves)
+        half_load(&mut self.chain, [vec![Change::Remove { id }], Vec::new()]);
     }
 
     fn undo_an_abandoned_import(&mut self) {
@@ -154,7 +138,7 @@ impl Story {
             Change::Leave { id } if is_first => Change::Remove { id },
             change => change,
         });
-        let rest = self.half_load([Vec::new(), changes.collect()]);
+        let rest = half_load(&mut self.chain, [Vec::new(), changes.collect()]);
         self.chain.run::<()>(ANN, Call { max_units: Units(2_000), ..rest });
         let rows = sheet.iter().map(|row| format!("{}@{}", row.id, row.address.0[0]));
         self.log.push(format!("import {}", Vec::from_iter(rows).join(" ")));
@@ -165,67 +149,61 @@ impl Story {
         self.log.push(format!("{rules:?}"));
         self.chain.sandbox.go_on_under(rules);
         self.chain.sandbox.block();
-        (self.register.is_first_release, self.is_upgraded) = (false, rules == Rules::CURRENT);
+        self.register.is_first_release = false;
     }
 
-    /// The row of `member` in each roll, which the ballot must show as the dividend does, and whether
-    /// they can vote. Only one whose id the first release moved from that row, with an import after the
-    /// roll, may be refused.
-    fn rows(&self, member: &Member) -> Vec<(Option<Member>, bool)> {
+    /// The row of `member` in each roll, unless it is unknown. The ballot must show it as the dividend
+    /// does, and take their vote if they have one.
+    fn rows(&self, member: &Member) -> Vec<Option<Option<Member>>> {
         let (Chain { treasury, sandbox }, who) = (&self.chain, &Who::Id(member.id.clone()));
         let lines: Vec<StatementLine> = self.chain.view(treasury.fund, "statement", (who, 0u32));
-        let row = |(number, line): (usize, StatementLine)| {
+        let row = |StatementLine { dividend, row, is_unknown }| {
+            let (id, row) = (&dividend.order.id, row.map(|it| it.member));
             let standing: Option<Standing> =
-                self.chain.view(treasury.ballots, "standing", (&line.dividend.order.id, who));
-            let (row, seat) = (line.row.map(|it| it.member), standing.map(|it| it.member));
-            let is_doubted = number < self.rolls_before_an_import
-                && row.as_ref().is_some_and(|it| self.moves.contains(&(it.id.clone(), it.address)));
-            assert_eq!(seat, row, "{:#?}", self.log);
-            let vote = treasury.vote(&line.dividend.order.id, 0);
-            let votes = row.is_some()
-                && sandbox.state().simulate(member.address, &vote).unwrap().result.is_ok();
-            assert!(votes || row.is_none() || is_doubted, "{row:?}: {:#?}", self.log);
-            (row, votes)
+                self.chain.view(treasury.ballots, "standing", (id, who));
+            let says_unknown = self.chain.view(treasury.ballots, "standing_is_unknown", (id, who));
+            let shown = (standing.map(|it| it.member), says_unknown);
+            assert_eq!(shown, (row.clone(), is_unknown), "{:#?}", self.log);
+            let vote =
+                sandbox.state().simulate(member.address, &treasury.vote(id, 0)).unwrap().result;
+            let is_refused_as_unknown =
+                vote.as_ref().is_err_and(|it| it.to_string().contains("unknown"));
+            assert!(vote.is_ok() || row.is_none(), "{row:?}: {:#?}", self.log);
+            assert_eq!(is_refused_as_unknown, is_unknown, "{member:?} in {id}: {:#?}", self.log);
+            (!is_unknown).then_some(row)
         };
-        lines.into_iter().enumerate().map(row).collect()
+        lines.into_iter().map(row).collect()
     }
 
-    /// Whether `person` was given a key of the member whose row this is in `roll`, or, unless it
-    /// `votes`, their id after the first release had moved it from the row. That kept no record of
-    /// whoever came between.
-    fn is_recorded_as_theirs(
-        &self,
-        person: Person,
-        row: &Member,
-        roll: usize,
-        votes: bool,
-    ) -> bool {
-        let (owner, _) = self.rolls[roll].iter().find(|(_, it)| *it == row).unwrap();
-        let seats_of = |person| self.seats.iter().filter(move |seat| seat.0 == person);
-        let was_moved = self.moves.contains(&(row.id.clone(), row.address));
-        seats_of(person).any(|(_, id, key)| {
-            seats_of(*owner).any(|seat| seat.2 == *key) || (*id == row.id && was_moved && !votes)
-        })
-    }
-
-    fn check(&mut self) -> Result<(), String> {
+    /// Demands the right row, or in the first `undated` rolls an unknown one. Returns a link for each
+    /// of those that exists.
+    fn check(&mut self, undated: usize) -> Result<Vec<Change>, String> {
         self.undo_an_abandoned_import();
+        let mut links = Vec::new();
         for (person, member @ Member { id, .. }) in &self.register.members {
-            for (number, (found, votes)) in self.rows(member).into_iter().enumerate() {
+            for (number, found) in self.rows(member).into_iter().enumerate() {
                 let right = self.rolls[number].get(person);
-                let is_excused = self.register.doubted.contains(person)
-                    && found
-                        .as_ref()
-                        .is_none_or(|row| self.is_recorded_as_theirs(*person, row, number, votes));
-                if found.as_ref() != right && !is_excused {
-                    let row = |it: &Member| format!("{}@{}", it.id, it.address.0[0]);
-                    let (found, right) = (found.as_ref().map(row), right.map(row));
-                    let story = self.log.join("; ");
-                    return Err(format!("{story}: {id} has {found:?} in {number}, not {right:?}"));
+                // The first release knew a member by nothing more than their id and address.
+                let has_had =
+                    |row: &Member| self.seats.contains(&(*person, row.id.clone(), row.address));
+                match found {
+                    None if number < undated => links.extend(right.map(|row| Change::Link {
+                        id: Some(id.clone()),
+                        old_id: row.id.clone(),
+                        old_address: row.address,
+                    })),
+                    Some(found) if found.as_ref() == right => {}
+                    Some(Some(row)) if number < undated && has_had(&row) => {}
+                    _ => {
+                        let story = self.log.join("; ");
+                        return Err(format!(
+                            "{story}: {id} has {found:?} in {number}, not {right:?}"
+                        ));
+                    }
                 }
             }
         }
-        Ok(())
+        Ok(links)
     }
 }
 
@@ -235,17 +213,27 @@ fn nobody_has_anothers_row_whichever_release_changed_the_register() {
     let tell = |seed| {
         let mut story = Story { rng: ChaCha8Rng::seed_from_u64(seed), ..beginning.clone() };
         story.steps(8);
-        if seed % 3 > 0 {
-            let handed_on = story.register.members.clone();
-            story.go_on_under(Rules::SECOND);
+        let revision = story.chain.summary().revision;
+        let between = [(Rules::SECOND, seed % 3 > 0), (Rules::THIRD, seed % 2 > 0)];
+        for (rules, _) in between.into_iter().filter(|(_, runs)| *runs) {
+            story.go_on_under(rules);
             story.steps(4);
-            story.register.doubt_those_overwritten(&handed_on);
         }
         story.go_on_under(Rules::CURRENT);
-        story.check().and_then(|()| {
-            story.steps(3);
-            story.check()
-        })
+        story.check(story.undated_rolls(revision))?;
+        story.steps(3);
+        let undated = story.undated_rolls(revision);
+        // A link can take a row from its twin, whose own is then unknown in turn.
+        for _ in 0..2 {
+            for link in story.check(undated)? {
+                story.log.push(format!("{link:?}"));
+                story.chain.amend(&[link]);
+            }
+        }
+        match story.check(undated)?.first() {
+            Some(link) => Err(format!("{}: {link:?} did nothing", story.log.join("; "))),
+            None => Ok(()),
+        }
     };
     let seeds = crate::seeds(0..3_000).into_par_iter();
     let faults = seeds.filter_map(|seed| Some(format!("seed {seed}: {}", tell(seed).err()?)));

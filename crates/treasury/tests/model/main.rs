@@ -15,11 +15,12 @@ mod world;
 
 use std::collections::BTreeSet;
 
+use marrowgate_types::Rules;
 use rayon::prelude::*;
 
 use crate::story::Story;
 use crate::terms::Rule;
-use crate::world::{Checked, Contracts, World};
+use crate::world::{Checked, Contracts, Fault, World};
 
 const STEPS: usize = 80;
 /// Reading every statement takes longer than a step does.
@@ -47,27 +48,44 @@ fn begin(world: &World, seed: u64) -> Story {
     story
 }
 
+/// What the stories came across, in all.
+#[derive(Default)]
+struct Told {
+    reached: BTreeSet<(Rule, bool)>,
+    followed: usize,
+    unknown: usize,
+}
+
 /// Tells every story, and fails with the ending of each that goes wrong, and the whole of the shortest.
-fn tell_all(seeds: Vec<u64>, begin: impl Fn(u64) -> Story + Sync) -> BTreeSet<(Rule, bool)> {
-    let told = seeds.into_par_iter().map(|seed| {
-        let mut story = begin(seed);
-        (tell(&mut story).err().map(|fault| (seed, fault.story)), story.world.reached)
-    });
-    let (faults, reached): (Vec<_>, Vec<_>) = told.unzip();
-    let faults: Vec<_> = faults.into_iter().flatten().collect();
+fn tell_all(seeds: Vec<u64>, begin: impl Fn(u64) -> Result<Story, Fault> + Sync) -> Told {
+    let tell = |seed| {
+        let mut story = begin(seed)?;
+        tell(&mut story).map(|()| (story.world.reached, story.world.followed, story.world.unknown))
+    };
+    let ends: Vec<_> = seeds.into_par_iter().map(|seed| (seed, tell(seed))).collect();
+    let (mut told, mut faults) = (Told::default(), Vec::new());
+    for (seed, end) in ends {
+        match end {
+            Ok((reached, followed, unknown)) => {
+                told.reached.extend(reached);
+                (told.followed, told.unknown) = (told.followed + followed, told.unknown + unknown);
+            }
+            Err(fault) => faults.push((seed, fault.story)),
+        }
+    }
     for (seed, story) in &faults {
         println!("seed {seed} breaks {}", story.lines().last().unwrap());
     }
     if let Some((seed, story)) = faults.iter().min_by_key(|(_, story)| story.len()) {
         panic!("{story}\nin seed {seed}");
     }
-    reached.into_iter().flatten().collect()
+    told
 }
 
 #[test]
 fn the_contracts_do_what_the_docs_say() {
     let world = World::new(Contracts::Current);
-    let reached = tell_all(seeds(0..200), |seed| begin(&world, seed));
+    let reached = tell_all(seeds(0..200), |seed| Ok(begin(&world, seed))).reached;
     let after_waiting = [
         Rule::LapsesWithOfficers,
         Rule::LapsesWithRegister,
@@ -77,7 +95,7 @@ fn the_contracts_do_what_the_docs_say() {
         Rule::VoteHeldBeforeMove,
         Rule::TallyIsExact,
     ];
-    for rule in [Rule::RevokedStaysSo, Rule::LatestVoteStands] {
+    for rule in [Rule::RevokedStaysSo, Rule::LatestVoteStands, Rule::NeedsCurrentBasis] {
         assert!(reached.contains(&(rule, false)), "no call was decided by {rule:?}");
     }
     for rule in after_waiting {
@@ -88,7 +106,8 @@ fn the_contracts_do_what_the_docs_say() {
 #[test]
 fn one_officers_calls_may_arrive_in_any_order() {
     let world = World::new(Contracts::Current);
-    let reached = tell_all(seeds(0..60), |seed| begin(&world, seed).with_second_thoughts());
+    let reached =
+        tell_all(seeds(0..60), |seed| Ok(begin(&world, seed).with_second_thoughts())).reached;
     for rule in [Rule::RevokedStaysSo, Rule::RevocationComesFirst] {
         for has_waited in [false, true] {
             assert!(reached.contains(&(rule, has_waited)), "none was decided by {rule:?}");
@@ -96,33 +115,45 @@ fn one_officers_calls_may_arrive_in_any_order() {
     }
 }
 
-/// Before the upgrade, a step is left out if the old contracts give one of its calls a wrong end.
-fn upgraded(world: &World, seed: u64) -> Story {
+/// Takes up to 40 steps under the releases with these rules, and upgrades to the present one.
+fn upgraded(world: &World, seed: u64, later: &[Rules]) -> Result<Story, Fault> {
     let mut story = begin(world, seed);
-    for _ in 0..seed % 40 {
-        let mut next = story.clone();
-        if next.step().is_ok() && !next.world.runs_a_wrong_call() {
-            story = next;
-        }
+    for &rules in later.iter().chain([&Rules::CURRENT]) {
+        (0..seed % 40 / (later.len() as u64 + 1)).try_for_each(|_| story.step())?;
+        story.world.go_on_under(rules);
     }
-    story.world.upgrade();
-    story
+    Ok(story)
+}
+
+/// Returns how many calls the earlier releases ended wrongly, and how many were refused as unknown.
+fn tell_upgrades(first: Rules, later: &[Rules], count: u64) -> (usize, usize) {
+    let world = World::new(Contracts::Old(first));
+    let told = tell_all(seeds(0..count), |seed| upgraded(&world, seed, later));
+    for rule in [Rule::NeedsCurrentBasis, Rule::LapsesWithUpgrade] {
+        assert!(told.reached.contains(&(rule, false)), "no call was decided by {rule:?}");
+    }
+    (told.followed, told.unknown)
 }
 
 #[test]
-fn a_treasury_of_the_first_release_does_so_from_its_upgrade_on() {
-    let world = World::new(Contracts::ToUpgrade);
-    // Those past 80 once went wrong.
-    let seeds = seeds((0..80).chain([310, 393, 407, 429, 448, 449, 498, 809, 814, 1_113, 1_144]));
-    let reached = tell_all(seeds, |seed| upgraded(&world, seed));
-    assert!(reached.contains(&(Rule::MayBeRevoked, false)), "no approval came with no basis");
+fn a_treasury_of_the_first_release_is_right_or_refuses_or_says_unknown_from_its_upgrade_on() {
+    let (followed, unknown) = tell_upgrades(Rules::FIRST, &[], 120);
+    assert!(followed > 0 && unknown > 0, "{followed} wrong ends, and {unknown} unknown");
 }
 
 #[test]
 fn so_does_one_of_the_second() {
-    let world = World::new(Contracts::Second);
-    let reached = tell_all(seeds(0..80), |seed| upgraded(&world, seed));
-    assert!(reached.contains(&(Rule::MayBeRevoked, false)), "no old approval came late");
+    tell_upgrades(Rules::SECOND, &[], 80);
+}
+
+#[test]
+fn so_does_one_of_the_third() {
+    tell_upgrades(Rules::THIRD, &[], 80);
+}
+
+#[test]
+fn so_does_one_that_has_run_under_each() {
+    tell_upgrades(Rules::FIRST, &[Rules::SECOND, Rules::THIRD], 80);
 }
 
 #[test]

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use marrowgate_treasury::{Member, Officers, Order, Part, PaymentKind};
-use marrowgate_types::{Address, Amount};
+use marrowgate_treasury::{LastVote, Member, Officers, Order, Part, PaymentKind};
+use marrowgate_types::{Address, Amount, Rules};
 
 use crate::register::{Person, Register};
-use crate::terms::{Act, Request, Rule, Seen, Verdict};
+use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Approvals {
@@ -27,8 +27,6 @@ pub(crate) struct Fund {
     pub(crate) paid: BTreeMap<String, Order>,
     /// Each dividend's id and rows, oldest first.
     pub(crate) dividends: Vec<(String, Rows)>,
-    /// When each of them began, and what held then.
-    beginnings: Vec<(u64, Seen)>,
     pub(crate) credits: BTreeMap<Address, Amount>,
 }
 
@@ -40,19 +38,20 @@ pub(crate) struct Ballots {
 
 #[derive(Debug, Clone)]
 pub(crate) struct Ballot {
-    pub(crate) roll: BTreeMap<Person, u64>,
+    pub(crate) roll: BTreeMap<Person, Member>,
     pub(crate) votes: BTreeMap<Person, Vote>,
     closes_ms: Option<u64>,
     is_closed: bool,
     is_tallied: bool,
-    /// How many imports had begun when it opened, and how many moves were made.
-    imports: usize,
-    moves: usize,
+    /// Whether an earlier release may have counted a vote for the wrong member, which nothing undoes.
+    pub(crate) is_miscounted: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Vote {
-    key: Address,
+    /// The first release recorded none.
+    key: Option<Address>,
+    nonce: u64,
     cast_ms: u64,
     pub(crate) choice: u8,
 }
@@ -70,21 +69,8 @@ pub(crate) struct Model {
     pub(crate) is_half_loaded: bool,
     term: u64,
     revision: u64,
-    imports: usize,
-    /// Who was moved, in order.
-    moved: Vec<Person>,
-    /// For each ballot, those whom the first release moved after it opened, if it also began an import.
-    /// They may lack their vote.
-    pub(crate) doubted_voters: BTreeMap<String, BTreeSet<Person>>,
-    /// The time of the first release's last block.
-    upgraded_ms: u64,
-    upgraded_term: u64,
-    /// Whether it may have had a board, and was followed directly by the present release.
-    pub(crate) may_hide_revocations: bool,
-    /// The time of the second release's last block.
-    second_until_ms: u64,
-    /// The keys that it had retired, at times that it did not record.
-    undated: BTreeSet<Address>,
+    /// The time of the last block before rules 4, which is the end of time until they begin.
+    pub(crate) upgraded_ms: u64,
     approvals: Approvals,
     pub(crate) fund: Fund,
     pub(crate) ballots: Ballots,
@@ -94,6 +80,7 @@ pub(crate) struct Model {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Moment {
     pub(crate) sender: Address,
+    pub(crate) nonce: u64,
     pub(crate) held_ms: u64,
     pub(crate) now_ms: u64,
 }
@@ -114,14 +101,7 @@ impl Model {
             is_half_loaded: false,
             term: 0,
             revision: 0,
-            imports: 0,
-            moved: Vec::new(),
-            doubted_voters: BTreeMap::new(),
-            upgraded_ms: 0,
-            upgraded_term: 0,
-            may_hide_revocations: false,
-            second_until_ms: u64::MAX,
-            undated: BTreeSet::new(),
+            upgraded_ms: u64::MAX,
             approvals: Approvals::default(),
             fund: Fund::default(),
             ballots: Ballots::default(),
@@ -131,7 +111,7 @@ impl Model {
     pub(crate) fn seen(&mut self, part: Part) -> Seen {
         let (term, revision, approvals) = (self.term, self.revision, self.approvals(part));
         let (cancels, revocations) = (approvals.cancels, approvals.revoked.len());
-        Seen { term, revision, cancels, revocations, is_of_second_release: false, is_bare: false }
+        Seen { term, revision, cancels, revocations, is_old: self.upgraded_ms == u64::MAX }
     }
 
     /// What the call comes to, by which rule, and the model after it.
@@ -141,6 +121,34 @@ impl Model {
             Ok((verdict, rule)) => (verdict, rule, next),
             Err(rule) => (Verdict::Nothing, rule, self.clone()),
         }
+    }
+
+    /// The model after a call that came to `verdict`, whatever it should have come to.
+    pub(crate) fn follow(&self, request: &Request, at: Moment, verdict: &Verdict) -> Self {
+        let mut next = self.clone();
+        match (request, verdict) {
+            (Request::Approve { act, .. }, Verdict::Pending(_)) => {
+                next.approvers(act, true).0.insert(at.sender);
+            }
+            (Request::Approve { act, .. }, Verdict::Done) => {
+                next.approvers(act, true).0.clear();
+                if let Act::Move { id, to, .. } = act {
+                    next.register.force_move(id, *to);
+                    next.revision += 1;
+                } else {
+                    next.take(act).expect("no release takes an action that is impossible");
+                }
+            }
+            (Request::Vote { ballot, .. }, Verdict::Done) => {
+                next.ballots.opened.get_mut(ballot).unwrap().is_miscounted = true;
+            }
+            (Request::Tally { id, .. }, Verdict::Tallied(_)) => {
+                let ballot = next.ballots.opened.get_mut(id).unwrap();
+                (ballot.is_closed, ballot.is_tallied) = (true, true);
+            }
+            _ => {}
+        }
+        next
     }
 
     pub(crate) fn land(&mut self, part: Part, mut next: Self) {
@@ -155,33 +163,22 @@ impl Model {
         }
     }
 
-    /// Lapses what the first release may have cancelled or overtaken, and forgets what it did not record.
-    pub(crate) fn upgrade(&mut self, last_ms: u64) {
-        (self.upgraded_ms, self.upgraded_term) = (last_ms, self.term);
-        self.may_hide_revocations = self.term > 0 || self.officers.threshold > 1;
-        for (id, ballot) in self.ballots.opened.iter().filter(|(_, it)| it.imports < self.imports) {
-            self.doubted_voters
-                .insert(id.clone(), self.moved[ballot.moves..].iter().copied().collect());
+    /// Forgets what a release with these rules, which has just ended, did not record or promise.
+    pub(crate) fn end_release(&mut self, rules: Rules) {
+        for part in [Part::Fund, Part::Register, Part::Ballots] {
+            let Approvals { all, cancels, .. } = self.approvals(part);
+            // The first release promised that a cancel ends a payout, and nothing more.
+            for (act, seen, _) in all.iter_mut().filter(|_| rules == Rules::FIRST) {
+                seen.cancels = if act.uses_members() { seen.cancels } else { *cancels };
+            }
+        }
+        for vote in self.ballots.opened.values_mut().flat_map(|it| it.votes.values_mut()) {
+            vote.nonce = LastVote::OLD.nonce;
+            if rules == Rules::FIRST {
+                (vote.key, vote.cast_ms) = (None, 0);
+            }
         }
         self.register.is_first_release = false;
-        self.undated = self.register.retired.keys().copied().collect();
-        self.fund.approvals.all.retain(|(act, ..)| !act.uses_members());
-        for part in [Part::Fund, Part::Register, Part::Ballots] {
-            let Approvals { all, revoked, cancels } = self.approvals(part);
-            all.iter_mut()
-                .for_each(|(_, seen, _)| (seen.revision, seen.cancels) = (u64::MAX, *cancels));
-            revoked.clear();
-        }
-        let votes = self.ballots.opened.values_mut().flat_map(|ballot| ballot.votes.values_mut());
-        votes.for_each(|vote| vote.cast_ms = 0);
-    }
-
-    /// Forgets the revocations, of which the second release left no trace.
-    pub(crate) fn upgrade_second(&mut self, last_ms: u64) {
-        self.second_until_ms = last_ms;
-        for part in [Part::Fund, Part::Register, Part::Ballots] {
-            self.approvals(part).revoked.clear();
-        }
     }
 
     pub(crate) fn count_cancel(&mut self, part: Part) {
@@ -234,12 +231,9 @@ impl Model {
                     false => (Verdict::Revoked(false), Rule::RevocationComesFirst),
                 })
             }
-            Request::Vote { ballot, choice, cast_ms, owner } => self.vote(
-                ballot,
-                Vote { key: at.sender, cast_ms: *cast_ms, choice: *choice },
-                *owner,
-                at,
-            ),
+            Request::Vote { ballot, choice, replaces, owner } => {
+                self.vote(ballot, *choice, replaces, *owner, at)
+            }
             Request::Tally { id, cancels } => {
                 is_officer?;
                 let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
@@ -249,7 +243,7 @@ impl Model {
                 (ballot.is_closed, ballot.is_tallied) = (true, true);
                 let mut shares = vec![0; 2];
                 for (person, &Vote { choice, .. }) in &ballot.votes {
-                    shares[usize::from(choice)] += u128::from(ballot.roll[person]);
+                    shares[usize::from(choice)] += u128::from(ballot.roll[person].shares);
                 }
                 Ok((Verdict::Tallied(shares), Rule::TallyIsExact))
             }
@@ -270,36 +264,36 @@ impl Model {
         )
     }
 
-    /// Those whose approvals of `act` still hold, and the rule by which any others have lapsed.
-    fn approvers(&mut self, act: &Act) -> (&mut BTreeSet<Address>, Option<Rule>) {
-        let now = self.seen(act.part());
+    /// Those whose approvals of `act` still hold, and the rule by which any others have lapsed. Those
+    /// from before the move to rules 4 hold only for another that `is_old`.
+    fn approvers(&mut self, act: &Act, is_old: bool) -> (&mut BTreeSet<Address>, Option<Rule>) {
+        let now = Seen { is_old, ..self.seen(act.part()) };
         let all = &mut self.approvals(act.part()).all;
         let known = all.iter().position(|(known, ..)| known == act).unwrap_or_else(|| {
             all.push((act.clone(), now, BTreeSet::new()));
             all.len() - 1
         });
         let (_, then, approvers) = &mut all[known];
-        let lapse = Self::still_holds(act, std::mem::replace(then, now), now).err();
+        let then = std::mem::replace(then, now);
+        let holds = require(is_old || !then.is_old, Rule::LapsesWithUpgrade);
+        let lapse = holds.and(Self::still_holds(act, then, now)).err();
         let lapse = lapse.filter(|_| !std::mem::take(approvers).is_empty());
         (approvers, lapse)
     }
 
     fn approve(&mut self, act: &Act, seen: Seen, joins: bool, at: Moment) -> Judged {
         self.may_propose(act, at)?;
+        require(!seen.is_old || at.held_ms <= self.upgraded_ms, Rule::NeedsCurrentBasis)?;
         Self::still_holds(act, seen, self.seen(act.part()))?;
         let threshold = usize::from(self.officers.threshold);
-        self.is_beyond_doubt(act, at)?;
-        let is_late = seen.is_of_second_release && at.held_ms > self.second_until_ms
-            || seen.is_bare && self.may_hide_revocations && at.held_ms > self.upgraded_ms;
-        require(!is_late || threshold == 1, Rule::MayBeRevoked)?;
         let is_this = |(known, then, officer): &(Act, Seen, Address)| {
             (known, *officer) == (act, at.sender) && Self::is_one_proposal(act, *then, seen)
         };
         let since = &self.approvals(act.part()).revoked[seen.revocations..];
         require(!since.iter().any(is_this), Rule::RevokedStaysSo)?;
-        let (approvers, lapse) = self.approvers(act);
+        let (approvers, lapse) = self.approvers(act, seen.is_old);
         let rule = |otherwise| match lapse {
-            Some(Rule::LapsesWithCancel) => Rule::LapsesWithCancel,
+            Some(rule @ (Rule::LapsesWithCancel | Rule::LapsesWithUpgrade)) => rule,
             Some(_) => Rule::OldApprovalsLapsed,
             None => otherwise,
         };
@@ -309,32 +303,15 @@ impl Model {
             return Ok((Verdict::Pending(approvers.len()), rule(Rule::EnoughApprovals)));
         }
         approvers.clear();
-        self.take(act, at)?;
+        self.take(act)?;
         Ok((Verdict::Done, Rule::EnoughApprovals))
-    }
-
-    /// An approval that waited under the first release needs a dividend to show what held before it.
-    fn is_beyond_doubt(&self, act: &Act, at: Moment) -> Result<(), Rule> {
-        if at.held_ms > self.upgraded_ms {
-            return Ok(());
-        }
-        let ahead = self.fund.beginnings.iter().rfind(|(ms, _)| *ms <= at.held_ms);
-        let ahead = ahead.map(|(_, seen)| seen).filter(|_| act.part() == Part::Fund);
-        let is_dated = self.term == 0 || self.term != self.upgraded_term;
-        require(
-            is_dated || ahead.is_some_and(|it| it.term == self.term),
-            Rule::LapsesWithOfficers,
-        )?;
-        let waits_apart = act.uses_members() && act.part() != Part::Register;
-        let has_same_members = ahead.is_some_and(|it| it.revision == self.revision);
-        require(!waits_apart || has_same_members, Rule::LapsesWithRegister)
     }
 
     /// What stops even a first approval.
     fn may_propose(&self, act: &Act, at: Moment) -> Result<(), Rule> {
         let is_new = |id: &str, used: Vec<&String>| {
             require(used.iter().all(|used| *used != id), Rule::IdUsedOnce)?;
-            let is_like = |used: &&String| used.eq_ignore_ascii_case(id);
+            let is_like = |used: &&String| used.trim().eq_ignore_ascii_case(id);
             require(id.trim() == id && !used.iter().any(is_like), Rule::LookAlikeId)
         };
         match act {
@@ -363,21 +340,18 @@ impl Model {
         }
     }
 
-    fn take(&mut self, act: &Act, at: Moment) -> Result<(), Rule> {
+    fn take(&mut self, act: &Act) -> Result<(), Rule> {
         match act {
-            Act::Pay(order) => self.pay(order, at),
+            Act::Pay(order) => self.pay(order),
             Act::Open { id, closes_ms } => {
                 require(!self.is_half_loaded, Rule::HalfLoaded)?;
-                let roll =
-                    self.register.members.iter().map(|(&who, row)| (who, row.shares)).collect();
                 let ballot = Ballot {
-                    roll,
+                    roll: self.register.members.clone(),
                     votes: BTreeMap::new(),
                     closes_ms: *closes_ms,
                     is_closed: false,
                     is_tallied: false,
-                    imports: self.imports,
-                    moves: self.moved.len(),
+                    is_miscounted: false,
                 };
                 self.ballots.opened.insert(id.clone(), ballot);
             }
@@ -391,12 +365,10 @@ impl Model {
                     Rule::LapsesWithRegister,
                 )?;
                 require(self.register.relocate(id, *to, back_from.is_some()), Rule::AddressIsFree)?;
-                self.moved.extend(self.register.with_id(id));
                 self.revision += 1;
             }
             Act::Import { .. } => {
                 (self.is_half_loaded, self.revision) = (true, self.revision + 1);
-                self.imports += 1;
             }
             Act::SetOfficers(officers) => {
                 (self.officers, self.term) = (officers.clone(), self.term + 1)
@@ -405,8 +377,8 @@ impl Model {
         Ok(())
     }
 
-    fn pay(&mut self, order: &Order, at: Moment) {
-        let (seen, members) = (self.seen(Part::Fund), &self.register.members);
+    fn pay(&mut self, order: &Order) {
+        let members = &self.register.members;
         let total: u128 = members.values().map(|row| u128::from(row.shares)).sum();
         let part = |row: &Member| Amount(order.amount.0 * u128::from(row.shares) / total);
         let credits: Vec<_> = match order.kind {
@@ -415,7 +387,6 @@ impl Model {
             PaymentKind::Dividend => {
                 let rows = members.iter().map(|(&who, row)| (who, (row.clone(), part(row))));
                 self.fund.dividends.push((order.id.clone(), rows.collect()));
-                self.fund.beginnings.push((at.now_ms, seen));
                 members.values().map(|row| (row.address, part(row))).collect()
             }
         };
@@ -425,28 +396,35 @@ impl Model {
         self.fund.paid.insert(order.id.clone(), order.clone());
     }
 
-    fn vote(&mut self, id: &str, vote: Vote, owner: Option<Person>, at: Moment) -> Judged {
-        let ballot = self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?;
+    fn vote(
+        &mut self,
+        id: &str,
+        choice: u8,
+        replaces: &Replaces,
+        owner: Option<Person>,
+        at: Moment,
+    ) -> Judged {
+        let (key, ballot) = (at.sender, self.ballots.opened.get_mut(id).ok_or(Rule::BallotsTime)?);
         require(ballot.is_open_at(at.held_ms), Rule::BallotsTime)?;
-        let is_retired = self.register.retired.contains_key(&vote.key);
+        let is_retired = self.register.retired.contains_key(&key);
         let refusal = if is_retired { Rule::RetiredCannotVote } else { Rule::OnlyRollVotes };
-        let is_still_theirs = !self.register.has_changed_hands(vote.key, owner);
-        let present = self.register.voters(vote.key).filter(|_| is_still_theirs);
+        let is_still_theirs = !self.register.has_changed_hands(key, owner);
+        let present = self.register.voters(key).filter(|_| is_still_theirs);
         let mut voters = owner.into_iter().chain(present);
-        let mut voter = voters.find(|it| ballot.roll.contains_key(it));
-        if at.held_ms <= self.upgraded_ms && self.undated.contains(&vote.key) {
-            let is_its_like = |last: &Vote| last.key == vote.key && last.cast_ms > 0;
-            let holder =
-                self.register.holder_of(vote.key).filter(|it| ballot.roll.contains_key(it));
-            voter = holder.filter(|it| ballot.votes.get(it).is_none_or(is_its_like));
-        }
-        let voter = voter.ok_or(refusal)?;
-        let is_later = |last: &Vote| {
-            let is_repeat = (last.cast_ms, last.choice) == (vote.cast_ms, vote.choice);
-            last.key != vote.key || last.cast_ms < vote.cast_ms || is_repeat
+        let voter = voters.find(|it| ballot.roll.contains_key(it)).ok_or(refusal)?;
+        let last = ballot.votes.get(&voter).filter(|it| it.key.is_none_or(|it| it == key));
+        let is_late = at.held_ms > self.upgraded_ms;
+        let (replaces, cast_ms) = match replaces {
+            Replaces::Named(nonces) => (last.is_none_or(|it| nonces.contains(&it.nonce)), 0),
+            Replaces::Before(None) => (last.is_none() || !is_late, at.held_ms),
+            &Replaces::Before(Some(ms)) => {
+                let is_later =
+                    |it: &Vote| it.cast_ms < ms || (it.cast_ms, it.choice) == (ms, choice);
+                (!is_late && last.is_none_or(is_later), ms)
+            }
         };
-        require(ballot.votes.get(&voter).is_none_or(is_later), Rule::LatestVoteStands)?;
-        ballot.votes.insert(voter, vote);
+        require(replaces, Rule::LatestVoteStands)?;
+        ballot.votes.insert(voter, Vote { key: Some(key), nonce: at.nonce, cast_ms, choice });
         Ok((Verdict::Done, if is_retired { Rule::VoteHeldBeforeMove } else { Rule::VoteCounts }))
     }
 }

@@ -47,16 +47,11 @@ impl Register {
 
     /// Whether someone in doubt has this key, or was the last to give it up.
     pub(crate) fn is_doubted(&self, key: Address) -> bool {
-        self.is_of_any(key, &self.doubted)
-    }
-
-    /// Whether one of `people` has this key, or was the last to give it up.
-    pub(crate) fn is_of_any(&self, key: Address, people: &BTreeSet<Person>) -> bool {
         self.holders
             .get(&key)
             .into_iter()
             .chain(self.givers.get(&key))
-            .any(|it| people.contains(it))
+            .any(|it| self.doubted.contains(it))
     }
 
     /// Doubts each of `rows` whose member gave up its address, and another then did so too.
@@ -101,12 +96,21 @@ impl Register {
         let is_barred =
             self.retired.contains_key(&to) && !(goes_back && self.holders[&to] == person);
         if from != to && !is_taken && !is_barred {
+            self.force_move(id, to);
+        }
+        self.members[&person].address == to
+    }
+
+    /// A move that was made, whether or not it should have been.
+    pub(crate) fn force_move(&mut self, id: &str, to: Address) {
+        let person = self.with_id(id).unwrap();
+        let from = self.members[&person].address;
+        if from != to {
             self.retired.remove(&to);
             self.retired.insert(from, Retired::ByMove);
             self.givers.insert(from, person);
             self.seat(person, Member { address: to, ..self.members[&person].clone() });
         }
-        self.members[&person].address == to
     }
 
     pub(crate) fn refuses(&self, sheet: &[Member], replaced: Replaced) -> bool {

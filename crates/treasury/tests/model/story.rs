@@ -2,19 +2,17 @@
 //!
 //! Each story leaves out some kinds of step, so that the rest meet each other often.
 
-use std::collections::BTreeSet;
-
 use marrowgate_treasury::{
     Basis, Cause, Change, ImportPlan, Member, Officers, Order, Part, PaymentKind, Replaced,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Hash, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Rules, encode};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chain::yes_or_no;
 use crate::model::Moment;
-use crate::terms::{Act, Request, Rule, Seen, Verdict};
+use crate::terms::{Act, Replaces, Request, Rule, Seen, Verdict};
 use crate::world::{BYSTANDERS, Checked, Contracts, KEYS, SLOT_MS, STAFF, World, key};
 
 /// More than any call here takes.
@@ -73,8 +71,9 @@ impl Story {
         step(self)
     }
 
-    fn is_current(&self) -> bool {
-        matches!(self.world.contracts, Contracts::Current | Contracts::Second)
+    /// Whether the release that runs is a later one than the first.
+    fn is_later(&self) -> bool {
+        !matches!(self.world.contracts, Contracts::Released | Contracts::Old(Rules::FIRST))
     }
 
     fn chance(&mut self, of: f64) -> bool {
@@ -134,12 +133,12 @@ impl Story {
         let call = proposal.map_or(propose.clone(), |id| treasury.approve(part, id, ROOM));
         let seen = self.world.model.seen(part);
         // A story cannot go on until an abandoned import is replaced.
-        let needs_basis = self.world.model.is_half_loaded && self.world.model.may_hide_revocations;
-        let is_bound = self.is_current() && (self.chance(0.7) || needs_basis);
+        let odds = if self.world.contracts == Contracts::Current { 0.95 } else { 0.7 };
+        let is_bound = self.is_later() && (self.chance(odds) || self.world.model.is_half_loaded);
         let (call, seen) = if is_bound {
             self.world.bound(call, part)
         } else {
-            (call, Seen { revocations: 0, is_bare: true, ..seen })
+            (call, Seen { revocations: 0, is_old: true, ..seen })
         };
         let request = Request::Approve { act: act.clone(), seen, joins: proposal.is_some() };
         if is_bound && proposal.is_none() && !matches!(act, Act::Import { .. }) && self.chance(0.3)
@@ -150,14 +149,20 @@ impl Story {
                 return Ok(());
             }
         }
+        let revision = self.world.chain.summary().revision;
+        let import = self.imports.iter().rfind(|(known, ..)| known == act).cloned();
         let now_ms = self.world.next_ms();
-        let at = Moment { sender: officer, held_ms: now_ms, now_ms };
+        let at = Moment { sender: officer, nonce: 0, held_ms: now_ms, now_ms };
         let is_last = self.world.model.judge(&request, at).0 == Verdict::Done;
         self.world.send(officer, call, request);
-        match self.imports.iter().rfind(|(known, ..)| known == act && is_last).cloned() {
-            Some((_, plan, sheet)) => self.load(officer, &plan, &sheet),
-            None => self.world.block(),
+        let Some((_, plan, sheet)) = import else { return self.world.block() };
+        if matches!(self.world.contracts, Contracts::Old(_)) {
+            // Only the block shows what an earlier release makes of it.
+            self.world.block()?;
+            let has_begun = self.world.chain.summary().revision > revision;
+            return if has_begun { self.load(officer, &plan, &sheet) } else { Ok(()) };
         }
+        if is_last { self.load(officer, &plan, &sheet) } else { self.world.block() }
     }
 
     fn deliver(&mut self) -> Checked {
@@ -186,14 +191,14 @@ impl Story {
     /// An officer approves and revokes, with a copy of the approval still in the post.
     fn revoke_before_a_copy(&mut self) -> Checked {
         let last = self.acts.last().filter(|(act, _)| !matches!(act, Act::Import { .. }));
-        let Some((act, call)) = last.filter(|_| self.is_current()).cloned() else { return Ok(()) };
+        let Some((act, call)) = last.filter(|_| self.is_later()).cloned() else { return Ok(()) };
         let (officer, (copy, seen)) = (self.officer(), self.world.bound(call.clone(), act.part()));
         let request = Request::Approve { act: act.clone(), seen, joins: false };
         self.in_the_post.push((officer, copy, request));
         self.approve(officer, &act, &call)?;
         self.revoke_as(officer)?;
-        // The second release would count the copy, which is therefore left for after the upgrade.
-        if self.world.contracts == Contracts::Second {
+        // An earlier release often leaves the copy for a later one.
+        if self.world.contracts != Contracts::Current && self.chance(0.7) {
             return Ok(());
         }
         self.deliver()
@@ -265,7 +270,7 @@ impl Story {
         let Some(Member { id, address: from, .. }) = others.choose(&mut self.rng) else {
             return Ok(());
         };
-        // Going back to an address in doubt is how the officers settle the doubt, either way.
+        // To move an id back to an address that it had is the officers' word that it is the same member.
         let register = &self.world.model.register;
         let goes_back =
             register.retired.contains_key(&to) && !register.is_doubted(to) && self.chance(0.8);
@@ -288,8 +293,7 @@ impl Story {
         let sheet: Vec<_> = bystanders.chain(rows.clone()).collect();
         let mut read = self.world.chain.register();
         // A view already runs the present module, and the first release's knew no leaving.
-        for left in
-            read.former.iter_mut().filter(|it| it.cause == Cause::Left && !self.is_current())
+        for left in read.former.iter_mut().filter(|it| it.cause == Cause::Left && !self.is_later())
         {
             left.cause = Cause::Removed;
         }
@@ -306,7 +310,7 @@ impl Story {
         };
         // The first release cannot load a corrected id as it is planned today.
         let leaves = |change: &Change| matches!(change, Change::Leave { .. });
-        if !self.is_current() && plan.removals().any(|chunk| chunk.changes.iter().any(leaves)) {
+        if !self.is_later() && plan.removals().any(|chunk| chunk.changes.iter().any(leaves)) {
             return Ok(());
         }
         let (act, call) = self.note_import(plan, sheet);
@@ -347,7 +351,7 @@ impl Story {
         // The docs leave open whom a key stands for while its row is on its way.
         let no_vote_waits = !self.world.open.values().any(|open| is_vote(&open.request));
         let only_removes = plan.difference().restored == 0 && plan.removals().len() > 0;
-        if no_vote_waits && only_removes && self.is_current() && self.chance(0.2) {
+        if no_vote_waits && only_removes && self.is_later() && self.chance(0.2) {
             return self.abandon(officer, plan);
         } else if no_vote_waits && self.chance(0.3) {
             let last = chunks.split_off(chunks.len() - 1);
@@ -397,24 +401,22 @@ impl Story {
         let retired = self.world.model.register.retired.keys().copied().choose(&mut self.rng);
         let any = self.key();
         let sender = [member, member, retired, None].choose(&mut self.rng).unwrap().unwrap_or(any);
-        let register = &self.world.model.register;
-        if register.is_doubted(sender) && BTreeSet::from_iter(register.voters(sender)).len() > 1 {
-            return Ok(());
-        }
-        let (ballot, choice, cast_ms) =
-            (self.ballot(), self.rng.random_range(0..2), self.world.next_ms());
-        let (treasury, is_dated) =
-            (self.world.chain.treasury, self.is_current() && self.chance(0.7));
-        // A coarse clock gives equal times.
-        let cast_ms = if is_dated && self.chance(0.4) { cast_ms >> 16 << 16 } else { cast_ms };
-        let call = if is_dated {
-            treasury.cast(&ballot, choice, cast_ms)
+        let (ballot, choice) = (self.ballot(), self.rng.random_range(0..2));
+        let (treasury, is_bare) = (self.world.chain.treasury, !self.is_later() || self.chance(0.2));
+        let (call, replaces) = if is_bare {
+            (treasury.vote(&ballot, choice), Replaces::Before(None))
+        } else if self.world.contracts == Contracts::Current {
+            let seen = self.world.votes_seen(&ballot, sender);
+            (treasury.cast_vote(&ballot, choice, &seen), Replaces::Named(seen))
         } else {
-            treasury.vote(&ballot, choice)
+            // A coarse clock gives equal times.
+            let shift = if self.chance(0.4) { 16 } else { 0 };
+            let cast_ms = self.world.next_ms() >> shift << shift;
+            (self.world.chain.dated_vote(&ballot, choice, cast_ms), Replaces::Before(Some(cast_ms)))
         };
         let owner = self.world.model.register.owner_of(sender);
-        let request = Request::Vote { ballot, choice, cast_ms, owner };
-        if is_dated && self.chance(0.2) {
+        let request = Request::Vote { ballot, choice, replaces, owner };
+        if !is_bare && self.chance(0.2) {
             self.in_the_post.push((sender, call, request));
         } else {
             self.world.send(sender, call, request);
@@ -461,10 +463,10 @@ impl Story {
         let contract = self.world.chain.treasury.address_of(part);
         let stop = Action::Stop { contract, computation: id };
         let (senders, action, ends) = match self.rng.random_range(0..4) {
-            0 if running.is_some() && self.is_current() => {
+            0 if running.is_some() && self.is_later() => {
                 (addresses[..threshold.into()].to_vec(), stop, true)
             }
-            1 if running.is_some() && self.is_current() => {
+            1 if running.is_some() && self.is_later() => {
                 (STAFF.into_iter().filter(|it| !addresses.contains(it)).collect(), stop, false)
             }
             _ => (vec![receipt.sender], Action::Cancel { nonce: receipt.nonce }, true),

@@ -54,10 +54,8 @@ pub(crate) struct Seen {
     pub(crate) revision: u64,
     pub(crate) cancels: u64,
     pub(crate) revocations: usize,
-    /// Whether the approval names a basis that the second release gave.
-    pub(crate) is_of_second_release: bool,
-    /// Whether it names none.
-    pub(crate) is_bare: bool,
+    /// Whether the approval names no basis, or one from before the move to rules 4.
+    pub(crate) is_old: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -75,7 +73,7 @@ pub(crate) enum Request {
     Vote {
         ballot: String,
         choice: u8,
-        cast_ms: u64,
+        replaces: Replaces,
         owner: Option<Person>,
     },
     /// `cancels` is the count when a block first held it.
@@ -83,6 +81,15 @@ pub(crate) enum Request {
         id: String,
         cancels: u64,
     },
+}
+
+/// Which votes of its key a vote may replace.
+#[derive(Debug, Clone)]
+pub(crate) enum Replaces {
+    /// Those with these nonces.
+    Named(Vec<u64>),
+    /// As under earlier releases: those before this time, or before a block first held it.
+    Before(Option<u64>),
 }
 
 impl Request {
@@ -116,7 +123,8 @@ pub(crate) enum Rule {
     OldApprovalsLapsed,
     RevokedStaysSo,
     RevocationComesFirst,
-    MayBeRevoked,
+    NeedsCurrentBasis,
+    LapsesWithUpgrade,
     NeedsProposal,
     HalfLoaded,
     IdUsedOnce,

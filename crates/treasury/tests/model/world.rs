@@ -1,6 +1,8 @@
 //! The contracts on the real ledger, and the model beside them.
 //!
-//! The model learns from the ledger only when each call began and ended, and what it cost.
+//! The model learns from the ledger only when each call began and ended, and what it cost. While an
+//! earlier release runs, it also follows whatever that does wrongly. From the move to rules 4 on, each
+//! answer must be right, or be refused or called unknown for want of what that release recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -8,13 +10,15 @@ use std::convert::Infallible;
 use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_treasury::{
-    Decision, ImportPlan, Member, Officers, Part, ProposalId, Standing, StatementLine, Tally,
-    Treasury, Who,
+    Decision, ImportPlan, LastVote, Member, Officers, Part, Payment, ProposalId, Row, Standing,
+    Tally, Treasury, Who,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units};
+use marrowgate_treasury_types::MAX_REPLACED;
+use marrowgate_types::{Action, Address, Amount, Call, Params, Rules, TxId, Units, encode};
 
 use crate::chain::{ANN, BOB, CAT, Chain, STRANGER, WEALTH, by_address};
 use crate::model::{Model, Moment};
+use crate::register::Person;
 use crate::terms::{Act, Request, Rule, Seen, Verdict};
 
 pub(crate) const STAFF: [Address; 4] = [ANN, BOB, CAT, STRANGER];
@@ -32,10 +36,8 @@ const RELEASED: [&[u8]; 3] = [
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Contracts {
     Current,
-    /// The first release's, on a chain that will replace them when it is upgraded.
-    ToUpgrade,
-    /// The second release's, likewise.
-    Second,
+    /// Those of the release with these rules, on a chain that will replace them when it is upgraded.
+    Old(Rules),
     /// The first release's, under another hash so that they stay.
     Released,
 }
@@ -55,10 +57,18 @@ pub(crate) struct Open {
     pub(crate) request: Request,
     at: Moment,
     /// Set once it has begun.
-    judged: Option<(Verdict, Rule, Model)>,
+    judged: Option<Judged>,
     pub(crate) may_be_ended: bool,
-    /// Whether it is a vote of which an earlier release recorded too little.
-    may_be_refused: bool,
+}
+
+#[derive(Clone)]
+struct Judged {
+    verdict: Verdict,
+    rule: Rule,
+    before: Model,
+    after: Model,
+    /// Whether an earlier release's code runs it.
+    is_old: bool,
 }
 
 #[derive(Clone)]
@@ -74,6 +84,11 @@ pub(crate) struct World {
     pub(crate) log: Vec<String>,
     /// Each balance but for the treasury's payments.
     own_money: BTreeMap<Address, Amount>,
+    /// The members when the first release ended, unless the third followed it at once.
+    handed_on: Option<BTreeMap<Person, Member>>,
+    /// How many calls an earlier release ended wrongly, and how many answers were unknown.
+    pub(crate) followed: usize,
+    pub(crate) unknown: usize,
 }
 
 pub(crate) fn key(index: u8) -> Address {
@@ -84,7 +99,7 @@ impl World {
     pub(crate) fn new(contracts: Contracts) -> Self {
         let params = Params { block_units: Units(600), max_live: 4, ..Params::default() };
         let mut sandbox = match contracts {
-            Contracts::ToUpgrade | Contracts::Second => Sandbox::under_first_rules(params),
+            Contracts::Old(_) => Sandbox::under_first_rules(params),
             _ => Sandbox::with_params(params),
         };
         let payers = || STAFF.into_iter().chain((0..KEYS).map(key));
@@ -94,7 +109,7 @@ impl World {
             let Action::Deploy { code, reads } = action else { unreachable!() };
             let code = match contracts {
                 Contracts::Current => code,
-                Contracts::ToUpgrade | Contracts::Second => released.next().unwrap().to_vec(),
+                Contracts::Old(_) => released.next().unwrap().to_vec(),
                 // An empty custom section.
                 Contracts::Released => [released.next().unwrap(), &[0, 1, 0]].concat(),
             };
@@ -102,23 +117,47 @@ impl World {
         });
         sandbox.fund(treasury.fund, WEALTH);
         let mut chain = Chain { sandbox, treasury };
+        let begin = |chain: &mut Chain, plan| {
+            let begin = treasury.begin_import(plan);
+            let is_current = contracts == Contracts::Current;
+            chain.send_as_it_is(ANN, if is_current { chain.bound(begin) } else { begin });
+        };
         chain.run_all(treasury.init(&Officers::sole(ANN)).map(|call| (ANN, call)));
         let member = |id, address, shares| Member { id, address, shares };
         let bystanders =
             (0..BYSTANDERS as u64).map(|n| member(format!("x{n}"), Sandbox::user(n), 1));
         let others = (0..4).map(|n| member(format!("m{n}"), key(n), 100 << n));
         let sheet: Vec<_> = bystanders.chain(others).collect();
-        chain.import(&ImportPlan::first(&sheet).unwrap());
+        let plan = ImportPlan::first(&sheet).unwrap();
+        begin(&mut chain, &plan);
+        chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
         chain.sandbox.forget_receipts();
         let watched = payers().chain([Sandbox::user(0)]);
         let own_money = watched.map(|who| (who, chain.sandbox.balance(who))).collect();
         let (open, proposals, reached, log) = Default::default();
         let mut model = Model::new(ANN, &sheet);
-        model.register.is_first_release = contracts == Contracts::ToUpgrade;
-        if contracts == Contracts::Second {
-            chain.sandbox.go_on_under(Rules::SECOND);
+        model.register.is_first_release = contracts == Contracts::Old(Rules::FIRST);
+        match contracts {
+            Contracts::Current => model.upgraded_ms = 0,
+            Contracts::Old(rules) => chain.sandbox.go_on_under(rules),
+            Contracts::Released => {}
         }
-        Self { contracts, chain, model, open, proposals, reached, log, own_money }
+        let handed_on =
+            (contracts == Contracts::Old(Rules::SECOND)).then(|| model.register.members.clone());
+        let (followed, unknown) = Default::default();
+        Self {
+            contracts,
+            chain,
+            model,
+            open,
+            proposals,
+            reached,
+            log,
+            own_money,
+            handed_on,
+            followed,
+            unknown,
+        }
     }
 
     /// The time of the next block.
@@ -126,45 +165,49 @@ impl World {
         self.chain.sandbox.state().time().0 + SLOT_MS
     }
 
-    pub(crate) fn upgrade(&mut self) {
-        self.log.push("the chain is upgraded".into());
-        self.chain.sandbox.upgrade();
-        let last_ms = self.next_ms() - SLOT_MS;
-        if std::mem::replace(&mut self.contracts, Contracts::Current) == Contracts::Second {
-            // It recorded no handovers.
+    /// Upgrades the chain to the release with these rules.
+    pub(crate) fn go_on_under(&mut self, rules: Rules) {
+        let Contracts::Old(ended) = self.contracts else { unreachable!() };
+        self.log.push(format!("the chain is upgraded to {rules:?}"));
+        self.chain.sandbox.go_on_under(rules);
+        self.contracts =
+            if rules == Rules::CURRENT { Contracts::Current } else { Contracts::Old(rules) };
+        if ended == Rules::FIRST {
+            self.handed_on = Some(self.model.register.members.clone());
             for open in self.open.values_mut() {
-                if let Request::Vote { owner, .. } = &mut open.request {
-                    let now = self.model.register.owner_of(open.at.sender);
-                    (open.may_be_refused, *owner) = (*owner != now, owner.or(now));
+                let counted = self.model.seen(open.request.part()).cancels;
+                if let Request::Approve { seen: Seen { cancels, .. }, .. }
+                | Request::Tally { cancels, .. } = &mut open.request
+                {
+                    *cancels = counted;
                 }
             }
-            return self.models().for_each(|model| model.upgrade_second(last_ms));
         }
-        for open in self.open.values_mut() {
-            let counted = self.model.seen(open.request.part()).cancels;
-            if let Request::Approve { seen: Seen { cancels, .. }, .. }
-            | Request::Tally { cancels, .. } = &mut open.request
-            {
-                *cancels = counted;
-            }
+        if let (Rules::SECOND, Some(rows)) = (ended, &self.handed_on) {
+            self.model.register.doubt_those_overwritten(rows);
         }
-        self.models().for_each(|model| model.upgrade(last_ms));
-    }
-
-    /// The model, and those that the running calls will give.
-    fn models(&mut self) -> impl Iterator<Item = &mut Model> {
-        let coming = self.open.values_mut().filter_map(|open| Some(&mut open.judged.as_mut()?.2));
-        coming.chain([&mut self.model])
+        let last_ms = if rules == Rules::CURRENT { self.next_ms() - SLOT_MS } else { u64::MAX };
+        let judged = self.open.values_mut().filter_map(|open| open.judged.as_mut());
+        let coming = judged.flat_map(|it| [&mut it.before, &mut it.after]);
+        for model in coming.chain([&mut self.model]) {
+            model.end_release(ended);
+            model.upgraded_ms = last_ms;
+        }
     }
 
     /// An approval for `part` that names its basis, and what its officer saw.
     pub(crate) fn bound(&mut self, approval: Call, part: Part) -> (Call, Seen) {
-        let seen = self.model.seen(part);
-        if self.contracts != Contracts::Second {
-            return (self.chain.bound(approval), seen);
-        }
-        let seen = Seen { revocations: 0, is_of_second_release: true, ..seen };
-        (self.chain.bound_of_old(approval), seen)
+        (self.chain.bound(approval), self.model.seen(part))
+    }
+
+    /// What a vote of `key` names: the one that stands, and its calls that wait.
+    pub(crate) fn votes_seen(&self, ballot: &str, key: Address) -> Vec<u64> {
+        let input = encode(&(ballot, Who::Address(key)));
+        let stands = self.chain.sandbox.view(self.chain.treasury.ballots, "last_vote", &input).ok();
+        let stands: Option<LastVote> = stands.and_then(|it| borsh::from_slice(&it).unwrap());
+        let waiting = self.open.iter().filter(|(_, open)| open.at.sender == key);
+        let waiting = waiting.map(|(&id, _)| self.chain.sandbox.receipt(id).unwrap().nonce.0);
+        stands.map(|it| it.nonce).into_iter().chain(waiting).take(MAX_REPLACED).collect()
     }
 
     pub(crate) fn fault(&self, rule: Rule, what: impl std::fmt::Display) -> Fault {
@@ -193,13 +236,10 @@ impl World {
 
     /// Queues a call for the next block.
     pub(crate) fn send(&mut self, sender: Address, call: Call, request: Request) {
-        let at = Moment { sender, held_ms: self.next_ms(), now_ms: self.next_ms() };
+        let at = Moment { sender, nonce: 0, held_ms: self.next_ms(), now_ms: self.next_ms() };
         self.log.push(format!("{}: {sender} sends {}: {request:?}", at.held_ms, call.method));
-        let id = self.chain.send(sender, call);
-        self.open.insert(
-            id,
-            Open { request, at, judged: None, may_be_ended: false, may_be_refused: false },
-        );
+        let id = self.chain.send_as_it_is(sender, call);
+        self.open.insert(id, Open { request, at, judged: None, may_be_ended: false });
     }
 
     /// Makes a block, and takes the model through it.
@@ -236,38 +276,76 @@ impl World {
             // A call that is let out of its line may see the time of the block before.
             let now_ms =
                 if has_waited && receipt.failure().is_none() { now_ms - SLOT_MS } else { now_ms };
-            let judged = self.model.judge(&open.request, Moment { now_ms, ..open.at });
-            self.reached.insert((judged.1, has_waited));
-            open.judged = Some(judged);
+            open.at = Moment { now_ms, nonce: receipt.nonce.0, ..open.at };
+            let (verdict, rule, after) = self.model.judge(&open.request, open.at);
+            self.reached.insert((rule, has_waited));
+            let (before, is_old) =
+                (self.model.clone(), matches!(self.contracts, Contracts::Old(_)));
+            open.judged = Some(Judged { verdict, rule, before, after, is_old });
         }
         if !receipt.ended() {
             self.open.insert(receipt.id, open);
             return Ok(());
         }
-        let (right, rule, next) = open.judged.unwrap();
+        let Judged { verdict: right, rule, before, after, is_old } = open.judged.take().unwrap();
         let found = self.verdict(&open.request, receipt);
         let why = receipt.failure().map(ToString::to_string).unwrap_or_default();
         self.log.push(format!("{now_ms}:   the call of {} gives {found:?} {why}", open.at.held_ms));
-        if let (Request::Vote { ballot, .. }, Verdict::Nothing) = (&open.request, &found)
-            && let Some(doubted) = self.model.doubted_voters.get(ballot)
-            && self.model.register.is_of_any(open.at.sender, doubted)
+        let is_in_doubt = is_old && self.may_be_for_another(&open, &before);
+        if found != right && (is_old || self.may_fall_short(&open, &found, &right, &why))
+            || is_in_doubt
         {
+            self.followed += usize::from(is_old);
+            self.unknown += usize::from(why.contains("unknown"));
+            self.model.land(part, before.follow(&open.request, open.at, &found));
             return Ok(());
         }
-        let is_vote = matches!(open.request, Request::Vote { .. });
-        if is_vote && (open.may_be_refused || self.model.register.is_doubted(open.at.sender)) {
-            if found == Verdict::Nothing {
-                return Ok(());
-            }
-            // Nothing shows for whom the first release has counted it.
-            self.expect(rule, self.contracts == Contracts::ToUpgrade, false)?;
-        }
-        self.model.land(part, next);
+        self.model.land(part, after);
         // The docs leave open for how long a proposal stays recorded once it has lapsed.
         if matches!(found, Verdict::Revoked(_)) && rule == Rule::OldApprovalsLapsed {
             return Ok(());
         }
         self.expect(rule, found, right)
+    }
+
+    /// Whether an earlier release may count this vote for another member than the model does.
+    fn may_be_for_another(&self, open: &Open, Model { register, .. }: &Model) -> bool {
+        let Request::Vote { owner, .. } = open.request else { return false };
+        register.is_doubted(open.at.sender) || register.owner_of(open.at.sender) != owner
+    }
+
+    /// Whether the present contracts may answer `found`, for the reason `why`, where `right` is right.
+    fn may_fall_short(&self, open: &Open, found: &Verdict, right: &Verdict, why: &str) -> bool {
+        let has_waited =
+            self.contracts == Contracts::Current && open.at.held_ms <= self.model.upgraded_ms;
+        let is_miscounted =
+            |id| self.model.ballots.opened.get(id).is_some_and(|it| it.is_miscounted);
+        match (&open.request, found, right) {
+            (Request::Approve { .. }, Verdict::Nothing, _) if has_waited => true,
+            (Request::Approve { .. }, Verdict::Pending(_), Verdict::Pending(_) | Verdict::Done) => {
+                has_waited
+            }
+            (
+                Request::Approve { act: Act::Move { back_from: Some(_), .. }, .. },
+                Verdict::Nothing,
+                _,
+            ) => self.handed_on.is_some() && why.contains("a retired address of member"),
+            (Request::Vote { .. }, Verdict::Nothing, _) if why.contains("unknown") => {
+                has_waited || self.handed_on.is_some()
+            }
+            // The model does not know which vote stands.
+            (Request::Vote { ballot, .. }, Verdict::Nothing, _) => {
+                is_miscounted(ballot) && why.contains("another vote of this member stands")
+            }
+            (Request::Vote { ballot, .. }, ..) => {
+                is_miscounted(ballot)
+                    && self.model.judge(&open.request, open.at).1 == Rule::LatestVoteStands
+            }
+            (Request::Tally { id, .. }, Verdict::Tallied(_), Verdict::Tallied(_)) => {
+                is_miscounted(id)
+            }
+            _ => false,
+        }
     }
 
     fn verdict(&mut self, request: &Request, receipt: &Receipt) -> Verdict {
@@ -291,12 +369,6 @@ impl World {
                 _ => Verdict::Nothing,
             },
         }
-    }
-
-    /// Whether an earlier release runs a call that it should not have begun, and will land it.
-    pub(crate) fn runs_a_wrong_call(&self) -> bool {
-        let mut running = self.open.values().filter_map(|open| open.judged.as_ref());
-        running.any(|(verdict, ..)| matches!(verdict, Verdict::Nothing | Verdict::Pending(_)))
     }
 
     /// The proposal of `act`, unless a call that is under way may give it another.
@@ -327,8 +399,27 @@ impl World {
         })
     }
 
-    /// Compares what the views say of the members, and of each who has left. One who is in doubt
-    /// may lack a row of theirs, but never has another's.
+    /// Whether it may be unknown that `person` has the row `right`, or none.
+    fn may_be_unknown(&self, person: Person, right: Option<&Member>) -> bool {
+        self.handed_on.as_ref().is_some_and(|rows| {
+            let is_as_then = right.zip(rows.get(&person)).is_some_and(|(right, then)| {
+                (&right.id, right.address) == (&then.id, then.address)
+            });
+            !is_as_then || self.model.register.doubted.contains(&person)
+        })
+    }
+
+    /// A statement's lines, each with whether it is unknown. The first release's did not say that.
+    fn statement(&self, who: &Who) -> Vec<(Payment, Option<Row>, bool)> {
+        let (fund, input) = (self.chain.treasury.fund, (who, 0u32));
+        if self.contracts != Contracts::Released {
+            return self.chain.view(fund, "statement", input);
+        }
+        let lines: Vec<(Payment, Option<Row>)> = self.chain.view(fund, "statement", input);
+        lines.into_iter().map(|(dividend, row)| (dividend, row, false)).collect()
+    }
+
+    /// Compares what the views say of the members, and of each who has left.
     pub(crate) fn check_views(&self) -> Checked {
         let (Chain { treasury, .. }, register) = (&self.chain, &self.model.register);
         let sheet: Vec<_> = register.members.values().cloned().collect();
@@ -345,47 +436,42 @@ impl World {
         let members = register.members.iter().skip(BYSTANDERS - 1);
         let by_id = members.clone().map(|(&person, row)| (person, Who::Id(row.id.clone())));
         let keys = (0..KEYS).map(key).chain([Sandbox::user(0)]);
-        // The first release's record cannot tell such a key's owner from whoever has their id now.
-        let keys =
-            keys.filter(|key| !(register.retired.contains_key(key) && register.is_doubted(*key)));
         let by_key = keys.filter_map(|key| Some((register.owner_of(key)?, Who::Address(key))));
         for (person, who) in by_id.chain(by_key) {
-            let lines: Vec<StatementLine> =
-                self.chain.view(treasury.fund, "statement", (&who, 0u32));
-            let found = lines
-                .into_iter()
-                .map(|line| (line.dividend.order.id, line.row.map(|row| (row.member, row.amount))));
-            let dividends = self.model.fund.dividends.iter();
-            let right = dividends.map(|(id, rows)| (id.clone(), rows.get(&person).cloned()));
-            let (found, mut right): (Vec<_>, Vec<_>) = (found.collect(), right.collect());
-            let is_doubted = match who {
-                Who::Id(_) => register.doubted.contains(&person),
-                Who::Address(key) => register.is_doubted(key),
-            };
-            // A row with their own key is no stranger's.
-            let is_as_now = |row: &Member| register.owner_of(row.address) == Some(person);
-            for (found, right) in found.iter().zip(&mut right) {
-                if is_doubted && found.1.as_ref().is_none_or(|(row, _)| is_as_now(row)) {
-                    right.1.clone_from(&found.1);
-                }
-            }
-            self.expect(Rule::StatementsFollowPeople, (&who, found), (&who, right))?;
-            for (id, ballot) in &self.model.ballots.opened {
-                let standing: Option<Standing> =
-                    self.chain.view(treasury.ballots, "standing", (id, &who));
-                if is_doubted && standing.as_ref().is_none_or(|it| is_as_now(&it.member)) {
+            let (lines, dividends) = (self.statement(&who), &self.model.fund.dividends);
+            self.expect(Rule::StatementsFollowPeople, lines.len(), dividends.len())?;
+            for ((dividend, row, is_unknown), (id, rows)) in lines.into_iter().zip(dividends) {
+                let right = rows.get(&person).cloned();
+                if is_unknown && self.may_be_unknown(person, right.as_ref().map(|it| &it.0)) {
                     continue;
                 }
-                let found = standing.map(|it| (it.member.shares, it.choice));
+                let found = (&dividend.order.id, row.map(|it| (it.member, it.amount)), is_unknown);
+                self.expect(
+                    Rule::StatementsFollowPeople,
+                    (&who, found),
+                    (&who, (id, right, false)),
+                )?;
+            }
+            for (id, ballot) in &self.model.ballots.opened {
                 let voters: Vec<_> = match who {
                     Who::Id(_) => vec![person],
+                    // The first release retired a leaver's key if their id came back.
+                    Who::Address(key) if register.retired.contains_key(&key) => Vec::new(),
                     Who::Address(key) => register.voters(key).collect(),
                 };
-                let mut rights = voters.iter().filter_map(|voter| {
-                    Some((*ballot.roll.get(voter)?, ballot.votes.get(voter).map(|it| it.choice)))
+                if self.may_be_unknown(person, ballot.roll.get(&person))
+                    && self.chain.view(treasury.ballots, "standing_is_unknown", (id, &who))
+                {
+                    continue;
+                }
+                let known = |choice: Option<u8>| choice.filter(|_| !ballot.is_miscounted);
+                let standing: Option<Standing> =
+                    self.chain.view(treasury.ballots, "standing", (id, &who));
+                let found = standing.map(|it| (it.member, known(it.choice)));
+                let right = voters.iter().find_map(|voter| {
+                    let choice = known(ballot.votes.get(voter).map(|it| it.choice));
+                    Some((ballot.roll.get(voter)?.clone(), choice))
                 });
-                // If the holder's row is lost, the key is still that of whoever left with it.
-                let right = rights.find(|&it| !is_doubted || Some(it) == found);
                 self.expect(Rule::VotesFollowPeople, (id, &who, found), (id, &who, right))?;
             }
         }

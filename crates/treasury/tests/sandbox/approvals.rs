@@ -45,7 +45,7 @@ fn one_officer_cannot_act_alone_however_often_they_ask() {
         let proposal = first_approval::<()>(&mut chain, ANN, call.clone());
         assert_eq!(first_approval::<()>(&mut chain, ANN, call), proposal);
         first_approval::<()>(&mut chain, ANN, treasury.approve(part, proposal, 10));
-        let second = chain.clone().sandbox.call(BOB, treasury.approve(part, proposal, 10));
+        let second = chain.clone().call(BOB, treasury.approve(part, proposal, 10));
         assert_eq!(second.call().unwrap().output[0], 1, "a second officer should make it `Done`");
     }
     assert_eq!((chain.summary(), chain.sandbox.balance(treasury.fund)), (before, WEALTH));
@@ -162,7 +162,7 @@ fn the_largest_proposals_pass_all_32_officers_within_the_prepaid_units() {
     addresses.iter().for_each(|&officer| chain.sandbox.fund(officer, WEALTH));
     let officers = Officers { addresses, threshold: 32 };
     chain.done::<Summary>(ANN, treasury.set_officers(&officers));
-    let id = "é".repeat(32);
+    let id = "e".repeat(64);
     let choices = (0..16).map(|index| format!("{index:é>64}")).collect();
     let question = Question { text: "é".repeat(512), choices, closes_ms: None };
     let moves = members.iter().zip(&members[100..]);

@@ -17,7 +17,7 @@ fn open_ballot() -> Chain {
 }
 
 fn vote(chain: &mut Chain, key: Address, choice: u8) {
-    chain.run::<()>(key, chain.treasury.vote("b", choice));
+    chain.vote(key, "b", choice);
 }
 
 fn close_and_tally(chain: &mut Chain) -> Tally {
@@ -129,29 +129,27 @@ fn a_question_that_cannot_be_answered_is_refused() {
 }
 
 #[test]
-fn a_vote_that_arrives_late_does_not_replace_a_later_one() {
+fn a_vote_that_arrives_late_does_not_replace_one_that_its_signer_never_saw() {
     let mut chain = open_ballot();
-    let treasury = chain.treasury;
-    chain.run::<()>(BOB, treasury.cast("b", NO, 2_000));
-    chain.refuses(BOB, treasury.cast("b", YES, 1_999), "a later vote of this member stands");
-    let last: Option<u64> = chain.view(treasury.ballots, "last_cast_ms", ("b", Who::Address(BOB)));
-    assert_eq!(last, Some(2_000));
-    chain.run::<()>(ANN, treasury.cast("b", NO, 1));
-    chain.run::<()>(ANN, treasury.cast("b", YES, 2));
+    let (treasury, first) = (chain.treasury, chain.next_vote(BOB, "b", YES));
+    chain.vote(BOB, "b", YES);
+    let second = chain.next_vote(BOB, "b", YES);
+    chain.vote(BOB, "b", NO);
+    for late in [first, second, treasury.vote("b", YES)] {
+        chain.refuses(BOB, late, "another vote of this member stands");
+    }
+    chain.refuses(BOB, chain.dated_vote("b", YES, u64::MAX), "no longer carries a time");
+    chain.run::<()>(ANN, treasury.vote("b", NO));
+    chain.vote(ANN, "b", YES);
     assert_eq!(close_and_tally(&mut chain).shares, [1, 10]);
 }
 
 #[test]
-fn a_stolen_key_cannot_cast_a_vote_that_the_new_key_cannot_replace() {
+fn a_new_key_replaces_a_stolen_ones_vote_without_naming_it() {
     let mut chain = open_ballot();
-    chain.run::<()>(BOB, chain.treasury.cast("b", YES, u64::MAX));
+    chain.vote(BOB, "b", YES);
     chain.amend(&[Change::Move { id: "bob".into(), address: CAT }]);
-    let date_to_pass = |chain: &Chain| -> Option<u64> {
-        chain.view(chain.treasury.ballots, "last_cast_ms", ("b", Who::Address(CAT)))
-    };
-    assert_eq!(date_to_pass(&chain), None);
-    chain.run::<()>(CAT, chain.treasury.cast("b", NO, 1));
-    assert_eq!(date_to_pass(&chain), Some(1));
+    chain.run::<()>(CAT, chain.treasury.cast_vote("b", NO, &[]));
     assert_eq!(close_and_tally(&mut chain).shares, [0, 10]);
 }
 
@@ -163,9 +161,9 @@ fn a_deadline_in_a_halt_moves_by_its_length_and_the_tally_says_so() {
     for (id, closes_ms) in [("before", before), ("during", during), ("after", after)] {
         chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(Some(closes_ms))));
     }
-    chain.run::<()>(ANN, treasury.vote("during", YES));
+    chain.vote(ANN, "during", YES);
     chain.sandbox.halt(58_000);
-    chain.run::<()>(BOB, treasury.vote("during", NO));
+    chain.vote(BOB, "during", NO);
     chain.refuses(BOB, treasury.vote("before", NO), "closed");
     chain.refuses(ANN, treasury.tally("during", 2), "still open");
     let deadlines = |chain: &Chain| {
@@ -177,7 +175,7 @@ fn a_deadline_in_a_halt_moves_by_its_length_and_the_tally_says_so() {
 
     chain.sandbox.advance_time(8_000);
     chain.refuses(BOB, treasury.vote("during", YES), "closed");
-    let receipt = chain.sandbox.call(ANN, treasury.tally("during", 2));
+    let receipt = chain.call(ANN, treasury.tally("during", 2));
     assert_eq!(output::<Tally>(&receipt).shares, [1, 10]);
     assert_eq!(receipt.call().unwrap().events[1].name, "DeadlineMoved");
     assert_eq!(deadlines(&chain), moved);

@@ -7,11 +7,11 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_ledger::{Receipt, Status};
 use marrowgate_state::Store;
 use marrowgate_treasury::{
-    Basis, Change, Chunk, Decision, ImportPlan, Member, Officers, Page, Question, Register,
-    RegisterAction, Replaced, StatementLine, Summary, Treasury, Who,
+    Basis, Change, Chunk, Decision, ImportPlan, LastVote, Member, Officers, Page, Question,
+    Register, RegisterAction, Replaced, StatementLine, Summary, Treasury, Who,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
-use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, TxId, encode};
+use marrowgate_types::{Action, Address, Amount, Call, Hash, Params, Rules, TxId, encode};
 
 /// The deployer and first officer, and two more who may become officers.
 pub(crate) const ANN: Address = Address([0xa0; 32]);
@@ -81,16 +81,35 @@ impl Chain {
         self
     }
 
-    /// An approval on the present basis, as the command line sends it.
+    /// An approval on the present basis, as the commands of the release that runs send it. A view
+    /// here already runs the present module.
     pub(crate) fn bound(&self, approval: Call) -> Call {
-        let basis = self.view(approval.contract, "basis", ());
-        marrowgate_treasury::on(approval, basis)
+        let basis: Basis = self.view(approval.contract, "basis", ());
+        let revocations = match self.sandbox.rules() {
+            Rules::CURRENT => basis.revocations,
+            Rules::THIRD => (basis.revocations - Basis::FIRST.revocations).max(1),
+            _ => 0,
+        };
+        marrowgate_treasury::on(approval, Basis { revocations, ..basis })
     }
 
-    /// The same as the second release gave it. A view here already runs the present module.
-    pub(crate) fn bound_of_old(&self, approval: Call) -> Call {
-        let basis = self.view(approval.contract, "basis", ());
-        marrowgate_treasury::on(approval, Basis { revocations: 0, ..basis })
+    /// A vote as the second and third releases sent it.
+    pub(crate) fn dated_vote(&self, ballot: &str, choice: u8, cast_ms: u64) -> Call {
+        let (method, input) = ("cast".into(), encode(&(ballot, choice, cast_ms)));
+        Call { method, input, ..self.treasury.vote(ballot, choice) }
+    }
+
+    /// A vote of `key` that names the one that stands.
+    pub(crate) fn next_vote(&self, key: Address, ballot: &str, choice: u8) -> Call {
+        let last: Option<LastVote> =
+            self.view(self.treasury.ballots, "last_vote", (ballot, Who::Address(key)));
+        self.treasury.cast_vote(ballot, choice, &Vec::from_iter(last.map(|it| it.nonce)))
+    }
+
+    /// Votes, or changes a vote.
+    #[track_caller]
+    pub(crate) fn vote(&mut self, key: Address, ballot: &str, choice: u8) {
+        self.run::<()>(key, self.next_vote(key, ballot, choice));
     }
 
     #[track_caller]
@@ -118,14 +137,29 @@ impl Chain {
         self.run_all(self.treasury.chunks(plan).map(|call| (ANN, call)));
     }
 
+    /// An approval that has no basis gets the present one, unless earlier rules still take it so.
+    pub(crate) fn signable(&self, call: Call) -> Call {
+        let is_bare = ["propose", "propose_titled", "approve"].contains(&&*call.method);
+        if is_bare && self.sandbox.rules() == Rules::CURRENT { self.bound(call) } else { call }
+    }
+
     pub(crate) fn send(&mut self, sender: Address, call: Call) -> TxId {
+        self.send_as_it_is(sender, self.signable(call))
+    }
+
+    pub(crate) fn send_as_it_is(&mut self, sender: Address, call: Call) -> TxId {
         self.sandbox.send(sender, Action::Call(call))
     }
 
     /// The output of a call that must succeed.
     #[track_caller]
     pub(crate) fn run<T: BorshDeserialize>(&mut self, sender: Address, call: Call) -> T {
-        output(&self.sandbox.call(sender, call))
+        output(&self.call(sender, call))
+    }
+
+    /// Sends a call, and waits for its end.
+    pub(crate) fn call(&mut self, sender: Address, call: Call) -> Receipt {
+        self.sandbox.call(sender, self.signable(call))
     }
 
     /// The result of a call that must take its action.
@@ -214,11 +248,7 @@ impl Chain {
     }
 
     pub(crate) fn register(&self) -> Register {
-        // The first release's register has only the other view.
-        let has_departures =
-            self.sandbox.view(self.treasury.register, "departures", &[0, 1, 0, 0, 0, 0]);
-        let view = if has_departures.is_ok() { "departures" } else { "former" };
-        let former = self.pages(self.treasury.register, view, ());
+        let former = self.pages(self.treasury.register, "former", ());
         Register { revision: self.summary().revision, members: self.members(), former }
     }
 

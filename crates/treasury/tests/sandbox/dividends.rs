@@ -20,7 +20,8 @@ fn exact_shares(amount: Amount, members: &[Member]) -> Vec<Amount> {
 
 /// What cuts may not change: all of the receipt but its count of steps, and the whole state.
 fn outcome(mut chain: Chain, call: Call, cuts: Vec<u64>) -> impl PartialEq + std::fmt::Debug {
-    let receipt = chain.sandbox.call_with_cuts(ANN, call, cuts.into_iter().map(Fuel));
+    let receipt =
+        chain.sandbox.call_with_cuts(ANN, chain.signable(call), cuts.into_iter().map(Fuel));
     let Receipt { status, fee, units, .. } = receipt.clone();
     let call = receipt.call().unwrap();
     assert_eq!(status, Status::Succeeded);
@@ -58,9 +59,9 @@ proptest! {
         let mut chain = Chain::with(&members);
         let treasury = chain.treasury;
         chain.done::<Payment>(ANN, treasury.grant("fees", Amount(1_000), 300));
-        chain.sandbox.call(ANN, treasury.open_ballot("b", &yes_or_no(None)));
+        chain.call(ANN, treasury.open_ballot("b", &yes_or_no(None)));
         chain.run_all(members.iter().map(|it| (it.address, treasury.vote("b", it.shares as u8 % 2))));
-        chain.sandbox.call(ANN, treasury.close_ballot("b"));
+        chain.call(ANN, treasury.close_ballot("b"));
         let moved = Change::Move { id: members[0].id.clone(), address: BOB };
         for call in
             [treasury.dividend("d", AMOUNT, 300), treasury.tally("b", 300), treasury.amend(&[moved])]
@@ -95,7 +96,7 @@ fn changing_the_register_midway_changes_no_amount_and_no_later_export() {
         Change::Move { id: sorted[4_997].id.clone(), address: BOB },
         Change::Add(newcomer.clone()),
     ];
-    chain.sandbox.call(ANN, treasury.amend(&changes));
+    chain.call(ANN, treasury.amend(&changes));
     assert_eq!(chain.summary().total_shares, total_shares(&chain.members()));
     assert!(chain.members().contains(&newcomer));
     assert_eq!(chain.sandbox.receipt(payout).unwrap().status, Status::Running);
@@ -151,7 +152,7 @@ fn a_cancelled_or_underpaid_dividend_pays_nobody_and_leaves_its_id_free() {
     let members = members(5_000, 8);
     let mut chain = Chain::with(&members);
     let call = chain.treasury.dividend("d", AMOUNT, 5_000);
-    let underpaid = chain.sandbox.call(ANN, Call { max_units: Units(25_000), ..call.clone() });
+    let underpaid = chain.call(ANN, Call { max_units: Units(25_000), ..call.clone() });
     assert_eq!(underpaid.failure().unwrap().cause.code(), "out_of_units");
     let id = chain.send(ANN, call.clone());
     chain.sandbox.block();
@@ -213,7 +214,6 @@ fn a_statement_follows_a_member_to_a_new_address() {
     for number in 0..20 {
         if number == 5 {
             chain
-                .sandbox
                 .call(ANN, treasury.amend(&[Change::Move { id: member.id.clone(), address: new }]));
         }
         chain.done::<Payment>(ANN, treasury.dividend(&format!("d{number}"), AMOUNT, 10));

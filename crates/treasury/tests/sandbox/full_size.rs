@@ -46,7 +46,7 @@ fn four_hundred_thousand_members_are_paid_at_once_and_their_votes_tallied() {
         (member.address, treasury.vote("b", choice))
     }));
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    let receipt = chain.sandbox.call(ANN, treasury.tally("b", COUNT));
+    let receipt = chain.call(ANN, treasury.tally("b", COUNT));
     assert_eq!(output::<Tally>(&receipt), expected);
     assert!(receipt.call().unwrap().steps > 100);
 }

@@ -3,10 +3,12 @@
 use marrowgate_abi::{Interface, Kind};
 use marrowgate_ledger::sandbox::call;
 use marrowgate_treasury::{
-    Ballot, Change, Chunk, MAX_PIECE_BYTES, NOBODY, Officers, Payment, Recovery, Summary,
+    Ballot, Basis, Change, Chunk, Decision, MAX_PIECE_BYTES, NOBODY, Officers, Order, Payment,
+    PaymentKind, Recovery, Summary, on,
 };
 use marrowgate_types::{Address, Amount, Call, MAX_INPUT_BYTES, encode};
 
+use crate::approvals::first_approval;
 use crate::chain::*;
 
 /// The methods come from each module's interface, so a new one cannot be forgotten here.
@@ -23,12 +25,13 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
             let words = match (method.kind, method.name.as_str()) {
                 (Kind::View, _) => "is a view",
                 (Kind::Call, "init") => "only the deployer",
-                (Kind::Call, "take_over") => "only the ledger",
-                (Kind::Call, "vote" | "cast") => "",
+                (Kind::Call, "take_over_from_rules_3") => "only the ledger",
+                (Kind::Call, "vote" | "cast" | "cast_vote") => "",
                 (Kind::Call, _) => "only an officer",
             };
             for input in &inputs {
-                chain.refuses(STRANGER, call(contract, &method.name, input.clone()), words);
+                let id = chain.send_as_it_is(STRANGER, call(contract, &method.name, input.clone()));
+                assert_eq!(chain.fails(id, words).call().unwrap().steps, 0);
             }
         }
     }
@@ -38,7 +41,7 @@ fn every_method_refuses_a_stranger_within_one_step_whatever_the_input() {
 fn only_the_deployer_initialises_and_only_once() {
     let mut chain = Chain::deployed();
     let treasury = chain.treasury;
-    chain.refuses(ANN, treasury.withdraw("w", ANN, Amount(1)), "not initialised");
+    chain.refuses(ANN, on(treasury.withdraw("w", ANN, Amount(1)), Basis::FIRST), "not initialised");
     for init in treasury.init(&Officers::sole(BOB)) {
         chain.refuses(BOB, init.clone(), "only the deployer");
         chain.run::<()>(ANN, init);
@@ -70,7 +73,7 @@ fn a_bad_order_or_attached_money_is_refused() {
 fn an_id_that_looks_like_a_taken_one_is_refused() {
     let mut chain = Chain::with(&members(3, 8));
     let treasury = chain.treasury;
-    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1 A", Amount(9), 3));
+    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1A", Amount(9), 3));
     chain.done::<Ballot>(ANN, treasury.open_ballot("2027-Q1 A", &yes_or_no(None)));
     for (id, words) in [
         ("2027-Q1 A ", "may not begin or end with a space"),
@@ -85,7 +88,23 @@ fn an_id_that_looks_like_a_taken_one_is_refused() {
         chain.refuses(ANN, treasury.open_ballot(id, &yes_or_no(None)), words);
     }
     chain.refuses(ANN, treasury.amend(&[Change::Add(member("m ", BOB, 1))]), "end with a space");
-    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1 B", Amount(9), 3));
+    chain.refuses(ANN, treasury.dividend("2027-Q1 B", Amount(9), 3), "the id of a new payment");
+    chain.done::<Payment>(ANN, treasury.dividend("2027-Q1B", Amount(9), 3));
+}
+
+#[test]
+fn an_order_keeps_the_title_of_its_first_approval_which_is_no_part_of_what_is_approved() {
+    let mut chain = Chain::with(&members(3, 8)).with_officers(2);
+    let treasury = chain.treasury;
+    let order =
+        Order { id: "r".repeat(64), kind: PaymentKind::Withdrawal { to: BOB }, amount: Amount(9) };
+    let longest = "ß".repeat(100);
+    chain.refuses(ANN, treasury.pay_titled(&order, "a\nb", 0), "a title ");
+    first_approval::<Payment>(&mut chain, ANN, treasury.pay_titled(&order, &longest, 0));
+    chain.done::<Payment>(BOB, treasury.pay_titled(&order, "Rent", 0));
+    let again: Decision<Payment> = chain.run(CAT, treasury.pay_titled(&order, "Other", 0));
+    assert!(matches!(again, Decision::AlreadyDone(_)));
+    assert_eq!(chain.view::<Option<String>>(treasury.fund, "title", &order), Some(longest));
 }
 
 #[test]
@@ -155,7 +174,7 @@ fn one_officer_cannot_lock_the_register_whatever_the_input() {
     let code = chain.sandbox.state().code(register).unwrap().unwrap();
     for method in Interface::of_module(&code).unwrap().unwrap().methods {
         for input in &inputs {
-            let receipt = chain.sandbox.call(CAT, call(register, &method.name, input.clone()));
+            let receipt = chain.call(CAT, call(register, &method.name, input.clone()));
             assert_eq!(receipt.call().unwrap().steps, 0, "{}: {:?}", method.name, receipt.status);
         }
     }

@@ -1,14 +1,14 @@
 //! Whose the rows of the first release's dividends and ballots are, whichever rules came between.
 
-use marrowgate_treasury::{Ballot, Cause, Change, Former, Member, Payment, Standing, Who};
+use marrowgate_treasury::{Ballot, Change, Identity, Member, Payment, Summary, Tally, Who};
 use marrowgate_types::{Address, Amount, Call, Rules, Units};
 
 use crate::chain::*;
-use crate::upgrade::{assert_is_007, correction, paid_and_voted};
+use crate::upgrade::{assert_is_007, assert_is_unknown, correction, link, paid_and_voted};
 
-/// The chain upgraded at once, and by way of the second release.
-fn upgraded(chain: &Chain) -> [Chain; 2] {
-    [Rules::FIRST, Rules::SECOND].map(|between| {
+/// The chain upgraded at once, and by way of each release between.
+fn upgraded(chain: &Chain) -> [Chain; 3] {
+    [Rules::FIRST, Rules::SECOND, Rules::THIRD].map(|between| {
         let mut chain = chain.clone();
         chain.sandbox.go_on_under(between);
         chain.sandbox.block();
@@ -30,21 +30,73 @@ fn import(chain: &mut Chain, others: &[Member]) {
     chain.import(&chain.plan(&[others, &[member("bob", BOB, 10)]].concat()));
 }
 
+/// The member `id` at `key` is 007, which nothing shows until the officers say so.
 #[track_caller]
-fn assert_has_no_past(chain: &mut Chain, key: Address) {
-    assert_eq!(chain.statement(Who::Address(key)), []);
-    chain.refuses(key, chain.treasury.vote("b", 1), "nobody who was a member");
+fn assert_needs_a_link(chain: &mut Chain, id: &str, key: Address) {
+    assert_is_unknown(chain, key);
+    chain.amend(&[link(id)]);
+    assert_is_007(chain, key);
 }
 
 #[test]
-fn a_corrected_id_keeps_its_past_whatever_the_first_release_did_next() {
-    let again = vec![remove("7"), Change::Add(member("seven", OLD, 90))];
-    let moves = vec![moving("7", NEWER)];
-    for (next, key) in [(vec![remove("7")], OLD), (again, OLD), (moves, NEWER)] {
-        let mut chain = paid_and_voted();
-        chain.amend(&correction(OLD));
-        chain.amend(&next);
-        upgraded(&chain).iter_mut().for_each(|chain| assert_is_007(chain, key));
+fn whatever_the_first_release_changed_of_a_member_leaves_their_past_unknown_until_it_is_linked() {
+    let readdressed = vec![remove("007"), Change::Add(member("007", NEW, 90))];
+    let [first, between] = moved_twice_and_corrected();
+    for (changes, id, key) in [
+        (correction(OLD).into(), "7", OLD),
+        (vec![moving("007", NEW)], "007", NEW),
+        (readdressed, "007", NEW),
+        (first, "7", NEWER),
+        (between, "7", NEWER),
+    ] {
+        for mut chain in upgraded(&after(&changes)) {
+            assert_needs_a_link(&mut chain, id, key);
+        }
+    }
+}
+
+#[test]
+fn a_link_has_the_last_word_follows_its_member_and_can_be_corrected() {
+    let mut chain = after(&[moving("007", NEW), Change::Add(member("dan", CAT, 1))]);
+    chain.sandbox.upgrade();
+    let treasury = chain.treasury;
+    let of = |id: Option<&str>, old_id: &str, old_address| {
+        let change = Change::Link { id: id.map(Into::into), old_id: old_id.into(), old_address };
+        treasury.amend(&[change])
+    };
+    let mut overruled = chain.clone();
+    overruled.done::<Summary>(ANN, of(Some("dan"), "bob", BOB));
+    assert_is_unknown(&mut overruled, BOB);
+    assert_eq!(overruled.statement(Who::Address(CAT)), [("d".into(), 10)]);
+    chain.refuses(ANN, of(Some("dan"), "007", STRANGER), "no member has ever had");
+    chain.refuses(ANN, of(None, "007", OLD), "no member is linked");
+    chain.amend(&[link("dan")]);
+    chain.done::<Summary>(ANN, of(None, "007", OLD));
+    assert_is_unknown(&mut chain, CAT);
+    chain.amend(&[link("dan"), link("007")]);
+    assert_is_unknown(&mut chain, CAT);
+    chain.amend(&correction(NEW));
+    chain.amend(&[moving("7", NEWER)]);
+    assert_is_007(&mut chain, NEWER);
+}
+
+#[test]
+fn an_address_that_the_first_release_retired_shows_its_own_rows_and_names_no_present_member() {
+    for chain in upgraded(&after(&[moving("007", NEW)])) {
+        assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
+        let found: Option<Identity> =
+            chain.view(chain.treasury.register, "identity", Who::Address(OLD));
+        assert!(found.is_some_and(|it| it.is_unknown && it.member.is_none()));
+    }
+}
+
+#[test]
+fn a_newcomer_with_the_id_of_a_member_who_was_moved_and_corrected_is_shown_nothing_of_theirs() {
+    let [_, story] = moved_twice_and_corrected();
+    for mut chain in upgraded(&after(&[&story[..], &[Change::Add(member("007", CAT, 1))]].concat()))
+    {
+        assert_is_unknown(&mut chain, CAT);
+        assert_needs_a_link(&mut chain, "7", NEWER);
     }
 }
 
@@ -54,9 +106,9 @@ fn a_newcomer_who_was_passed_an_address_has_nothing_of_the_member_who_then_left(
     chain.amend(&[remove("007"), Change::Add(member("007", NEW, 90))]);
     chain.amend(&[Change::Add(member("dan", OLD, 1)), remove("007")]);
     for mut chain in upgraded(&chain) {
-        assert_has_no_past(&mut chain, OLD);
+        assert_is_unknown(&mut chain, OLD);
         chain.amend(&[moving("dan", NEWER)]);
-        assert_has_no_past(&mut chain, NEWER);
+        assert_is_unknown(&mut chain, NEWER);
     }
 }
 
@@ -68,10 +120,10 @@ fn an_id_that_may_have_been_reused_has_no_claim_until_the_officers_move_it_from_
     let rest = half_load(&mut chain, halves.map(|change| vec![change]));
     chain.run::<()>(ANN, rest);
     for mut chain in upgraded(&chain) {
-        assert_has_no_past(&mut chain, NEW);
+        assert_is_unknown(&mut chain, NEW);
         assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
         chain.amend(&[moving("007", NEWER)]);
-        assert_has_no_past(&mut chain, NEWER);
+        assert_is_unknown(&mut chain, NEWER);
         for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
             chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
         }
@@ -87,7 +139,7 @@ fn a_newcomer_with_a_corrected_members_old_id_has_no_past_when_the_second_releas
     chain.sandbox.go_on_under(Rules::SECOND);
     chain.amend(&[moving("007", NEWER)]);
     chain.sandbox.upgrade();
-    assert_has_no_past(&mut chain, NEWER);
+    assert_is_unknown(&mut chain, NEWER);
 }
 
 fn after(changes: &[Change]) -> Chain {
@@ -103,20 +155,6 @@ fn moved_twice_and_corrected() -> [Vec<Change>; 2] {
         [&at_old[..], &[moving("7", NEW)], &last].concat(),
         [&[moving("007", NEW)][..], &at_new, &last].concat(),
     ]
-}
-
-#[test]
-fn officers_give_a_moved_and_corrected_member_their_past_by_a_move_to_the_old_address_and_back() {
-    for mut chain in moved_twice_and_corrected().iter().flat_map(|it| upgraded(&after(it))) {
-        assert_has_no_past(&mut chain, NEWER);
-        for (from, address) in [(NEWER, OLD), (OLD, NEWER)] {
-            chain.amend(&[Change::MoveBack { id: "7".into(), from, address }]);
-        }
-        assert!(chain.clone().run_all([(NEWER, chain.treasury.vote("b", 0))]) <= 140);
-        let theft = Change::MoveBack { id: "bob".into(), from: BOB, address: OLD };
-        chain.refuses(ANN, chain.treasury.amend(&[theft]), "a retired address of member 7");
-        assert_is_007(&mut chain, NEWER);
-    }
 }
 
 /// This is why no rule can give each row of that release to its member, and none to a stranger.
@@ -143,13 +181,6 @@ fn the_first_release_left_one_record_of_stories_in_which_a_row_is_two_different_
 }
 
 #[test]
-fn an_address_that_the_only_import_since_changed_is_the_same_members() {
-    let mut chain = paid_and_voted();
-    import(&mut chain, &[member("007", NEW, 90)]);
-    upgraded(&chain).iter_mut().for_each(|chain| assert_is_007(chain, NEW));
-}
-
-#[test]
 fn ids_that_the_first_release_shifted_do_not_vote_for_one_another() {
     let mut chain = paid_and_voted();
     let shifted = [member("0", OLD, 90), member("007", BOB, 10)].map(Change::Add);
@@ -168,13 +199,13 @@ fn an_import_that_was_half_loaded_corrects_an_id_and_gives_no_older_leavers_past
     let rest = half_load(&mut chain, [vec![remove("007")], additions.into()]);
     for mut chain in upgraded(&chain) {
         chain.run::<()>(ANN, rest.clone());
-        assert_has_no_past(&mut chain, NEW);
+        assert_is_unknown(&mut chain, NEW);
         assert_is_007(&mut chain, OLD);
     }
 }
 
 #[test]
-fn a_waiting_vote_whose_key_the_first_release_retired_counts_but_replaces_none() {
+fn a_waiting_vote_whose_key_the_first_release_retired_is_refused_and_the_new_key_can_vote() {
     let voters = [member("007", OLD, 90), member("bob", BOB, 10)];
     let mut chain = released(&[&voters[..], &members(30_000, 8)].concat());
     let treasury = chain.treasury;
@@ -182,29 +213,35 @@ fn a_waiting_vote_whose_key_the_first_release_retired_counts_but_replaces_none()
         chain.done::<Ballot>(ANN, treasury.open_ballot(id, &yes_or_no(None)));
     }
     chain.done::<Ballot>(ANN, treasury.close_ballot("a"));
-    chain.run::<()>(BOB, treasury.vote("b", 0));
+    chain.run::<()>(BOB, treasury.vote("b", 1));
     chain.send(ANN, treasury.tally("a", 30_002));
-    let [first, second, replacing] = [(OLD, 0), (OLD, 1), (BOB, 1)].map(|(key, choice)| {
+    let [retired, changed] = [(OLD, 0), (BOB, 0)].map(|(key, choice)| {
         chain.send(key, Call { max_units: Units(150), ..treasury.vote("b", choice) })
     });
-    chain.amend(&[moving("007", NEW), moving("bob", NEWER)]);
+    chain.amend(&[moving("007", NEW)]);
     chain.sandbox.upgrade();
-    let late = chain.send(OLD, treasury.vote("b", 0));
-    for id in [first, second] {
-        assert_eq!(chain.sandbox.wait(id).failure(), None);
-    }
-    [replacing, late].into_iter().for_each(|id| _ = chain.fails(id, "this key was retired"));
+    chain.fails(retired, "it is unknown whether that was before this vote");
+    assert_eq!(chain.sandbox.wait(changed).failure(), None);
+    chain.amend(&[link("007")]);
+    chain.vote(NEW, "b", 1);
     chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    let tally: marrowgate_treasury::Tally = chain.run(ANN, treasury.tally("b", 30_002));
-    assert_eq!(tally.shares, [10, 90]);
+    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 30_002)).shares, [10, 90]);
 }
 
 #[test]
-fn every_vote_fits_the_units_that_the_first_release_prepaid() {
+fn every_vote_that_waits_at_the_move_fits_the_units_that_the_first_release_prepaid() {
     let long = |letter: &str| letter.repeat(32);
     let correct = |from, to, at| vec![remove(&long(from)), Change::Add(member(&long(to), at, 1))];
     let moves = |id| vec![moving(&long(id), NEW), moving(&long(id), NEWER)];
+    let (ballot, crowd) = (long("я"), members(8_000, 8));
+    let mut open = released(&[&[member(&long("а"), OLD, 1)], &crowd[..]].concat());
+    let treasury = open.treasury;
+    open.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
+    open.done::<Ballot>(ANN, treasury.open_ballot("a", &yes_or_no(None)));
+    open.done::<Ballot>(ANN, treasury.close_ballot("a"));
+    open.sandbox.go_on_under(Rules::THIRD);
     for (steps, key) in [
+        (vec![], OLD),
         (vec![correct("а", "б", OLD)], OLD),
         (vec![correct("а", "б", OLD), correct("б", "в", OLD), correct("в", "г", OLD)], OLD),
         (vec![correct("а", "б", OLD), vec![remove(&long("б"))]], OLD),
@@ -212,17 +249,21 @@ fn every_vote_fits_the_units_that_the_first_release_prepaid() {
         (vec![moves("а"), correct("а", "б", NEWER)], NEWER),
         (vec![correct("а", "б", OLD), moves("б")[1..].into(), vec![remove(&long("б"))]], NEWER),
     ] {
-        for done_before in 0..=steps.len() {
-            let mut chain = released(&[member(&long("а"), OLD, 1)]);
-            let (treasury, ballot) = (chain.treasury, long("я"));
-            chain.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
-            steps[..done_before].iter().for_each(|changes| chain.amend(changes));
-            chain.sandbox.upgrade();
-            steps[done_before..].iter().for_each(|changes| chain.amend(changes));
-            let used = chain.run_all([0, 1].map(|choice| (key, treasury.vote(&ballot, choice))));
-            // A vote that has waited reads a little more.
-            assert!(used <= 140, "{used} units after {steps:?}");
-        }
+        let mut chain = open.clone();
+        steps.iter().for_each(|changes| chain.amend(changes));
+        chain.send(ANN, treasury.tally("a", 8_001));
+        let votes = [0, 1].map(|choice| {
+            chain.send(key, Call { max_units: Units(150), ..treasury.vote(&ballot, choice) })
+        });
+        chain.sandbox.block();
+        assert!(!chain.sandbox.receipt(votes[0]).unwrap().ended());
+        chain.sandbox.upgrade();
+        assert_eq!(
+            votes.map(|id| chain.sandbox.wait(id).failure().cloned()),
+            [None, None],
+            "{steps:?}"
+        );
+        chain.vote(key, &ballot, 0);
     }
 }
 
@@ -263,48 +304,4 @@ fn ids_can_shift_any_number_of_times_at_the_same_cost() {
     }
     assert_eq!(chain.statement(Who::Address(BOB)), ["50", "100", "150"].map(|id| (id.into(), 2)));
     assert!(chain.run_all([(BOB, treasury.vote("b", 0))]) <= 140);
-}
-
-#[test]
-fn the_first_releases_clients_see_the_address_that_a_returned_id_left_with_as_retired() {
-    let mut chain = Chain::with(&[member("7", OLD, 1), member("bob", BOB, 10)]);
-    import(&mut chain, &[]);
-    import(&mut chain, &[member("7", NEW, 1)]);
-    half_load(&mut chain, [Vec::new(), Vec::new()]);
-    let former: Vec<Former> = chain.pages(chain.treasury.register, "former", ());
-    assert_eq!(former, [Former { address: OLD, id: "7".into(), cause: Cause::Replaced }]);
-}
-
-#[test]
-fn the_first_releases_commands_can_plan_no_new_import() {
-    let chain = Chain::with(&[member("bob", BOB, 10)]);
-    let refusal = chain.sandbox.view(chain.treasury.register, "former", &[0, 0]).unwrap_err();
-    assert!(refusal.to_string().contains("use the present ones"), "{refusal}");
-}
-
-#[test]
-fn a_move_that_an_import_has_followed_gives_no_vote_until_the_officers_confirm_it() {
-    let then_import = |changes: &[Change], last| {
-        let mut chain = after(changes);
-        let rest = half_load(&mut chain, [Vec::new(), vec![Change::Add(last)]]);
-        chain.run::<()>(ANN, rest);
-        upgraded(&chain)
-    };
-    let [_, moved_and_corrected] = moved_twice_and_corrected();
-    for mut chain in then_import(&moved_and_corrected, member("007", CAT, 1)) {
-        chain.refuses(CAT, chain.treasury.vote("b", 1), "kept no proof");
-    }
-    for mut chain in then_import(&[moving("007", NEW)], member("dan", CAT, 1)) {
-        chain.refuses(NEW, chain.treasury.vote("b", 1), "to the old address and back");
-        chain.refuses(CAT, chain.treasury.vote("b", 1), "nobody who was a member");
-        for who in [Who::Id("007".into()), Who::Address(NEW)] {
-            let counted = Standing { member: member("007", OLD, 90), choice: Some(0) };
-            let shown: Option<_> = chain.view(chain.treasury.ballots, "standing", ("b", who));
-            assert_eq!(shown, Some(counted));
-        }
-        for (from, address) in [(NEW, OLD), (OLD, NEW)] {
-            chain.amend(&[Change::MoveBack { id: "007".into(), from, address }]);
-        }
-        assert_is_007(&mut chain, NEW);
-    }
 }

@@ -2,8 +2,7 @@
 
 use marrowgate_ledger::Status;
 use marrowgate_treasury::{
-    Ballot, Cause, Change, Chunk, Former, Identity, Member, Payment, RegisterAction, Summary,
-    Tally, Who,
+    Ballot, Cause, Change, Chunk, Identity, Member, Payment, RegisterAction, Summary, Tally, Who,
 };
 use marrowgate_treasury_types::leaf_of;
 use marrowgate_types::{Address, Amount, Call, encode};
@@ -54,14 +53,14 @@ fn a_retired_key_stays_refused_whatever_becomes_of_its_member() {
         let mut chain = paid_and_asked();
         let treasury = chain.treasury;
         chain.amend(&[move_to(NEW)]);
-        chain.run::<()>(NEW, treasury.vote("b", YES));
+        chain.vote(NEW, "b", YES);
         let plan = chain.plan(&with_bob(&later));
-        chain.sandbox.call(ANN, treasury.begin_import(&plan));
+        chain.call(ANN, treasury.begin_import(&plan));
         for chunk in treasury.chunks(&plan) {
             chain.run::<()>(ANN, chunk);
             chain.refuses(OLD, treasury.vote("b", NO), "this key was retired");
         }
-        chain.run::<()>(later.first().map_or(NEW, |it| it.address), treasury.vote("b", YES));
+        chain.vote(later.first().map_or(NEW, |it| it.address), "b", YES);
         assert_eq!(identity(&chain, Who::Address(OLD)).left, Some(Cause::Moved));
         assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
         assert_eq!(tally(&mut chain), [90, 0]);
@@ -82,7 +81,7 @@ fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
     for correct in [&by_amendment as &dyn Fn(&mut Chain), &after_a_leave, &by_import] {
         let mut chain = paid_and_asked();
         let number = identity(&chain, id("007")).number;
-        chain.run::<()>(OLD, chain.treasury.vote("b", YES));
+        chain.vote(OLD, "b", YES);
         correct(&mut chain);
         chain.done::<Payment>(ANN, chain.treasury.dividend("e", Amount(101), 2));
         import(&mut chain, &[member("7", NEW, 91)]);
@@ -90,7 +89,7 @@ fn a_corrected_id_keeps_its_number_its_dividends_and_its_vote() {
             assert_eq!(identity(&chain, who.clone()).number, number);
             assert_eq!(chain.statement(who), [("d".into(), 90), ("e".into(), 91)]);
         }
-        chain.run::<()>(NEW, chain.treasury.vote("b", NO));
+        chain.vote(NEW, "b", NO);
         assert_eq!(tally(&mut chain), [0, 90]);
     }
 }
@@ -127,15 +126,6 @@ fn a_removal_and_an_addition_at_one_address_correct_an_id_unless_the_old_one_is_
 }
 
 #[test]
-fn the_released_view_of_former_addresses_has_only_the_released_causes() {
-    let mut chain = paid_and_asked();
-    import(&mut chain, &[]);
-    half_load(&mut chain, [Vec::new(), Vec::new()]);
-    let cause = |view| chain.pages::<Former>(chain.treasury.register, view, ())[0].cause;
-    assert_eq!(["former", "departures"].map(cause), [Cause::Removed, Cause::Left]);
-}
-
-#[test]
 fn a_reused_id_is_a_new_member_and_the_leaver_keeps_their_past() {
     let mut chain = paid_and_asked();
     let (treasury, leaver) = (chain.treasury, identity(&chain, id("007")).number);
@@ -145,7 +135,7 @@ fn a_reused_id_is_a_new_member_and_the_leaver_keeps_their_past() {
     assert_eq!(chain.statement(id("007")), []);
     assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
     assert_eq!(identity(&chain, Who::Address(OLD)).left, Some(Cause::Left));
-    chain.run::<()>(OLD, treasury.vote("b", YES));
+    chain.vote(OLD, "b", YES);
     chain.refuses(NEW, treasury.vote("b", NO), "nobody who was a member");
     assert_eq!(tally(&mut chain), [90, 0]);
 }
@@ -173,12 +163,12 @@ fn members_who_trade_addresses_keep_their_numbers_across_an_abandoned_import() {
     let mut chain = paid_and_asked();
     let treasury = chain.treasury;
     let abandoned = chain.plan(&[member("007", NEW, 90), member("bob", NEWER, 10)]);
-    chain.sandbox.call(ANN, treasury.begin_import(&abandoned));
+    chain.call(ANN, treasury.begin_import(&abandoned));
     chain.run_all(abandoned.removals().map(|chunk| (ANN, treasury.load(&chunk))));
     chain.import(&plan(&chain, &[member("007", BOB, 90), member("bob", OLD, 10)]));
     assert_eq!(chain.statement(Who::Address(BOB)), [("d".into(), 90)]);
-    chain.run::<()>(BOB, treasury.vote("b", YES));
-    chain.run::<()>(OLD, treasury.vote("b", NO));
+    chain.vote(BOB, "b", YES);
+    chain.vote(OLD, "b", NO);
     assert_eq!(tally(&mut chain), [90, 10]);
 }
 

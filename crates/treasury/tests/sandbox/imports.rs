@@ -109,7 +109,7 @@ fn nothing_is_paid_or_weighed_by_a_half_loaded_register() {
     let mut chain = Chain::empty();
     let (treasury, plan) = (chain.treasury, ImportPlan::first(&members).unwrap());
     chain.refuses(ANN, treasury.dividend("d", Amount(9), 40), "no member holds a share");
-    chain.sandbox.call(ANN, treasury.begin_import(&plan));
+    chain.call(ANN, treasury.begin_import(&plan));
     chain.run_all(treasury.chunks(&plan).skip(1).map(|call| (ANN, call)));
     let calls = [
         treasury.dividend("d", Amount(9), 40),
@@ -123,7 +123,7 @@ fn nothing_is_paid_or_weighed_by_a_half_loaded_register() {
     let withdrawal = treasury.withdraw("w", BOB, Amount(1));
     chain.run_all([(ANN, withdrawal), (ANN, treasury.chunks(&plan).next().unwrap())]);
     for call in calls {
-        assert_eq!(chain.sandbox.call(ANN, call).failure(), None);
+        assert_eq!(chain.call(ANN, call).failure(), None);
     }
 }
 
@@ -133,7 +133,7 @@ fn only_the_approved_chunks_load() {
     let (treasury, plan) = (chain.treasury, ImportPlan::first(&members(20, 8)).unwrap());
     let chunk = plan.additions().next().unwrap();
     chain.refuses(ANN, treasury.load(&chunk), "no import has been approved");
-    chain.sandbox.call(ANN, treasury.begin_import(&plan));
+    chain.call(ANN, treasury.begin_import(&plan));
     let richer = Member { shares: 1 << 60, ..members(1, 8).remove(0) };
     for forged in [
         Chunk { changes: vec![Change::Add(richer)], ..chunk.clone() },
@@ -224,7 +224,7 @@ fn every_kind_of_chunk_of_the_longest_ids_in_an_import_of_ten_million_is_a_short
             let (moved, richer) = (moved.collect(), richer.collect());
             for sheet in [first.clone(), moved, first.clone(), richer, renamed, first] {
                 let plan = chain.plan(&sheet).fitted(first_run());
-                chain.sandbox.call(ANN, chain.treasury.begin_import(&plan));
+                chain.call(ANN, chain.treasury.begin_import(&plan));
                 let units = chain.run_all(chain.treasury.chunks(&plan).map(|call| (ANN, call)));
                 println!("{letters} {id_bytes} {units}");
                 assert!(Units(units) + LONGER_PROOF <= first_run(), "{letters}: {units}");
@@ -243,7 +243,7 @@ fn a_large_import_resumes_however_it_was_cut() {
             let mut chain = Chain::with(before);
             let (treasury, small) = (chain.treasury, chain.plan(sheet));
             let whole = if is_fitted { small.fitted(first_run()) } else { small };
-            chain.sandbox.call(ANN, treasury.begin_import(&whole));
+            chain.call(ANN, treasury.begin_import(&whole));
             // The second round leaves fewer changes than are ever fitted.
             for (round, one_in) in [2, 9].into_iter().enumerate() {
                 let import = chain.summary().import.unwrap();
@@ -270,7 +270,7 @@ fn ids_that_extend_one_another_load_in_short_calls() {
     }
     let mut chain = Chain::with(&members[..1_900]);
     let (treasury, plan) = (chain.treasury, chain.plan(&members));
-    chain.sandbox.call(ANN, treasury.begin_import(&plan));
+    chain.call(ANN, treasury.begin_import(&plan));
     let units = chain.run_all(treasury.chunks(&plan).map(|call| (ANN, call)));
     assert!(units <= Params::default().step_units.0, "{units}");
 }

@@ -5,7 +5,7 @@ use marrowgate_ledger::sandbox::Sandbox;
 use marrowgate_treasury::{
     Ballot, Change, Decision, FundAction, Officers, Part, Payment, Proposal, ProposalId, Summary,
 };
-use marrowgate_types::{Action, Address, Amount, Call, Params, TxId, Units};
+use marrowgate_types::{Action, Address, Amount, Params, TxId, Units};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -23,12 +23,6 @@ fn busy() -> (Chain, TxId) {
     (chain, running)
 }
 
-/// With the basis that the officer saw, and as the first release sent it.
-fn both_forms(test: impl Fn(&dyn Fn(&Chain, Call) -> Call)) {
-    test(&|chain, call| chain.bound(call));
-    test(&|_, call| call);
-}
-
 fn amend_by_two(chain: &mut Chain, change: Change) {
     let amendment = chain.treasury.amend(&[change]);
     first_approval::<Summary>(chain, ANN, amendment.clone());
@@ -41,21 +35,19 @@ fn newcomer() -> Change {
 
 #[test]
 fn a_waiting_dividend_lapses_at_its_start_if_the_register_changes_and_a_withdrawal_does_not() {
-    both_forms(|form| {
-        let (mut chain, _) = busy();
-        let dividend = form(&chain, chain.treasury.dividend("d", AMOUNT, COUNT));
-        let withdrawal = form(&chain, chain.treasury.withdraw("w", STRANGER, Amount(5)));
-        let approvals = [ANN, BOB, CAT].map(|officer| chain.send(officer, dividend.clone()));
-        let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
-        chain.sandbox.block();
-        amend_by_two(&mut chain, newcomer());
-        for id in approvals {
-            let receipt = chain.fails(id, "lapsed, because the register has changed");
-            assert!(receipt.call().unwrap().used.0 < 200);
-        }
-        chain.sandbox.wait(last);
-        assert_eq!(chain.sandbox.balance(STRANGER), WEALTH + Amount(5));
-    });
+    let (mut chain, _) = busy();
+    let dividend = chain.bound(chain.treasury.dividend("d", AMOUNT, COUNT));
+    let withdrawal = chain.bound(chain.treasury.withdraw("w", STRANGER, Amount(5)));
+    let approvals = [ANN, BOB, CAT].map(|officer| chain.send(officer, dividend.clone()));
+    let [_, last] = [ANN, BOB].map(|officer| chain.send(officer, withdrawal.clone()));
+    chain.sandbox.block();
+    amend_by_two(&mut chain, newcomer());
+    for id in approvals {
+        let receipt = chain.fails(id, "lapsed, because the register has changed");
+        assert!(receipt.call().unwrap().used.0 < 200);
+    }
+    chain.sandbox.wait(last);
+    assert_eq!(chain.sandbox.balance(STRANGER), WEALTH + Amount(5));
 }
 
 /// Otherwise a payout that prepaid what its simulation took would fail in its last step.
@@ -65,10 +57,9 @@ fn a_call_that_waited_costs_what_it_would_have_without() {
     let treasury = chain.treasury;
     chain.done::<Payment>(ANN, treasury.dividend("first", AMOUNT, 300));
     // Fuel is rounded to units, so it takes many slightly different calls to show a few instructions.
-    for (length, is_bound) in (1..=64).flat_map(|length| [(length, false), (length, true)]) {
+    for length in 1..=64 {
         let (mut waited, id) = (chain.clone(), "d".repeat(length));
-        let call = treasury.dividend(&id, AMOUNT, 300);
-        let call = if is_bound { chain.bound(call) } else { call };
+        let call = chain.bound(treasury.dividend(&id, AMOUNT, 300));
         let ahead = waited.send(ANN, treasury.grant("g", Amount(1), 300));
         let mut prompt = waited.clone();
         let behind = waited.send(ANN, call.clone());
@@ -82,14 +73,12 @@ fn a_call_that_waited_costs_what_it_would_have_without() {
 
 #[test]
 fn a_first_approval_does_not_pay_alone_because_the_threshold_fell_while_it_waited() {
-    both_forms(|form| {
-        let (mut chain, _) = busy();
-        let waiting = chain.send(ANN, form(&chain, chain.treasury.withdraw("w", ANN, AMOUNT)));
-        let alone = chain.treasury.set_officers(&Officers::sole(ANN));
-        first_approval::<Summary>(&mut chain, ANN, alone.clone());
-        chain.done::<Summary>(BOB, alone);
-        chain.fails(waiting, "lapsed, because the officers have changed");
-    });
+    let (mut chain, _) = busy();
+    let waiting = chain.send(ANN, chain.bound(chain.treasury.withdraw("w", ANN, AMOUNT)));
+    let alone = chain.treasury.set_officers(&Officers::sole(ANN));
+    first_approval::<Summary>(&mut chain, ANN, alone.clone());
+    chain.done::<Summary>(BOB, alone);
+    chain.fails(waiting, "lapsed, because the officers have changed");
 }
 
 #[test]
@@ -113,25 +102,23 @@ fn an_approval_that_arrives_after_a_change_has_lapsed() {
 
 #[test]
 fn a_cancel_ends_the_recorded_approvals_and_the_spare_one() {
-    both_forms(|form| {
-        let (mut chain, running) = busy();
-        let (treasury, grant) = (chain.treasury, chain.treasury.grant("g", Amount(1), COUNT));
-        let pending = |chain: &Chain| -> Vec<Proposal<FundAction>> {
-            chain.view(treasury.fund, "proposals", None::<ProposalId>)
-        };
-        let proposal = pending(&chain)[0].id;
-        let spare = chain.send(CAT, form(&chain, grant.clone()));
-        let nonce = chain.sandbox.receipt(running).unwrap().nonce;
-        chain.sandbox.send(BOB, Action::Cancel { nonce });
-        chain.fails(spare, "lapsed, because an officer's call was cancelled");
-        assert_eq!(pending(&chain), []);
-        chain.refuses(CAT, form(&chain, treasury.approve(Part::Fund, proposal, COUNT)), "lapsed");
+    let (mut chain, running) = busy();
+    let (treasury, grant) = (chain.treasury, chain.treasury.grant("g", Amount(1), COUNT));
+    let pending = |chain: &Chain| -> Vec<Proposal<FundAction>> {
+        chain.view(treasury.fund, "proposals", None::<ProposalId>)
+    };
+    let proposal = pending(&chain)[0].id;
+    let spare = chain.send(CAT, chain.bound(grant.clone()));
+    let nonce = chain.sandbox.receipt(running).unwrap().nonce;
+    chain.sandbox.send(BOB, Action::Cancel { nonce });
+    chain.fails(spare, "lapsed, because an officer's call was cancelled");
+    assert_eq!(pending(&chain), []);
+    chain.refuses(CAT, chain.bound(treasury.approve(Part::Fund, proposal, COUNT)), "lapsed");
 
-        let again = form(&chain, grant);
-        first_approval::<Payment>(&mut chain, CAT, again.clone());
-        assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
-        chain.done::<Payment>(ANN, again);
-    });
+    let again = chain.bound(grant);
+    first_approval::<Payment>(&mut chain, CAT, again.clone());
+    assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH);
+    chain.done::<Payment>(ANN, again);
 }
 
 fn cancel(chain: &mut Chain, id: TxId) {
@@ -142,26 +129,21 @@ fn cancel(chain: &mut Chain, id: TxId) {
 
 #[test]
 fn cancelling_a_last_approval_that_only_waits_ends_the_spare_one_and_a_strangers_cancel_nothing() {
-    both_forms(|form| {
-        let (chain, running) = busy();
-        let treasury = chain.treasury;
-        for call in [treasury.dividend("d", AMOUNT, COUNT), treasury.withdraw("w", ANN, AMOUNT)] {
-            let (mut chain, call) = (chain.clone(), form(&chain, call));
-            let [junk, _, last, spare] =
-                [STRANGER, ANN, BOB, CAT].map(|sender| chain.send(sender, call.clone()));
-            chain.sandbox.block();
-            cancel(&mut chain, junk);
-            assert!(matches!(
-                output(&chain.clone().sandbox.wait(last)),
-                Decision::<Payment>::Done(_)
-            ));
+    let (chain, running) = busy();
+    let treasury = chain.treasury;
+    for call in [treasury.dividend("d", AMOUNT, COUNT), treasury.withdraw("w", ANN, AMOUNT)] {
+        let (mut chain, call) = (chain.clone(), chain.bound(call));
+        let [junk, _, last, spare] =
+            [STRANGER, ANN, BOB, CAT].map(|sender| chain.send(sender, call.clone()));
+        chain.sandbox.block();
+        cancel(&mut chain, junk);
+        assert!(matches!(output(&chain.clone().sandbox.wait(last)), Decision::<Payment>::Done(_)));
 
-            cancel(&mut chain, last);
-            chain.fails(spare, "lapsed");
-            assert_eq!(chain.sandbox.wait(running).status, Status::Succeeded);
-            assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - Amount(COUNT.into()));
-        }
-    });
+        cancel(&mut chain, last);
+        chain.fails(spare, "lapsed");
+        assert_eq!(chain.sandbox.wait(running).status, Status::Succeeded);
+        assert_eq!(chain.sandbox.balance(treasury.fund), WEALTH - Amount(COUNT.into()));
+    }
 }
 
 #[test]

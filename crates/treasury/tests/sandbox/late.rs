@@ -1,10 +1,10 @@
 //! Calls that arrive late or wait count as their senders meant them, or not at all.
 
 use marrowgate_treasury::{
-    Ballot, Change, Decision, Digest, Officers, Part, Proposal, ProposalId, Recovery,
-    RegisterAction, Tally,
+    Ballot, Change, Decision, Digest, Officers, Part, Payment, Proposal, ProposalId, Recovery,
+    RegisterAction, Summary, Tally,
 };
-use marrowgate_types::{Address, Amount, Call, Hash, Units};
+use marrowgate_types::{Address, Amount, Call, Hash};
 
 use crate::approvals::first_approval;
 use crate::chain::*;
@@ -25,12 +25,12 @@ fn no_copy_of_a_revoked_approval_counts_and_a_new_one_does() {
         let copy = chain.bound(call.clone());
         let proposal = first_approval::<()>(&mut chain, ANN, copy.clone());
         chain.run::<()>(ANN, treasury.revoke(part, proposal));
-        for late in [&copy, &call] {
-            chain.refuses(ANN, late.clone(), "you have revoked");
-        }
+        chain.refuses(ANN, copy.clone(), "you have revoked");
+        let bare = chain.send_as_it_is(ANN, call.clone());
+        chain.fails(bare, "does not name a basis");
         // Another officer's approval from before the revocation stands.
         first_approval::<()>(&mut chain, BOB, copy);
-        let again = chain.sandbox.call(ANN, chain.bound(call));
+        let again = chain.call(ANN, chain.bound(call));
         assert_eq!(again.call().unwrap().output[0], 1, "it should be `Done`");
     }
     let (first, other) =
@@ -64,7 +64,7 @@ fn tally_after(keys: &[[Address; 2]], at_the_vote: usize) -> Vec<u128> {
     let endless = marrowgate_treasury::load::write_keys(rival, 40_000, 1);
     chain.send(CAT, Call { tip: Amount(1), ..endless });
     chain.send(ANN, treasury.tally("a", 20_002));
-    let vote = chain.send(anns_key, Call { max_units: Units(150), ..treasury.vote("b", 0) });
+    let vote = chain.send(anns_key, chain.next_vote(anns_key, "b", 0));
     chain.sandbox.block();
     keys[at_the_vote..].iter().for_each(|&keys| chain.import(&chain.plan(&sheet(keys))));
     assert!(!chain.sandbox.receipt(vote).unwrap().ended());
@@ -82,16 +82,24 @@ fn a_waiting_vote_is_that_of_whoever_had_its_key_however_often_that_changes_hand
 }
 
 #[test]
-fn a_vote_does_not_replace_another_choice_with_the_same_time() {
-    let mut chain = Chain::with(&[member("bob", BOB, 10)]);
+fn an_officer_voids_all_that_they_have_signed_for_the_register_and_nothing_else() {
+    let all = members(10, 8);
+    let mut chain = Chain::with(&all).with_officers(1);
     let treasury = chain.treasury;
-    chain.done::<Ballot>(ANN, treasury.open_ballot("b", &yes_or_no(None)));
-    chain.run::<()>(BOB, treasury.cast("b", 0, 0));
-    chain.run::<()>(BOB, treasury.cast("b", 1, 7));
-    chain.refuses(BOB, treasury.cast("b", 0, 7), "vote again");
-    chain.run::<()>(BOB, treasury.cast("b", 1, 7));
-    chain.done::<Ballot>(ANN, treasury.close_ballot("b"));
-    assert_eq!(chain.run::<Tally>(ANN, treasury.tally("b", 1)).shares, [0, 10]);
+    let moving = treasury.amend(&[Change::Move { id: "m0000000".into(), address: BOB }]);
+    let (import, board) = (
+        treasury.begin_import(&chain.plan(&all[1..])),
+        treasury.set_officers(&Officers::sole(BOB)),
+    );
+    let mistakes = [moving.clone(), import, board].map(|call| chain.bound(call));
+    let payment = chain.bound(treasury.withdraw("w", BOB, Amount(5)));
+    chain.run::<()>(ANN, treasury.void_earlier());
+    for mistake in mistakes {
+        chain.refuses(ANN, mistake.clone(), "voided it with a later command");
+        chain.clone().done::<Summary>(BOB, mistake);
+    }
+    chain.done::<Payment>(ANN, payment);
+    chain.done::<Summary>(ANN, moving);
 }
 
 #[test]

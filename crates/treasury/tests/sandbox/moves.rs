@@ -40,7 +40,7 @@ fn an_older_sheet_is_refused_and_one_with_a_new_address_is_not() {
     let (treasury, lost, older) = (chain.treasury, sheet[0].address, blind_plan(&chain, &sheet));
     let restoring = ImportPlan::between(&chain.register(), &sheet, Replaced::Restore);
     assert_eq!(restoring.unwrap_err(), BadMembers::Retired(retired(&chain)));
-    chain.sandbox.call(ANN, treasury.begin_import(&older));
+    chain.call(ANN, treasury.begin_import(&older));
     chain.run_all(older.removals().map(|chunk| (ANN, treasury.load(&chunk))));
     chain.refuses(ANN, treasury.load(&older.additions().next().unwrap()), "a retired address");
     chain.refuses(ANN, treasury.dividend("d", WEALTH, 3), "half loaded");
@@ -119,7 +119,7 @@ fn an_older_sheet_cannot_bring_back_a_replaced_address_even_if_its_id_was_away_i
         // A leaver's address is not retired, since they may vote with it and come back to it.
         if sheets.len() == 1 {
             let (treasury, blind) = (chain.treasury, blind_plan(&chain, &older));
-            chain.sandbox.call(ANN, treasury.begin_import(&blind));
+            chain.call(ANN, treasury.begin_import(&blind));
             chain.run_all(blind.removals().map(|chunk| (ANN, treasury.load(&chunk))));
             let adding = treasury.load(&blind.additions().next().unwrap());
             chain.refuses(ANN, adding, "a retired address");

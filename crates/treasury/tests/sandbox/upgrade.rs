@@ -5,8 +5,8 @@
 use marrowgate_client::start_of_word;
 use marrowgate_ledger::Status;
 use marrowgate_treasury::{
-    Ballot, Change, Chunk, Decision, Officers, Part, Payment, RegisterAction, Row, Summary, Tally,
-    Treasury, Who,
+    Ballot, Change, Chunk, Decision, Officers, Part, Payment, RegisterAction, Row, Standing,
+    StatementLine, Summary, Tally, Treasury, Who,
 };
 use marrowgate_treasury_types::{leaf_of, parent_of};
 use marrowgate_types::{
@@ -30,11 +30,27 @@ pub(crate) fn paid_and_voted() -> Chain {
 #[track_caller]
 pub(crate) fn assert_is_007(chain: &mut Chain, key: Address) {
     assert_eq!(chain.statement(Who::Address(key)), [("d".into(), 90)]);
-    chain.run::<()>(key, chain.treasury.cast("b", 1, 1));
+    chain.vote(key, "b", 1);
     chain.done::<Ballot>(ANN, chain.treasury.close_ballot("b"));
     assert_eq!(chain.run::<Tally>(ANN, chain.treasury.tally("b", 2)).shares, [10, 90]);
     let rows: Vec<Row> = chain.pages(chain.treasury.fund, "rows", "d");
     assert_eq!(rows[0], Row { member: member("007", OLD, 90), amount: Amount(90) });
+}
+
+/// The officers' word that the member `id` is the one who was paid `d` as 007.
+pub(crate) fn link(id: &str) -> Change {
+    Change::Link { id: Some(id.into()), old_id: "007".into(), old_address: OLD }
+}
+
+/// Neither the statement nor the ballot knows whether the member whom `key` is for has a row.
+#[track_caller]
+pub(crate) fn assert_is_unknown(chain: &mut Chain, key: Address) {
+    let (treasury, who) = (chain.treasury, Who::Address(key));
+    let lines: Vec<StatementLine> = chain.view(treasury.fund, "statement", (&who, 0u32));
+    assert!(lines[0].is_unknown && lines[0].row.is_none(), "{lines:?}");
+    assert_eq!(chain.view::<Option<Standing>>(treasury.ballots, "standing", ("b", &who)), None);
+    assert!(chain.view::<bool>(treasury.ballots, "standing_is_unknown", ("b", &who)));
+    chain.refuses(key, treasury.vote("b", 1), "it is unknown for whom this key votes");
 }
 
 pub(crate) fn correction(address: Address) -> [Change; 2] {
@@ -42,7 +58,7 @@ pub(crate) fn correction(address: Address) -> [Change; 2] {
 }
 
 #[test]
-fn an_old_member_keeps_their_past_through_a_move_and_a_corrected_id_on_either_side() {
+fn an_old_member_keeps_their_past_through_later_changes_and_needs_a_link_across_undated_ones() {
     let moving = |id: &str| [Change::Move { id: id.into(), address: NEW }];
     let (move_first, correct_first) =
         ([&moving("007")[..], &correction(NEW)], [&correction(OLD)[..], &moving("7")]);
@@ -54,6 +70,10 @@ fn an_old_member_keeps_their_past_through_a_move_and_a_corrected_id_on_either_si
         chain.sandbox.upgrade();
         steps[done_before..].iter().for_each(|changes| chain.amend(changes));
         chain.refuses(OLD, chain.treasury.vote("b", 1), "this key was retired");
+        if done_before > 0 {
+            assert_is_unknown(&mut chain, NEW);
+            chain.amend(&[link("7")]);
+        }
         assert_is_007(&mut chain, NEW);
     }
 }
@@ -68,11 +88,13 @@ fn an_old_leaver_stays_apart_from_a_newcomer_with_their_id() {
     assert_eq!(chain.statement(Who::Id("007".into())), []);
     chain.refuses(NEWER, chain.treasury.vote("b", 1), "nobody who was a member");
     chain.refuses(OLD, chain.treasury.vote("b", 1), "this key was retired");
+    assert_is_unknown(&mut chain, NEW);
+    chain.amend(&[Change::Add(member("back", NEW, 0)), link("back")]);
     assert_is_007(&mut chain, NEW);
 }
 
 #[test]
-fn a_member_whom_a_half_loaded_import_had_taken_out_is_the_same_when_added() {
+fn a_member_whom_a_half_loaded_import_had_taken_out_needs_a_link_at_another_address() {
     let mut chain = paid_and_voted();
     let treasury = chain.treasury;
     let changes = [Change::Remove { id: "007".into() }, Change::Add(member("007", NEW, 90))];
@@ -86,6 +108,8 @@ fn a_member_whom_a_half_loaded_import_had_taken_out_is_the_same_when_added() {
         chain.run::<()>(ANN, treasury.load(&chunk));
         chain.sandbox.upgrade();
     }
+    assert_is_unknown(&mut chain, NEW);
+    chain.amend(&[link("007")]);
     assert_is_007(&mut chain, NEW);
 }
 
@@ -94,7 +118,7 @@ fn an_id_that_is_corrected_in_place_of_a_half_loaded_import_keeps_its_past() {
     let mut chain = paid_and_voted();
     let (treasury, kept) = (chain.treasury, [member("007", OLD, 90), member("bob", BOB, 10)]);
     let abandoned = chain.plan(&[&kept[..], &members(200, 8)].concat());
-    chain.sandbox.call(ANN, treasury.begin_import(&abandoned));
+    chain.call(ANN, treasury.begin_import(&abandoned));
     chain.run_all(treasury.chunks(&abandoned).take(1).map(|chunk| (ANN, chunk)));
     chain.sandbox.upgrade();
     chain.import(&chain.plan(&[member("7", OLD, 90), member("bob", BOB, 10)]));
@@ -102,7 +126,7 @@ fn an_id_that_is_corrected_in_place_of_a_half_loaded_import_keeps_its_past() {
 }
 
 #[test]
-fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop() {
+fn a_running_payout_and_its_line_carry_on_or_lapse_with_a_stop() {
     let mut chain = released(&members(10_000, 8)).with_officers(2);
     let treasury = chain.treasury;
     let [first, second] = ["d", "e"].map(|id| treasury.dividend(id, Amount(1 << 80), 10_000));
@@ -120,8 +144,6 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
         stopped.sandbox.send(officer, Action::Stop { contract: treasury.fund, computation });
     }
     waiting.into_iter().for_each(|id| _ = stopped.fails(id, "lapsed"));
-    let approval = stopped.bound(treasury.approve(Part::Fund, pending, 0));
-    stopped.refuses(CAT, approval, "cancelled or stopped");
     assert_eq!(stopped.sandbox.balance(treasury.fund), WEALTH);
 
     let (mut changed, moving) = (chain.clone(), chain.bound(moving));
@@ -131,8 +153,7 @@ fn a_running_payout_its_line_and_pending_proposals_carry_on_or_lapse_with_a_stop
 
     assert_eq!(chain.sandbox.wait(waiting[1]).status, Status::Succeeded);
     assert_eq!(chain.view::<Vec<Payment>>(treasury.fund, "dividends", 0u32).len(), 2);
-    chain.done::<Payment>(CAT, chain.bound(treasury.approve(Part::Fund, pending, 0)));
-    assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
+    chain.refuses(CAT, treasury.approve(Part::Fund, pending, 0), "the chain has been upgraded");
 }
 
 #[test]
@@ -220,7 +241,7 @@ fn an_old_abandoned_move_does_not_undo_a_later_one_and_another_members_lapses_to
     chain.sandbox.upgrade();
     for proposal in [abandoned, pending] {
         let approval = chain.bound(treasury.approve(Part::Register, proposal, 0));
-        chain.refuses(CAT, approval, "may have changed the register");
+        chain.refuses(CAT, approval, "the chain has been upgraded");
     }
 }
 
@@ -249,48 +270,92 @@ fn an_old_approval_does_not_open_a_ballot_on_a_register_that_has_changed() {
     chain.run_all([BOB, CAT].map(|officer| (officer, whale.clone())));
     chain.sandbox.upgrade();
     let approval = chain.bound(treasury.approve(Part::Ballots, proposal, 0));
-    chain.refuses(BOB, approval, "may have changed the register");
+    chain.refuses(BOB, approval, "the chain has been upgraded");
     let opening = chain.bound(opening);
     first_approval::<Ballot>(&mut chain, BOB, opening);
 }
 
-#[test]
-fn a_treasury_of_the_second_release_keeps_its_approvals_and_they_can_be_revoked_for_good() {
-    let mut chain = paid_and_voted().with_officers(2);
-    chain.sandbox.go_on_under(Rules::SECOND);
-    chain.sandbox.block();
-    let treasury = chain.treasury;
-    let [kept, revoked] = ["e", "f"].map(|id| treasury.dividend(id, Amount(100), 2));
-    let [first, second] = [&kept, &revoked].map(|call| chain.bound_of_old(call.clone()));
-    first_approval::<Payment>(&mut chain, ANN, first);
-    let proposal = first_approval::<Payment>(&mut chain, ANN, second);
-    chain.sandbox.upgrade();
-    let copy = chain.bound(revoked);
-    chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
-    chain.refuses(ANN, copy, "you have revoked");
-    chain.done::<Payment>(BOB, chain.bound(kept));
+/// A board of two under each earlier release, with an approval for each contract.
+fn boards() -> impl Iterator<Item = (Chain, Part, Call)> {
+    [Rules::FIRST, Rules::SECOND, Rules::THIRD].into_iter().flat_map(|rules| {
+        let mut chain = paid_and_voted().with_officers(2);
+        chain.sandbox.go_on_under(rules);
+        chain.sandbox.block();
+        let treasury = chain.treasury;
+        [
+            (Part::Register, treasury.set_officers(&Officers::sole(BOB))),
+            (Part::Fund, treasury.withdraw("w", NEW, Amount(5))),
+            (Part::Fund, treasury.dividend("e", Amount(100), 2)),
+            (Part::Ballots, treasury.close_ballot("b")),
+        ]
+        .map(|(part, call)| (chain.clone(), part, call))
+    })
+}
+
+/// An approval as the commands of the release that runs send it.
+fn as_sent(chain: &Chain, call: &Call) -> Call {
+    if chain.sandbox.rules() == Rules::FIRST { call.clone() } else { chain.bound(call.clone()) }
 }
 
 #[test]
-fn a_copy_of_an_approval_that_the_second_release_revoked_does_not_count_after_the_upgrade() {
-    let mut chain = paid_and_voted().with_officers(2);
-    chain.sandbox.go_on_under(Rules::SECOND);
-    chain.sandbox.block();
-    let treasury = chain.treasury;
-    let calls = [
-        (Part::Register, treasury.set_officers(&Officers::sole(BOB))),
-        (Part::Fund, treasury.withdraw("w", NEW, Amount(5))),
-        (Part::Ballots, treasury.close_ballot("b")),
-    ];
-    for (part, call) in calls {
-        let (mut chain, copy) = (chain.clone(), chain.bound_of_old(call.clone()));
-        let proposal = first_approval::<()>(&mut chain, ANN, copy.clone());
-        chain.run::<()>(ANN, treasury.revoke(part, proposal));
+fn every_pending_approval_lapses_with_the_move_and_the_officers_can_give_it_again() {
+    for (mut chain, part, call) in boards() {
+        let of_its_release = as_sent(&chain, &call);
+        let proposal = first_approval::<()>(&mut chain, ANN, of_its_release);
         chain.sandbox.upgrade();
-        chain.refuses(ANN, copy, "may have taken its revocation");
-        let renewed = chain.bound(call);
-        first_approval::<()>(&mut chain, ANN, renewed);
+        let listed = chain.sandbox.view(call.contract, "proposals", &[0]);
+        assert_eq!(listed.unwrap(), encode(&0u32));
+        let refusal = chain.call(BOB, chain.treasury.approve(part, proposal, 2));
+        let why = refusal.failure().unwrap().to_string();
+        assert!(why.contains("has been upgraded") || why.contains("no such proposal"), "{why}");
+        first_approval::<()>(&mut chain, BOB, call.clone());
+        assert_eq!(chain.call(ANN, call).call().unwrap().output[0], 1, "it should be `Done`");
     }
+}
+
+#[test]
+fn no_approval_that_was_signed_before_the_move_counts_if_it_arrives_after_it() {
+    for (mut chain, part, call) in boards() {
+        let copies = [chain.bound(call.clone()), call.clone()];
+        let of_its_release = as_sent(&chain, &call);
+        let proposal = first_approval::<()>(&mut chain, ANN, of_its_release);
+        chain.run::<()>(ANN, chain.treasury.revoke(part, proposal));
+        chain.sandbox.upgrade();
+        for (officer, copy) in [ANN, BOB].into_iter().flat_map(|it| copies.clone().map(|c| (it, c)))
+        {
+            let late = chain.send_as_it_is(officer, copy);
+            chain.fails(late, "does not name a basis of this release");
+        }
+        first_approval::<()>(&mut chain, ANN, call);
+    }
+}
+
+#[test]
+fn a_dividend_that_the_first_release_cancelled_is_not_paid_because_the_second_added_an_approval() {
+    let mut chain = released(&members(10_000, 8)).with_officers(3);
+    let treasury = chain.treasury;
+    let [doubtful, busy] = ["d", "e"].map(|id| treasury.dividend(id, Amount(1 << 80), 10_000));
+    for officer in [ANN, BOB] {
+        chain.run::<Decision<()>>(officer, doubtful.clone());
+    }
+    // Sent by hand, so that no later release can find it by its nonce.
+    let cancelled = chain.send(CAT, doubtful.clone());
+    chain.sandbox.block();
+    let nonce = chain.sandbox.receipt(cancelled).unwrap().nonce;
+    chain.sandbox.send(CAT, Action::Cancel { nonce });
+    chain.fails(cancelled, "cancelled");
+    chain.sandbox.go_on_under(Rules::SECOND);
+    chain.run::<Decision<()>>(ANN, chain.bound(doubtful.clone()));
+    chain.sandbox.go_on_under(Rules::THIRD);
+    for officer in [ANN, BOB, CAT] {
+        chain.send(officer, chain.bound(busy.clone()));
+    }
+    let waiting = chain.send(CAT, chain.bound(doubtful.clone()));
+    chain.sandbox.block();
+    chain.sandbox.upgrade();
+    let decision: Decision<Payment> = output(&chain.sandbox.wait(waiting));
+    assert!(matches!(decision, Decision::Pending { approvals: 1, .. }), "{decision:?}");
+    assert!(matches!(chain.run(BOB, doubtful), Decision::<Payment>::Pending { approvals: 1, .. }));
 }
 
 #[test]
@@ -298,58 +363,13 @@ fn an_approval_that_the_second_releases_last_block_held_is_not_taken_for_a_late_
     let mut chain = released(&members(10_000, 8)).with_officers(2);
     chain.sandbox.go_on_under(Rules::SECOND);
     chain.sandbox.block();
-    let calls = ["d", "e"]
-        .map(|id| chain.bound_of_old(chain.treasury.dividend(id, Amount(1 << 80), 10_000)));
+    let calls =
+        ["d", "e"].map(|id| chain.bound(chain.treasury.dividend(id, Amount(1 << 80), 10_000)));
     let [_, waiting] =
         calls.map(|call| [ANN, BOB].map(|officer| chain.send(officer, call.clone())));
     chain.sandbox.block();
     chain.sandbox.upgrade();
     assert_eq!(waiting.map(|id| chain.sandbox.wait(id).failure().cloned()), [None, None]);
-}
-
-#[test]
-fn a_copy_of_an_approval_that_the_first_release_revoked_does_not_count() {
-    let mut chain = paid_and_voted().with_officers(2);
-    let (treasury, copy) = (chain.treasury, chain.treasury.withdraw("w", NEW, Amount(5)));
-    let proposal = first_approval::<()>(&mut chain, ANN, copy.clone());
-    chain.run::<()>(ANN, treasury.revoke(Part::Fund, proposal));
-    chain.sandbox.upgrade();
-    chain.refuses(ANN, copy.clone(), "may have taken its revocation");
-    let renewed = chain.bound(copy);
-    first_approval::<()>(&mut chain, ANN, renewed);
-}
-
-#[test]
-fn an_approval_needs_no_basis_where_the_second_release_ran_or_there_was_no_board() {
-    let (mut second, mut alone) = (paid_and_voted().with_officers(2), paid_and_voted());
-    second.sandbox.go_on_under(Rules::SECOND);
-    second.sandbox.block();
-    second.sandbox.upgrade();
-    alone.sandbox.upgrade();
-    for mut chain in [second, alone.with_officers(2)] {
-        let call = chain.treasury.withdraw("w", NEW, Amount(5));
-        first_approval::<()>(&mut chain, ANN, call);
-    }
-}
-
-#[test]
-fn the_first_releases_approvals_stand_where_nothing_can_have_overtaken_them() {
-    let mut chain = paid_and_voted().with_officers(2);
-    let treasury = chain.treasury;
-    let [payment, closing, officers] = [
-        treasury.withdraw("w", NEW, Amount(5)),
-        treasury.close_ballot("b"),
-        treasury.set_officers(&Officers::sole(CAT)),
-    ]
-    .map(|call| first_approval::<()>(&mut chain, ANN, call));
-    chain.sandbox.upgrade();
-    chain.done::<Payment>(BOB, chain.bound(treasury.approve(Part::Fund, payment, 0)));
-    assert_eq!(chain.sandbox.balance(NEW), WEALTH + Amount(5));
-    assert!(
-        chain.done::<Ballot>(BOB, chain.bound(treasury.approve(Part::Ballots, closing, 0))).closed
-    );
-    chain.done::<Summary>(BOB, chain.bound(treasury.approve(Part::Register, officers, 0)));
-    assert_eq!(chain.view::<Officers>(treasury.register, "officers", ()), Officers::sole(CAT));
 }
 
 #[test]
@@ -359,21 +379,8 @@ fn a_restored_address_does_not_vote_for_an_old_leaver_who_left_with_another() {
     chain.amend(&[Change::Remove { id: "007".into() }]);
     chain.sandbox.upgrade();
     chain.amend(&[Change::Restore { address: OLD }]);
-    chain.refuses(OLD, chain.treasury.vote("b", 1), "nobody who was a member");
-    assert_is_007(&mut chain, NEW);
-}
-
-#[test]
-fn a_waiting_vote_of_a_moved_member_fits_the_units_that_the_first_release_prepaid() {
-    let (id, ballot) = ("m".repeat(64), "b".repeat(64));
-    let mut chain = released(&[member(&id, OLD, 1), member(&"l".repeat(64), BOB, 1)]);
-    let treasury = chain.treasury;
-    chain.done::<Ballot>(ANN, treasury.open_ballot(&ballot, &yes_or_no(Some(u64::MAX))));
-    chain.amend(&[Change::Move { id, address: NEW }, Change::Remove { id: "l".repeat(64) }]);
-    chain.sandbox.upgrade();
-    chain.run_all(
-        [NEW, BOB].map(|key| (key, Call { max_units: Units(150), ..treasury.vote(&ballot, 0) })),
-    );
+    assert_eq!(chain.statement(Who::Address(OLD)), [("d".into(), 90)]);
+    chain.refuses(OLD, chain.treasury.vote("b", 1), "it is unknown for whom");
 }
 
 #[test]
@@ -385,12 +392,11 @@ fn no_new_id_may_look_like_an_old_one_however_many_those_are() {
     chain.run_all(ids.map(|id| (ANN, withdraw(&id))));
     chain.sandbox.upgrade();
     for twin in ["я-Q1", "Я - q¹"] {
-        for call in [withdraw(twin), chain.bound(withdraw(twin))] {
-            let id = chain.send(ANN, call);
-            assert!(chain.fails(id, "looks like").call().unwrap().used < Units(250));
-        }
+        let id = chain.send(ANN, withdraw(twin));
+        assert!(chain.fails(id, "looks like").call().unwrap().used < Units(250));
     }
-    chain.done::<Payment>(ANN, withdraw("я-Q2"));
+    chain.refuses(ANN, withdraw("я-Q2"), "the id ");
+    chain.done::<Payment>(ANN, withdraw("Q2"));
 }
 
 #[test]
@@ -441,12 +447,12 @@ fn the_approvals_of_whatever_the_first_release_may_have_cancelled_lapse() {
         chain.sandbox.send(BOB, Action::Cancel { nonce });
         chain.fails(id, "cancelled");
     };
-    for id in ["cancelled", "half by hand", "pending", "running", "waiting"] {
+    for id in ["cancelled", "half-by-hand", "pending", "running", "waiting"] {
         attempt(&mut chain, ANN, id, &dividend(id));
     }
     attempt(&mut chain, ANN, "w", &withdrawal);
-    first_approval::<Payment>(&mut chain, ANN, dividend("by hand"));
-    for id in ["by hand", "half by hand"] {
+    first_approval::<Payment>(&mut chain, ANN, dividend("by-hand"));
+    for id in ["by-hand", "half-by-hand"] {
         let by_hand = chain.send(BOB, dividend(id));
         chain.sandbox.block();
         cancel(&mut chain, by_hand);
@@ -464,7 +470,7 @@ fn the_approvals_of_whatever_the_first_release_may_have_cancelled_lapse() {
             let decision: Decision<Payment> = output(&chain.sandbox.wait(id));
             assert_eq!(matches!(decision, Decision::Done(_)), pays);
         }
-        let dividends = ["cancelled", "by hand", "half by hand", "pending"].map(dividend);
+        let dividends = ["cancelled", "by-hand", "half-by-hand", "pending"].map(dividend);
         for call in dividends.into_iter().chain([withdrawal.clone()]) {
             let call = chain.bound(call);
             first_approval::<Payment>(&mut chain, CAT, call);

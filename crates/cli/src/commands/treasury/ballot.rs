@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::Context;
-use marrowgate_treasury::{Ballot, Dating, Question, Reader, Tally, date_to_pass};
+use anyhow::{Context, ensure};
+use marrowgate_treasury::{Ballot, Question, Reader, SeenVotes, Tally};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
@@ -85,29 +85,21 @@ pub(super) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             let (asked, asked_ms) = (Instant::now(), in_ms(SystemTime::now())?);
             let mut desk = send.open(global).await?;
             let (reader, sender) = (&desk.books.reader, desk.session.signer.address());
-            let (ballot, last_ms) =
-                tokio::join!(find(reader, &id), date_to_pass(reader, &id, sender));
+            let (ballot, seen) =
+                tokio::join!(find(reader, &id), SeenVotes::read(reader, &id, sender));
             let choices = ballot?.question.choices;
             let index = choices.iter().position(|known| *known == choice);
             let index = index.with_context(|| format!("the choices are {choices:?}"))?;
             let voted = |(), notes: &mut Notes| _ = notes.add("choice", choice);
-            let chain_ms = desk.books.client.time().await?.0;
-            let dating = Dating {
-                asked_ms,
-                chain_ms,
-                slot_ms: desk.books.params.block_time_ms,
-                last_ms: last_ms?,
-                elapsed_ms: elapsed_ms(asked, asked_ms)?,
-            };
-            let cast_ms = dating.cast_ms().context(
-                "nothing was sent: the node was slow, and either this machine's clock is wrong or you \
-                 may have voted elsewhere meanwhile. Check the clock, and to vote so, run this again",
-            )?;
-            if cast_ms != asked_ms {
-                // The next vote could get the same date, unless it finds this one in a block.
-                desk.session.wait_for_a_block();
-            }
-            desk.send(desk.treasury.cast(&id, index.try_into()?, cast_ms), voted).await
+            let (seen, elapsed) = (seen?, Duration::from_millis(elapsed_ms(asked, asked_ms)?));
+            ensure!(
+                !seen.may_be_later(elapsed, Duration::from_millis(desk.books.params.block_time_ms)),
+                "nothing was sent: the node was slow, and you may have voted elsewhere meanwhile. To \
+                 replace that vote, run this again"
+            );
+            // The next vote can name this one only once a block holds it.
+            desk.session.wait_for_a_block();
+            desk.send(desk.treasury.cast_vote(&id, index.try_into()?, &seen.nonces()), voted).await
         }
         Command::Close(Target { send, id }) => {
             let desk = send.open(global).await?;

@@ -21,8 +21,6 @@ use crate::send::{CallArgs, Session, Unnamed, Until, WaitArgs};
 use crate::{Global, show};
 
 const FINALITY_POLL: Duration = Duration::from_millis(200);
-/// A call that any node has taken misses at most the block in the making and the next.
-const BLOCKS_TO_ARRIVE: u64 = 3;
 
 /// The arguments of a command that sends one call.
 #[derive(clap::Args)]
@@ -315,31 +313,6 @@ impl Desk<'_> {
             }
         }
     }
-}
-
-/// Waits until the calls that this officer has already sent to `register` have ended. Before that, a
-/// register that is as it was asked to be may yet be changed by the mistake that is to be undone.
-pub(super) async fn await_own_calls(
-    session: &Session<'_>,
-    register: Address,
-) -> anyhow::Result<()> {
-    let (client, moved) = (session.client.at(Level::Confirmed), Notify::new());
-    let ending = async {
-        let first = client.open_calls(session.signer.address()).await?.height;
-        let mut last = first;
-        loop {
-            sleep(FINALITY_POLL).await;
-            let open = client.open_calls(session.signer.address()).await?;
-            let is_open = open.calls.iter().any(|call| call.contract == register);
-            if !is_open && open.height.0 >= first.0 + BLOCKS_TO_ARRIVE {
-                return Ok::<_, Error>(());
-            }
-            if std::mem::replace(&mut last, open.height) < open.height {
-                moved.notify_one();
-            }
-        }
-    };
-    session.unless_stalled(&moved, ending).await
 }
 
 /// Waits until the state that has been read, up to block `seen`, is final, if the session asks for that.

@@ -1,28 +1,29 @@
-//! `proposals`, `approve`, `revoke`, `officers` and `move`.
+//! `proposals`, `approve` and `revoke`.
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
-use marrowgate_client::api::{CallRequest, Level};
+use marrowgate_client::api::Level;
 use marrowgate_treasury::{
-    Ballot, BallotAction, Cause, Change, Decision, FundAction, Officers, Order, Part, Proposal,
-    ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, Who, check_payable,
-    deciding_call, proposed_import, strands,
+    Ballot, BallotAction, Change, Decision, FundAction, Officers, Order, Part, Proposal,
+    ProposalId, Reader, Recovery, RegisterAction, Replaced, RowChange, Summary, check_payable,
+    deciding_call, proposed_import,
 };
 use marrowgate_types::{Address, Hash, encode};
 use serde_json::json;
 
 use super::books::{Books, ReadArgs};
-use super::desk::{Desk, SendArgs, await_own_calls, await_what_was_read, under_way};
+use super::desk::{Desk, SendArgs, await_what_was_read, under_way};
 use super::notes::Notes;
+use super::old_keys::{Despite, OldKeys};
 use super::review::{self, Consent, ROWS_SHOWN};
-use super::{ballot, pay, rescue, sheet};
+use super::{amend, ballot, pay, rescue, sheet};
 use crate::{Global, show};
 
 const UNSEEN: &str = "the rows of this import are not published, or are not the ones that it loads. \
     Approve it by running `treasury import` with your own copy of the sheet";
 const NOT_PENDING: &str = "no such proposal is pending: it may be done or revoked, or it has lapsed \
-    because the register or the officers have changed or a payout was cancelled. `marrowgate treasury proposals` \
-    lists those that are";
+    because the register or the officers have changed, a payout was cancelled or the chain was upgraded. \
+    `marrowgate treasury proposals` lists those that are";
 const NOT_APPROVED: &str = "you have not approved this proposal, or had revoked it already, or it was \
     done first. Any approval of yours that is still on its way will not count";
 const NOT_PAID: &str = "no such proposal is pending, and no payment of it is on record: it was revoked \
@@ -42,6 +43,8 @@ pub(super) struct Approve {
     which: Revoke,
     #[command(flatten)]
     consent: Consent,
+    #[command(flatten)]
+    despite: Despite,
 }
 
 #[derive(clap::Args)]
@@ -50,28 +53,6 @@ pub(super) struct Revoke {
     send: SendArgs,
     /// The proposal, as `treasury proposals` lists it
     proposal: Hash,
-}
-
-#[derive(clap::Args)]
-pub(super) struct SetOfficers {
-    #[command(flatten)]
-    send: SendArgs,
-    /// All the new officers
-    #[arg(value_name = "ADDRESS", required = true)]
-    addresses: Vec<Address>,
-    /// How many of them must approve an action
-    #[arg(long, value_name = "M")]
-    threshold: u8,
-}
-
-#[derive(clap::Args)]
-pub(super) struct Move {
-    #[command(flatten)]
-    send: SendArgs,
-    /// The member's id
-    member: String,
-    /// Their new address, or an earlier one to undo a move. Money at the old one stays there
-    address: Address,
 }
 
 /// A proposal of any of the three contracts, in words.
@@ -88,7 +69,8 @@ enum Subject {
     Payment(Order),
     Import(RegisterAction),
     Recovery(Recovery),
-    Register,
+    Amendment(Vec<Change>),
+    Officers(Officers),
     Ballot,
 }
 
@@ -127,7 +109,7 @@ pub(super) async fn proposals(args: Proposals, global: &Global) -> anyhow::Resul
 }
 
 pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()> {
-    let Approve { which, consent } = args;
+    let Approve { which, consent, despite } = args;
     let desk = which.send.open(global).await?;
     // A payout's proposal lapses if the register changes, though the payout that it began runs on.
     let paying = desk.treasury.approve(Part::Fund, which.proposal.0, 0);
@@ -160,15 +142,25 @@ pub(super) async fn approve(args: Approve, global: &Global) -> anyhow::Result<()
                 review::describe(plan.review(), usize::MAX, &mut notes.text);
                 return notes.print(global);
             }
+            let old_keys = OldKeys::of_import(&desk.books, &plan, despite).await?;
             consent.ask(&plan, Replaced::Refuse)?;
-            sheet::approve(&desk, call, &plan).await
+            sheet::approve(&desk, call, &plan).await?;
+            old_keys.check_again(&desk.books).await
         }
         _ if consent.dry_run => notes.print(global),
         Subject::Payment(order) => {
             desk.pay(&order, pay::approval(&desk.books, &order, Some(id)).await?).await
         }
         Subject::Recovery(recovery) => rescue::approve_recovery(&desk, recovery, call).await,
-        Subject::Register => desk.decide(call, sheet::describe).await,
+        Subject::Amendment(changes) => {
+            let old_keys = OldKeys::of_amendment(&desk.books, &changes, despite).await?;
+            desk.decide(call, sheet::describe).await?;
+            old_keys.check_again(&desk.books).await
+        }
+        Subject::Officers(officers) => {
+            amend::check_board(&desk.books, &officers, desk.session.signer.address()).await?;
+            desk.decide(call, sheet::describe).await
+        }
         Subject::Ballot => desk.decide(call, ballot::describe).await,
     }
 }
@@ -187,7 +179,7 @@ async fn report_done(
     // The same action has the same id if it is proposed again, so an earlier call's result proves nothing.
     if reader.was_taken(id).await? {
         if let Some(recovery) = reader.recovery_of(id).await?
-            && desk.refusal_of(desk.treasury.recover_from_ballots()).await?.is_none()
+            && rescue::is_unfinished(&desk.books).await?
         {
             if is_dry {
                 let mut notes = Notes::default();
@@ -195,6 +187,11 @@ async fn report_done(
                     .add("action", format!("finish: {}", rescue::summarise(&desk.books, recovery)));
                 return notes.print(desk.global);
             }
+            ensure!(
+                reader.officers().await?.addresses.contains(&officer),
+                "nothing was sent: this recovery is approved, but the ballots still hold their part, \
+                 and this key is no officer's. An officer must run this command, or `treasury recover`"
+            );
             return rescue::finish_recovery(desk, recovery).await;
         }
         let summary = reader.summary().await?;
@@ -222,15 +219,7 @@ pub(super) async fn revoke(args: Revoke, global: &Global) -> anyhow::Result<()> 
         Some(Pending { part, action, .. }) => (part, action),
         None => (holder(&desk, id, &unlisted).await?, args.proposal.to_string()),
     };
-    let call = desk.treasury.revoke_all(part, id);
-    let request = CallRequest::new(&call.method, call.input.clone());
-    let failure = desk.books.client.simulate(call.contract, &request).await?.failure;
-    if failure.is_some_and(|it| it.code == "no_such_method") {
-        eprintln!("the chain runs an earlier release, which revokes only what has arrived");
-        let sent = desk.send_anew(desk.treasury.revoke(part, id)).await?;
-        return desk.report(&sent, |(), notes| _ = notes.add("revoked", action));
-    }
-    let sent = desk.send_anew(call).await?;
+    let sent = desk.send_anew(desk.treasury.revoke_all(part, id)).await?;
     let found_none = sent.output.as_deref() == Some(&encode(&false));
     ensure!(!found_none, NOT_APPROVED);
     desk.report(&sent, |_: bool, notes| _ = notes.add("revoked", action))
@@ -269,127 +258,6 @@ async fn holder(desk: &Desk<'_>, id: ProposalId, unlisted: &[Part]) -> anyhow::R
     bail!(
         "nothing was sent: {why}. To take back a first approval that is still on its way, `cancel` it"
     )
-}
-
-pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::Result<()> {
-    let SetOfficers { send, mut addresses, threshold } = args;
-    // Officers who list the same people in another order approve the same proposal.
-    addresses.sort_unstable();
-    for address in &addresses {
-        ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
-    }
-    let desk = send.open(global).await?;
-    let officers = Officers { addresses, threshold };
-    let is_so = async || {
-        let mut present = desk.books.reader.officers().await?;
-        present.addresses.sort_unstable();
-        Ok(present == officers)
-    };
-    if stays(&desk, is_so).await? {
-        return report_unchanged(&desk, Wish::Officers).await;
-    }
-    desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
-}
-
-/// Whether the register `is_so`, and still is once this officer's earlier calls have ended.
-async fn stays(
-    desk: &Desk<'_>,
-    is_so: impl AsyncFn() -> anyhow::Result<bool>,
-) -> anyhow::Result<bool> {
-    if !is_so().await? {
-        return Ok(false);
-    }
-    await_own_calls(&desk.session, desk.treasury.register).await?;
-    is_so().await
-}
-
-/// What a command asks of the register.
-#[derive(Clone, Copy)]
-pub(super) enum Wish<'a> {
-    /// The present officers.
-    Officers,
-    /// The present members, as a sheet lists them all.
-    Members,
-    /// The member with this id at their present address.
-    AddressOf(&'a str),
-}
-
-impl Wish<'_> {
-    /// Whether `action` can undo it, whichever command has proposed that.
-    async fn is_undone_by(self, action: &RegisterAction, reader: &Reader) -> anyhow::Result<bool> {
-        use RegisterAction::{Amend, Import, SetOfficers};
-        Ok(match (self, action) {
-            (Self::Officers, SetOfficers(_)) | (Self::Members, Import { .. } | Amend(_)) => true,
-            (Self::AddressOf(whom), Amend(changes)) => changes.iter().any(|change| {
-                use Change::{Leave, Move, MoveBack, Remove};
-                matches!(change,
-                    Move { id, .. } | MoveBack { id, .. } | Remove { id } | Leave { id } if id == whom)
-            }),
-            (Self::AddressOf(whom), Import { .. }) => {
-                let unseats = |row: &RowChange| {
-                    let old = row.before().filter(|old| old.id == whom);
-                    old.is_some_and(|old| row.after().is_none_or(|new| new.address != old.address))
-                };
-                // An import whose rows cannot be seen may do anything.
-                let plan = proposed_import(reader, action).await?;
-                plan.is_none_or(|plan| plan.review().rows.iter().any(unseats))
-            }
-            _ => false,
-        })
-    }
-}
-
-/// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
-async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
-    check_own_approvals(&desk.books.reader, desk.session.signer.address(), wish).await?;
-    desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
-}
-
-/// Stops if `officer` still approves a change that can undo what they now `wish`.
-pub(super) async fn check_own_approvals(
-    reader: &Reader,
-    officer: Address,
-    wish: Wish<'_>,
-) -> anyhow::Result<()> {
-    let (treasury, mut remedies) = (reader.treasury(), Vec::new());
-    for Proposal { id, action, approvers } in reader.proposals_of(treasury.register).await? {
-        if approvers.contains(&officer) && wish.is_undone_by(&action, reader).await? {
-            remedies.push(format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(id)));
-        }
-    }
-    ensure!(
-        remedies.is_empty(),
-        "nothing was sent: the register is as you ask, but your approval of what can change that is \
-         still pending, and other officers can complete it. Take it back with {}",
-        remedies.join(" and ")
-    );
-    Ok(())
-}
-
-pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
-    let desk = args.send.open(global).await?;
-    let (reader, id, address) = (&desk.books.reader, args.member, args.address);
-    if let Some(what) = strands(&desk.books.client, address).await? {
-        bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
-    }
-    ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
-    let who = Who::Id(id.clone());
-    let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
-    if stays(&desk, is_so).await? {
-        return report_unchanged(&desk, Wish::AddressOf(&id)).await;
-    }
-    let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
-    let change = match reader.member(&who).await? {
-        // The register refuses this unless the address was this member's own.
-        Some(member) if left.is_some_and(Cause::retires) => {
-            eprintln!("this address is retired: asking to bring it back");
-            Change::MoveBack { id, from: member.address, address }
-        }
-        _ => Change::Move { id, address },
-    };
-    desk.decide(desk.treasury.amend(&[change]), sheet::describe).await?;
-    eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
-    Ok(())
 }
 
 fn why_unlisted(parts: &[Part]) -> String {
@@ -434,23 +302,22 @@ async fn pending(books: &Books) -> anyhow::Result<(Vec<Pending>, Vec<Part>)> {
     let payments = in_words(Part::Fund, all.fund, |FundAction { order, .. }| {
         (pay::summarise(&order, books.params.decimals), Subject::Payment(order))
     });
-    let changes = in_words(Part::Register, all.register, |action| {
-        let words = match action {
-            RegisterAction::Import { root, chunks, .. } => {
-                let words = format!("import of {chunks} chunks with the root {}", Hash(root));
-                return (words, Subject::Import(action));
-            }
-            RegisterAction::Amend(changes) => {
-                changes.iter().map(change_in_words).collect::<Vec<_>>().join("; ")
-            }
-            RegisterAction::SetOfficers(Officers { addresses, threshold }) => {
-                format!("new officers: {threshold} of {addresses:?}")
-            }
-            RegisterAction::Recover(recovery) => {
-                return (rescue::summarise(books, recovery), Subject::Recovery(recovery));
-            }
-        };
-        (words, Subject::Register)
+    let changes = in_words(Part::Register, all.register, |action| match action {
+        RegisterAction::Import { root, chunks, .. } => {
+            let words = format!("import of {chunks} chunks with the root {}", Hash(root));
+            (words, Subject::Import(action))
+        }
+        RegisterAction::Amend(changes) => {
+            let words = changes.iter().map(change_in_words).collect::<Vec<_>>().join("; ");
+            (words, Subject::Amendment(changes))
+        }
+        RegisterAction::SetOfficers(officers) => {
+            let words = format!("new officers: {} of {:?}", officers.threshold, officers.addresses);
+            (words, Subject::Officers(officers))
+        }
+        RegisterAction::Recover(recovery) => {
+            (rescue::summarise(books, recovery), Subject::Recovery(recovery))
+        }
     });
     let ballots = in_words(Part::Ballots, all.ballots, |action| {
         let words = match action {
@@ -479,5 +346,9 @@ fn change_in_words(change: &Change) -> String {
         }
         Change::Retire { address } => format!("retire {address}"),
         Change::Restore { address } => format!("bring BACK {address}, which an import retired"),
+        Change::Link { id, old_id, old_address } => {
+            let rows = format!("the rows that 0.1.0 kept for {old_id:?} at {old_address}");
+            id.as_ref().map_or(format!("unlink {rows}"), |id| format!("link {id:?} to {rows}"))
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! `marrowgate treasury`.
 
+mod amend;
 mod ballot;
 mod books;
 mod cost;
 mod desk;
 mod govern;
 mod notes;
+mod old_keys;
 mod pay;
 mod report;
 mod rescue;
@@ -15,6 +17,7 @@ mod rows;
 mod sheet;
 mod sheet_file;
 mod trial;
+mod undo;
 
 use anyhow::Context;
 
@@ -49,9 +52,11 @@ enum Command {
     /// Take back your approval of a proposal
     Revoke(govern::Revoke),
     /// Replace the officers
-    Officers(govern::SetOfficers),
+    Officers(amend::SetOfficers),
     /// Move a member who lost a key to a new address
-    Move(govern::Move),
+    Move(amend::Move),
+    /// Say that dividends and ballots of 0.1.0, under an earlier id or address, are a member's
+    Link(amend::Link),
     /// Stop a running payout or tally, whoever sent it. Enough officers must each run this
     Stop(rescue::Stop),
     /// Move money that was sent to the register or the ballots into the treasury
@@ -74,8 +79,9 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Command::Proposals(args) => govern::proposals(args, global).await,
         Command::Approve(args) => govern::approve(args, global).await,
         Command::Revoke(args) => govern::revoke(args, global).await,
-        Command::Officers(args) => govern::set_officers(args, global).await,
-        Command::Move(args) => govern::move_member(args, global).await,
+        Command::Officers(args) => amend::set_officers(args, global).await,
+        Command::Move(args) => amend::move_member(args, global).await,
+        Command::Link(args) => amend::link(args, global).await,
         Command::Stop(args) => rescue::stop(args, global).await,
         Command::Recover(args) => rescue::recover(args, global).await,
         Command::Show(args) => report::show(args, global).await,

@@ -94,11 +94,15 @@ async fn dry_run(
         DryRun::of(books, approval(books, order, None).await?, &send.call, global).await?;
     let (members, decimals) = (books.reader.summary().await?.members, books.params.decimals);
     let ahead = Ahead::read(&books.reader).await?;
-    run.notes.add_money("balance", ahead.balance, decimals);
+    if !ahead.is_balance_unknown {
+        run.notes.add_money("balance", ahead.balance, decimals);
+    }
     if let Some((other, call)) = ahead.like(order) {
         run.obstacles.push(taken_by(books, other, *call));
     } else if let Some((missing, words)) = shortfall(books, &ahead, order) {
-        run.notes.add_money("shortfall", missing, decimals);
+        if !ahead.is_balance_unknown {
+            run.notes.add_money("shortfall", missing, decimals);
+        }
         run.obstacles.push(words);
     }
     // The fund answers a repeat with the first result, and does not fail it.
@@ -123,6 +127,11 @@ pub(super) fn taken_by(books: &Books, order: &Order, call: TxId) -> String {
 pub(super) fn shortfall(books: &Books, ahead: &Ahead, order: &Order) -> Option<(Amount, String)> {
     let missing = ahead.cost(order).saturating_sub(ahead.balance);
     let words = match ahead.payments.last() {
+        _ if ahead.is_balance_unknown => {
+            "it is unknown what the running grant will leave, since an \
+            earlier release began it: wait for it to end"
+                .into()
+        }
         None => format!("the treasury is {} short", books.coins(missing)),
         Some((last, _)) => format!(
             "the treasury will be {} short, once it has paid the {}",

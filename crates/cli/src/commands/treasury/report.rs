@@ -12,6 +12,9 @@ use super::notes::Notes;
 use super::{ballot, rescue, sheet};
 use crate::{Global, show};
 
+const NOT_FOLLOWED: &str = "0.1.0 did not record what became of this member. If they are in the \
+    register, ask by their present id";
+
 #[derive(clap::Args)]
 pub(super) struct Show {
     #[command(flatten)]
@@ -83,19 +86,21 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
     };
     let books = args.read.open(global).await?;
     let (identity, mut notes) = (books.reader.identity(&who).await?, Notes::default());
-    if let Some(Identity { number, id, member, left }) = &identity {
+    if let Some(Identity { number, id, member, left, is_unknown }) = &identity {
         notes.add("member", &**member.as_ref().map_or(id, |member| &member.id));
         notes.add("number", number.to_string());
         if left.is_some_and(Cause::retires) {
             notes.add("retired", "this address was retired: it can neither vote nor be paid");
         }
-        if member.is_none() {
+        if *is_unknown {
+            notes.add("followed", NOT_FOLLOWED);
+        } else if member.is_none() {
             notes.add("left", "this member is not in the register now");
         }
     }
     let member = identity.as_ref().and_then(|it| it.member.as_ref());
     // A retired key votes for nobody, but its member's votes belong in the statement.
-    let who = match &identity {
+    let who = match identity.as_ref().filter(|it| !it.is_unknown) {
         Some(identity) => latest_name(&books.reader, identity).await?.unwrap_or(who),
         None => who,
     };
@@ -105,9 +110,23 @@ pub(super) async fn statement(args: Statement, global: &Global) -> anyhow::Resul
         notes.add("shares", member.shares.to_string());
         notes.add("total_shares", books.reader.summary().await?.total_shares.to_string());
     }
-    let dividends = add_dividends(&books, &who, &mut notes).await?;
-    let ballots = add_ballots(&books, &who, &mut notes).await?;
-    if identity.is_none() && dividends + ballots == 0 {
+    let (dividends, unknown_dividends) = add_dividends(&books, &who, &mut notes).await?;
+    let (ballots, unknown_ballots) = add_ballots(&books, &who, &mut notes).await?;
+    let unknown = unknown_dividends.len() + unknown_ballots.len();
+    if unknown > 0 {
+        let (dividends, ballots) = (unknown_dividends.len(), unknown_ballots.len());
+        notes.text.add(
+            "unknown",
+            format_args!(
+                "whether this member had a part in {dividends} of the dividends and {ballots} of the \
+                 ballots, as 0.1.0 recorded too little. If they had another id or address then, the \
+                 officers can say so with `treasury link`"
+            ),
+        );
+    }
+    notes.json.insert("unknown_dividends".into(), unknown_dividends.into());
+    notes.json.insert("unknown_ballots".into(), unknown_ballots.into());
+    if identity.is_none() && dividends + ballots + unknown == 0 {
         let loaded = books.reader.summary().await?.unfinished_import().is_none();
         ensure!(loaded, "the register is half loaded: try again when the import has finished");
         bail!(
@@ -146,10 +165,13 @@ fn dividend_json(Payment { order, paid, members, total_shares, height, .. }: &Pa
     })
 }
 
-/// Returns how many dividends the member had a part in.
-async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<usize> {
-    let mut lines = Vec::new();
-    for StatementLine { dividend, row } in books.reader.statement(who).await? {
+/// How many dividends or ballots a member had a part in, and the ids of those for which that is unknown.
+type Parts = (usize, Vec<String>);
+
+async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {
+    let (mut lines, mut unknown) = (Vec::new(), Vec::new());
+    for StatementLine { dividend, row, is_unknown } in books.reader.statement(who).await? {
+        unknown.extend(is_unknown.then(|| dividend.order.id.clone()));
         let Some(Row { member, amount }) = row else { continue };
         let (id, whole, part) =
             (&dividend.order.id, books.coins(dividend.order.amount), books.coins(amount));
@@ -164,14 +186,14 @@ async fn add_dividends(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::R
     }
     let count = lines.len();
     notes.json.insert("dividends".into(), lines.into());
-    Ok(count)
+    Ok((count, unknown))
 }
 
-/// Returns how many ballots the member may vote in, or might have.
-async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<usize> {
-    let mut lines = Vec::new();
+async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Result<Parts> {
+    let (mut lines, mut unknown) = (Vec::new(), Vec::new());
     for it in books.reader.ballots().await? {
         let Some(Standing { member, choice }) = books.reader.standing(&it.id, who).await? else {
+            unknown.extend(books.reader.standing_is_unknown(&it.id, who).await?.then_some(it.id));
             continue;
         };
         let choice = choice.and_then(|index| it.question.choices.get(usize::from(index)));
@@ -186,5 +208,5 @@ async fn add_ballots(books: &Books, who: &Who, notes: &mut Notes) -> anyhow::Res
     }
     let count = lines.len();
     notes.json.insert("ballots".into(), lines.into());
-    Ok(count)
+    Ok((count, unknown))
 }

@@ -1,6 +1,7 @@
 //! `stop` and `recover`: what the officers do together when something has gone wrong.
 
 use anyhow::{Context, ensure};
+use marrowgate_client::api::CallRequest;
 use marrowgate_treasury::{Decision, NO_UNPAID_RECOVERY, Recovery, Summary};
 use marrowgate_types::{Address, Amount, Call, TxId};
 
@@ -78,6 +79,16 @@ pub(super) async fn approve_recovery(
             .report(&desk.session.join(approved.id).await?, desk.if_taken(|_: Summary, _| ()));
     }
     finish_recovery(desk, recovery).await
+}
+
+/// Whether the ballots have yet to pay their part of the latest recovery.
+pub(super) async fn is_unfinished(books: &Books) -> anyhow::Result<bool> {
+    let call = books.reader.treasury().recover_from_ballots();
+    // Only an officer gets as far as the answer.
+    let caller = books.reader.officers().await?.addresses.first().copied();
+    let request = CallRequest { caller, ..CallRequest::new(&call.method, call.input) };
+    let failure = books.client.simulate(call.contract, &request).await?.failure;
+    Ok(!failure.is_some_and(|it| it.message.contains(NO_UNPAID_RECOVERY)))
 }
 
 /// Has the ballots pay their part of a recovery that the register has made.

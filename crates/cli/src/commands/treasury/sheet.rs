@@ -7,12 +7,14 @@ use marrowgate_treasury::{Reader, Replaced, Review, Sender, Summary, Treasury};
 use marrowgate_types::{Address, Call};
 use tokio::sync::Notify;
 
-use super::desk::{Desk, await_own_calls, await_what_was_read};
-use super::govern::{Wish, check_own_approvals};
+use super::books::Books;
+use super::desk::{Desk, await_what_was_read};
 use super::notes::Notes;
+use super::old_keys::{Despite, OldKeys};
 use super::reserve::Reservation;
 use super::review::{self, Consent};
 use super::sheet_file::{Ask, Sheet};
+use super::undo::{Wish, check_own_approvals, void_earlier};
 use crate::Global;
 use crate::progress::Progress;
 use crate::send::{Session, WaitArgs};
@@ -36,6 +38,8 @@ pub(super) struct Import {
     /// Undo a mistaken import: accept addresses that an import replaced, though not those a move did
     #[arg(long)]
     restore: bool,
+    #[command(flatten)]
+    despite: Despite,
     #[command(flatten)]
     wait: WaitArgs,
 }
@@ -77,7 +81,7 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     let mut plan = planning().await;
     if matches!(plan, Ok(None)) && !args.consent.dry_run {
         let session = Session::open(global, &args.wait).await?;
-        await_own_calls(&session, reader.treasury().register).await?;
+        void_earlier(&session, reader.treasury()).await?;
         plan = planning().await;
         if matches!(plan, Ok(None)) {
             check_own_approvals(&reader, session.signer.address(), Wish::Members).await?;
@@ -101,12 +105,15 @@ pub(super) async fn import(mut args: Import, global: &Global) -> anyhow::Result<
     review::note(plan.difference(), plan.review(), &mut notes);
     if args.consent.dry_run {
         review::describe(plan.review(), usize::MAX, &mut notes.text);
-    } else {
-        args.consent.ask(&plan, replaced)?;
-        let session = Session::open(global, &args.wait).await?;
-        load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
+        return notes.print(global);
     }
-    notes.print(global)
+    let books = Books::open(client, args.treasury).await?;
+    let old_keys = OldKeys::of_import(&books, &plan, args.despite).await?;
+    args.consent.ask(&plan, replaced)?;
+    let session = Session::open(global, &args.wait).await?;
+    load(&session, reader.treasury(), &plan, &args.sheet, &mut notes).await?;
+    notes.print(global)?;
+    old_keys.check_again(&books).await
 }
 
 /// Sends `call`, which approves `plan`, and loads the import if that was the last approval.

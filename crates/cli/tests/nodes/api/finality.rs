@@ -95,6 +95,7 @@ fn officers_who_wait_only_for_confirmation_approve_and_repeat_a_payment_without_
     let (net, treasury) = with_a_treasury();
     let bob = net.json("key new bob.json")["address"].as_str().unwrap().to_owned();
     net.json(&format!("transfer {bob} 100"));
+    net.json(&format!("transfer {} 0 --key bob.json", net.signer.address()));
     net.json(&format!("treasury officers {treasury} {} {bob} --threshold 2", net.signer.address()));
     lose_finality(&net);
     let dividend = format!("treasury dividend {treasury} 5 --id q1 --wait confirmed --timeout 30s");

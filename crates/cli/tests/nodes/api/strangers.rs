@@ -200,7 +200,8 @@ async fn short_calls_pass_one_that_waits_for_a_place_so_an_officer_cannot_block_
     officer.hold_places(4).await;
     let add = |index| Change::Add(Member { id: format!("{index:064}"), ..member(index) });
     let junk = Vec::from_iter((10..42).map(add));
-    let junk = Action::Call(treasury.amend(&junk));
+    let reader = marrowgate_treasury::Reader::new(&net.client, treasury);
+    let junk = Action::Call(reader.bind(treasury.amend(&junk)).await.unwrap());
     let junk = officer.send([junk]).await[0].id();
     let held = net.until_held(junk).await;
     assert_eq!(held.status, TxStatus::Waiting, "{held:?}");

@@ -18,10 +18,14 @@ fn board(office: &Office, members: &[Member]) -> Reader {
     block_on(Reader::open(&office.network.client(0), treasury)).unwrap()
 }
 
-fn send_as_bob(office: &Office, calls: impl Iterator<Item = Call>) {
+fn send_as_bob(office: &Office, treasury: Address, calls: impl Iterator<Item = Call>) {
     let (client, key) = (office.network.client(0), office.dir().join("bob"));
     let signer = block_on(client.signer(marrowgate_keyfile::read(&key).unwrap())).unwrap();
-    let sent: Vec<_> = calls.map(|call| signer.sign(Action::Call(call)).unwrap()).collect();
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+    let bind = |call: Call| {
+        if call.method == "propose" { block_on(reader.bind(call)).unwrap() } else { call }
+    };
+    let sent: Vec<_> = calls.map(|call| signer.sign(Action::Call(bind(call))).unwrap()).collect();
     let outcomes = block_on(client.send_all(&sent, Wait::FINAL, drop)).unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.status == TxStatus::Succeeded));
 }
@@ -43,12 +47,20 @@ fn a_board_changes_the_shares_of_fifteen_thousand_members_whatever_one_officer_p
 
     let action = block_on(reader.proposals()).unwrap().register.remove(0).action;
     let RegisterAction::Import { root, .. } = action else { panic!("{action:?}") };
-    send_as_bob(&office, (0..700).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])));
+    send_as_bob(
+        &office,
+        treasury,
+        (0..700).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])),
+    );
     office.refuses("bob", &approve, "not the ones that it loads");
     office.run("ann", &import);
     office.run("bob", &format!("{approve} --dry-run"));
 
-    send_as_bob(&office, (0..200).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])));
+    send_as_bob(
+        &office,
+        treasury,
+        (0..200).map(|index| parts.publish(root, index, &[1; MAX_PIECE_BYTES])),
+    );
     let done = office.run("bob", &import);
     assert_eq!((&done["total_shares"], &done["half_loaded"]), (&json!("105000"), &json!(false)));
 }
@@ -63,7 +75,7 @@ fn one_officers_large_proposals_keep_no_other_from_approving_a_payment_or_revoki
     let (kept, regretted) = (withdraw("kept"), withdraw("regretted"));
     let moving = office.run("ann", &format!("treasury move {treasury} m00000 {shop}"));
     let junk = |n| parts.amend(&vec![Change::Remove { id: format!("{n:0130}") }; 32]);
-    send_as_bob(&office, (0..100).map(junk));
+    send_as_bob(&office, treasury, (0..100).map(junk));
 
     for proposed in [regretted, moving] {
         let proposal = proposed["proposal"].as_str().unwrap();
@@ -204,6 +216,8 @@ fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
     let treasury = board(&office, &members).treasury().fund;
     let [ann, bob, cat] = ["ann", "bob", "member"].map(|key| office.address(key));
     let officers = |whom: String| format!("treasury officers {treasury} {whom} --threshold 2");
+    office.run("ann", &format!("transfer {cat} 1"));
+    office.prove("member");
     let move_to = |address| format!("treasury move {treasury} m00000 {address}");
     let import = format!("treasury import {treasury} sheet.csv --yes");
     for (mistake, undo) in [
@@ -228,7 +242,7 @@ fn an_undo_is_not_called_done_while_its_officer_approves_the_mistake() {
 }
 
 #[test]
-fn a_dry_run_does_not_finish_a_recovery() {
+fn neither_a_dry_run_nor_a_former_officer_finishes_a_recovery_or_calls_it_done() {
     let office = Office::open();
     let treasury = board(&office, &members(1)).treasury();
     let (fund, client) = (treasury.fund, office.network.client(0));
@@ -239,10 +253,40 @@ fn a_dry_run_does_not_finish_a_recovery() {
     // The last approval, without the call to the ballots that the command adds.
     let bob = marrowgate_keyfile::read(&office.dir().join("bob")).unwrap();
     let approval = treasury.approve(marrowgate_treasury::Part::Register, proposal.0, 0);
+    let approval = block_on(Reader::new(&client, treasury).bind(approval)).unwrap();
     let approval = block_on(client.signer(bob)).unwrap().sign(Action::Call(approval)).unwrap();
     block_on(client.send(&approval, Wait::FINAL, |_| {})).unwrap();
     let approve = format!("treasury approve {fund} {proposal}");
     office.run("ann", &format!("{approve} --dry-run"));
+    for key in ["ann", "bob"] {
+        office
+            .run(key, &format!("treasury officers {fund} {} --threshold 1", office.address("ann")));
+    }
+    office.refuses("bob", &approve, "the ballots still hold their part");
     assert_eq!(office.balance(treasury.ballots), Amount(70));
     assert_eq!(office.run("ann", &approve)["recovered"], "70");
+}
+
+#[test]
+fn a_board_cannot_come_to_need_a_key_that_has_never_signed() {
+    let office = Office::open();
+    let treasury = office.create(&members(1));
+    let [ann, bob, new] = ["ann", "bob", "member"].map(|key| office.address(key));
+    let officers =
+        |whom: &str, needed| format!("treasury officers {treasury} {whom} --threshold {needed}");
+    office.run("ann", &format!("transfer {new} 1"));
+    for words in [officers(&format!("{ann} {new}"), 2), officers(&new.to_string(), 1)] {
+        office.refuses("ann", &words, &format!("never signed a transaction ({new})"));
+    }
+    office.run("ann", &officers(&format!("{ann} {bob} {new}"), 2));
+    let client = office.network.client(0);
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+    let by_hand = reader.treasury().set_officers(&marrowgate_treasury::Officers::sole(new));
+    let by_hand = office.network.sign(Action::Call(block_on(reader.bind(by_hand)).unwrap()));
+    block_on(client.send(&by_hand, Wait::FINAL, |_| {})).unwrap();
+    let proposal = Hash(block_on(reader.proposals()).unwrap().register[0].id);
+    let approve = format!("treasury approve {treasury} {proposal}");
+    office.refuses("bob", &approve, "never signed");
+    office.prove("member");
+    assert_eq!(office.run("bob", &approve)["decision"], "done");
 }

@@ -1,6 +1,6 @@
 //! Commands that are run again, or while another's call is under way.
 
-use marrowgate_treasury::Who;
+use marrowgate_treasury::{Change, Officers, Who, on};
 
 use super::*;
 
@@ -164,7 +164,7 @@ fn no_sheet_gives_a_member_another_treasurys_register_or_ballots() {
 }
 
 #[test]
-fn of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands() {
+fn of_two_votes_that_wait_to_replace_a_third_the_later_stands() {
     let (office, treasury) = slow_office(1);
     office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("ann")));
     let ballot = |verb, id| format!("treasury ballot {verb} {treasury} --id {id}");
@@ -174,9 +174,7 @@ fn of_two_votes_that_wait_behind_one_from_a_fast_clock_the_later_stands() {
         office.run("ann", &words);
     }
     let client = office.network.client(0);
-    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
-    let early = office.network.sign(Action::Call(parts.cast("agm", 1, 1 << 50)));
-    assert_eq!(block_on(client.send(&early, Wait::FINAL, |_| {})).unwrap().failure, None);
+    office.run("ann", &ballot("vote", "agm no"));
     office.until(office.start("ann", &ballot("tally", "old")), "running");
     let [first, second] = ["agm yes", "agm no"].map(|it| office.start("ann", &ballot("vote", it)));
     office.until(first, "waiting");
@@ -298,10 +296,12 @@ fn the_rerun_of_an_unnamed_withdrawal_is_refused_and_its_name_carries_it_on() {
 fn every_payment_ahead_is_counted_however_many_one_officer_has_sent() {
     let (office, treasury) = slow_office(1);
     let (client, shop) = (office.network.client(0), office.address("member"));
-    let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+    let (parts, basis) = (reader.treasury(), block_on(reader.basis(treasury)).unwrap());
     office
         .until(office.start("ann", &format!("treasury dividend {treasury} 500 --id d")), "running");
-    let withdraw = |n| Action::Call(parts.withdraw(&format!("w{n}"), shop, Amount(12_000_000)));
+    let withdraw =
+        |n| Action::Call(on(parts.withdraw(&format!("w{n}"), shop, Amount(12_000_000)), basis));
     let calls = Vec::from_iter((0..40).map(|n| office.network.sign(withdraw(n))));
     block_on(client.submit(&calls)).unwrap();
     calls.iter().for_each(|call| office.until(call.id(), "waiting"));
@@ -326,7 +326,7 @@ fn a_revocation_that_waits_is_counted_as_the_fund_will_count_it() {
 }
 
 #[test]
-fn a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits() {
+fn a_vote_replaces_one_that_another_program_sent_and_that_still_waits() {
     let (office, treasury) = slow_office(1);
     office.run("ann", &format!("treasury move {treasury} m00000 {}", office.address("ann")));
     let ballot = |verb, id| format!("treasury ballot {verb} {treasury} --id {id}");
@@ -336,7 +336,7 @@ fn a_vote_is_dated_after_one_from_a_fast_clock_that_still_waits() {
     let client = office.network.client(0);
     let parts = block_on(Reader::open(&client, treasury)).unwrap().treasury();
     office.until(office.start("ann", &ballot("tally", "old")), "running");
-    let early = office.network.sign(Action::Call(parts.cast("agm", 0, 1 << 50)));
+    let early = office.network.sign(Action::Call(parts.vote("agm", 0)));
     block_on(client.submit(std::slice::from_ref(&early))).unwrap();
     office.until(early.id(), "waiting");
     assert_eq!(office.run("ann", &ballot("vote", "agm no"))["status"], "succeeded");
@@ -356,6 +356,63 @@ fn an_undo_that_comes_before_its_mistake_has_landed_still_undoes_it() {
     let reader = block_on(Reader::open(&office.network.client(0).at(Level::Confirmed), treasury));
     let member = block_on(reader.unwrap().member(&Who::Id("m00000".into()))).unwrap();
     assert_eq!(member.unwrap().address, right);
+}
+
+#[test]
+fn an_undo_voids_a_mistake_that_reaches_the_chain_only_after_it() {
+    let (office, members) = (Office::open(), members(2));
+    let (treasury, client) = (office.create(&members), office.network.client(0));
+    let reader = block_on(Reader::open(&client, treasury)).unwrap();
+    let (calls, [ann, bob]) = (reader.treasury(), ["ann", "bob"].map(|key| office.address(key)));
+    let moving = calls.amend(&[Change::Move { id: "m00000".into(), address: bob }]);
+    for (mistake, undo) in [
+        (moving.clone(), format!("treasury move {treasury} m00000 {}", members[0].address)),
+        (moving, format!("treasury import {treasury} sheet.csv")),
+        (
+            calls.set_officers(&Officers::sole(bob)),
+            format!("treasury officers {treasury} {ann} --threshold 1"),
+        ),
+    ] {
+        let held_back = office.network.sign(Action::Call(block_on(reader.bind(mistake)).unwrap()));
+        assert_eq!(office.run("ann", &undo)["decision"], "already_done");
+        let late = block_on(client.send(&held_back, Wait::FINAL, |_| {})).unwrap();
+        assert!(late.failure.is_some_and(|it| it.message.contains("voided")), "{undo}");
+    }
+}
+
+#[test]
+fn no_address_is_changed_unasked_while_a_payout_runs_that_will_pay_the_old_one() {
+    let (office, treasury) = slow_office(1);
+    let reader = block_on(Reader::open(&office.network.client(0), treasury)).unwrap();
+    let (mut members, new) = (block_on(reader.members()).unwrap(), office.address("member"));
+    pair(&office, treasury);
+    let moving = format!("treasury move {treasury} {} {new}", members[0].id);
+    let approve = approval_of(&office, treasury, &moving);
+    let grant = approval_of(&office, treasury, &format!("treasury grant {treasury} 0.002 --id g"));
+    let payout = office.start("bob", &grant);
+    office.until(payout, "running");
+    members[0].address = new;
+    office.write_sheet(&members);
+    for words in [&moving, &approve, &format!("treasury import {treasury} sheet.csv")] {
+        office.refuses("bob", words, "will pay 0.002000 to the old address of member");
+        office.refuses("bob", words, &format!("treasury stop {treasury} {payout}"));
+    }
+    assert_eq!(office.run("bob", &format!("{approve} --despite-payout"))["decision"], "done");
+}
+
+#[test]
+fn a_running_grant_is_priced_by_the_members_of_its_start() {
+    let (office, treasury) = slow_office(1);
+    let reader = block_on(Reader::open(&office.network.client(0), treasury)).unwrap();
+    let members = block_on(reader.members()).unwrap();
+    let grant = office.start("ann", &format!("treasury grant {treasury} 0.002 --id g"));
+    office.until(grant, "running");
+    office.write_sheet(&members[3..]);
+    office.run("ann", &format!("treasury import {treasury} sheet.csv"));
+    let left = 1_000_000_000 - 2_000 * members.len();
+    let planned = office.run("ann", &format!("treasury grant {treasury} 0.000001 --dry-run"));
+    assert_eq!(planned["balance"], left.to_string());
+    assert_eq!(office.run("ann", &format!("status {grant}"))["status"], "running");
 }
 
 #[test]
@@ -384,7 +441,8 @@ fn a_payout_is_still_counted_and_followed_when_a_move_has_lapsed_its_proposal() 
     let payout = office.start("bob", &approval_of(&office, treasury, &dividend));
     office.until(payout, "running");
     for key in ["ann", "bob"] {
-        office.run(key, &format!("treasury move {treasury} m00000 {}", office.address("member")));
+        let to = office.address("member");
+        office.run(key, &format!("treasury move {treasury} m00000 {to} --despite-payout"));
     }
     office.refuses("ann", &format!("treasury grant {treasury} 0.01 --id g --dry-run"), "short");
     assert_eq!(office.start("ann", &dividend), payout);

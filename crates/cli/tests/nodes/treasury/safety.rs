@@ -73,6 +73,7 @@ fn the_officers_stop_a_payout_that_is_not_theirs_and_its_sender_can_top_it_up() 
         .map(|()| office.run("ann", &format!("top-up {behind} --units 500"))["max_units"].take());
     assert_eq!(totals, [2_500, 3_000]);
 
+    office.prove("member");
     office.run("ann", &format!("treasury officers {treasury} {bob} {cat} --threshold 2"));
     let stop = format!("treasury stop {treasury}");
     office.refuses("ann", &stop, "authority");

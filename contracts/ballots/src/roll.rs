@@ -1,0 +1,116 @@
+//! For which row of a ballot's roll a key votes.
+
+use marrowgate_sdk::prelude::*;
+use marrowgate_treasury_types::{Cause, Who};
+use treasury_core::identity::{Claim, Person};
+use treasury_core::layout::{Departure, Register, SECOND_RELEASE_UNTIL_MS, Seat};
+
+use crate::REGISTER;
+
+/// The register as it was when a ballot was opened.
+pub(crate) struct Roll {
+    pub(crate) ballot: u32,
+    pub(crate) register: Register,
+}
+
+impl Roll {
+    /// The row for which the caller votes. Fails the call unless one is known to be theirs.
+    pub(crate) fn caller(&self) -> Seat {
+        let context = context();
+        let held_ms = Some(context.held_ms).filter(|&held_ms| held_ms < context.time_ms);
+        match self.claim_of_key(context.caller, held_ms) {
+            Claim::Own(seat) => seat,
+            Claim::Unknown => fail!(
+                "it is unknown for whom this key votes in this ballot, since an earlier release \
+                 recorded too little. If its member had another id or address when the ballot opened, \
+                 the officers can say so with `treasury link`. Then vote again"
+            ),
+            Claim::Absent => refuse(context.caller),
+        }
+    }
+
+    /// The row of the member who has this id, or for whom this key votes.
+    pub(crate) fn claim_of(&self, who: &Who) -> Claim {
+        match who {
+            Who::Address(key) => self.claim_of_key(*key, None),
+            Who::Id(_) => REGISTER.person(who).map_or(Claim::Absent, |it| self.row_of(&it)),
+        }
+    }
+
+    /// The row for which `key` votes, in a call that has waited since `held_ms`.
+    fn claim_of_key(&self, key: Address, held_ms: Option<u64>) -> Claim {
+        // Whoever came to the key while the call waited has no part in it.
+        let handover = held_ms.and_then(|held_ms| REGISTER.handover(key, held_ms));
+        let holder = handover.is_none().then(|| REGISTER.holding(&Who::Address(key))).flatten();
+        let holder = holder.filter(|(_, it)| held_ms.is_none() || it.came_ms.0 < held_ms);
+        if let Some((_, now)) = &holder
+            && let Some(then) = self.register.holding(&Who::Address(key))
+            && then.1.number() == now.number()
+            && REGISTER.link_of(&then).is_none()
+        {
+            return Claim::Own(then);
+        }
+        let last = handover.or_else(|| REGISTER.departure(&key));
+        let leavers_row = |last| self.row_of(&Person::departed(key, last));
+        let left_since = |last: &&Departure| held_ms.is_some_and(|ms| Some(ms) <= last.time_ms());
+        match last.as_ref().filter(left_since).map(leavers_row) {
+            // They may have come to the key meanwhile too, by a handover that was not recorded.
+            Some(Claim::Own(seat)) if seat.0 != key && waited_without_handovers(held_ms) => {
+                return Claim::Unknown;
+            }
+            Some(Claim::Absent) | None => {}
+            Some(claim) => return claim,
+        }
+        // Someone who has left keeps their vote, by the key that they left with and no earlier one.
+        let leaver = last.as_ref().filter(|last| has_no_other_key(last));
+        match holder.map(|holder| self.row_of(&Person::seated(holder))) {
+            // The first release recorded a leaver whose id was reused as it did a change of address.
+            None if leaver.is_none() && last.as_ref().is_some_and(may_have_left) => Claim::Unknown,
+            None => leaver.map_or(Claim::Absent, leavers_row),
+            Some(Claim::Absent) => {
+                leaver.and_then(|it| leavers_row(it).seat()).map_or(Claim::Absent, Claim::Own)
+            }
+            // The first release may have given them the key while the call waited.
+            Some(Claim::Own(_)) if REGISTER.has_waited_since_first_release() => Claim::Unknown,
+            Some(claim) => claim,
+        }
+    }
+
+    fn row_of(&self, person: &Person) -> Claim {
+        REGISTER.row_in(self.register, person)
+    }
+}
+
+/// Whether the call waited under a release that did not record when an address changed hands.
+fn waited_without_handovers(held_ms: Option<u64>) -> bool {
+    held_ms <= SECOND_RELEASE_UNTIL_MS.at(REGISTER.0).get()
+        || REGISTER.has_waited_since_first_release()
+}
+
+fn has_no_other_key(last: &Departure) -> bool {
+    match last.cause {
+        Cause::Left => true,
+        Cause::Removed => last.detail.0.is_some_and(|detail| detail.awaited_in.is_some()),
+        Cause::Replaced | Cause::Moved => false,
+    }
+}
+
+fn may_have_left(last: &Departure) -> bool {
+    last.cause == Cause::Removed && last.time_ms().is_none()
+}
+
+fn refuse(key: Address) -> ! {
+    match REGISTER.departure(&key).filter(|last| last.cause.retires()) {
+        Some(last) if last.time_ms().is_none() && REGISTER.has_waited_since_first_release() => {
+            fail!(
+                "this key was retired, and it is unknown whether that was before this vote or after it: \
+             member {} can vote with their new one",
+                last.id
+            )
+        }
+        Some(Departure { id, .. }) => fail!(
+            "this key was retired, and belongs to nobody now: member {id} votes with their new one"
+        ),
+        None => fail!("this key belongs to nobody who was a member when the ballot was opened"),
+    }
+}

@@ -1,0 +1,154 @@
+//! `officers`, `move` and `link`.
+
+use anyhow::{bail, ensure};
+use marrowgate_treasury::{Cause, Change, Officers, Who, strands};
+use marrowgate_types::Address;
+
+use super::books::Books;
+use super::desk::{Desk, SendArgs};
+use super::old_keys::{Despite, OldKeys};
+use super::sheet;
+use super::undo::{Wish, check_own_approvals, void_earlier};
+use crate::Global;
+
+#[derive(clap::Args)]
+pub(super) struct SetOfficers {
+    #[command(flatten)]
+    send: SendArgs,
+    /// All the new officers
+    #[arg(value_name = "ADDRESS", required = true)]
+    addresses: Vec<Address>,
+    /// How many of them must approve an action
+    #[arg(long, value_name = "M")]
+    threshold: u8,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Move {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The member's id
+    member: String,
+    /// Their new address, or an earlier one to undo a move. Money at the old one stays there
+    address: Address,
+    #[command(flatten)]
+    despite: Despite,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Link {
+    #[command(flatten)]
+    send: SendArgs,
+    /// The member's present id
+    member: String,
+    /// The address that they had when 0.1.0 paid the dividend or opened the ballot
+    old_address: Address,
+    /// The id that they had then [default: their present one]
+    #[arg(long, value_name = "ID")]
+    old_id: Option<String>,
+    /// Take back a link that was a mistake
+    #[arg(long)]
+    undo: bool,
+}
+
+pub(super) async fn set_officers(args: SetOfficers, global: &Global) -> anyhow::Result<()> {
+    let SetOfficers { send, mut addresses, threshold } = args;
+    // Officers who list the same people in another order approve the same proposal.
+    addresses.sort_unstable();
+    for address in &addresses {
+        ensure!(address.can_sign(), "no key can sign for {address}, so it cannot be an officer");
+    }
+    let desk = send.open(global).await?;
+    let officers = Officers { addresses, threshold };
+    let is_so = async || {
+        let mut present = desk.books.reader.officers().await?;
+        present.addresses.sort_unstable();
+        Ok(present == officers)
+    };
+    if stays(&desk, is_so).await? {
+        return report_unchanged(&desk, Wish::Officers).await;
+    }
+    check_board(&desk.books, &officers, desk.session.signer.address()).await?;
+    desk.decide(desk.treasury.set_officers(&officers), sheet::describe).await
+}
+
+/// Whether the register `is_so`, and still is once this officer's earlier calls can no longer change it.
+async fn stays(
+    desk: &Desk<'_>,
+    is_so: impl AsyncFn() -> anyhow::Result<bool>,
+) -> anyhow::Result<bool> {
+    if !is_so().await? {
+        return Ok(false);
+    }
+    void_earlier(&desk.session, desk.treasury).await?;
+    is_so().await
+}
+
+/// Says that the register is as it was asked to be. Doing it again would lapse other approvals.
+async fn report_unchanged(desk: &Desk<'_>, wish: Wish<'_>) -> anyhow::Result<()> {
+    check_own_approvals(&desk.books.reader, desk.session.signer.address(), wish).await?;
+    desk.report_earlier(None, sheet::describe, desk.books.reader.summary().await?).await
+}
+
+pub(super) async fn move_member(args: Move, global: &Global) -> anyhow::Result<()> {
+    let desk = args.send.open(global).await?;
+    let (reader, id, address) = (&desk.books.reader, args.member, args.address);
+    if let Some(what) = strands(&desk.books.client, address).await? {
+        bail!("nothing was sent: {address} is {what}, and money that is paid to it is stranded");
+    }
+    ensure!(address != desk.treasury.fund, "a member cannot have the treasury's own address");
+    let who = Who::Id(id.clone());
+    let is_so = async || Ok(reader.member(&who).await?.is_some_and(|it| it.address == address));
+    if stays(&desk, is_so).await? {
+        return report_unchanged(&desk, Wish::AddressOf(&id)).await;
+    }
+    let left = reader.identity(&Who::Address(address)).await?.and_then(|last| last.left);
+    let member = reader.member(&who).await?;
+    let old_keys =
+        OldKeys::check(&desk.books, Vec::from_iter(member.clone()), args.despite).await?;
+    let change = match member {
+        // The register refuses this unless the address was this member's own.
+        Some(member) if left.is_some_and(Cause::retires) => {
+            eprintln!("this address is retired: asking to bring it back");
+            Change::MoveBack { id, from: member.address, address }
+        }
+        _ => Change::Move { id, address },
+    };
+    desk.decide(desk.treasury.amend(&[change]), sheet::describe).await?;
+    eprintln!("put the new address in your sheet too: `import` refuses the old one after a move");
+    old_keys.check_again(&desk.books).await
+}
+
+pub(super) async fn link(args: Link, global: &Global) -> anyhow::Result<()> {
+    let Link { send, member, old_address, old_id, undo } = args;
+    let (desk, old_id) = (send.open(global).await?, old_id.unwrap_or_else(|| member.clone()));
+    let change = Change::Link { id: (!undo).then_some(member), old_id, old_address };
+    desk.decide(desk.treasury.amend(&[change]), sheet::describe).await
+}
+
+/// Stops if the board could not act without a key that has never signed. That key may be lost, or the
+/// address mistyped, and the treasury's money would then be locked for good.
+pub(super) async fn check_board(
+    books: &Books,
+    Officers { addresses, threshold }: &Officers,
+    signer: Address,
+) -> anyhow::Result<()> {
+    let mut unproven = Vec::new();
+    for &address in addresses.iter().filter(|&&address| address != signer) {
+        if !books.client.account(address).await?.has_signed {
+            let is_contract = books.client.contract(address).await.is_ok();
+            ensure!(!is_contract, "{address} is a contract, which cannot sign or be an officer");
+            unproven.push(address.to_string());
+        }
+    }
+    // The register says what is wrong with a threshold that no board could meet.
+    let needed = usize::from(*threshold);
+    ensure!(
+        addresses.len() - unproven.len() >= needed || addresses.len() < needed,
+        "nothing was sent: this board could not act without a key that has never signed a \
+         transaction ({}). If that key is lost, the money is locked for good. Send each new officer a \
+         coin for fees, have them run `marrowgate transfer {signer} 0` with their key, and run this again",
+        unproven.join(", ")
+    );
+    Ok(())
+}

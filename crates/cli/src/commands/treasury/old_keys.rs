@@ -1,0 +1,113 @@
+//! Keeps a change of address from seeming to redirect a payout that has begun.
+//!
+//! A payout pays the register of its start. If a member's key is lost, so is their part of it.
+
+use anyhow::bail;
+use marrowgate_treasury::{
+    Ahead, Change, ImportPlan, Member, PaymentKind, RowChange, RunningPayout, Who, share_of,
+};
+use marrowgate_types::Amount;
+
+use super::books::Books;
+use super::pay;
+
+#[derive(clap::Args, Clone, Copy)]
+pub(super) struct Despite {
+    /// Change members' addresses even though a running payout will still pay their old ones
+    #[arg(long)]
+    despite_payout: bool,
+}
+
+/// The rows of members who are about to get another address.
+pub(super) struct OldKeys(Vec<Member>);
+
+impl OldKeys {
+    /// Stops if a payout is running that will pay the addresses of `rows`.
+    pub(super) async fn check(
+        books: &Books,
+        rows: Vec<Member>,
+        Despite { despite_payout }: Despite,
+    ) -> anyhow::Result<Self> {
+        let old_keys = Self(if despite_payout { Vec::new() } else { rows });
+        if let Some(payout) = old_keys.payout(books).await? {
+            bail!(
+                "nothing was sent: {}. Then run this again, and pay anew. If the old key is safe, add \
+                 --despite-payout or wait for the payout to end",
+                old_keys.warning(books, &payout)
+            );
+        }
+        Ok(old_keys)
+    }
+
+    /// The same for the members to whom an import gives another address.
+    pub(super) async fn of_import(
+        books: &Books,
+        plan: &ImportPlan,
+        despite: Despite,
+    ) -> anyhow::Result<Self> {
+        let moved = plan.review().rows.iter().filter_map(|row| match row {
+            RowChange::Changed { old, new } if old.address != new.address => Some(old.clone()),
+            _ => None,
+        });
+        Self::check(books, moved.collect(), despite).await
+    }
+
+    /// The same for those whom an amendment moves.
+    pub(super) async fn of_amendment(
+        books: &Books,
+        changes: &[Change],
+        despite: Despite,
+    ) -> anyhow::Result<Self> {
+        let mut rows = Vec::new();
+        for change in changes {
+            if let Change::Move { id, .. } | Change::MoveBack { id, .. } = change {
+                rows.extend(books.reader.member(&Who::Id(id.clone())).await?);
+            }
+        }
+        Self::check(books, rows, despite).await
+    }
+
+    /// Fails if a payout began while the change was on its way, and so has the old addresses.
+    pub(super) async fn check_again(self, books: &Books) -> anyhow::Result<()> {
+        match self.payout(books).await? {
+            Some(payout) if !payout.has_present_register => {
+                bail!("a payout began just before this change: {}", self.warning(books, &payout))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn payout(&self, books: &Books) -> anyhow::Result<Option<RunningPayout>> {
+        if self.0.is_empty() || !books.client.account(books.reader.treasury().fund).await?.locked {
+            return Ok(None);
+        }
+        Ok(Ahead::read(&books.reader).await?.running)
+    }
+
+    fn warning(&self, books: &Books, payout: &RunningPayout) -> String {
+        let RunningPayout { order, call, has_present_register, totals } = payout;
+        let part = |row: &Member| match order.kind {
+            PaymentKind::Dividend => totals.map(|(_, all)| {
+                share_of(order.amount, u128::from(row.shares).min(all) as u64, all)
+            }),
+            _ => Some(order.amount),
+        };
+        let sum =
+            self.0.iter().try_fold(0, |sum: u128, row| Some(sum.saturating_add(part(row)?.0)));
+        let will_pay = match sum.map(|sum| books.coins(Amount(sum))) {
+            Some(coins) if *has_present_register => format!("will pay {coins}"),
+            Some(coins) => format!("may pay about {coins}"),
+            None => "may pay an unknown amount".into(),
+        };
+        let whose = match &self.0[..] {
+            [only] => format!("the old address of member {:?}", only.id),
+            several => format!("the old addresses of {} members", several.len()),
+        };
+        format!(
+            "the {} is running, and {will_pay} to {whose}. To keep that from a lost key, the officers \
+             must end it with `marrowgate treasury stop {} {call}`",
+            pay::summarise(order, books.params.decimals),
+            books.reader.treasury().fund,
+        )
+    }
+}

@@ -1,0 +1,91 @@
+//! A command that finds the register as it was asked to be.
+//!
+//! It may be the undo of a mistake that has not landed, which a node that is cut off can hold for any
+//! length of time. So it voids what its officer has signed, and looks at the register again.
+
+use anyhow::{bail, ensure};
+use marrowgate_client::api::Level;
+use marrowgate_treasury::{
+    Change, Proposal, Reader, RegisterAction, RowChange, Treasury, proposed_import,
+};
+use marrowgate_types::{Action, Address, Hash};
+
+use crate::send::{Session, Until};
+use crate::show;
+
+/// Makes sure that no approval which this key has signed for the register can still arrive and count.
+pub(super) async fn void_earlier(session: &Session<'_>, treasury: Treasury) -> anyhow::Result<()> {
+    let reader = Reader::new(&session.client.at(Level::Confirmed), treasury);
+    // A change of officers has voided a former officer's approvals.
+    let is_officer =
+        async || anyhow::Ok(reader.officers().await?.addresses.contains(&session.signer.address()));
+    if !is_officer().await? {
+        return Ok(());
+    }
+    eprintln!("the register is as you ask: voiding any approval of yours that is still on its way");
+    let voiding = session.signer.sign(Action::Call(treasury.void_earlier()))?;
+    if let Some(failure) = session.send_until(voiding, Until::Confirmed).await?.failure
+        && is_officer().await?
+    {
+        let why = show::printable(&failure.to_string());
+        bail!("an earlier change of yours may still land, as it could not be voided: {why}");
+    }
+    Ok(())
+}
+
+/// What a command asks of the register.
+#[derive(Clone, Copy)]
+pub(super) enum Wish<'a> {
+    /// The present officers.
+    Officers,
+    /// The present members, as a sheet lists them all.
+    Members,
+    /// The member with this id at their present address.
+    AddressOf(&'a str),
+}
+
+impl Wish<'_> {
+    /// Whether `action` can undo it, whichever command has proposed that.
+    async fn is_undone_by(self, action: &RegisterAction, reader: &Reader) -> anyhow::Result<bool> {
+        use RegisterAction::{Amend, Import, SetOfficers};
+        Ok(match (self, action) {
+            (Self::Officers, SetOfficers(_)) | (Self::Members, Import { .. } | Amend(_)) => true,
+            (Self::AddressOf(whom), Amend(changes)) => changes.iter().any(|change| {
+                use Change::{Leave, Move, MoveBack, Remove};
+                matches!(change,
+                    Move { id, .. } | MoveBack { id, .. } | Remove { id } | Leave { id } if id == whom)
+            }),
+            (Self::AddressOf(whom), Import { .. }) => {
+                let unseats = |row: &RowChange| {
+                    let old = row.before().filter(|old| old.id == whom);
+                    old.is_some_and(|old| row.after().is_none_or(|new| new.address != old.address))
+                };
+                // An import whose rows cannot be seen may do anything.
+                let plan = proposed_import(reader, action).await?;
+                plan.is_none_or(|plan| plan.review().rows.iter().any(unseats))
+            }
+            _ => false,
+        })
+    }
+}
+
+/// Stops if `officer` still approves a change that can undo what they now `wish`.
+pub(super) async fn check_own_approvals(
+    reader: &Reader,
+    officer: Address,
+    wish: Wish<'_>,
+) -> anyhow::Result<()> {
+    let (treasury, mut remedies) = (reader.treasury(), Vec::new());
+    for Proposal { id, action, approvers } in reader.proposals_of(treasury.register).await? {
+        if approvers.contains(&officer) && wish.is_undone_by(&action, reader).await? {
+            remedies.push(format!("`marrowgate treasury revoke {} {}`", treasury.fund, Hash(id)));
+        }
+    }
+    ensure!(
+        remedies.is_empty(),
+        "nothing was changed: the register is as you ask, but your approval of what can change that is \
+         still pending, and other officers can complete it. Take it back with {}",
+        remedies.join(" and ")
+    );
+    Ok(())
+}
