@@ -3,11 +3,12 @@
 //! A job owns all that it needs. It changes nothing that the replica's thread reads, so a run is
 //! decided by the order of its events alone.
 
+use std::any::Any;
 use std::fmt;
 
 use marrowgate_types::Units;
 
-use crate::{Halt, Replica};
+use crate::Halt;
 
 /// Jobs of one queue run one at a time, in order. Queues run beside each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,21 +142,16 @@ pub struct Job {
 }
 
 /// A job's result, to be handed back as [`Event::Done`](crate::Event::Done).
-pub struct Done(Box<Sequel>);
-
-type Sequel = dyn FnOnce(&mut Replica) -> Result<(), Halt> + Send;
+pub struct Done(Result<Box<dyn Any + Send>, Halt>);
 
 impl Job {
-    /// A job that does `work` on its queue. Back on the replica's thread, `then` gets the result.
+    /// A job that does `work` on its queue. Each part has its own type of result, and the replica
+    /// routes a result by that type.
     pub(crate) fn new<T: Send + 'static>(
         kind: JobKind,
         work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
-        then: impl FnOnce(&mut Replica, T) + Send + 'static,
     ) -> Self {
-        let work = move || {
-            let result = work();
-            Done(Box::new(move |replica| result.map(|value| then(replica, value))))
-        };
+        let work = move || Done(work().map(|result| Box::new(result) as _));
         Self { kind, weight: Units::ZERO, work: Box::new(work) }
     }
 
@@ -185,8 +181,17 @@ impl Job {
 }
 
 impl Done {
-    pub(crate) fn apply(self, replica: &mut Replica) -> Result<(), Halt> {
-        (self.0)(replica)
+    /// The result if it is a `T`, and otherwise `self` again.
+    pub(crate) fn of<T: 'static>(self) -> Result<T, Self> {
+        match self.0 {
+            Ok(result) => result.downcast().map(|it| *it).map_err(|other| Self(Ok(other))),
+            failed => Err(Self(failed)),
+        }
+    }
+
+    /// Why the job failed, if it did.
+    pub(crate) fn outcome(self) -> Result<(), Halt> {
+        self.0.map(|result| assert!(result.is::<()>(), "no part has taken a job's result"))
     }
 }
 

@@ -5,32 +5,35 @@
 //! an event. A real node runs jobs on threads and a simulator runs them inline, so both run the
 //! same code.
 //!
-//! | Module | Job |
+//! The replica only routes. Each *part* below owns its state, is lent what it may see of the others,
+//! and gets the results of its own jobs. A part imports only from those above it in this table.
+//!
+//! | Part | Job |
 //! | --- | --- |
-//! | `inbox` | admits transactions and keeps them on disk until a confirmed block holds them |
-//! | `mempool` | takes transactions to the inbox, and from there into batches and to the other nodes |
-//! | `batches` | holds batches ahead of their block, and chooses a block's batches |
-//! | `vouching` | shares out the signature checks of large batches |
+//! | `wire` | the messages between nodes |
+//! | `peers` | what is known of each link, and the heartbeat |
+//! | `chain` | the block tree and its epochs: logs, executes, commits and checkpoints blocks |
+//! | `pool` | admits transactions, keeps them on disk, and takes them into batches and to other nodes |
+//! | `sync` | fetches the blocks or the state that the node lacks, and serves peers that lack some |
 //! | `overlay` | the follower tree: finding an upstream, giving places and feeding |
-//! | `chain` | logs, executes, commits and checkpoints blocks |
-//! | `tree` | the confirmed chain and the blocks that may yet join it |
-//! | `freshness` | how old this node's knowledge of the chain may be |
-//! | `catch_up` | fetches a state or many blocks from all peers at once, and keeps states for those who do |
-//! | `checkpoints`, `recovery` | writing a checkpoint, and starting from a disk |
-//! | `message`, `verify`, `peers`, `pace` | the wire protocol, and what is known of each peer |
-//! | `replica` | the state machine that joins them, one file for each of its activities |
+//! | `freshness` | how old this node's knowledge may be, whether it is ready, and the common time |
+//! | `health` | how each producer is doing |
+//! | `producer` | drives consensus, saves votes and builds blocks |
+//! | `replica` | the router, with one file for each part that it lends to |
 
 mod chain;
 mod config;
 mod error;
 mod event;
 mod freshness;
+mod health;
 mod io;
 mod job;
 mod limits;
 mod overlay;
 mod peers;
 mod pool;
+mod producer;
 mod replica;
 mod sample;
 mod stages;

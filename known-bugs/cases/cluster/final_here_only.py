@@ -5,7 +5,7 @@ Five producers, of which one is down, so all four others are needed for finality
 a sync), and so votes last. Its outgoing packets are dropped from a moment between its confirm vote and its
 finalize vote. It has the others' finalize votes and its own, and tells its client that the payment is final.
 The three others are a majority, so they stay current and healthy. Each has voted to finalize that block, and
-so knows that it may be final, but a word (Reach in crates/replica/src/replica/pulse.rs) names only
+so knows that it may be final, but a word (Reach in replica/src/replica/freshness.rs) names only
 certificates. Their default reads lack the payment even with `max_age_ms=0`. A read is to see the payment
 before it through any node.
 

@@ -1,7 +1,7 @@
 """While hung disks have stopped the chain, a follower says that all are healthy and that one more may fail.
 
 The fix of F241 is for a producer's view. A follower gives no margins only when it is not current
-(`producer_views` in crates/replica/src/replica/health.rs), and producers whose disks hang still send pulses.
+(`producer_views` in crates/replica/src/health.rs), and producers whose disks hang still send pulses.
 So `producers` prints "the chain has stopped" and "1 more may fail, and blocks will go on" together, and the
 follower's `block_margin` stays 1. --control stops the two processes instead.
 """

@@ -3,7 +3,7 @@ blocks stop.
 
 A firewall keeps node0 from node1 and node3; it still reaches node2. Asked at node2, every producer is
 `healthy` and the margin is 1, though node0 can help only through node2. The margin counts only this node's
-own links (replica/src/replica/health.rs). --control has no firewall.
+own links (replica/src/health.rs). --control has no firewall.
 """
 
 import time

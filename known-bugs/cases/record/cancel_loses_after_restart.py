@@ -3,7 +3,7 @@
 Default genesis, four producers, two of them down. Producer 0 accepts a transfer, and producer 1 its cancel,
 which reaches producer 0 too. Both are restarted on their own disks, and are linked for 4 s before producer 2
 returns. The leader, producer 0, has asked producer 1 to flush its cancels. That one answered "done" with
-none, since a node that is not ready seals nothing (`flush` in crates/replica/src/replica/flush.rs, `seal` in
+none, since a node that is not ready seals nothing (`flush` in crates/replica/src/pool/flush.rs, `seal` in
 mempool/outbox.rs), and one that is restarted in a halt is not ready. The leader seals its own transfer as it
 builds, and the cancel comes a block later.
 

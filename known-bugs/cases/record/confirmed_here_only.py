@@ -5,7 +5,7 @@ Four producers. The disk of producer 3 hangs, so it gives its word but casts no 
 needed. Producer 0 has a slow disk (300 ms a sync), and so votes last. Its outgoing packets are dropped
 between its prepare vote and its confirm vote. It has three confirm votes, and shows the payment at
 `at=confirmed`. The other three are a majority of words, none of which names the block: a word names only
-confirm *certificates* (`known` in crates/replica/src/replica/pulse.rs), and freshness.rs assumes that "every
+confirm *certificates* (`known` in replica/src/replica/freshness.rs), and freshness.rs assumes that "every
 confirmed block is known to a majority". So they stay current, and answer `at=confirmed&max_age_ms=0` without
 the payment. It is F75, one level down.
 

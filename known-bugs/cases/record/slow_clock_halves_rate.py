@@ -3,7 +3,7 @@ is needed.
 
 Four producers, of which one is down. The clock of producer 2 is 90 s slow, and is passed over as the fix of
 F60 has it. Producer 0, whose clock is right, is stopped for 35 s and started again. It dates the chain's time
-from its own start (`see_block` in crates/replica/src/replica/clocks.rs), so to it the right clocks are 35 s
+from its own start (`see_block` in replica/src/freshness/clocks.rs), so to it the right clocks are 35 s
 *ahead* of the chain, which is more than half of the slow one's lag of 55 s. It keeps "the chain's own time at
 half speed", refuses the blocks of the two others as too far ahead, and its own early block then draws them
 into the same rule. Blocks come in every other slot for twice the lag, and every log blames the chain's time.

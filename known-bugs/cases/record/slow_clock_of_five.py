@@ -2,7 +2,7 @@
 
 Five producers, of which two are down. The clock of producer 2 is 90 s slow, and is passed over. It is then
 stopped for 35 s and started again. It dates the chain's time from its own start, so to it the two right
-clocks are 35 s ahead of the chain. In `agree` (crates/replica/src/replica/clocks.rs) they are not "over a
+clocks are 35 s ahead of the chain. In `agree` (replica/src/freshness/clocks.rs) they are not "over a
 minority", as they never are among a bare majority of an odd number. So it keeps the chain's time at half
 speed, while the two others keep their own clocks. No block gets three votes for about 90 s.
 

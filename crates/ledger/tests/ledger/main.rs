@@ -13,7 +13,6 @@ mod fairness;
 mod golden;
 mod host;
 mod landing;
-mod layers;
 mod losers;
 mod memory;
 mod namesakes;

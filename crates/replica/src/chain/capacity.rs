@@ -9,6 +9,8 @@ use marrowgate_types::{BlockHash, Params, Units};
 
 use super::{Around, Chain};
 use crate::chain::tree::Stage;
+use crate::io::Io;
+use crate::peers::Peers;
 
 /// The part of a slot that a block may take, in percent. Votes, the index and the next block's
 /// signatures need the rest.
@@ -56,13 +58,28 @@ impl Capacity {
 }
 
 impl Chain {
+    /// Works out, from their last word, how heavy a block the producers can run in time.
+    pub(crate) fn review_capacity(&self, around: &mut Around<'_>, peers: &Peers) {
+        let Io { params, committee, uptime_ms, .. } = around.io;
+        if around.io.is_producer() {
+            let others = peers.links.iter().filter(|(peer, link)| {
+                peer.producer().is_some() && link.is_heard(params, uptime_ms)
+            });
+            let claims = others.map(|(_, link)| Units(link.status.vitals.capacity_units));
+            let claims = claims.chain([self.capacity()]).collect();
+            let capacity = shared_capacity(params, claims, committee.final_quorum());
+            around.batches.set_capacity(capacity);
+            around.counters.capacity_units = capacity.0;
+        }
+    }
+
     /// The heaviest block that this node can run in time.
     pub(crate) fn capacity(&self) -> Units {
         self.capacity.0
     }
 
     /// Times one block at a time, from when its execution begins until it has also been logged.
-    pub(crate) fn time_blocks(&mut self, around: &mut Around<'_>) {
+    pub(super) fn time_blocks(&mut self, around: &mut Around<'_>) {
         let (params, now_ms) = (around.io.params, around.io.uptime_ms);
         if let Some(Timed { block, began_ms }) = self.timed {
             let candidate = self.tree.get(block);
@@ -83,7 +100,7 @@ impl Chain {
 
 /// The weight that `quorum` of the producers who have made `claims` can run, or all of them if they
 /// are fewer. Those outside a quorum can neither lower it, nor raise it above every honest claim.
-pub(crate) fn shared_capacity(params: &Params, mut claims: Vec<Units>, quorum: usize) -> Units {
+fn shared_capacity(params: &Params, mut claims: Vec<Units>, quorum: usize) -> Units {
     claims.sort_unstable();
     let claim = claims.get(claims.len().saturating_sub(quorum)).copied().unwrap_or_default();
     claim.max(least(params)).min(params.ordinary_units)

@@ -13,7 +13,7 @@ use marrowgate_types::{BlockHash, BlockRef, Certificate, Height, Phase};
 
 use super::{Around, Chain};
 use crate::chain::tree::{Candidate, Executed, Stage, Stored};
-use crate::{Action, BlockLog, Halt, Job, JobKind, LoggedBlock, Tip};
+use crate::{BlockLog, Halt, JobKind, LoggedBlock, Tip};
 
 /// One change to the chain.
 pub(crate) struct Commit {
@@ -56,7 +56,7 @@ impl Commit {
 
 impl Chain {
     /// The next change, unless one is being written.
-    pub(crate) fn commit_due(&mut self, around: &mut Around<'_>) -> Option<Commit> {
+    pub(super) fn commit_due(&mut self, around: &mut Around<'_>) -> Option<Commit> {
         if self.committing {
             return None;
         }
@@ -68,12 +68,9 @@ impl Chain {
         self.committing = true;
         let log = self.log.clone();
         let write = move || Ok((commit.write(&log)?, commit));
-        let job = Job::new(JobKind::Commit, write, |replica, (abandoned, commit)| {
-            let done =
-                replica.with_chain(|chain, around| chain.committed(around, commit, abandoned));
-            replica.announce(done);
+        around.run(JobKind::Commit, write, |chain, around, (abandoned, commit)| {
+            around.committed = Some(chain.committed(around, commit, abandoned));
         });
-        around.io.act(Action::Run(job));
     }
 
     fn finality_due(&mut self, around: &mut Around<'_>) -> Option<Commit> {

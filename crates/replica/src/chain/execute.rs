@@ -67,7 +67,7 @@ fn execute(
 
 impl Chain {
     /// Starts the work that the candidates are ready for, and lists those that lack batches.
-    pub(crate) fn advance(&mut self, around: &mut Around<'_>) -> Result<Vec<BlockHash>, Halt> {
+    pub(super) fn advance(&mut self, around: &mut Around<'_>) -> Result<Vec<BlockHash>, Halt> {
         let fitting = 3 * around.io.params.ordinary_units.0 / self.execution.last_weight.0.max(1);
         let window = fitting.clamp(*WINDOW_BLOCKS.start(), *WINDOW_BLOCKS.end());
         let confirmed = self.tree.trunk.confirmed().block;

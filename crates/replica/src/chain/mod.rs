@@ -5,7 +5,8 @@
 //! | `tree` | the confirmed chain, and the blocks that may yet join it |
 //! | `batches` | holds batches ahead of their block, and chooses a block's batches |
 //! | `recovery` | starts from a disk |
-//! | `execute` | gathers a candidate's batches, and logs and executes it |
+//! | `gather` | gives candidates the batches that arrive |
+//! | `execute` | logs and executes a candidate that has all its batches |
 //! | `ahead` | runs what the parent alone decides, before the slot |
 //! | `capacity` | how heavy a block the producers can run in time |
 //! | `commit` | moves held candidates onto the trunk, and makes blocks final |
@@ -19,18 +20,20 @@ mod capacity;
 mod checkpoint;
 mod commit;
 mod execute;
+mod gather;
 mod plan;
 pub(crate) mod recovery;
 pub(crate) mod tree;
 
+use std::collections::BTreeSet;
+
 use marrowgate_ledger::Ledger;
 use marrowgate_store::CheckpointList;
-use marrowgate_types::{Epochs, Height};
+use marrowgate_types::{BlockHash, BlockRef, Epochs, Height};
 
-pub(crate) use self::capacity::shared_capacity;
 use self::capacity::{Capacity, Timed};
 use self::checkpoint::Checkpoints;
-pub(crate) use self::commit::Committed;
+pub(crate) use self::commit::{Commit, Committed};
 use self::execute::Execution;
 use crate::chain::batches::Batches;
 use crate::chain::tree::{Tree, Trunk};
@@ -45,6 +48,9 @@ pub(crate) struct Chain {
     capacity: Capacity,
     timed: Option<Timed>,
     committing: bool,
+    /// The candidates that lack batches, and the blocks that are missing, as of the last change.
+    gathering: Vec<BlockHash>,
+    missing: BTreeSet<(Height, BlockHash)>,
     checkpoints: Checkpoints,
 }
 
@@ -53,9 +59,15 @@ pub(crate) struct Around<'a> {
     pub(crate) io: Io<'a>,
     pub(crate) batches: &'a mut Batches,
     pub(crate) counters: &'a mut Counters,
+    /// Set when a commit has ended, for the other parts to hear of.
+    pub(crate) committed: Option<Result<Committed, Halt>>,
 }
 
-impl Around<'_> {
+impl<'a> Around<'a> {
+    pub(crate) fn new(io: Io<'a>, batches: &'a mut Batches, counters: &'a mut Counters) -> Self {
+        Self { io, batches, counters, committed: None }
+    }
+
     fn run<T: Send + 'static>(
         &mut self,
         kind: JobKind,
@@ -66,14 +78,18 @@ impl Around<'_> {
     }
 }
 
+/// What to do with the result of one of this part's jobs, back on the replica's thread.
+pub(crate) type Sequel = Box<dyn FnOnce(&mut Chain, &mut Around<'_>) + Send>;
+
 /// A job whose result comes back to the chain.
 fn job<T: Send + 'static>(
     kind: JobKind,
     work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
     then: impl FnOnce(&mut Chain, &mut Around<'_>, T) + Send + 'static,
 ) -> Job {
-    Job::new(kind, work, |replica, result| {
-        replica.with_chain(|chain, around| then(chain, around, result))
+    Job::new(kind, || {
+        let result = work()?;
+        Ok::<Sequel, _>(Box::new(|chain, around| then(chain, around, result)))
     })
 }
 
@@ -99,6 +115,8 @@ impl Chain {
             log,
             execution: Execution::default(),
             committing: false,
+            gathering: Vec::new(),
+            missing: BTreeSet::new(),
             checkpoints,
         }
     }
@@ -114,6 +132,53 @@ impl Chain {
 
     pub(crate) fn finalized(&self) -> &Tip {
         self.tree.trunk.finalized()
+    }
+
+    /// The last confirmed block that is known and that can still be reached.
+    pub(crate) fn target(&self) -> Option<BlockRef> {
+        let best = self.tree.best_confirmed.as_ref().map(|best| best.block);
+        best.filter(|best| !self.tree.is_dead(best.hash))
+    }
+
+    pub(crate) fn target_height(&self) -> Height {
+        self.target().map_or(Height::ZERO, |target| target.height)
+    }
+
+    /// The last block that this node knows to be final, even if it has lost that block's state.
+    pub(crate) fn last_final(&self) -> BlockRef {
+        let held = self.finalized().block;
+        let logged = Some(self.log_final()).filter(|&it| it > held.height);
+        logged.and_then(|it| self.log.reference(it).ok()?).map_or(held, |(block, _)| block)
+    }
+
+    pub(crate) fn gathering(&self) -> &[BlockHash] {
+        &self.gathering
+    }
+
+    pub(crate) fn missing(&self) -> &BTreeSet<(Height, BlockHash)> {
+        &self.missing
+    }
+
+    /// Starts whatever work the tree is ready for, and returns the commit that is due. While a state
+    /// is being fetched the chain `is_paused`, and runs no block.
+    pub(crate) fn work(
+        &mut self,
+        around: &mut Around<'_>,
+        is_paused: bool,
+    ) -> Result<Option<Commit>, Halt> {
+        self.sweep(around)?;
+        self.gathering.clear();
+        if is_paused {
+            return Ok(None);
+        }
+        self.gathering = self.advance(around)?;
+        self.time_blocks(around);
+        Ok(self.commit_due(around))
+    }
+
+    /// Notes that all work on the tree as it is now has been started.
+    pub(crate) fn rest(&mut self) {
+        (self.missing, self.tree.changed) = (self.tree.missing(), false);
     }
 
     /// Whether a commit or a checkpoint is being written.
@@ -136,7 +201,7 @@ impl Chain {
     }
 
     /// Stops work on the candidates that are no longer needed.
-    pub(crate) fn sweep(&mut self, around: &mut Around<'_>) -> Result<(), Halt> {
+    fn sweep(&mut self, around: &mut Around<'_>) -> Result<(), Halt> {
         let mut switched = false;
         self.tree.sweep(|passed| {
             switched |= passed.executed().is_some();

@@ -15,12 +15,22 @@
 //! A word is dated by an echo of this node's own clock, and never by when it arrives: after a pause
 //! the sockets are full of old words, and other nodes' clocks may be wrong. That clock is the
 //! [steady](Moment) one.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `pulses` | exchanges those words |
+//! | `readiness` | whether the node has caught up, and what it may serve |
+//! | `timekeeper`, `clocks` | the time that the nodes keep together |
 
+mod clocks;
 mod pulses;
+pub(crate) mod readiness;
+mod timekeeper;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use self::pulses::{Around, Pulses};
+pub(crate) use self::timekeeper::Timekeeper;
 use crate::wire::{Reach, Word};
 use crate::{Moment, Now, Peer, Pulse};
 

@@ -1,12 +1,15 @@
 //! What is known of the node at the other end of each link.
 
+mod heartbeat;
+
 use std::collections::{BTreeMap, VecDeque};
 
-use marrowgate_types::Params;
+use marrowgate_types::{Address, Params};
 
+pub(crate) use self::heartbeat::Heartbeat;
+use crate::io::Io;
 use crate::limits::heartbeat_ms;
-use crate::replica::Flushes;
-use crate::{Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
+use crate::{Action, Counters, Endpoint, Pace, Peer, PeerView, Place, Relation, Request, Status};
 
 /// A node is quiet once it has missed this many heartbeats.
 const QUIET_BEATS: u64 = 3;
@@ -14,6 +17,36 @@ const QUIET_BEATS: u64 = 3;
 const STALL_MS: u64 = 350;
 /// A round trip up to this long is as good as none, and mostly measures the nodes at its ends.
 const NEAR_MS: u64 = 15;
+/// A peer that sent bad data is not asked again for this long.
+const SHUNNED_MS: u64 = 30_000;
+/// The most peers that are shunned at once.
+const MAX_SHUNNED: usize = 1_024;
+/// A flush is awaited for no longer than this. A lane that is silent ends its link sooner.
+const PATIENCE_MS: u64 = 10_000;
+
+/// One link's flushes. Times are uptimes.
+#[derive(Debug, Default)]
+pub(crate) struct Flushes {
+    /// When the last gap ended, until a flush that was asked for since then has come.
+    gap_ms: Option<u64>,
+    pub(crate) ask_ms: u64,
+    pub(crate) answer_ms: u64,
+}
+
+impl Flushes {
+    pub(crate) fn note_gap(&mut self, now_ms: u64) {
+        (self.gap_ms, self.ask_ms) = (Some(now_ms), now_ms);
+    }
+
+    /// Takes the answer to the flush that was asked for at `asked_ms`.
+    pub(crate) fn answered(&mut self, asked_ms: u64) {
+        self.gap_ms.take_if(|gap_ms| *gap_ms <= asked_ms);
+    }
+
+    pub(crate) fn is_awaited(&self, now_ms: u64) -> bool {
+        self.gap_ms.is_some_and(|gap_ms| now_ms < gap_ms + PATIENCE_MS)
+    }
+}
 
 /// One link. Times are the replica's uptime.
 #[derive(Debug, Default)]
@@ -69,6 +102,11 @@ impl Link {
     pub(crate) fn is_quiet(&self, params: &Params, uptime_ms: u64) -> bool {
         self.quiet_ms(params) <= uptime_ms
     }
+
+    /// Whether the peer has spoken, and has not gone quiet since.
+    pub(crate) fn is_heard(&self, params: &Params, uptime_ms: u64) -> bool {
+        self.has_spoken && !self.is_quiet(params, uptime_ms)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -76,9 +114,69 @@ pub(crate) struct Peers {
     pub(crate) links: BTreeMap<Peer, Link>,
     /// Peers that sent bad data or did not deliver, with the uptime at which they may try again.
     pub(crate) shunned: BTreeMap<Peer, u64>,
+    /// The peers whose links have ended since the other parts were last told.
+    closed: Vec<Peer>,
 }
 
 impl Peers {
+    /// Notes that a link is up, and says whether it is a new one.
+    pub(crate) fn open(&mut self, io: &Io<'_>, peer: Peer) -> bool {
+        let is_new = peer != io.me && !self.links.contains_key(&peer);
+        if is_new {
+            let link = Link { since_ms: io.uptime_ms, heard_ms: io.uptime_ms, ..Link::default() };
+            self.links.insert(peer, link);
+        }
+        is_new
+    }
+
+    /// Notes that a link is down.
+    pub(crate) fn close(&mut self, peer: Peer) {
+        self.closed.extend(self.links.remove(&peer).map(|_| peer));
+    }
+
+    pub(crate) fn take_closed(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.closed)
+    }
+
+    pub(crate) fn disconnect(&mut self, io: &mut Io<'_>, peer: Peer, reason: &'static str) {
+        io.act(Action::Disconnect { peer, reason });
+        self.close(peer);
+    }
+
+    /// Stops relying on a peer. A producer's link to another stays, since their votes still count.
+    pub(crate) fn shun(
+        &mut self,
+        io: &mut Io<'_>,
+        counters: &mut Counters,
+        peer: Peer,
+        reason: &'static str,
+    ) {
+        tracing::warn!(%peer, reason, "dropping a peer");
+        counters.dropped_peers += 1;
+        if self.shunned.len() < MAX_SHUNNED {
+            self.shunned.insert(peer, io.uptime_ms + SHUNNED_MS);
+        }
+        if !io.is_producer() {
+            self.disconnect(io, peer, reason);
+        }
+    }
+
+    /// Tells the driver of every follower whose place, or whose use to this node, has changed.
+    pub(crate) fn pace_links(&mut self, io: &mut Io<'_>, is_asking: impl Fn(Peer) -> bool) {
+        for (&peer, link) in self.links.range_mut(Peer::Follower(Address([0; _]))..) {
+            let pace = match (link.gets, link.gives) {
+                (Place::Fed, _) => None,
+                (Place::Spare | Place::Visit, _) => Some(Pace::spare(io.params)),
+                _ if is_asking(peer) => Some(Pace::spare(io.params)),
+                (_, Place::Spare | Place::Fed | Place::Visit) => Some(Pace::downstream(io.params)),
+                (_, Place::None) => Some(Pace::STRANGER),
+            };
+            if link.pace.replace(pace) != Some(pace) {
+                io.act(Action::Pace { peer, pace });
+            }
+        }
+    }
+
     pub(crate) fn matching(&self, condition: impl Fn(Peer, &Link) -> bool) -> Vec<Peer> {
         let links = self.links.iter().filter(|&(&peer, link)| condition(peer, link));
         links.map(|(&peer, _)| peer).collect()

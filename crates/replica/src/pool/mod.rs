@@ -12,6 +12,7 @@
 //! | `flush` | keeps a leader from proposing a transaction whose cancel has yet to reach it |
 
 mod custody;
+mod flush;
 pub(crate) mod inbox;
 mod intake;
 mod outbox;
@@ -22,8 +23,14 @@ mod spreader;
 mod verify;
 mod window;
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use marrowgate_disk::Disk;
 use marrowgate_store::segments::Location;
-use marrowgate_types::{BatchHash, BatchKind, Params, Transaction};
+use marrowgate_types::{
+    BatchHash, BatchKind, BlockRef, Epoch, Height, Params, Timestamp, Transaction, Units,
+};
 
 use self::custody::Custody;
 use self::intake::Intake;
@@ -39,7 +46,7 @@ use crate::io::Io;
 use crate::limits::{blocks_in, relayed_cancel_blocks_left};
 use crate::peers::{Link, Peers};
 use crate::pool::inbox::{BULKY_BYTES, Inbox, Load, Source};
-use crate::{Action, Exchange, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
+use crate::{Action, BlockLog, Config, Exchange, Halt, HeldBatch, Job, JobKind, Peer, Place, Pool};
 
 /// The most receipts that are kept from followers. An honest one has far fewer flights.
 const MAX_WITHHELD: usize = 8_192;
@@ -62,7 +69,7 @@ pub(crate) struct Mempool {
 /// The rest of the node, as far as the mempool may see it.
 pub(crate) struct Around<'a> {
     pub(crate) io: Io<'a>,
-    pub(crate) peers: &'a Peers,
+    pub(crate) peers: &'a mut Peers,
     pub(crate) chain: &'a Trunk,
     pub(crate) batches: &'a mut Batches,
     pub(crate) verifier: &'a Verifier,
@@ -83,6 +90,9 @@ pub(crate) struct Around<'a> {
     /// The stages of waits that have ended, with their milliseconds.
     pub(crate) timed: Vec<(crate::WaitStage, u64)>,
 }
+
+/// What to do with the result of one of this part's jobs, back on the replica's thread.
+pub(crate) type Sequel = Box<dyn FnOnce(&mut Mempool, &mut Around<'_>) + Send>;
 
 impl Around<'_> {
     /// Keeps a batch that came ahead of its block, or just behind it.
@@ -123,26 +133,42 @@ impl Around<'_> {
         work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
         then: impl FnOnce(&mut Mempool, &mut Around<'_>, T) + Send + 'static,
     ) {
-        let job = Job::new(kind, work, |replica, result| {
-            replica.with_mempool(|mempool, around| then(mempool, around, result));
+        let job = Job::new(kind, || {
+            let result = work()?;
+            Ok::<Sequel, _>(Box::new(|mempool, around| then(mempool, around, result)))
         });
         self.io.act(Action::Run(job));
     }
 }
 
 impl Mempool {
-    pub(crate) fn new(inbox: Inbox, entropy: [u8; 32]) -> Self {
+    /// The mempool of a node whose log is confirmed up to `confirmed`.
+    pub(crate) fn open(
+        config: &Config,
+        epoch: &Arc<Epoch>,
+        disk: &Arc<dyn Disk>,
+        log: &BlockLog,
+        confirmed: Height,
+    ) -> Result<Self, Halt> {
+        let logged = |block: &BlockRef| {
+            block.height <= confirmed
+                && matches!(log.entry(block.height), Ok(Some(it)) if it.block == *block)
+        };
+        let me = Peer::of(&epoch.committee, config.key.address());
+        let inbox =
+            Inbox::open(disk.clone(), epoch.clone(), me, config.settings.pool_bytes, logged)?;
+
         let (relay, receipts, withheld, upstream, stopping) = Default::default();
-        Self {
+        Ok(Self {
             outbox: Outbox::new(inbox.pool()),
             intake: Intake::new(inbox),
             relay,
-            custody: Custody::new(entropy),
+            custody: Custody::new(config.entropy),
             receipts,
             withheld,
             upstream,
             stopping,
-        }
+        })
     }
 
     /// Does what is due.
@@ -201,12 +227,7 @@ impl Mempool {
     }
 
     /// Takes a batch that has come whole.
-    pub(crate) fn take_sent_batch(
-        &mut self,
-        around: &mut Around<'_>,
-        from: Peer,
-        batch: HeldBatch,
-    ) {
+    fn take_sent_batch(&mut self, around: &mut Around<'_>, from: Peer, batch: HeldBatch) {
         if around.is_mesh(from) && batch.size_bytes() > SMALL_BYTES {
             self.receipts.owe(&around.io, from, batch.hash().0);
         }
@@ -241,18 +262,23 @@ impl Mempool {
         self.receipts.send(&mut around.io);
     }
 
-    /// Seals what this producer holds, as it builds a block.
-    pub(crate) fn seal_for_block(&mut self, around: &mut Around<'_>) {
-        self.outbox.seal_for_block(around);
-    }
-
-    /// Seals the cancels that this leader has copied for its block, and names their batches.
-    pub(crate) fn seal_copies(
+    /// The batches for this leader's block of `time`, on a parent at `parent_height` whose unconfirmed
+    /// ancestors have `taken` some. It first seals what it holds itself.
+    pub(crate) fn fill_block(
         &mut self,
         around: &mut Around<'_>,
-        cancels: &[Transaction],
+        budget: Units,
+        taken: &BTreeSet<BatchHash>,
+        parent_height: Height,
+        time: Timestamp,
     ) -> Vec<BatchHash> {
-        self.outbox.seal_copies(around, cancels)
+        self.outbox.seal_for_block(around);
+        let (mut batches, cancels) = match around.has_heard_of_cancels(time) {
+            true => around.batches.choose(budget, taken, parent_height.0),
+            false => Default::default(),
+        };
+        batches.extend(self.outbox.seal_copies(around, &cancels));
+        batches
     }
 
     /// Drops from the outbox what the blocks that this node has caught up on already hold.

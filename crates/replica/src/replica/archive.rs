@@ -6,6 +6,9 @@ use marrowgate_types::Height;
 use super::Replica;
 use crate::{Action, ArchiveMessage, BlockStore, Config, Halt, Job, JobKind, Message, Peer, Place};
 
+/// What to do with the result of one of the archive's jobs.
+pub(super) type Sequel = Box<dyn FnOnce(&mut Archive) + Send>;
+
 pub(super) fn open(config: &Config, store: BlockStore, finalized: Height) -> Result<Archive, Halt> {
     let settings = archive::Config {
         key: config.sign_votes.then(|| config.key.clone()),
@@ -24,27 +27,27 @@ impl Replica {
 
     pub(super) fn tend_archive(&mut self) {
         let mut context = Context {
-            uptime_ms: self.uptime_ms,
-            block_time_ms: self.epoch.params.block_time_ms,
-            wake_ms: self.wake_ms,
+            uptime_ms: self.port.uptime_ms,
+            block_time_ms: self.port.epoch.params.block_time_ms,
+            wake_ms: self.port.wake_ms,
             outputs: Vec::new(),
         };
         let (links, finalized) = (self.archive_links(), self.chain.finalized().block.height);
-        self.archive.pass(&mut context, &links, finalized, self.readiness.ready);
-        self.wake_ms = context.wake_ms;
+        self.archive.pass(&mut context, &links, finalized, self.readiness.is_ready());
+        self.port.wake_ms = context.wake_ms;
         for output in context.outputs {
             match output {
                 Output::Send(mut to, message) => {
                     to.retain(|peer| self.peers.links.contains_key(peer));
-                    self.send(to, &Message::Archive(message));
+                    self.port.io().send(to, &Message::Archive(message));
                 }
                 Output::Run(kind, task) => {
                     let kind = match kind {
                         TaskKind::Upkeep => JobKind::Archive,
                         TaskKind::Read => JobKind::Recall,
                     };
-                    let job = Job::new(kind, || Ok(task()?), |it, result| result(&mut it.archive));
-                    self.act(Action::Run(job));
+                    let job = Job::new(kind, || Ok::<Sequel, _>(task()?));
+                    self.port.io().act(Action::Run(job));
                 }
             }
         }
@@ -77,7 +80,9 @@ impl Replica {
 
     pub(super) fn hear_of_archive(&mut self, from: Peer, message: ArchiveMessage) {
         if !self.archive.receive(from, message) {
-            self.shun(from, "it sent a wrong part of an old block");
+            let reason = "it sent a wrong part of an old block";
+            self.peers.shun(&mut self.port.io(), &mut self.counters, from, reason);
+            self.forget_closed();
         }
     }
 }

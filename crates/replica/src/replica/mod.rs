@@ -1,93 +1,58 @@
-//! The state machine of one node.
+//! The router that joins the parts of one node. It lends each part what that may see, and passes on
+//! what the part has found. The decisions are the parts' own.
 //!
 //! It is level-triggered. [`Replica::handle`] only records what happened. The next
-//! [`Replica::poll`] then asks each activity in turn what is due, so a burst of events costs one
-//! pass, and no activity depends on the order in which it learns things.
-
-/// Lends a part the clocks and the way out. As a macro it leaves the other fields free to borrow.
-macro_rules! io {
-    ($replica:ident) => {
-        $crate::io::Io {
-            params: &$replica.epoch.params,
-            slots: $replica.epoch.slots,
-            me: $replica.me,
-            producers: $replica.epoch.committee.size(),
-            now: $replica.now,
-            uptime_ms: $replica.uptime_ms,
-            wake_ms: &mut $replica.wake_ms,
-            actions: (!$replica.halted).then_some(&mut $replica.actions),
-        }
-    };
-}
+//! [`Replica::poll`] then asks each part in turn what is due, so a burst of events costs one
+//! pass, and no part depends on the order in which it learns things.
 
 mod archive;
 mod chain;
-mod clocks;
-mod conflict;
-mod fetch;
-mod flush;
-mod health;
+mod freshness;
 mod links;
 mod mempool;
 mod overlay;
 mod produce;
-mod pulse;
-mod readiness;
-mod restore;
+mod report;
 mod role;
-mod serve;
+mod stop;
 mod sync;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use marrowgate_archive::Archive;
 use marrowgate_disk::Disk;
 use marrowgate_ledger::Ledger;
-use marrowgate_store::Branch;
-use marrowgate_types::{Epoch, SharedEpochs, Timestamp};
+use marrowgate_types::SharedEpochs;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub(crate) use self::flush::Flushes;
 use self::role::Role;
 use crate::chain::Chain;
 use crate::chain::batches::Batches;
 use crate::chain::recovery::{Reads, Recovered, recover};
+use crate::freshness::readiness::Readiness;
+use crate::freshness::{Pulses, Timekeeper};
+use crate::health::Health;
+use crate::io::Port;
 use crate::limits::heartbeat_ms;
 use crate::overlay::Feed;
-use crate::peers::Peers;
+use crate::peers::{Heartbeat, Peers};
 use crate::pool::Mempool;
 use crate::pool::inbox::Source;
+use crate::producer::{Producer, VotesSaved};
+use crate::sync::Syncer;
 use crate::{
-    Action, BlockLog, Config, Counters, Event, Halt, Job, JobKind, Message, Moment, Now, Peer,
-    Pool, Tending, Update, Verifier, View,
+    Action, BlockLog, Config, Counters, Done, Event, Halt, Message, Moment, Now, Peer, Pool,
+    Tending, Update, Verifier,
 };
 
 /// One node.
 pub struct Replica {
     config: Config,
-    /// The epoch of the next block, which the chain lends. See [`Self::follow_epoch`].
-    epoch: Arc<Epoch>,
-    me: Peer,
+    port: Port,
     verifier: Verifier,
     disk: Arc<dyn Disk>,
     random: ChaCha8Rng,
-
-    /// This node's own clocks at the last event.
-    clocks: Now,
-    /// On a follower, the latest that the producers' time was at some moment.
-    upstream_time: Option<Now>,
-    upstream_doubts_time: bool,
-    /// The time that decides slots and expiry: [what the producers keep](clocks).
-    now: Timestamp,
-    /// A clock for time-outs. It is the steady one without this node's pauses.
-    uptime_ms: u64,
-    /// The uptime by which the next pass is due.
-    wake_ms: u64,
-    pass_due: bool,
-    halted: bool,
-    actions: VecDeque<Action>,
     counters: Counters,
 
     role: Role,
@@ -97,15 +62,14 @@ pub struct Replica {
     mempool: Mempool,
     archive: Archive,
     feed: Feed,
-    service: serve::Service,
-    fetcher: fetch::Fetcher,
-    sync: sync::Sync,
-    readiness: readiness::Readiness,
-    conflict: conflict::Conflict,
-    branch: Branch,
-    health: health::Health,
-    pulses: pulse::Pulses,
-    heartbeat: links::Heartbeat,
+    syncer: Syncer,
+    readiness: Readiness,
+    health: Health,
+    pulses: Pulses,
+    timekeeper: Timekeeper,
+    heartbeat: Heartbeat,
+    /// A conflict of final blocks that has been found, and the uptime at which to stop for it.
+    conflict: Option<(Halt, u64)>,
 }
 
 impl Replica {
@@ -122,20 +86,20 @@ impl Replica {
         let log = blocks.log().clone();
         let producer = me
             .producer()
-            .map(|id| produce::Producer::open(&config, id, &disk, manifest.genesis, &tree, now));
+            .map(|id| Producer::open(&config, id, &disk, manifest.genesis, &tree, now));
         reads.check()?;
         let height = tree.trunk.confirmed().block.height;
-        let mempool = mempool::open(&config, &epoch, &disk, &log, height.max(log_final))?;
+        let mempool = Mempool::open(&config, &epoch, &disk, &log, height.max(log_final))?;
         let batches = Batches::new(epoch.clone(), me.producer(), height);
         let mut replica = Self {
             role: match producer.transpose()? {
                 Some(producer) => Role::Producer(Box::new(producer)),
                 None => Role::Follower(Box::default()),
             },
-            readiness: readiness::Readiness::open(&*disk, &config, me, now)?,
-            conflict: conflict::Conflict::default(),
-            branch: Branch::load(&*disk)?,
-            health: health::Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
+            readiness: Readiness::open(&*disk, &config, me, now)?,
+            conflict: None,
+            syncer: Syncer::open(&*disk)?,
+            health: Health::new(&epoch.committee, tree.trunk.confirmed().block, now),
             verifier: Verifier {
                 epochs,
                 is_producer: me.producer().is_some(),
@@ -149,26 +113,14 @@ impl Replica {
             chain: Chain::new(tree, ledger, log, manifest, log_final, replayed_bytes),
             random: ChaCha8Rng::from_seed(config.entropy),
             config,
-            epoch,
-            me,
+            timekeeper: Timekeeper::new(&epoch.committee, me),
+            port: Port::new(epoch, me, clocks),
             disk,
-            clocks,
-            now,
-            upstream_time: None,
-            upstream_doubts_time: false,
-            uptime_ms: 0,
-            wake_ms: 0,
-            pass_due: true,
-            halted: false,
-            actions: VecDeque::new(),
             counters: Counters::default(),
             peers: Peers::default(),
             feed: Feed::default(),
-            service: serve::Service::default(),
-            fetcher: fetch::Fetcher::default(),
-            sync: sync::Sync::Idle,
-            pulses: pulse::Pulses::default(),
-            heartbeat: links::Heartbeat::default(),
+            pulses: Pulses::default(),
+            heartbeat: Heartbeat::default(),
         };
         replica.settle(None, Vec::new());
         Ok(replica)
@@ -176,24 +128,30 @@ impl Replica {
 
     /// Takes in an event.
     pub fn handle(&mut self, now: Now, event: Event) {
-        if self.halted {
+        if self.port.halted {
             return;
         }
         let (passed_ms, beat_ms) =
-            (now.steady.ms_since(self.clocks.steady), heartbeat_ms(&self.epoch.params));
-        self.uptime_ms += passed_ms.min(beat_ms);
+            (now.steady.ms_since(self.port.clocks.steady), heartbeat_ms(&self.port.epoch.params));
+        self.port.uptime_ms += passed_ms.min(beat_ms);
         if passed_ms > 2 * beat_ms {
             // Its peers may have noticed the pause.
-            self.peers.links.values_mut().for_each(|link| link.flushes.note_gap(self.uptime_ms));
+            self.peers
+                .links
+                .values_mut()
+                .for_each(|link| link.flushes.note_gap(self.port.uptime_ms));
         }
-        self.clocks = now;
+        self.port.clocks = now;
         self.read_time();
-        self.pass_due = true;
+        self.port.pass_due = true;
         match event {
             Event::Tick => {}
             Event::Connected { peer, dialled } => self.connected(peer, dialled),
             Event::DialFailed { endpoint } => self.dial_ended(&endpoint, None),
-            Event::Disconnected { peer } => self.disconnected(peer),
+            Event::Disconnected { peer } => {
+                self.peers.close(peer);
+                self.forget_closed();
+            }
             Event::Received { from, message } => self.receive(from, message),
             Event::Submit { ticket, transactions } => self.with_mempool(|mempool, around| {
                 mempool.submit(around, Source::Client(ticket), transactions);
@@ -201,15 +159,15 @@ impl Replica {
             Event::HandOver { ticket } => {
                 self.with_mempool(|mempool, around| mempool.hand_over(around, ticket))
             }
-            Event::Recall(needs) => self.archive.recall(needs, self.uptime_ms),
+            Event::Recall(needs) => self.archive.recall(needs, self.port.uptime_ms),
             Event::Measured(vitals) => self.health.measured = vitals,
             Event::Timed(lap) => self
                 .role
                 .producer_mut()
                 .into_iter()
-                .for_each(|it| it.stages.lap(lap, self.uptime_ms)),
+                .for_each(|it| it.stages.lap(lap, self.port.uptime_ms)),
             Event::Done(done) => {
-                let result = done.apply(self);
+                let result = self.route_result(done);
                 self.check(result);
             }
         }
@@ -218,54 +176,24 @@ impl Replica {
 
     /// The next thing to do. Call it after handling events, until it gives `None`.
     pub fn poll(&mut self) -> Option<Action> {
-        if self.actions.is_empty() && !self.halted && std::mem::take(&mut self.pass_due) {
+        if self.port.actions.is_empty()
+            && !self.port.halted
+            && std::mem::take(&mut self.port.pass_due)
+        {
             let result = self.pass();
             self.check(result);
         }
-        self.actions.pop_front()
+        self.port.actions.pop_front()
     }
 
     /// When to send [`Event::Tick`] at the latest, once [`Self::poll`] has given `None`.
     pub fn deadline(&self) -> Moment {
-        let wait_ms =
-            if self.halted { u64::MAX } else { self.wake_ms.saturating_sub(self.uptime_ms) };
-        self.clocks.steady.after_ms(wait_ms)
-    }
-
-    /// The node as it is now.
-    pub fn view(&self) -> View {
-        let consensus = self.role.producer().map(|producer| &producer.consensus);
-        let double_votes = consensus.iter().flat_map(|consensus| consensus.double_votes());
-        let confirmed = self.chain.confirmed().clone();
-        View {
-            ready: self.readiness.ready,
-            activity: self.activity(),
-            as_of: self.pulses.as_of,
-            final_as_of: self.pulses.final_as_of,
-            doubts_time: self.doubts_time(),
-            lacks_place: matches!(&self.role, Role::Follower(it) if it.lacks_place(self.uptime_ms)),
-            history: self.archive.report(self.readiness.ready),
-            producer: self.me.producer(),
-            voting: self.is_voting(),
-            producers: self.producer_views(),
-            stages: self.role.producer().map(|producer| producer.stages.times),
-            hindrance: self.role.producer().and_then(produce::Producer::hindrance),
-            round: consensus.map_or(confirmed.block.round, |consensus| consensus.round()),
-            confirmed,
-            finalized: self.chain.finalized().clone(),
-            branch: self.branch,
-            passed_on: self.feed.passed_on,
-            peers: self.peers.view(self.role.is_producer()),
-            double_votes: double_votes.map(|proof| (proof.first, proof.second)).collect(),
-            counters: Counters {
-                held_batch_bytes: self.batches.bytes(),
-                pool_transactions: self.mempool.load().transactions,
-                outbox_bytes: self.mempool.backlog_bytes(),
-                pool_bytes: self.mempool.load().bytes,
-                missed_turns: self.me.producer().map_or(0, |me| self.health.missed_by(me)),
-                ..self.counters
-            },
-        }
+        let wait_ms = if self.port.halted {
+            u64::MAX
+        } else {
+            self.port.wake_ms.saturating_sub(self.port.uptime_ms)
+        };
+        self.port.clocks.steady.after_ms(wait_ms)
     }
 
     /// The ledger, for queries on the view's states.
@@ -294,13 +222,13 @@ impl Replica {
     }
 
     fn pass(&mut self) -> Result<(), Halt> {
-        self.wake_ms = self.uptime_ms + heartbeat_ms(&self.epoch.params);
+        self.port.wake_ms = self.port.uptime_ms + heartbeat_ms(&self.port.epoch.params);
         if self.is_lingering() {
             return Ok(());
         }
         self.with_mempool(Mempool::pass);
         self.with_mempool(Mempool::use_visit);
-        self.await_followers();
+        self.with_producer(Producer::await_followers);
         loop {
             if std::mem::take(&mut self.chain.tree.changed) {
                 self.work_on_tree()?;
@@ -317,18 +245,18 @@ impl Replica {
         self.checkpoint();
         self.follow();
         self.sync_state();
-        self.fetch();
-        self.serve_followers();
+        self.with_syncer(Syncer::fetch);
+        self.with_syncer(Syncer::serve_followers);
         self.tend_archive();
-        self.ask_for_flushes();
+        self.with_mempool(Mempool::ask_for_flushes);
         self.beat();
-        self.pace_links();
+        self.peers.pace_links(&mut self.port.io(), |peer| self.role.is_asking(peer));
         Ok(())
     }
 
     fn receive(&mut self, from: Peer, message: Message) {
         let Some(link) = self.peers.links.get_mut(&from) else { return };
-        link.hear(&self.epoch.params, self.uptime_ms);
+        link.hear(&self.port.epoch.params, self.port.uptime_ms);
         let from_upstream = link.gets == crate::Place::Fed || self.role.awaits_feed_from(from);
         match message {
             Message::Consensus(message) => {
@@ -341,17 +269,16 @@ impl Replica {
                 self.note_holdings(from);
                 self.offer_chain(from);
             }
-            Message::Pulse(pulse) => {
-                self.read_clock(from, &pulse);
-                self.hear_pulse(from, pulse);
-            }
+            Message::Pulse(pulse) => self.hear_pulse(from, pulse),
             Message::UpToDate => {
                 if let Role::Follower(follower) = &mut self.role {
                     follower.up_to_date |= from_upstream;
                 }
             }
             Message::Batches(batches) if from_upstream || self.role.is_producer() => {
-                batches.into_iter().for_each(|batch| self.take_batch(from, batch));
+                for batch in batches {
+                    self.with_mempool(|mempool, around| mempool.receive_batch(around, from, batch));
+                }
             }
             // A former upstream's last batches are still on their way.
             Message::Batches(_) => {}
@@ -374,8 +301,10 @@ impl Replica {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
             Message::Vouched(_) => {}
-            Message::Flush { asked_ms, unheard } => self.flush(from, asked_ms, &unheard),
-            Message::Flushed(asked_ms) => self.flushed(from, asked_ms),
+            Message::Flush { asked_ms, unheard } => {
+                self.with_mempool(|mempool, around| mempool.flush(around, from, asked_ms, &unheard))
+            }
+            Message::Flushed(asked_ms) => link.flushes.answered(asked_ms),
             Message::Archive(talk) => self.hear_of_archive(from, talk),
             Message::Join(place) => self.join(from, place, false),
             Message::Tending(Tending::Move) => self.join(from, crate::Place::Fed, true),
@@ -384,34 +313,23 @@ impl Replica {
             Message::Tending(Tending::Leads(leads)) if from_upstream => self.take_leads(&leads),
             Message::Tending(Tending::Beat | Tending::Proposed(_) | Tending::Leads(_)) => {}
             Message::Placed { place, referrals } => self.placed(from, place, referrals),
-            Message::Ask { id, request } => self.serve(from, id, request),
-            Message::Reply { id, response } => self.reply(from, id, response),
+            Message::Ask { id, request } => {
+                self.with_syncer(|syncer, around| syncer.serve(around, from, id, request))
+            }
+            Message::Reply { id, response } => {
+                self.with_syncer(|syncer, around| syncer.reply(around, from, id, response))
+            }
         }
     }
 
-    fn check(&mut self, result: Result<(), Halt>) {
-        if let Some(halt) = result.err().and_then(|halt| self.put_off(halt)) {
-            self.halt(halt);
-        }
-    }
-
-    fn halt(&mut self, halt: Halt) {
-        if !std::mem::replace(&mut self.halted, true) {
-            self.actions.clear();
-            self.actions.push_back(Action::Halt(halt));
-        }
-    }
-
-    fn act(&mut self, action: Action) {
-        if !self.halted {
-            self.actions.push_back(action);
-        }
-    }
-
-    fn send(&mut self, to: Vec<Peer>, message: &Message) {
-        if !to.is_empty() {
-            self.act(Action::Send { to, packet: message.packet() });
-        }
+    /// Hands the result of a job to the part that started it.
+    fn route_result(&mut self, done: Done) -> Result<(), Halt> {
+        let unrouted = (done.of::<crate::chain::Sequel>().map(|then| self.with_chain(then)))
+            .or_else(|done| done.of::<crate::pool::Sequel>().map(|then| self.with_mempool(then)))
+            .or_else(|done| done.of::<crate::sync::Sequel>().map(|then| self.with_syncer(then)))
+            .or_else(|done| done.of::<archive::Sequel>().map(|then| then(&mut self.archive)))
+            .or_else(|done| done.of::<VotesSaved>().map(|_| self.votes_saved()));
+        unrouted.or_else(Done::outcome)
     }
 
     fn publish(&mut self, update: Update) {
@@ -419,30 +337,13 @@ impl Replica {
             (Update::Confirmed(logged), _) => self.health.confirmed(
                 self.chain.epochs().voters(&logged.reference),
                 logged,
-                self.uptime_ms,
+                self.port.uptime_ms,
             ),
             (Update::Final(block), Some(producer)) => {
-                producer.stages.committed(block, self.uptime_ms)
+                producer.stages.committed(block, self.port.uptime_ms)
             }
             _ => {}
         }
-        self.act(Action::Publish(update));
-    }
-
-    fn run<T: Send + 'static>(
-        &mut self,
-        kind: JobKind,
-        work: impl FnOnce() -> Result<T, Halt> + Send + 'static,
-        then: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        self.act(Action::Run(Job::new(kind, work, then)));
-    }
-
-    /// Whether the uptime has reached `at_ms`. If not, there will be a pass when it does.
-    fn reached(&mut self, at_ms: u64) -> bool {
-        if at_ms > self.uptime_ms {
-            self.wake_ms = self.wake_ms.min(at_ms);
-        }
-        at_ms <= self.uptime_ms
+        self.port.io().act(Action::Publish(update));
     }
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use marrowgate_types::{Block, Height};
+use marrowgate_types::Block;
 
 use super::{Replica, Role};
 use crate::chain::tree::Tree;
+use crate::io::Port;
 use crate::overlay::{Around, Feed, Follower, Headway, Position, Waiting, places};
-use crate::peers::Link;
 use crate::{Endpoint, Peer, Place};
 
 impl Replica {
@@ -15,20 +15,20 @@ impl Replica {
         &mut self,
         work: impl FnOnce(&mut Role, &mut Feed, &Tree, &mut Around<'_>) -> T,
     ) -> T {
-        let known = self.target().map_or(Height::ZERO, |target| target.height);
+        let known = self.chain.target_height();
         let relays = self.is_relaying();
         let mut around = Around {
-            io: io!(self),
+            io: self.port.io(),
             config: &self.config,
             peers: &mut self.peers,
             random: &mut self.random,
-            ready: self.readiness.ready,
+            ready: self.readiness.is_ready(),
             relays,
             known,
             dropped: Vec::new(),
         };
         let result = work(&mut self.role, &mut self.feed, &self.chain.tree, &mut around);
-        around.dropped.into_iter().for_each(|peer| self.fetcher.forget(peer, self.uptime_ms));
+        around.dropped.into_iter().for_each(|peer| self.syncer.forget(peer, self.port.uptime_ms));
         result
     }
 
@@ -42,23 +42,14 @@ impl Replica {
     }
 
     pub(super) fn position(&self) -> Position<'_> {
-        let Self { peers, epoch, me, uptime_ms, .. } = self;
-        let (producers, ready) = (self.epoch.committee.size(), self.readiness.ready);
+        let (peers, Port { epoch, me, uptime_ms, .. }) = (&self.peers, &self.port);
+        let (producers, ready) = (self.port.epoch.committee.size(), self.readiness.is_ready());
         let (params, relays) = (&epoch.params, self.is_relaying());
         Position { peers, params, me: *me, producers, uptime_ms: *uptime_ms, ready, relays }
     }
 
-    pub(super) fn is_quiet(&self, link: &Link) -> bool {
-        self.position().is_quiet(link)
-    }
-
-    /// Whether blocks reach this follower.
-    pub(super) fn is_rooted(&self) -> bool {
-        self.position().is_rooted()
-    }
-
     pub(super) fn fan_out(&self) -> usize {
-        places::fan_out(&self.config.settings, self.me, self.epoch.committee.size())
+        places::fan_out(&self.config.settings, self.port.me, self.port.epoch.committee.size())
     }
 
     pub(super) fn vacancies(&self) -> i16 {
@@ -70,11 +61,13 @@ impl Replica {
             return;
         }
         let confirmed = self.chain.confirmed().block.height;
-        let headway = (self.sync.is_under_way() || self.fetch_failures() > 0).then(|| Headway {
-            confirmed,
-            batches: self.counters.fetched_batches,
-            state_bytes: self.sync.download().map_or(0, |sync| sync.fetched_bytes),
-        });
+        let headway = (self.syncer.is_fetching_state()
+            || self.syncer.fetch_failures(&self.chain.tree) > 0)
+            .then(|| Headway {
+                confirmed,
+                batches: self.counters.fetched_batches,
+                state_bytes: self.syncer.fetched_state_bytes(),
+            });
         let waiting = Waiting {
             headway,
             oldest: self.mempool.oldest().map(|at| (at, self.mempool.slow_headway())),
@@ -120,11 +113,20 @@ impl Replica {
         });
     }
 
+    /// A follower's answer to the status of a producer.
+    pub(super) fn offer_chain(&mut self, to: Peer) {
+        let is_upward = to.producer().is_some() && !self.role.is_producer();
+        if let Some(link) = self.peers.links.get_mut(&to).filter(|_| is_upward) {
+            let tips = [self.chain.finalized(), self.chain.confirmed()];
+            places::offer_chain(&mut self.port.io(), link, to, tips);
+        }
+    }
+
     /// Starts on a block that the upstream says has been proposed.
     pub(super) fn foresee(&mut self, block: Arc<Block>) {
-        let known = self.target().unwrap_or(self.chain.confirmed().block);
+        let known = self.chain.target().unwrap_or(self.chain.confirmed().block);
         if let Role::Follower(follower) = &mut self.role
-            && self.readiness.ready
+            && self.readiness.is_ready()
             && follower.may_run(&block, known)
         {
             self.chain.tree.add_proposed(block);
@@ -132,6 +134,6 @@ impl Replica {
     }
 
     pub(super) fn feed_downstream(&mut self) {
-        self.feed.pass(&mut io!(self), &self.chain.tree, &self.peers);
+        self.feed.pass(&mut self.port.io(), &self.chain.tree, &self.peers);
     }
 }

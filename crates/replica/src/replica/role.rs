@@ -1,8 +1,8 @@
 //! What only a producer has, or only a follower.
 
-use super::produce::Producer;
 use crate::Peer;
 use crate::overlay::Follower;
+use crate::producer::Producer;
 
 pub(super) enum Role {
     /// It votes, and takes blocks from the other producers.

@@ -1,13 +1,38 @@
-//! No circle of imports joins two layers of the crate.
+//! No circle of imports joins two layers of `ledger`, or two parts of `replica`.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Lowest first, as the crate's own documentation lists them.
-const LAYERS: [&str; 12] = [
+/// Lowest first, as each crate's own documentation lists them.
+const LEDGER: [&str; 12] = [
     "fault", "failure", "receipt", "rules", "world", "runtime", "engine", "migrate", "legacy",
     "chain", "query", "sandbox",
+];
+
+const REPLICA: [&str; 22] = [
+    "testing",
+    "time",
+    "limits",
+    "error",
+    "config",
+    "sample",
+    "vouching",
+    "stages",
+    "job",
+    "wire",
+    "view",
+    "event",
+    "io",
+    "peers",
+    "chain",
+    "pool",
+    "sync",
+    "overlay",
+    "freshness",
+    "health",
+    "producer",
+    "replica",
 ];
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
@@ -24,10 +49,10 @@ fn sources(path: &Path) -> Vec<PathBuf> {
 }
 
 /// The layer of each name that the crate's root has: the layers themselves, and what it re-exports.
-fn layers_by_name(root: &str) -> BTreeMap<&str, usize> {
-    let mut layers: BTreeMap<_, _> = LAYERS.into_iter().zip(0..).collect();
+fn layers_by_name<'a>(order: &[&'a str], root: &'a str) -> BTreeMap<&'a str, usize> {
+    let mut layers: BTreeMap<_, _> = order.iter().copied().zip(0..).collect();
     for export in root.split("pub use ").skip(1).filter_map(|it| it.split(';').next()) {
-        if let Some(layer) = LAYERS.iter().position(|&it| Some(it) == words(export).next()) {
+        if let Some(layer) = order.iter().position(|&it| Some(it) == words(export).next()) {
             layers.extend(words(export.rsplit("::").next().unwrap()).map(|name| (name, layer)));
         }
     }
@@ -43,24 +68,36 @@ fn imports(source: &str) -> Vec<&str> {
     paths.filter_map(|path| words(path).next()).collect()
 }
 
-#[test]
-fn no_layer_imports_from_a_higher_one() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+fn upward_imports(name: &str, order: &[&str]) -> Vec<String> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src");
     let root = fs::read_to_string(folder.join("lib.rs")).unwrap();
-    let (layers, mut upward) = (layers_by_name(&root), Vec::new());
+    let (layers, mut upward) = (layers_by_name(order, &root), Vec::new());
     for file in sources(&folder).iter().filter(|it| !it.ends_with("src/lib.rs")) {
         let path = file.strip_prefix(&folder).unwrap().to_str().unwrap();
         let own = layers.get(words(path).next().unwrap()).expect("each file lies in a layer");
         let source = fs::read_to_string(file).unwrap();
+        // A comment may link to anything.
+        let source: String =
+            source.lines().filter(|it| !it.trim_start().starts_with("//")).collect();
         let higher = imports(&source).into_iter().filter(|name| layers.get(name) > Some(own));
         upward.extend(higher.map(|name| format!("{path} imports {name}")));
     }
-    assert_eq!(upward, [""; 0]);
+    upward
+}
+
+#[test]
+fn no_layer_of_the_ledger_imports_from_a_higher_one() {
+    assert_eq!(upward_imports("ledger", &LEDGER), [""; 0]);
+}
+
+#[test]
+fn no_part_of_the_replica_imports_from_a_higher_one() {
+    assert_eq!(upward_imports("replica", &REPLICA), [""; 0]);
 }
 
 #[test]
 fn a_re_exported_name_counts_as_its_layer() {
-    let layers = layers_by_name("pub use chain::state::{Account, State};");
+    let layers = layers_by_name(&LEDGER, "pub use chain::state::{Account, State};");
     let imported = imports("use crate::{Result, State};\nuse crate::world::World;");
     assert_eq!(imported, ["Result", "State", "world"]);
     assert!(layers["State"] > layers["world"]);

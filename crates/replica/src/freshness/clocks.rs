@@ -15,15 +15,14 @@
 //! These rules keep blocks coming, but cannot always keep their time right. That time is *in doubt*
 //! unless the clocks of a majority of all producers bear it out, and every node then says so.
 
-use marrowgate_types::{Committee, Height, ProducerId, Timestamp};
+use marrowgate_types::{Committee, ProducerId, Timestamp};
 
-use super::Replica;
-use crate::{Now, Peer, Place, Pulse};
+use crate::Now;
 
 /// A longer round trip tells too little, and may span a pause.
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
 /// Clocks that are this close agree.
-const AGREEMENT_MS: u64 = 20;
+pub(super) const AGREEMENT_MS: u64 = 20;
 /// A measurement is dropped at this age.
 const MAX_AGE_MS: u64 = 3_000;
 /// The wall clock has jumped if it gains or loses this much on the steady one between two looks.
@@ -103,7 +102,7 @@ impl Clocks {
 
     /// The producers' time when this node's clocks show `now`. A jump of its wall clock voids every
     /// measurement: a correction for a slow clock must not outlast its repair.
-    fn time(&mut self, now: Now, uptime_ms: u64) -> Timestamp {
+    pub(super) fn time(&mut self, now: Now, uptime_ms: u64) -> Timestamp {
         let before = self.read_at.replace(now).unwrap_or(now);
         let expected = before.wall.after_ms(now.steady.ms_since(before.steady));
         if expected.0.abs_diff(now.wall.0) > JUMP_MS {
@@ -136,7 +135,7 @@ impl Clocks {
     }
 
     /// Takes a peer's clock, `theirs`, which came at `now` at the end of a round trip.
-    fn measure(
+    pub(super) fn measure(
         &mut self,
         peer: ProducerId,
         (theirs, round_trip_ms): (Timestamp, u64),
@@ -154,14 +153,14 @@ impl Clocks {
         }
     }
 
-    fn see_block(&mut self, time: Timestamp, uptime_ms: u64) {
+    pub(super) fn see_block(&mut self, time: Timestamp, uptime_ms: u64) {
         if self.last_block.is_none_or(|last| last.time != time) {
             self.last_block = Some(LastBlock { time, seen_ms: uptime_ms });
         }
     }
 
     /// Chooses the clock to follow. Without a majority's readings it keeps the last choice.
-    fn agree(&mut self, now: Timestamp, slot_ms: u64, uptime_ms: u64) {
+    pub(super) fn agree(&mut self, now: Timestamp, slot_ms: u64, uptime_ms: u64) {
         for reading in &mut self.readings {
             reading.take_if(|reading| reading.uptime_ms + MAX_AGE_MS < uptime_ms);
         }
@@ -193,82 +192,24 @@ impl Clocks {
         self.is_in_doubt = clocks.iter().filter(bears_out).count() < self.majority;
     }
 
+    pub(super) fn remind_if_behind(&mut self, uptime_ms: u64) {
+        if self.is_behind && self.reminder_ms <= uptime_ms {
+            self.reminder_ms = uptime_ms + REMINDER_GAP_MS;
+            tracing::warn!(
+                "the chain's time is ahead of the producers' clocks, so blocks come at half their \
+                 rate until those have caught up: check that NTP is running on every producer"
+            );
+        }
+    }
+
     /// How wrong a producer's clock is, if it is time to say so.
-    fn report(&mut self, producer: ProducerId, uptime_ms: u64) -> Option<i64> {
+    pub(super) fn report(&mut self, producer: ProducerId, uptime_ms: u64) -> Option<i64> {
         let error_ms = self.error_ms(producer).filter(|it| it.unsigned_abs() >= WRONG_MS);
         let report = &mut self.reports[producer.index()];
         *report = error_ms.map(|_| report.unwrap_or(uptime_ms + PATIENCE_MS));
         report.take_if(|due_ms| *due_ms <= uptime_ms)?;
         *report = Some(uptime_ms + REMINDER_GAP_MS);
         error_ms
-    }
-}
-
-impl Replica {
-    /// Sets the time that decides slots, from clocks that have just been read.
-    pub(super) fn read_time(&mut self) {
-        let clocks = self.role.producer_mut().map(|producer| &mut producer.clocks);
-        let Now { wall, steady } = self.clocks;
-        self.now = match (clocks, self.upstream_time) {
-            (Some(clocks), _) => clocks.time(self.clocks, self.uptime_ms),
-            (None, Some(told)) => wall.min(told.wall.after_ms(steady.ms_since(told.steady))),
-            (None, None) => wall,
-        };
-    }
-
-    /// Whether blocks may be dated wrongly. A follower has its upstream's word for that.
-    pub(super) fn doubts_time(&self) -> bool {
-        self.role.producer().map_or(self.upstream_doubts_time, |it| it.clocks.is_in_doubt)
-    }
-
-    /// Chooses that time afresh, by the latest measurements and the latest block.
-    pub(super) fn keep_time(&mut self) {
-        let Some(producer) = self.role.producer_mut() else { return };
-        let (parent, confirmed) = (producer.next_parent(), self.chain.confirmed());
-        let prepared = self.chain.tree.get(parent.hash).map(|it| it.block.time);
-        let confirmed = (confirmed.block.height > Height::ZERO).then(|| confirmed.state.time());
-        let clocks = &mut producer.clocks;
-        prepared.max(confirmed).into_iter().for_each(|it| clocks.see_block(it, self.uptime_ms));
-        clocks.agree(self.clocks.wall, self.epoch.params.block_time_ms, self.uptime_ms);
-        if clocks.is_behind && clocks.reminder_ms <= self.uptime_ms {
-            clocks.reminder_ms = self.uptime_ms + REMINDER_GAP_MS;
-            tracing::warn!(
-                "the chain's time is ahead of the producers' clocks, so blocks come at half their \
-                 rate until those have caught up: check that NTP is running on every producer"
-            );
-        }
-        self.read_time();
-    }
-
-    /// Measures another producer's clock by its pulse, and names whichever clock is wrong. A follower
-    /// notes the latest that its upstream's time can be, so that a fast clock of its own does no harm.
-    pub(super) fn read_clock(&mut self, from: Peer, pulse: &Pulse) {
-        let Some(reading) = pulse.clock(self.clocks.steady) else { return };
-        if self.peers.links.get(&from).is_some_and(|link| link.gets == Place::Fed) {
-            let wall = reading.0.after_ms(reading.1).after_ms(AGREEMENT_MS);
-            self.upstream_time = Some(Now { wall, ..self.clocks });
-            self.upstream_doubts_time = pulse.doubts_time;
-        }
-        let (Some(producer), Some(peer)) = (self.role.producer_mut(), from.producer()) else {
-            return;
-        };
-        self.health.timed_trip(peer, reading.1);
-        let clocks = &mut producer.clocks;
-        clocks.measure(peer, reading, self.clocks.wall, self.uptime_ms);
-        let describe = |error_ms: i64| {
-            let way = if error_ms > 0 { "fast" } else { "slow" };
-            format!("{} ms {way}", error_ms.unsigned_abs())
-        };
-        if let Some(error) = clocks.report(clocks.me, self.uptime_ms).map(describe) {
-            tracing::warn!(
-                "this node's clock is {error}. It keeps the other producers' time meanwhile: check \
-                 that NTP is running"
-            );
-        }
-        if let Some(error) = clocks.report(peer, self.uptime_ms).map(describe) {
-            let name = &self.epoch.committee.names()[peer.index()];
-            tracing::warn!("the clock of producer {name:?} is {error}: tell its operator");
-        }
     }
 }
 

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use marrowgate_types::{BlockHash, Height};
 use rand::seq::IndexedRandom;
 
-use super::Replica;
 use super::serve::BLOCKS_PER_REPLY;
-use crate::chain::tree::Stage;
+use super::{Around, Syncer};
+use crate::chain::tree::{Stage, Tree};
 use crate::peers::Link;
 use crate::sync::Pipes;
 use crate::{Header, HeldBatch, Message, Peer, Place, Request, Response};
@@ -50,9 +50,6 @@ struct Attempts {
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    /// The candidates that lack batches, and the blocks that are missing, as of the last change.
-    pub(super) gathering: Vec<BlockHash>,
-    pub(super) missing: BTreeSet<(Height, BlockHash)>,
     attempts: BTreeMap<Want, Attempts>,
     last_id: u64,
     /// When a peer may next be asked for a state to sync to.
@@ -72,54 +69,57 @@ impl Fetcher {
     }
 }
 
-impl Replica {
+impl Syncer {
     /// How often in a row the peers have failed to supply some part of a certified block.
-    pub(super) fn fetch_failures(&self) -> u64 {
+    pub(crate) fn fetch_failures(&self, tree: &Tree) -> u64 {
         let certified = |want: &Want| match *want {
-            Want::Batches(hash) => self.chain.tree.get(hash).is_some_and(|it| it.certified),
+            Want::Batches(hash) => tree.get(hash).is_some_and(|it| it.certified),
             Want::Confirmed(_) | Want::Block(..) => true,
         };
         let attempts = self.fetcher.attempts.iter().filter(|(want, _)| certified(want));
         attempts.map(|(_, attempts)| attempts.failures).max().unwrap_or(0)
     }
+
     /// Sends a request, and returns its id.
-    pub(super) fn ask(&mut self, peer: Peer, request: Request) -> u64 {
+    pub(super) fn ask(&mut self, around: &mut Around<'_>, peer: Peer, request: Request) -> u64 {
         self.fetcher.last_id += 1;
-        self.send(vec![peer], &Message::Ask { id: self.fetcher.last_id, request });
+        around.io.send(vec![peer], &Message::Ask { id: self.fetcher.last_id, request });
         self.fetcher.last_id
     }
 
-    pub(super) fn fetch(&mut self) {
-        let wants = self.wants();
+    pub(crate) fn fetch(&mut self, around: &mut Around<'_>) {
+        let wants = self.wants(around);
         let mut known = std::mem::take(&mut self.fetcher.attempts);
-        let links = &self.peers.links;
-        for (hash, _) in self.fetcher.stripes.overdue(self.uptime_ms, |it| links.contains_key(&it))
+        let links = &around.peers.links;
+        for (hash, _) in
+            self.fetcher.stripes.overdue(around.io.uptime_ms, |it| links.contains_key(&it))
         {
             known.entry(Want::Batches(hash)).or_default();
         }
         for want in wants {
-            if matches!(want, Want::Batches(hash) if !known.contains_key(&want) && self.stripe(hash))
+            if matches!(want, Want::Batches(hash) if !known.contains_key(&want) && self.stripe(around, hash))
             {
                 continue;
             }
             let mut attempts = known.remove(&want).unwrap_or_default();
-            if self.reached(attempts.until_ms) {
-                self.attempt(want, &mut attempts);
+            if around.io.reached(attempts.until_ms) {
+                self.attempt(around, want, &mut attempts);
             }
             self.fetcher.attempts.insert(want, attempts);
         }
     }
 
-    fn wants(&self) -> Vec<Want> {
-        if self.sync.shuts_out_blocks(self.uptime_ms) {
+    fn wants(&self, around: &Around<'_>) -> Vec<Want> {
+        if self.progress.shuts_out_blocks(around.io.uptime_ms) {
             return Vec::new();
         }
-        let confirmed = self.chain.confirmed().block.height;
-        let linked = self.chain.linked_height();
+        let confirmed = around.chain.confirmed().block.height;
+        let linked = around.chain.linked_height();
         let reach = BLOCKS_PER_REPLY as u64;
         let (near, far): (Vec<_>, Vec<_>) =
-            self.fetcher.missing.iter().partition(|(height, _)| height.0 <= linked.0 + reach);
-        let mut wants: Vec<_> = self.fetcher.gathering.iter().copied().map(Want::Batches).collect();
+            around.chain.missing().iter().partition(|(height, _)| height.0 <= linked.0 + reach);
+        let mut wants: Vec<_> =
+            around.chain.gathering().iter().copied().map(Want::Batches).collect();
         wants
             .extend(near.iter().take(MAX_BY_HASH).map(|&(height, hash)| Want::Block(height, hash)));
         if !far.is_empty() && linked.0 < confirmed.0 + 2 * reach {
@@ -128,28 +128,28 @@ impl Replica {
         wants
     }
 
-    fn attempt(&mut self, want: Want, attempts: &mut Attempts) {
+    fn attempt(&mut self, around: &mut Around<'_>, want: Want, attempts: &mut Attempts) {
         let (request, height, leader) = match want {
             Want::Confirmed(from) => (Request::Confirmed { from }, from, None),
             Want::Block(height, hash) => {
                 // At or below the linked height it is on a fork, which may start anywhere.
-                let linked = self.chain.linked_height();
+                let linked = around.chain.linked_height();
                 let above =
-                    if height > linked { linked } else { self.chain.finalized().block.height };
+                    if height > linked { linked } else { around.chain.finalized().block.height };
                 (Request::Ancestors { hash, height, above }, height, None)
             }
             Want::Batches(hash) => {
-                let Some(candidate) = self.chain.tree.get(hash) else { return };
+                let Some(candidate) = around.chain.tree.get(hash) else { return };
                 let Stage::Gathering(gathering) = &candidate.stage else { return };
                 let (height, certified) = (candidate.block.height, candidate.certified);
                 let leader = Peer::Producer(candidate.block.producer);
                 // The last batches before a slot race its proposal, and asking for what is about to
                 // arrive would double the checks when they are scarcest.
                 let grace_ms =
-                    if certified { 0 } else { (self.epoch.params.block_time_ms / 16).min(100) };
+                    if certified { 0 } else { (around.io.params.block_time_ms / 16).min(100) };
                 let due_ms = gathering.progress_ms + grace_ms;
-                if due_ms > self.uptime_ms {
-                    self.reached(due_ms);
+                if due_ms > around.io.uptime_ms {
+                    around.io.reached(due_ms);
                     return;
                 }
                 let positions = gathering.missing_positions();
@@ -160,21 +160,24 @@ impl Replica {
             attempts.timeouts += 1;
             attempts.failures += 1;
         }
-        let Some(peer) = self.choose_source(height, leader, &mut attempts.tried) else { return };
-        attempts.asked = Some((self.ask(peer, request), peer));
+        let Some(peer) = self.choose_source(around, height, leader, &mut attempts.tried) else {
+            return;
+        };
+        attempts.asked = Some((self.ask(around, peer, request), peer));
         let timeout_ms = (TIMEOUT_MS << attempts.timeouts.min(8)).min(LONGEST_TIMEOUT_MS);
-        attempts.until_ms = self.uptime_ms + timeout_ms;
-        self.reached(attempts.until_ms);
+        attempts.until_ms = around.io.uptime_ms + timeout_ms;
+        around.io.reached(attempts.until_ms);
     }
 
     /// One of the peers most likely to hold the block at `height`, among those not yet `tried`.
     fn choose_source(
         &mut self,
+        around: &mut Around<'_>,
         height: Height,
         leader: Option<Peer>,
         tried: &mut BTreeSet<Peer>,
     ) -> Option<Peer> {
-        let sources: Vec<_> = self.peers.sources(self.role.is_producer()).collect();
+        let sources: Vec<_> = around.peers.sources(around.io.is_producer()).collect();
         if sources.iter().all(|(peer, _)| tried.contains(peer)) {
             tried.clear();
         }
@@ -182,32 +185,45 @@ impl Replica {
             let logged = link.status.has_logged(height);
             let recent = height > link.status.confirmed;
             let first_hand = recent && (link.gets == Place::Fed || Some(peer) == leader);
-            (!tried.contains(&peer), !self.is_quiet(link), logged || first_hand, recent)
+            (
+                !tried.contains(&peer),
+                !link.is_quiet(around.io.params, around.io.uptime_ms),
+                logged || first_hand,
+                recent,
+            )
         };
         let best = sources.iter().map(rank).max()?;
         let best: Vec<_> = sources.iter().filter(|it| rank(it) == best).map(|it| it.0).collect();
-        let peer = *best.choose(&mut self.random)?;
+        let peer = *best.choose(around.random)?;
         tried.insert(peer);
         Some(peer)
     }
 
-    pub(super) fn reply(&mut self, from: Peer, id: u64, response: Response) {
+    pub(crate) fn reply(
+        &mut self,
+        around: &mut Around<'_>,
+        from: Peer,
+        id: u64,
+        response: Response,
+    ) {
         if let Response::Blocks(headers) = &response {
-            self.compare_headers(headers);
+            self.compare_headers(around, headers);
         }
-        if self.sync.shuts_out_blocks(self.uptime_ms)
+        if self.progress.shuts_out_blocks(around.io.uptime_ms)
             || matches!(response, Response::Checkpoint { .. })
         {
-            return self.sync_reply(from, id, response);
+            return self.sync_reply(around, from, id, response);
         }
         let batches =
             if let Response::Batches { batches, .. } = &response { &batches[..] } else { &[] };
         let sizes = batches.iter().map(HeldBatch::size_bytes);
-        let stripe = self.fetcher.stripes.answered(from, id, sizes, self.uptime_ms);
+        let stripe = self.fetcher.stripes.answered(from, id, sizes, around.io.uptime_ms);
         // A reply that comes after its time-out is as good as any.
         let useful = match response {
-            Response::Blocks(headers) => self.take_blocks(headers),
-            Response::Batches { batches, certified } => self.take_batches(&batches, certified),
+            Response::Blocks(headers) => self.take_blocks(around, headers),
+            Response::Batches { batches, certified } => {
+                self.take_batches(around, &batches, certified)
+            }
             Response::Nothing | Response::Checkpoint { .. } | Response::Chunks(_) => false,
         };
         if let Some(&(hash, _)) = stripe.as_ref().and_then(|it| it.first()).filter(|_| !useful) {
@@ -219,49 +235,56 @@ impl Replica {
         };
         attempts.asked = None;
         attempts.failures = if useful { 0 } else { attempts.failures + 1 };
-        attempts.until_ms = self.uptime_ms + (attempts.failures * PAUSE_MS).min(LONGEST_PAUSE_MS);
+        attempts.until_ms =
+            around.io.uptime_ms + (attempts.failures * PAUSE_MS).min(LONGEST_PAUSE_MS);
         if useful {
             attempts.tried.remove(&from);
         }
     }
 
-    fn take_blocks(&mut self, headers: Vec<Header>) -> bool {
-        let mut proven: BTreeSet<_> = self.fetcher.missing.iter().map(|&(_, hash)| hash).collect();
-        let before = self.counters.fetched_blocks;
+    fn take_blocks(&mut self, around: &mut Around<'_>, headers: Vec<Header>) -> bool {
+        let mut proven: BTreeSet<_> =
+            around.chain.missing().iter().map(|&(_, hash)| hash).collect();
+        let before = around.counters.fetched_blocks;
         for Header { block, certificate } in headers {
             let hash = block.hash();
             if certificate.is_none() && !proven.contains(&hash) {
                 continue;
             }
             proven.insert(block.parent);
-            let new =
-                !self.chain.tree.knows(hash) && block.height > self.chain.finalized().block.height;
-            self.counters.fetched_blocks += u64::from(new);
-            self.chain.tree.add_certified(block);
-            certificate.iter().for_each(|certificate| self.certify(certificate));
+            let new = !around.chain.tree.knows(hash)
+                && block.height > around.chain.finalized().block.height;
+            around.counters.fetched_blocks += u64::from(new);
+            around.chain.tree.add_certified(block);
+            certificate.iter().for_each(|certificate| self.certify(around, certificate));
         }
-        self.counters.fetched_blocks > before
+        around.counters.fetched_blocks > before
     }
 
-    fn take_batches(&mut self, batches: &[HeldBatch], unchecked: bool) -> bool {
-        let before = self.counters.fetched_batches;
+    fn take_batches(
+        &mut self,
+        around: &mut Around<'_>,
+        batches: &[HeldBatch],
+        unchecked: bool,
+    ) -> bool {
+        let before = around.counters.fetched_batches;
         // An author that was linked throughout the slot has no excuse for a missing batch.
-        let linked_by_ms = self.uptime_ms.saturating_sub(2 * self.epoch.params.block_time_ms);
-        for &hash in &self.fetcher.gathering {
-            let candidate = self.chain.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
+        let linked_by_ms = around.io.uptime_ms.saturating_sub(2 * around.io.params.block_time_ms);
+        for hash in around.chain.gathering().to_vec() {
+            let candidate = around.chain.tree.get_mut(hash).filter(|it| it.certified || !unchecked);
             let Some(candidate) = candidate else { continue };
             for batch in batches {
-                if candidate.offer(batch, &self.epoch.params) {
+                if candidate.offer(batch, around.io.params) {
                     // Its author's own copy may still be on its way.
-                    self.verifier.checked.add(&[batch.hash()]);
-                    self.counters.fetched_batches += 1;
-                    let author = self.peers.links.get(&Peer::Producer(batch.author()));
+                    around.batches.checked().add(&[batch.hash()]);
+                    around.counters.fetched_batches += 1;
+                    let author = around.peers.links.get(&Peer::Producer(batch.author()));
                     if !candidate.certified && author.is_none_or(|it| it.since_ms <= linked_by_ms) {
                         candidate.fetched.insert(batch.author());
                     }
                 }
             }
         }
-        self.counters.fetched_batches > before
+        around.counters.fetched_batches > before
     }
 }

@@ -7,11 +7,13 @@
 
 use std::collections::BTreeSet;
 
-use marrowgate_consensus::{Fitness, leader};
+use marrowgate_consensus::{Consensus, Fitness, leader};
 use marrowgate_types::{BlockRef, Committee, Height, ProducerId, Round, Timestamp, Units, Vote};
 
-use super::Replica;
+use crate::freshness::Timekeeper;
+use crate::io::Port;
 use crate::limits::heartbeat_ms;
+use crate::peers::Peers;
 use crate::{Activity, Condition, LoggedBlock, Peer, ProducerView, Vitals, window_ms};
 
 /// A producer is slow if its votes take this much longer than twice the usual time.
@@ -36,7 +38,7 @@ struct Seen {
 }
 
 #[derive(Debug)]
-pub(super) struct Health {
+pub(crate) struct Health {
     /// Turns from before the node started are not counted.
     since: Timestamp,
     last: BlockRef,
@@ -44,19 +46,19 @@ pub(super) struct Health {
     last_ms: u64,
     seen: Vec<Seen>,
     /// What the driver has measured of this node's machine.
-    pub(super) measured: Vitals,
+    pub(crate) measured: Vitals,
     /// The heaviest block that it can run in time.
-    pub(super) capacity: Units,
+    pub(crate) capacity: Units,
 }
 
 impl Health {
-    pub(super) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
+    pub(crate) fn new(committee: &Committee, last: BlockRef, since: Timestamp) -> Self {
         let seen = vec![Seen::default(); committee.size()];
         Self { since, last, last_ms: 0, seen, measured: Vitals::default(), capacity: Units::ZERO }
     }
 
     /// Takes the next confirmed block.
-    pub(super) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock, now_ms: u64) {
+    pub(crate) fn confirmed(&mut self, committee: &Committee, logged: &LoggedBlock, now_ms: u64) {
         self.last_ms = now_ms;
         let (block, last) = (&logged.block, std::mem::replace(&mut self.last, logged.reference));
         let skipped = (block.parent == last.hash).then_some(last.round.next().0..block.round.0);
@@ -74,7 +76,7 @@ impl Health {
     }
 
     /// Takes a vote that has arrived, or has left this node, `delay_ms` after its proposal came.
-    pub(super) fn voted(&mut self, vote: &Vote, delay_ms: u64) {
+    pub(crate) fn voted(&mut self, vote: &Vote, delay_ms: u64) {
         let Seen { vote_delay_ms, timed, .. } = &mut self.seen[vote.voter.index()];
         if vote.block.round > *timed {
             *timed = vote.block.round;
@@ -82,16 +84,16 @@ impl Health {
         }
     }
 
-    pub(super) fn missed_by(&self, producer: ProducerId) -> u64 {
+    pub(crate) fn missed_by(&self, producer: ProducerId) -> u64 {
         self.seen[producer.index()].missed_turns
     }
 
-    pub(super) fn timed_trip(&mut self, to: ProducerId, round_trip_ms: u64) {
+    pub(crate) fn timed_trip(&mut self, to: ProducerId, round_trip_ms: u64) {
         self.seen[to.index()].round_trip_ms = Some(round_trip_ms);
     }
 
     /// This node's own.
-    pub(super) fn vitals(&self) -> Vitals {
+    pub(crate) fn vitals(&self) -> Vitals {
         let link_delay_ms = self.median(|it| it.round_trip_ms).try_into().unwrap_or(u32::MAX);
         Vitals { link_delay_ms, capacity_units: self.capacity.0, ..self.measured }
     }
@@ -108,15 +110,31 @@ impl Health {
     }
 }
 
-impl Replica {
-    pub(super) fn producer_views(&self) -> Vec<ProducerView> {
+/// All that the producers' conditions are judged by.
+pub(crate) struct Evidence<'a> {
+    pub(crate) health: &'a Health,
+    pub(crate) port: &'a Port,
+    pub(crate) peers: &'a Peers,
+    pub(crate) timekeeper: &'a Timekeeper,
+    /// A follower has none.
+    pub(crate) consensus: Option<&'a Consensus>,
+    /// The rest is about this node itself.
+    pub(crate) activity: Activity,
+    pub(crate) ready: bool,
+    pub(crate) is_rebuilding: bool,
+    pub(crate) confirmed: Height,
+}
+
+impl Evidence<'_> {
+    pub(crate) fn producer_views(&self) -> Vec<ProducerView> {
         let slow_ms = self.health.slow_ms();
-        let ids = self.epoch.committee.ids();
+        let ids = self.port.epoch.committee.ids();
         let mut views: Vec<_> = ids.map(|id| self.producer_view(id, slow_ms)).collect();
-        if !self.role.is_producer() {
+        if self.consensus.is_none() {
             // A chain that stands still shows nothing, though producers with hung disks give word.
-            let is_still = self.uptime_ms > self.health.last_ms + window_ms(&self.epoch.params);
-            if is_still || self.activity() != Activity::Current {
+            let is_still =
+                self.port.uptime_ms > self.health.last_ms + window_ms(&self.port.epoch.params);
+            if is_still || self.activity != Activity::Current {
                 views.iter_mut().for_each(|view| view.condition = Condition::Unknown);
             }
             return views;
@@ -133,7 +151,7 @@ impl Replica {
             views.get(id.index()).is_some_and(|view| view.condition == Condition::Healthy)
         };
         let mut cuts = BTreeSet::new();
-        for id in self.epoch.committee.ids().filter(is_healthy) {
+        for id in self.port.epoch.committee.ids().filter(is_healthy) {
             let Some(link) = self.peers.links.get(&Peer::Producer(id)) else { continue };
             let unheard = link.status.unheard.iter().take(views.len());
             let others = unheard.filter(|&other| *other != id && is_healthy(other));
@@ -143,16 +161,16 @@ impl Replica {
     }
 
     /// The producers that this one does not hear.
-    pub(super) fn unheard(&self) -> Vec<ProducerId> {
-        let ids = self.epoch.committee.ids();
-        ids.filter(|&id| self.role.is_producer() && !self.hears(id)).collect()
+    pub(crate) fn unheard(&self) -> Vec<ProducerId> {
+        let ids = self.port.epoch.committee.ids();
+        ids.filter(|&id| self.consensus.is_some() && !self.hears(id)).collect()
     }
 
     fn hears(&self, id: ProducerId) -> bool {
-        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.epoch.params);
+        let silent_ms = SILENT_HEARTBEATS * heartbeat_ms(&self.port.epoch.params);
         let link = self.peers.links.get(&Peer::Producer(id));
-        self.me == Peer::Producer(id)
-            || link.is_some_and(|it| it.heard_ms + silent_ms > self.uptime_ms)
+        self.port.me == Peer::Producer(id)
+            || link.is_some_and(|it| it.heard_ms + silent_ms > self.port.uptime_ms)
     }
 
     fn producer_view(&self, id: ProducerId, slow_ms: u64) -> ProducerView {
@@ -167,30 +185,30 @@ impl Replica {
             clock_error_ms: None,
             vitals: None,
         };
-        let Some(producer) = self.role.producer() else { return view };
+        let Some(consensus) = self.consensus else { return view };
         let (is_me, link) =
-            (self.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
+            (self.port.me == Peer::Producer(id), self.peers.links.get(&Peer::Producer(id)));
         let is_heard = self.hears(id);
         // What a silent producer last said is no measurement of the present.
         let heard = link.filter(|_| is_heard);
         view.vitals = is_me.then(|| self.health.vitals()).or(heard.map(|it| it.status.vitals));
         // A vote that waits for a hung disk never comes to be timed, and in a halt nobody falls behind.
         let is_hung = view.vitals.is_some_and(|it| u64::from(it.sync_ms) > slow_ms.max(HUNG_MS));
-        view.condition = match producer.consensus.fitness(id) {
+        view.condition = match consensus.fitness(id) {
             _ if !is_heard => Condition::Unreachable,
             Fitness::Recovering => Condition::Recovering,
             Fitness::Behind => Condition::Behind,
-            _ if is_me && !self.readiness.ready => Condition::Behind,
-            _ if is_me && self.archive.is_rebuilding() => Condition::Rebuilding,
+            _ if is_me && !self.ready => Condition::Behind,
+            _ if is_me && self.is_rebuilding => Condition::Rebuilding,
             _ if link.is_some_and(|it| it.status.is_rebuilding) => Condition::Rebuilding,
             Fitness::Silent | Fitness::Benched => Condition::Slow,
             Fitness::Fit if is_hung || vote_delay_ms > Some(slow_ms) => Condition::Slow,
             Fitness::Fit => Condition::Healthy,
         };
-        let own = is_me.then(|| self.chain.confirmed().block.height);
+        let own = is_me.then_some(self.confirmed);
         view.height = height.max(link.map(|link| link.status.confirmed)).max(own);
         view.round_trip_ms = heard.and(round_trip_ms);
-        view.clock_error_ms = producer.clocks.error_ms(id);
+        view.clock_error_ms = self.timekeeper.error_ms(id);
         view
     }
 }

@@ -13,7 +13,7 @@ use marrowgate_state::Store;
 use marrowgate_store::segments::Location;
 use marrowgate_types::{BlockHash, Hash, Height};
 
-use super::Replica;
+use super::{Around, Syncer};
 use crate::limits::{FULL_MESSAGE_BYTES, fill_message};
 use crate::sync::{Lease, Leases};
 use crate::wire::pace::chain_bytes_per_s;
@@ -120,89 +120,91 @@ fn chunks(store: &Store, hashes: &[Hash], bytes: u64, below: bool) -> Result<Res
     Ok(Response::Chunks(fill_message(chunks, |(_, bytes)| bytes.len())))
 }
 
-impl Replica {
-    pub(super) fn serve(&mut self, peer: Peer, id: u64, request: Request) {
-        let Some(link) = self.peers.links.get_mut(&peer) else { return };
+impl Syncer {
+    pub(crate) fn serve(&mut self, around: &mut Around<'_>, peer: Peer, id: u64, request: Request) {
+        let Some(link) = around.peers.links.get_mut(&peer) else { return };
         let stranger = link.gives == Place::None && peer.producer().is_none();
         if stranger || link.reads + link.requests.len() >= MAX_READS {
-            self.send(vec![peer], &Message::Reply { id, response: Response::Nothing });
+            around.io.send(vec![peer], &Message::Reply { id, response: Response::Nothing });
         } else if peer.producer().is_some() {
-            self.answer(peer, id, request);
+            self.answer(around, peer, id, request);
         } else {
             link.requests.push_back((id, request));
         }
     }
 
-    pub(super) fn serve_followers(&mut self) {
-        self.service.leases.expire(self.uptime_ms);
-        [Matter::Blocks, Matter::State].into_iter().for_each(|matter| self.give_turn(matter));
+    pub(crate) fn serve_followers(&mut self, around: &mut Around<'_>) {
+        self.service.leases.expire(around.io.uptime_ms);
+        [Matter::Blocks, Matter::State]
+            .into_iter()
+            .for_each(|matter| self.give_turn(around, matter));
     }
 
-    fn give_turn(&mut self, matter: Matter) {
+    fn give_turn(&mut self, around: &mut Around<'_>, matter: Matter) {
         let is_it = |(_, request): &(u64, Request)| Matter::of(request) == matter;
         let Turns { reading, last } = self.service.turns[matter as usize];
-        let waiting = self.peers.matching(|_, link| link.requests.iter().any(is_it));
+        let waiting = around.peers.matching(|_, link| link.requests.iter().any(is_it));
         let next = waiting.iter().find(|&&peer| Some(peer) > last);
         let Some(&peer) = next.or(waiting.first()) else { return };
         if !reading
-            && self.reached(self.service.replies.due_ms())
-            && let Some(link) = self.peers.links.get_mut(&peer)
+            && around.io.reached(self.service.replies.due_ms())
+            && let Some(link) = around.peers.links.get_mut(&peer)
             && let Some(at) = link.requests.iter().position(is_it)
             && let Some((id, request)) = link.requests.remove(at)
         {
             self.service.turns[matter as usize] = Turns { reading: true, last: Some(peer) };
-            self.answer(peer, id, request);
+            self.answer(around, peer, id, request);
         }
     }
 
-    fn served_follower(&mut self, matter: Matter, bytes: usize) {
-        let feeds = chain_bytes_per_s(&self.epoch.params).saturating_mul(self.fan_out() as u64);
-        self.service.replies.spend(self.uptime_ms, bytes as u64, feeds.max(LEAST_BYTES_PER_S));
+    fn served_follower(&mut self, around: &mut Around<'_>, matter: Matter, bytes: usize) {
+        let feeds = chain_bytes_per_s(around.io.params).saturating_mul(around.fan_out as u64);
+        self.service.replies.spend(around.io.uptime_ms, bytes as u64, feeds.max(LEAST_BYTES_PER_S));
         self.service.turns[matter as usize].reading = false;
     }
 
-    fn answer(&mut self, peer: Peer, id: u64, request: Request) {
-        let log = self.chain.log.clone();
+    fn answer(&mut self, around: &mut Around<'_>, peer: Peer, id: u64, request: Request) {
+        let log = around.chain.log.clone();
         match request {
             Request::Confirmed { from } => {
-                self.read_for(peer, id, move || Response::Blocks(confirmed(&log, from)));
+                self.read_for(around, peer, id, move || Response::Blocks(confirmed(&log, from)));
             }
             Request::Ancestors { hash, height, above } => {
-                let known = successors(self.chain.tree.header(hash), |it| {
-                    self.chain.tree.header(it.block.parent)
+                let known = successors(around.chain.tree.header(hash), |it| {
+                    around.chain.tree.header(it.block.parent)
                 });
                 let known: Vec<_> = known.take(BLOCKS_PER_REPLY).collect();
                 let parent = |it: &Header| (it.block.parent, Height(it.block.height.0.max(1) - 1));
                 let next = known.last().map_or((hash, height), parent);
-                self.read_for(peer, id, move || {
+                self.read_for(around, peer, id, move || {
                     Response::Blocks(ancestors(&log, known, next, above))
                 });
             }
             Request::Batches { hash, height, positions, certified } => {
-                let candidate = self.chain.tree.get(hash);
+                let candidate = around.chain.tree.get(hash);
                 let held = positions.iter().filter_map(|&position| {
                     let named = || candidate?.block.batches.get(usize::from(position)).copied();
-                    candidate?.batch(position).cloned().or_else(|| self.batches.get(named()?))
+                    candidate?.batch(position).cloned().or_else(|| around.batches.get(named()?))
                 });
                 let batches = fill_message(held, HeldBatch::size_bytes);
                 // A vote may be waiting for these, so a producer's request skips the queue.
                 if !batches.is_empty() && peer.producer().is_some() {
                     let response = Response::Batches { batches, certified };
-                    return self.send(vec![peer], &Message::Reply { id, response });
+                    return around.io.send(vec![peer], &Message::Reply { id, response });
                 }
                 let body = candidate.and_then(|candidate| candidate.stored.location());
-                self.read_for(peer, id, move || {
+                self.read_for(around, peer, id, move || {
                     let batches = Some(batches).filter(|held| !held.is_empty());
                     let batches =
                         batches.or_else(|| logged_batches(&log, body, (hash, height), positions));
                     Response::Batches { batches: batches.unwrap_or_default(), certified }
                 });
             }
-            Request::Checkpoint { base } => self.offer_state(peer, id, base),
+            Request::Checkpoint { base } => self.offer_state(around, peer, id, base),
             Request::Chunks { root, hashes, bytes, below } => {
-                let store = self.chain.ledger.store().clone();
-                let held = self.lease(peer, root).is_some() || store.open(root).is_some();
-                self.reply_with(Matter::State, peer, id, move || match held {
+                let store = around.chain.ledger.store().clone();
+                let held = self.lease(around, peer, root).is_some() || store.open(root).is_some();
+                self.reply_with(around, Matter::State, peer, id, move || match held {
                     true => chunks(&store, &hashes, bytes, below),
                     false => Ok(Response::Nothing),
                 });
@@ -210,24 +212,25 @@ impl Replica {
         }
     }
 
-    fn lease(&mut self, peer: Peer, root: Hash) -> Option<&Lease> {
-        let on_disk = (self.chain.ledger.store(), &self.chain.manifest().finals[..]);
-        self.service.leases.keep(peer, root, on_disk, self.uptime_ms)
+    fn lease(&mut self, around: &mut Around<'_>, peer: Peer, root: Hash) -> Option<&Lease> {
+        let on_disk = (around.chain.ledger.store(), &around.chain.manifest().finals[..]);
+        self.service.leases.keep(peer, root, on_disk, around.io.uptime_ms)
     }
 
     /// Names the last final checkpoint, or the last state that is leased if no more can be.
-    fn offer_state(&mut self, peer: Peer, id: u64, base: Height) {
-        let last = self.chain.manifest().finals.last().and_then(|it| it.certificate.clone());
+    fn offer_state(&mut self, around: &mut Around<'_>, peer: Peer, id: u64, base: Height) {
+        let last = around.chain.manifest().finals.last().and_then(|it| it.certificate.clone());
         // A peer that has restarted asks too, and then goes on with the state that it was fetching.
         let its_own = self.service.leases.held_by(peer).map(|lease| lease.bytes.clone());
         let offer = last.clone().zip(its_own).or_else(|| {
             let roots = [last.map(|it| it.block.state_root), self.service.leases.newest()];
             roots.into_iter().flatten().find_map(|root| {
-                self.lease(peer, root).map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
+                self.lease(around, peer, root)
+                    .map(|lease| (lease.certificate.clone(), lease.bytes.clone()))
             })
         });
-        let (store, blocks) = (self.chain.ledger.store().clone(), self.block_store());
-        self.reply_with(Matter::State, peer, id, move || {
+        let (store, blocks) = (around.chain.ledger.store().clone(), around.archive.store().clone());
+        self.reply_with(around, Matter::State, peer, id, move || {
             let Some((certificate, estimate)) = offer else { return Ok(Response::Nothing) };
             let bytes = match estimate.get() {
                 Some(&bytes) => bytes,
@@ -239,27 +242,34 @@ impl Replica {
         });
     }
 
-    fn read_for(&mut self, peer: Peer, id: u64, read: impl FnOnce() -> Response + Send + 'static) {
-        self.reply_with(Matter::Blocks, peer, id, || Ok(read()));
+    fn read_for(
+        &mut self,
+        around: &mut Around<'_>,
+        peer: Peer,
+        id: u64,
+        read: impl FnOnce() -> Response + Send + 'static,
+    ) {
+        self.reply_with(around, Matter::Blocks, peer, id, || Ok(read()));
     }
 
     fn reply_with(
         &mut self,
+        around: &mut Around<'_>,
         matter: Matter,
         peer: Peer,
         id: u64,
         read: impl FnOnce() -> Result<Response, Halt> + Send + 'static,
     ) {
-        self.peers.links.entry(peer).and_modify(|link| link.reads += 1);
+        around.peers.links.entry(peer).and_modify(|link| link.reads += 1);
         let work = move || Ok(Message::Reply { id, response: read()? }.packet());
         let kind = if matter == Matter::State { JobKind::ServeState } else { JobKind::Serve };
-        self.run(kind, work, move |replica, packet| {
+        around.run(kind, work, move |syncer, around, packet| {
             if peer.producer().is_none() {
-                replica.served_follower(matter, packet.bytes.len());
+                syncer.served_follower(around, matter, packet.bytes.len());
             }
-            if let Some(link) = replica.peers.links.get_mut(&peer) {
+            if let Some(link) = around.peers.links.get_mut(&peer) {
                 link.reads = link.reads.saturating_sub(1);
-                replica.act(Action::Send { to: vec![peer], packet });
+                around.io.act(Action::Send { to: vec![peer], packet });
             }
         });
     }

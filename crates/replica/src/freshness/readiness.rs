@@ -1,0 +1,181 @@
+//! Whether the node has caught up, and may serve clients.
+//!
+//! A node first needs fresh word of how far the chain has come: a producer from the answers to its
+//! challenge, and a follower from its upstream. It is ready once it has reached the confirmed and
+//! final blocks that it knew of then, is close to the latest, and has read its inbox back. It stays ready until it learns
+//! that it is far behind, but is *current* only while it has [recent word](crate::freshness).
+//!
+//! A node that starts in a halt never gets that far. It may still show what it has, as stale, and carry
+//! cancels. But nothing on a follower's disk tells a restart from a volume that was rolled back, so a
+//! follower does so only once it is *level*: as far as a peer that is linked to a producer.
+
+use marrowgate_disk::Disk;
+use marrowgate_store::trust::{Trust, judge_follower};
+use marrowgate_types::{BlockRef, Height, Params, Timestamp};
+
+use super::Pulses;
+use crate::chain::Chain;
+use crate::limits::blocks_in;
+use crate::peers::Peers;
+use crate::{Activity, Config, Halt, Moment, Peer};
+
+/// The rest of the node, as far as readiness depends on it.
+pub(crate) struct Around<'a> {
+    pub(crate) params: &'a Params,
+    pub(crate) peers: &'a Peers,
+    pub(crate) chain: &'a Chain,
+    pub(crate) is_fetching_state: bool,
+    /// Whether the inbox has been read back from the disk.
+    pub(crate) knows_its_inbox: bool,
+    /// Whether this is a producer that may have forgotten blocks that it helped to confirm.
+    pub(crate) has_old_disk: bool,
+}
+
+impl Around<'_> {
+    /// A node that is further behind than this is not ready, whatever it was.
+    fn far_blocks(&self) -> u64 {
+        blocks_in(self.params, 10_000, 8)
+    }
+
+    /// Whether some peer leads to a producer, none that does is ahead, and no known block is lacking.
+    fn is_level(&self) -> bool {
+        let statuses = self.peers.links.values().map(|link| &link.status);
+        let linked = statuses.filter(|it| !it.path.is_empty() || !it.outlet.is_empty());
+        let (ours, known_final) = (self.chain.confirmed().block, &self.chain.tree.best_final);
+        linked.map(|it| it.confirmed).max().is_some_and(|theirs| theirs <= ours.height)
+            && known_final.iter().all(|it| it.block.round <= self.chain.finalized().block.round)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Readiness {
+    ready: bool,
+    goal: Option<Goal>,
+    /// Whether this is a follower that has never caught up on this very disk.
+    never_caught_up: bool,
+    /// Whether this is a follower that has not been seen to be level since it started.
+    may_be_rolled_back: bool,
+}
+
+impl Readiness {
+    pub(crate) fn open(
+        disk: &dyn Disk,
+        config: &Config,
+        me: Peer,
+        now: Timestamp,
+    ) -> Result<Self, Halt> {
+        let is_doubted = me.producer().is_none();
+        let never_caught_up =
+            is_doubted && judge_follower(disk, &config.start(now))? != Trust::Sound;
+        let may_be_rolled_back = is_doubted && !config.trust_disk;
+        Ok(Self { ready: false, goal: None, never_caught_up, may_be_rolled_back })
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.ready
+    }
+
+    /// Stops serving, whatever the chain shows.
+    pub(crate) fn withdraw(&mut self) {
+        self.ready = false;
+    }
+
+    /// Judges the node afresh. It `is_informed` once it has been told how far the chain has come.
+    pub(crate) fn judge(&mut self, around: &Around<'_>, is_informed: bool) -> Change {
+        let ready = self.has_caught_up(around, is_informed);
+        let is_level = self.may_be_rolled_back && (ready || around.is_level());
+        self.may_be_rolled_back &= !is_level;
+        if ready == self.ready {
+            return if is_level { Change::Level } else { Change::None };
+        }
+        tracing::info!(ready, height = %around.chain.confirmed().block.height, "readiness has changed");
+        (self.ready, self.goal) = (ready, None);
+        match ready {
+            true => Change::Ready { is_first: std::mem::take(&mut self.never_caught_up) },
+            false => Change::NotReady,
+        }
+    }
+
+    fn has_caught_up(&mut self, around: &Around<'_>, is_informed: bool) -> bool {
+        let chain = around.chain;
+        let (confirmed, finalized) = (chain.confirmed().block, chain.finalized().block);
+        let behind = chain.target_height().0.saturating_sub(confirmed.height.0);
+        if around.is_fetching_state {
+            return false;
+        }
+        if self.ready {
+            return behind <= around.far_blocks();
+        }
+        if self.goal.is_none() && is_informed {
+            let finalized = chain.tree.best_final.as_ref().map(|best| best.block);
+            self.goal = Some(Goal { confirmed: chain.target(), finalized });
+        }
+        let reached = |ours: BlockRef, goal: Option<BlockRef>| {
+            goal.is_none_or(|goal| ours.round >= goal.round || chain.tree.is_dead(goal.hash))
+        };
+        self.goal
+            .is_some_and(|it| reached(confirmed, it.confirmed) && reached(finalized, it.finalized))
+            && behind <= blocks_in(around.params, 500, 1)
+            && around.knows_its_inbox
+    }
+
+    /// Whether the node takes forwarded transactions, and sends cancels on.
+    pub(crate) fn is_relaying(&self, around: &Around<'_>) -> bool {
+        self.ready
+            || !around.is_fetching_state
+                && around.knows_its_inbox
+                && self.has_something_to_show(around)
+    }
+
+    /// Whether what is on the disk is worth serving as stale, though the node may never have been
+    /// ready. It is not if the disk is empty or may be old, or a peer shows it to be.
+    fn has_something_to_show(&self, around: &Around<'_>) -> bool {
+        let height = around.chain.confirmed().block.height;
+        let far = height.0 + around.far_blocks();
+        let is_old = around.peers.links.values().any(|link| link.status.confirmed.0 > far);
+        let is_restored = around.has_old_disk || self.never_caught_up || self.may_be_rolled_back;
+        !is_restored && (self.ready || height > Height::ZERO && !is_old)
+    }
+
+    /// What a node that is fetching no state tells its clients.
+    pub(crate) fn activity(
+        &self,
+        around: &Around<'_>,
+        pulses: &Pulses,
+        now: Moment,
+        uptime_ms: u64,
+    ) -> Activity {
+        let is_fresh = pulses.is_fresh(around.params, now);
+        let is_cut_off = !is_fresh && pulses.hears_nothing(around.params, uptime_ms);
+        let has_word =
+            if self.ready { pulses.has_word(around.params, now) } else { self.goal.is_some() };
+        if self.ready && is_fresh && around.knows_its_inbox {
+            Activity::Current
+        } else if is_cut_off && self.has_something_to_show(around) {
+            Activity::CutOff
+        } else if has_word {
+            Activity::CatchingUp { target: around.chain.target_height() }
+        } else {
+            Activity::Connecting
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Goal {
+    confirmed: Option<BlockRef>,
+    finalized: Option<BlockRef>,
+}
+
+/// What a judgement has changed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Change {
+    None,
+    /// The node is not ready yet, but has been seen to be level.
+    Level,
+    /// It `is_first` if a follower has never caught up on this disk before.
+    Ready {
+        is_first: bool,
+    },
+    NotReady,
+}

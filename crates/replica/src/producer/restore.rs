@@ -1,0 +1,59 @@
+//! The guard against going on from old or empty disks while a follower holds later blocks.
+//!
+//! A producer on `--trust-disk` *seeks* the chain until it votes, and says so in its status. A follower
+//! that hears this shows its last certificates and keeps the link. If they are of later blocks, the
+//! producer passes them to consensus, which goes on from nothing earlier.
+//!
+//! The producer then catches up from that follower as from any peer, but never in a way that skips a
+//! block which nobody could fetch later. Otherwise it waits, and the follower keeps its blocks since the
+//! chain stands still, until the operator has brought them over with `backup` and `restore`.
+
+use marrowgate_types::BlockRef;
+
+use super::{Around, Producer};
+use crate::limits::heartbeat_ms;
+use crate::overlay::LONGEST_PAUSE_BEATS;
+use crate::{Peer, Place};
+
+impl Producer {
+    pub(crate) fn seeks_chain(&self) -> bool {
+        self.asks_followers && self.has_old_disk()
+    }
+
+    /// Keeps a producer that seeks the chain from going on until a follower that is running has had
+    /// two turns to dial. One that no longer seeks it lets the followers go.
+    pub(crate) fn await_followers(&mut self, around: &mut Around<'_>) {
+        if !self.asks_followers {
+            return;
+        }
+        let patience_ms = 2 * u64::from(LONGEST_PAUSE_BEATS) * heartbeat_ms(around.io.params);
+        let may_come = self.seeks_chain() && !around.io.reached(patience_ms);
+        if !self.seeks_chain() {
+            around.peers.links.values_mut().for_each(|link| link.gets = Place::None);
+        }
+        self.consensus.set_awaiting_followers(may_come);
+    }
+
+    /// Says whether to go on from a certified block that a follower shows, and if so keeps that follower.
+    pub(crate) fn take_offer(&self, around: &mut Around<'_>, from: Peer, theirs: BlockRef) -> bool {
+        let ours = around.chain.last_final();
+        let is_later = theirs.height > ours.height && theirs.round > ours.round;
+        // Once the others have gone on, a follower's later block may be of a branch that they gave up.
+        if !self.seeks_chain() || !self.consensus.is_about_to_trust() || !is_later {
+            return false;
+        }
+        if let Some(link) = around.peers.links.get_mut(&from)
+            && std::mem::replace(&mut link.gets, Place::Spare) == Place::None
+        {
+            tracing::warn!(
+                "{from} holds block {} ({}), which this disk lacks, so the chain goes on from no \
+                 earlier one. If this producer does not catch up, make a `backup --partial` of that \
+                 follower and `restore` it here together with your latest full backup. To give those \
+                 blocks up, start the producers with --ignore-followers",
+                theirs.height,
+                theirs.hash,
+            );
+        }
+        true
+    }
+}

@@ -1,0 +1,104 @@
+//! Where [freshness](crate::freshness) meets the rest of the node.
+
+use marrowgate_consensus::Standing;
+use marrowgate_store::trust::note_caught_up;
+use marrowgate_types::Round;
+
+use super::{Replica, Role};
+use crate::freshness::readiness::{self, Change};
+use crate::freshness::{Around, Pulses};
+use crate::pool::Mempool;
+use crate::wire::Reach;
+use crate::{Activity, JobKind, Peer, Pulse, Update};
+
+impl Replica {
+    fn with_pulses(&mut self, work: impl FnOnce(&mut Pulses, &mut Around<'_>)) {
+        let (confirmed, finalized) = (self.chain.confirmed(), self.chain.finalized());
+        let ours = Reach { confirmed: confirmed.block.round, finalized: finalized.block.round };
+        let best_final = self.chain.tree.best_final.as_ref().map(|best| best.block.round);
+        let known = Reach {
+            confirmed: self
+                .chain
+                .target()
+                .map_or(ours.confirmed, |it| it.round.max(ours.confirmed)),
+            finalized: best_final.map_or(ours.finalized, |round| round.max(ours.finalized)),
+        };
+        let consensus = self.role.producer().map(|it| &it.consensus);
+        let voted = Reach {
+            confirmed: consensus.map_or(Round::ZERO, |it| it.soft_lock()),
+            finalized: consensus.map_or(Round::ZERO, |it| it.hard_lock()),
+        };
+        let mut around = Around {
+            has_old_disk: self.has_old_disk(),
+            doubts_time: self.timekeeper.is_in_doubt(),
+            now: self.port.clocks,
+            peers: &self.peers,
+            majority: self.port.epoch.committee.majority(),
+            ours,
+            known,
+            voted,
+            ready: self.readiness.is_ready(),
+            io: self.port.io(),
+        };
+        work(&mut self.pulses, &mut around);
+    }
+
+    pub(super) fn hear_pulse(&mut self, from: Peer, pulse: Pulse) {
+        let clocks = self.port.clocks;
+        let trip = self.timekeeper.measure(&self.port.io(), clocks, &self.peers, from, &pulse);
+        trip.into_iter().for_each(|(to, ms)| self.health.timed_trip(to, ms));
+        self.with_pulses(|pulses, around| pulses.hear(around, from, pulse));
+    }
+
+    pub(super) fn pulse(&mut self) {
+        self.with_pulses(Pulses::pass);
+    }
+
+    /// Sets the time that decides slots, from the clocks that were last read.
+    pub(super) fn read_time(&mut self) {
+        self.port.now = self.timekeeper.time(self.port.clocks, self.port.uptime_ms);
+    }
+
+    fn around_readiness(&self) -> readiness::Around<'_> {
+        readiness::Around {
+            params: &self.port.epoch.params,
+            peers: &self.peers,
+            chain: &self.chain,
+            is_fetching_state: self.syncer.is_fetching_state(),
+            knows_its_inbox: self.mempool.knows_its_inbox(),
+            has_old_disk: self.has_old_disk(),
+        }
+    }
+
+    pub(super) fn judge_readiness(&mut self) {
+        let is_informed = match &self.role {
+            Role::Producer(producer) => producer.consensus.standing() != Standing::Challenging,
+            Role::Follower(follower) => follower.up_to_date && self.position().is_rooted(),
+        };
+        let mut readiness = self.readiness;
+        let change = readiness.judge(&self.around_readiness(), is_informed);
+        self.readiness = readiness;
+        self.port.pass_due |= change != Change::None;
+        if matches!(change, Change::Ready { .. } | Change::NotReady) {
+            self.pulses.hurry();
+            self.publish(Update::Ready(readiness.is_ready()));
+        }
+        if let Change::Ready { is_first } = change {
+            self.with_mempool(Mempool::sift_outbox);
+            if is_first {
+                let disk = self.disk.clone();
+                self.port.io().run_detached(JobKind::Prune, move || Ok(note_caught_up(&*disk)?));
+            }
+        }
+    }
+
+    pub(super) fn is_relaying(&self) -> bool {
+        self.readiness.is_relaying(&self.around_readiness())
+    }
+
+    pub(super) fn activity(&self) -> Activity {
+        let (around, now) = (self.around_readiness(), self.port.clocks.steady);
+        let usual = || self.readiness.activity(&around, &self.pulses, now, self.port.uptime_ms);
+        self.syncer.activity(self.port.uptime_ms).unwrap_or_else(usual)
+    }
+}
