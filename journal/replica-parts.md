@@ -32,3 +32,8 @@ The router is now 1,200 lines, nearly all of it lending. Its cost was not measur
 ## What is still shared
 
 `Link` holds a few fields of other parts, such as a follower's queued requests and its flushes, so that they vanish with the link. Any part that is lent the chain mutably can add to its tree.
+
+## A fault that the split showed
+
+The follower tree had its own way to close a link, which told the fetcher and nobody else. So the archive went on counting that peer as a holder of its segments.
+Every link now ends in `Peers::close`, and the router tells all parts. This was found by reading, and has no test of its own.

@@ -24,7 +24,7 @@ pub(crate) use self::watch::{Headway, Waiting};
 use crate::io::Io;
 use crate::limits::{MAX_DEPTH, blocks_in};
 use crate::peers::{Link, Peers};
-use crate::{Action, Config, Peer, Place, Status, Tending};
+use crate::{Config, Peer, Place, Status, Tending};
 
 /// The rest of the node, as far as the tree's parts may see it.
 pub(crate) struct Around<'a> {
@@ -38,8 +38,6 @@ pub(crate) struct Around<'a> {
     pub(crate) relays: bool,
     /// The last confirmed block that the node knows of.
     pub(crate) known: Height,
-    /// The peers whose links have been closed.
-    pub(crate) dropped: Vec<Peer>,
 }
 
 impl Around<'_> {
@@ -55,8 +53,7 @@ impl Around<'_> {
     }
 
     fn disconnect(&mut self, peer: Peer, reason: &'static str) {
-        self.io.act(Action::Disconnect { peer, reason });
-        self.dropped.extend(self.peers.links.remove(&peer).map(|_| peer));
+        self.peers.disconnect(&mut self.io, peer, reason);
     }
 }
 

@@ -25,10 +25,9 @@ impl Replica {
             ready: self.readiness.is_ready(),
             relays,
             known,
-            dropped: Vec::new(),
         };
         let result = work(&mut self.role, &mut self.feed, &self.chain.tree, &mut around);
-        around.dropped.into_iter().for_each(|peer| self.syncer.forget(peer, self.port.uptime_ms));
+        self.forget_closed();
         result
     }
 
