@@ -49,6 +49,8 @@ pub enum ErrorCode {
     Internal,
     /// The transaction may have been taken, so this is no refusal. Send the same bytes again.
     InDoubt,
+    /// The key that signed may not act for the sender, or the invitation does not work.
+    Denied,
 }
 
 impl ErrorCode {

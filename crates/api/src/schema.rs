@@ -3,12 +3,12 @@
 use utoipa::ToSchema;
 
 /// An account or a contract: 32 bytes in bech32m, with the prefix `mg`.
-#[derive(ToSchema)]
+#[derive(ToSchema, serde::Serialize)]
 #[schema(pattern = "^mg1[02-9ac-hj-np-z]{58}$")]
 pub struct Address(pub String);
 
 /// Money in base units, as decimal digits.
-#[derive(ToSchema)]
+#[derive(ToSchema, serde::Serialize)]
 #[schema(pattern = "^[0-9]+$")]
 pub struct Amount(pub String);
 
@@ -23,7 +23,7 @@ pub enum Number {
 }
 
 /// A hash, id, signature or other bytes, in lower-case hexadecimal.
-#[derive(ToSchema)]
+#[derive(ToSchema, serde::Serialize)]
 #[schema(pattern = "^([0-9a-f]{2})*$")]
 pub struct Hex(pub String);
 
@@ -77,4 +77,53 @@ pub struct Certificate {
     pub block: BlockRef,
     /// Pairs of a producer's position in the genesis and its signature.
     pub signatures: Vec<(u16, String)>,
+}
+
+/// What a key does to the keys of the member's account for which it signs.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`marrowgate_types::KeyChange` describes the fields")]
+pub enum KeyChange {
+    /// Gives the account its first key. The one-time key of an invitation signs the transaction.
+    Claim { inviter: Address, invitation: Hex, key: Address },
+    /// Adds a key at once.
+    Add { key: Address },
+    /// Drops a key: at once if it is the one that signs, and otherwise after the account's delay.
+    Drop { key: Address },
+    /// Ends every change that waits. If one was the board's, the board can begin no other.
+    Object,
+    /// Lets the board replace the keys again.
+    WithdrawObjection,
+}
+
+/// What a guardian's board decides about its members' accounts. Each is named by its number.
+#[derive(ToSchema, serde::Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`marrowgate_types::Order` describes the fields")]
+pub enum Order {
+    /// Approves the invitations that `inviter` has signed for these ranges of numbers.
+    Invite { inviter: Address, members: Vec<(u32, u32)>, expires: Number, delay_ms: Number },
+    /// Voids a batch of invitations.
+    VoidBatch { inviter: Address },
+    /// Voids every invitation that these accounts have had so far.
+    VoidInvitations { members: Vec<u32> },
+    /// Makes `key` an account's only key, unless one of its present keys objects in time.
+    ReplaceKeys { member: u32, key: Address },
+    /// Empties those of the accounts that were never claimed, once the batch of `inviter` has expired.
+    TakeBack { inviter: Address, members: Vec<u32>, to: Address },
+    /// Sets how much of each member's fees the sponsor pays.
+    SetAllowance { amount: Amount, period_ms: Number },
+    /// Takes all of the sponsor's money.
+    EmptySponsor { to: Address },
+}
+
+/// An order as it is put to a board. It is carried out at most once.
+#[derive(ToSchema)]
+pub struct Motion {
+    /// The contract whose members it concerns, and whose authority decides.
+    pub guardian: Address,
+    /// It lapses unless enough officers have approved it by then.
+    pub until: Number,
+    /// What is to be done.
+    pub order: Order,
 }

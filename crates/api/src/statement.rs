@@ -46,6 +46,9 @@ pub struct AccountEntry {
     /// Who is at the other end, if that is one account.
     #[schema(value_type = Option<schema::Address>)]
     pub counterparty: Option<Address>,
+    /// The payment's reference: a transfer's memo, or the text of a call's event `Memo`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memo: Option<String>,
 }
 
 /// Why a balance changed.
@@ -75,6 +78,8 @@ pub enum Reason {
     Value,
     /// What a contract paid in one call: to this account, or in all.
     Payment,
+    /// A board emptied an account that was never claimed, or its sponsor.
+    TakenBack,
 }
 
 /// Money that came or left.

@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrowgate_types::{
-    Action, Address, Amount, Body, Call, ChainId, Height, Nonce, Signature, Timestamp, Transaction,
-    TxId, Units,
+    Action, Address, Amount, Body, Call, ChainId, Height, KeyChange, Motion, Nonce, Signature,
+    Timestamp, Transaction, TxId, Units,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -20,7 +20,7 @@ pub struct JsonTransaction {
     /// The chain that it is meant for.
     #[schema(value_type = schema::Hex)]
     pub chain: ChainId,
-    /// Who signs and pays.
+    /// The account that acts.
     #[schema(value_type = schema::Address)]
     pub sender: Address,
     /// A number that the sender uses once, in any order.
@@ -29,9 +29,13 @@ pub struct JsonTransaction {
     /// The latest time, in milliseconds since 1970, at which a block may first hold it.
     #[schema(value_type = Option<schema::Number>)]
     pub expires: Option<Timestamp>,
+    /// The key that signs, if the sender is a member's account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Address>)]
+    pub key: Option<Address>,
     /// What it does.
     pub action: JsonAction,
-    /// The sender's Ed25519 signature.
+    /// The signer's Ed25519 signature.
     #[schema(value_type = schema::Hex)]
     pub signature: Signature,
 }
@@ -48,6 +52,9 @@ pub enum JsonAction {
         /// How much.
         #[schema(value_type = schema::Amount)]
         amount: Amount,
+        /// A reference of at most 32 bytes, which anyone can read.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        memo: Option<String>,
     },
     /// Creates a contract.
     Deploy {
@@ -126,13 +133,32 @@ pub enum JsonAction {
         #[schema(value_type = Option<schema::Address>)]
         authority: Option<Address>,
     },
+    /// Changes the keys of a member's account.
+    Keys {
+        /// The change.
+        #[schema(value_type = schema::KeyChange)]
+        change: KeyChange,
+    },
+    /// An officer's word on an order about members' accounts. The last approval carries it out.
+    Guard {
+        /// The order.
+        #[schema(value_type = schema::Motion)]
+        motion: Motion,
+        /// Whether the officer approves it, or takes their approval back.
+        approves: bool,
+    },
 }
 
 impl From<&Transaction> for JsonTransaction {
     fn from(transaction: &Transaction) -> Self {
-        let Body { chain, sender, nonce, expires, action } = transaction.body().clone();
+        let Body { chain, sender, nonce, expires, key, action } = transaction.body().clone();
         let action = match action {
-            Action::Transfer { to, amount } => JsonAction::Transfer { to, amount },
+            Action::Transfer { to, amount } => JsonAction::Transfer { to, amount, memo: None },
+            Action::TransferWithMemo { to, amount, memo } => {
+                JsonAction::Transfer { to, amount, memo: Some(memo) }
+            }
+            Action::Keys(change) => JsonAction::Keys { change },
+            Action::Guard { motion, approves } => JsonAction::Guard { motion, approves },
             Action::Deploy { code, reads } => JsonAction::Deploy { code: Bytes(code), reads },
             Action::Call(Call { contract, method, input, value, max_units, tip }) => {
                 JsonAction::Call { contract, method, input: Bytes(input), value, max_units, tip }
@@ -146,16 +172,26 @@ impl From<&Transaction> for JsonTransaction {
                 JsonAction::SetAuthority { contract, authority }
             }
         };
-        Self { chain, sender, nonce, expires, action, signature: transaction.claim().signature }
+        Self {
+            chain,
+            sender,
+            nonce,
+            expires,
+            key,
+            action,
+            signature: transaction.claim().signature,
+        }
     }
 }
 
 impl JsonTransaction {
     /// The body and its signature.
     pub fn into_parts(self) -> (Body, Signature) {
-        let Self { chain, sender, nonce, expires, action, signature } = self;
+        let Self { chain, sender, nonce, expires, key, action, signature } = self;
         let action = match action {
-            JsonAction::Transfer { to, amount } => Action::Transfer { to, amount },
+            JsonAction::Transfer { to, amount, memo } => Action::transfer(to, amount, memo),
+            JsonAction::Keys { change } => Action::Keys(change),
+            JsonAction::Guard { motion, approves } => Action::Guard { motion, approves },
             JsonAction::Deploy { code, reads } => Action::Deploy { code: code.0, reads },
             JsonAction::Call { contract, method, input, value, max_units, tip } => {
                 Action::Call(Call { contract, method, input: input.0, value, max_units, tip })
@@ -169,7 +205,7 @@ impl JsonTransaction {
                 Action::SetAuthority { contract, authority }
             }
         };
-        (Body { chain, sender, nonce, expires, action }, signature)
+        (Body { chain, sender, nonce, expires, key, action }, signature)
     }
 }
 
@@ -256,9 +292,26 @@ mod tests {
             Action::Reserve { contracts: vec![address] },
             Action::Unreserve { contract: address },
             Action::SetAuthority { contract: address, authority: None },
+            Action::transfer(address, amount, Some("Till 4".into())),
+            Action::Keys(KeyChange::Object),
+            Action::Guard {
+                motion: Motion {
+                    guardian: address,
+                    until: Timestamp(u64::MAX),
+                    order: marrowgate_types::Order::SetAllowance { amount, period_ms: u64::MAX },
+                },
+                approves: true,
+            },
         ] {
             let (chain, expires) = (ChainId([7; 16]), Some(Timestamp(5)));
-            let body = Body { chain, sender: address, nonce: Nonce(3), expires, action };
+            let body = Body {
+                chain,
+                sender: address,
+                nonce: Nonce(3),
+                expires,
+                key: Some(address),
+                action,
+            };
             let signed = body.sign(&key).unwrap();
             let text = serde_json::to_string(&JsonTransaction::from(&signed)).unwrap();
             let parsed: JsonTransaction = serde_json::from_str(&text).unwrap();

@@ -18,7 +18,8 @@ const CHECK_TIME: Duration = Duration::from_secs(5);
 /// What the sender must hold at least, if the nonce costs `nonce_units`.
 fn cost(transaction: &Transaction, unit_price: Amount, nonce_units: Units) -> Option<Amount> {
     let body = transaction.body();
-    if body.payer() != body.sender {
+    // A sponsor may pay the fees of a member.
+    if body.key.is_some() {
         return Some(body.action.value());
     }
     let prepaid = match &body.action {

@@ -30,6 +30,8 @@ const CHECK_TIME: Duration = Duration::from_secs(2);
 pub struct Signer {
     chain: ChainId,
     key: SecretKey,
+    /// The account for which the key signs, if that is not its own.
+    account: Option<Address>,
     next_nonce: AtomicU64,
     salt: Option<Timestamp>,
 }
@@ -47,12 +49,18 @@ impl Signer {
 
     /// A signer that counts from `first`, for a key's only user.
     pub fn starting_at(chain: ChainId, key: SecretKey, first: Nonce) -> Self {
-        Self { chain, key, next_nonce: AtomicU64::new(first.0), salt: None }
+        Self { chain, key, account: None, next_nonce: AtomicU64::new(first.0), salt: None }
     }
 
-    /// The address that signs and pays.
+    /// The same key, signing for a member's account that has it among its keys.
+    #[must_use]
+    pub fn for_account(self, account: Address) -> Self {
+        Self { account: Some(account).filter(|it| *it != self.key.address()), ..self }
+    }
+
+    /// The account for which it signs.
     pub fn address(&self) -> Address {
-        self.key.address()
+        self.account.unwrap_or_else(|| self.key.address())
     }
 
     /// Signs `action` with the next nonce. It does not expire before the year 6000.
@@ -60,7 +68,7 @@ impl Signer {
         let nonce = Nonce(self.next_nonce.fetch_add(1, Ordering::Relaxed));
         let pays = match &action {
             Action::Call(call) => call.value > Amount::ZERO,
-            other => matches!(other, Action::Transfer { .. }),
+            other => other.payment().is_some(),
         };
         self.sign_until(nonce, self.salt.filter(|_| pays), action)
     }
@@ -77,16 +85,23 @@ impl Signer {
         expires: Option<Timestamp>,
         action: Action,
     ) -> Result<Transaction, Oversized> {
-        Body { chain: self.chain, sender: self.address(), nonce, expires, action }.sign(&self.key)
+        let key = self.account.map(|_| self.key.address());
+        Body { chain: self.chain, sender: self.address(), nonce, expires, key, action }
+            .sign(&self.key)
     }
 }
 
 impl Client {
     /// A signer for this node's chain. It draws again if an earlier signer of the key had its word.
     pub async fn signer(&self, key: SecretKey) -> Result<Signer> {
+        self.signer_for(key.address(), key).await
+    }
+
+    /// The same for a member's account, or for the key's own.
+    pub async fn signer_for(&self, account: Address, key: SecretKey) -> Result<Signer> {
         let chain = self.genesis().await?.chain();
-        let first = self.unused_word(key.address(), random_word).await;
-        Ok(Signer::salted(chain, key, first))
+        let first = self.unused_word(account, random_word).await;
+        Ok(Signer::salted(chain, key, first).for_account(account))
     }
 
     async fn unused_word(&self, sender: Address, mut draw: impl FnMut() -> Nonce) -> Nonce {

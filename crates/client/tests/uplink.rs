@@ -41,8 +41,14 @@ async fn a_request_that_is_too_large_for_the_link_is_sent_again_in_parts() {
     let sender = SecretKey::from_seed([1; 32]).address();
     let deploy = |nonce: u64| {
         let action = Action::Deploy { code: vec![0; 10_000], reads: Vec::new() };
-        let body =
-            Body { chain: ChainId([0; _]), sender, nonce: Nonce(nonce), expires: None, action };
+        let body = Body {
+            chain: ChainId([0; _]),
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     };
     let transactions: Vec<_> = (0..90).map(deploy).collect();

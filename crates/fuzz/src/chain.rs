@@ -48,7 +48,8 @@ pub(crate) fn sample_transactions() -> Vec<Transaction> {
         Action::Deploy { code: b"\0asm\x01\0\0\0".into(), reads: vec![first_contract()] },
     ];
     let transaction = |(action, nonce)| {
-        let body = Body { chain, sender: FAUCET, nonce: Nonce(nonce), expires: None, action };
+        let body =
+            Body { chain, sender: FAUCET, nonce: Nonce(nonce), expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).unwrap()
     };
     actions.into_iter().zip(1..).map(transaction).collect()

@@ -14,7 +14,7 @@ use marrowgate_api::{BlockOutcomes, Event, Level};
 use marrowgate_index::Snapshot;
 use marrowgate_ledger::Status;
 use marrowgate_replica::{Branch, Summary};
-use marrowgate_types::{Action, Address, Height};
+use marrowgate_types::{Address, Height};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::Serialize;
@@ -160,10 +160,8 @@ impl Indexed {
         // A receipt keeps no recipient.
         let logged = api.node.blocks().block(height)?;
         let logged = logged.ok_or_else(|| blocks::unavailable(snapshot, height))?;
-        let transfers = logged.transactions().filter_map(|it| match it.body().action {
-            Action::Transfer { to, .. } => Some((it.id(), to)),
-            _ => None,
-        });
+        let transfers =
+            logged.transactions().filter_map(|it| Some((it.id(), it.body().action.payment()?.0)));
         let recipients: HashMap<_, _> = transfers.collect();
         let (outcome, mut records) = (&block.outcome, Vec::new());
         let fee_account = api.node.ledger().genesis().fee_account;
@@ -171,7 +169,12 @@ impl Indexed {
             let call = receipt.call();
             let other = call.map(|it| it.contract).or_else(|| recipients.get(&receipt.id).copied());
             let payees = call.into_iter().flat_map(|it| it.payees.iter().flatten().copied());
-            let named = [receipt.sender, fee_account].into_iter().chain(other).chain(payees);
+            let taken = receipt.taken_back().iter().flat_map(|&(from, to, _)| [from, to]);
+            let named = [receipt.sender, receipt.payer(), fee_account]
+                .into_iter()
+                .chain(other)
+                .chain(payees)
+                .chain(taken);
             records.extend(named.map(|address| (Some(address), position)));
             if receipt.status == Status::Succeeded && call.is_some_and(|it| it.payees.is_none()) {
                 records.push((None, position));

@@ -132,6 +132,7 @@ impl IntoResponse for Refused {
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             BadSignature | WrongChain | BadModule | CannotPay | NonceUsed | Expired
             | CallFailed => StatusCode::UNPROCESSABLE_ENTITY,
+            Denied => StatusCode::FORBIDDEN,
             Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let retry = problem.retry_after_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1_000))]);

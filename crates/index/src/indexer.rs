@@ -270,7 +270,7 @@ pub(super) fn nonces_used(receipt: &Receipt) -> impl Iterator<Item = Nonce> {
         Kind::Cancel { nonce, ended: None } if receipt.failure().is_none() => Some(nonce),
         _ => None,
     };
-    (!receipt.has_lost_its_nonce()).then_some(receipt.nonce).into_iter().chain(used_up)
+    receipt.has_used_its_nonce().then_some(receipt.nonce).into_iter().chain(used_up)
 }
 
 impl Keys for Arc<Outcome> {

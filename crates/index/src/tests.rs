@@ -100,7 +100,7 @@ impl World {
 
     fn sign(&mut self, nonce: Nonce, action: Action) -> Transaction {
         let chain = self.tip().state.ledger().genesis().chain();
-        let body = Body { chain, sender: FAUCET, nonce, expires: None, action };
+        let body = Body { chain, sender: FAUCET, nonce, expires: None, key: None, action };
         self.sent.push_mut(Transaction::new(body, Signature::ZERO).unwrap()).clone()
     }
 

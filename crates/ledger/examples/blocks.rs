@@ -101,8 +101,14 @@ impl Chain {
     fn sent_by(&mut self, sender: u32, action: Action) -> Transaction {
         let nonce = Nonce(self.nonces[sender as usize]);
         self.nonces[sender as usize] += 1;
-        let body =
-            Body { chain: ChainId::ZERO, sender: member(sender), nonce, expires: None, action };
+        let body = Body {
+            chain: ChainId::ZERO,
+            sender: member(sender),
+            nonce,
+            expires: None,
+            key: None,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

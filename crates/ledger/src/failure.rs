@@ -73,6 +73,68 @@ pub enum Cause {
     OverCap { cap: Units },
     #[error("another transaction used its nonce first, so it only paid for its room in the block")]
     NonceUsed,
+    /// It used no nonce, and cost its sender nothing. The key's own account paid for its size.
+    #[error("{why}")]
+    Denied { key: Address, why: Denial },
+    #[error("{0}")]
+    Keys(BadKeyChange),
+}
+
+/// Why a key may not act for an account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Denial {
+    #[error("the key that signed is not one of the account's keys")]
+    NotAKey,
+    #[error("the board has not approved this invitation: ask the cooperative about it")]
+    NotInvited,
+    #[error("the account has been claimed already: if that was not you, tell the cooperative now")]
+    Claimed,
+    #[error("the invitation has expired: ask the cooperative for a new one")]
+    Expired,
+    #[error("the cooperative has voided the invitation: ask it for a new one")]
+    Void,
+}
+
+impl Denial {
+    /// A name for programs.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::NotAKey => "not_a_key",
+            Self::NotInvited => "not_invited",
+            Self::Claimed => "invitation_used",
+            Self::Expired => "invitation_expired",
+            Self::Void => "invitation_void",
+        }
+    }
+}
+
+/// Why a change of an account's keys, or a board's order, cannot be made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadKeyChange {
+    #[error("only a member's account has keys that can change")]
+    NotAMember,
+    #[error("that address is not a key that can sign")]
+    CannotSign,
+    #[error("that key was taken from the account, and can never return: make a new one")]
+    Former,
+    #[error("an account has at most {most} keys: drop one first")]
+    TooMany { most: u8 },
+    #[error("that key is not one of the account's")]
+    Unknown,
+    #[error("that is the account's only key: add another first")]
+    Last,
+    #[error("the member has objected, so the board cannot replace their keys")]
+    Objected,
+    #[error("the time for approving this order has passed: propose it again")]
+    Lapsed,
+    #[error("the board has approved no batch of invitations with that key")]
+    NoBatch,
+    #[error("the invitations would already have expired")]
+    PastExpiry,
+    #[error("money can be taken back only from accounts whose invitation has expired unused")]
+    TooEarly,
 }
 
 /// Why a reservation cannot be made or ended.
@@ -94,6 +156,8 @@ impl Cause {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NonceUsed => "nonce_used",
+            Self::Denied { why, .. } => why.code(),
+            Self::Keys(_) => "bad_key_change",
             Self::Expired { .. } => "expired",
             Self::CannotPay { .. } => "cannot_pay",
             Self::AmountOverflow => "amount_overflow",

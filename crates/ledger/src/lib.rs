@@ -38,17 +38,23 @@ mod world;
 pub use chain::apply::Begun;
 pub use chain::state::{Account, Contract, State};
 pub use engine::ledger::{Landing, Ledger};
-pub use failure::{BadReservation, Cause, Failure, Limit};
+pub use failure::{BadKeyChange, BadReservation, Cause, Denial, Failure, Limit};
 pub use fault::{Fault, Result};
 pub use marrowgate_proof::{BadProof, BalanceProof};
 pub use marrowgate_vm::{Module, StackFrame, Trap};
 pub use query::admission::{Admission, Refusal, check_chain};
+pub use query::members::{Guardian, MemberAccount};
 pub use query::progress::{Computation, Line, OpenCall};
 pub use query::simulation::{Burden, Simulation};
-pub use receipt::{CallReceipt, Entry, Event, Kind, Outcome, Receipt, Repeat, Status, Wait};
+pub use receipt::{
+    CallReceipt, Entry, EntryByte, Event, GuardReceipt, Kind, Outcome, Receipt, Repeat, Status,
+    Wait,
+};
 pub use rules::costs;
 pub use rules::costs::NONCE_WORD_UNITS;
 pub use runtime::modules::BadModule;
 pub use world::charter::MAX_RESERVATIONS;
 pub use world::facts::{Halt, MAX_HALTS};
+pub use world::guardians::{Batch, FeeAllowance, OpenMotion};
+pub use world::keyrings::{MAX_KEYS, WaitingChange};
 pub use world::terms::Board;

@@ -5,7 +5,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrowgate_types::{Address, Amount, Height, Nonce, TxId, Units};
+use marrowgate_types::{Address, Amount, Height, MAX_MEMO_BYTES, Nonce, TxId, Units};
 
 use crate::{Cause, Failure};
 
@@ -46,13 +46,13 @@ pub struct Repeat {
 }
 
 /// The status of one transaction.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Receipt {
     /// The transaction.
     pub id: TxId,
     /// Its sender.
     pub sender: Address,
-    /// Its nonce, which it used unless it [has lost it](Self::has_lost_its_nonce).
+    /// Its nonce, which it may not have [used](Self::has_used_its_nonce).
     pub nonce: Nonce,
     /// Why the block has a receipt for it.
     pub entry: Entry,
@@ -62,14 +62,54 @@ pub struct Receipt {
     pub units: Units,
     /// What those units cost the [payer](Self::payer).
     pub fee: Amount,
+    /// Whether the sender's sponsor paid that.
+    pub sponsored: bool,
     /// What is particular to its action.
     pub kind: Kind,
+}
+
+/// A receipt's entry and a flag, in one byte. So the receipts of earlier rules read as they were written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct EntryByte(pub Entry, pub bool);
+
+const ENTRY_FLAG: u8 = 4;
+
+impl BorshSerialize for EntryByte {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.0 as u8 | if self.1 { ENTRY_FLAG } else { 0 }).serialize(out)
+    }
+}
+
+impl BorshDeserialize for EntryByte {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let byte = u8::deserialize_reader(input)?;
+        Ok(Self(borsh::from_slice(&[byte & !ENTRY_FLAG])?, byte & ENTRY_FLAG != 0))
+    }
+}
+
+impl BorshSerialize for Receipt {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { id, sender, nonce, entry, status, units, fee, sponsored, kind } = self;
+        (id, sender, nonce, EntryByte(*entry, *sponsored), status, units, fee, kind).serialize(out)
+    }
+}
+
+impl BorshDeserialize for Receipt {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (id, sender, nonce, EntryByte(entry, sponsored), status, units, fee, kind) =
+            <_>::deserialize_reader(input)?;
+        Ok(Self { id, sender, nonce, entry, status, units, fee, sponsored, kind })
+    }
 }
 
 impl Receipt {
     /// The account that paid the fee, and got any refund.
     pub fn payer(&self) -> Address {
-        self.sender
+        match self.failure().map(|failure| &failure.cause) {
+            Some(&Cause::Denied { key, .. }) => key,
+            _ if self.sponsored => self.sender.sponsor(),
+            _ => self.sender,
+        }
     }
 
     /// The part of the prepaid fee that came back.
@@ -85,6 +125,11 @@ impl Receipt {
         }
     }
 
+    /// The money that a board's order moved: from whom, to whom, and how much.
+    pub fn taken_back(&self) -> &[(Address, Address, Amount)] {
+        if let Kind::Guard(guard) = &self.kind { &guard.moved } else { &[] }
+    }
+
     /// Whether this is the transaction's last receipt.
     pub fn ended(&self) -> bool {
         matches!(self.status, Status::Succeeded | Status::Failed(_))
@@ -93,6 +138,13 @@ impl Receipt {
     /// Whether another transaction had used its nonce, so that it only paid for its size.
     pub fn has_lost_its_nonce(&self) -> bool {
         self.failure().is_some_and(|failure| failure.cause == Cause::NonceUsed)
+    }
+
+    /// Whether it used its nonce. It did not if it lost it, or if its key was not its sender's.
+    pub fn has_used_its_nonce(&self) -> bool {
+        !self
+            .failure()
+            .is_some_and(|it| matches!(it.cause, Cause::NonceUsed | Cause::Denied { .. }))
     }
 
     /// Why it failed, if it did.
@@ -199,6 +251,23 @@ pub enum Kind {
     Unreserve,
     /// A change of a contract's authority.
     SetAuthority,
+    /// A change of a member's keys.
+    Keys,
+    /// An officer's word on an order.
+    Guard(Box<GuardReceipt>),
+}
+
+/// What came of an officer's word on an order.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GuardReceipt {
+    /// Whether the order has been carried out, now or earlier.
+    pub is_done: bool,
+    /// The present officers who approve it.
+    pub approvals: u8,
+    /// How many must.
+    pub threshold: u8,
+    /// The money that this transaction took back: from whom, to whom, and how much.
+    pub moved: Vec<(Address, Address, Amount)>,
 }
 
 /// What is particular to a call.
@@ -227,6 +296,16 @@ pub struct CallReceipt {
     /// The accounts that the contract paid, in order, if it succeeded. They are not listed if they
     /// are more than 256, nor under rules 1 to 3.
     pub payees: Option<Vec<Address>>,
+}
+
+impl CallReceipt {
+    /// The reference of its payments: the text with which its first event named `Memo` begins.
+    pub fn memo(&self) -> Option<&str> {
+        let (length, text) =
+            self.events.iter().find(|it| it.name == "Memo")?.data.split_first_chunk()?;
+        let text = text.get(..u32::from_le_bytes(*length) as usize)?;
+        str::from_utf8(text).ok().filter(|it| it.len() <= MAX_MEMO_BYTES)
+    }
 }
 
 /// Set in the byte that says whether a call has started, if a list of payees follows the events.

@@ -177,8 +177,14 @@ impl Sandbox {
         let first = || sound(self.state.account(sender)).next_nonce;
         let next = self.nonces.entry(sender).or_insert_with(first);
         let nonce = std::mem::replace(next, next.next());
-        let body =
-            Body { chain: self.state.ledger().chain(), sender, nonce, expires: None, action };
+        let body = Body {
+            chain: self.state.ledger().chain(),
+            sender,
+            nonce,
+            expires: None,
+            key: None,
+            action,
+        };
         Transaction::new(body, Signature::ZERO).unwrap_or_else(|error| panic!("{error}"))
     }
 
@@ -186,6 +192,14 @@ impl Sandbox {
     pub fn send(&mut self, sender: Address, action: Action) -> TxId {
         let transaction = self.transaction(sender, action);
         self.submit(transaction)
+    }
+
+    /// [`Self::send`] for a member's account, signed by `key`.
+    pub fn send_with_key(&mut self, account: Address, key: Address, action: Action) -> TxId {
+        // A denied transaction uses no nonce, so only this tells it from the next try.
+        let (key, expires) = (Some(key), Some(Timestamp(u64::MAX - self.state.height().0)));
+        let body = Body { key, expires, ..self.transaction(account, action).body().clone() };
+        self.submit(Transaction::new(body, Signature::ZERO).expect("it was within the limits"))
     }
 
     /// Queues a transaction for the next block.

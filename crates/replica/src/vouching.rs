@@ -144,8 +144,14 @@ mod tests {
     fn batch(transfers: usize, nonce: u64) -> Batch {
         let (sender, action) =
             (Address([2; 32]), Action::Transfer { to: Address([3; 32]), amount: Amount(1) });
-        let body =
-            Body { chain: ChainId::ZERO, sender, nonce: Nonce(nonce), expires: None, action };
+        let body = Body {
+            chain: ChainId::ZERO,
+            sender,
+            nonce: Nonce(nonce),
+            expires: None,
+            key: None,
+            action,
+        };
         Batch::new(
             ProducerId(0),
             BatchKind::Ordinary,

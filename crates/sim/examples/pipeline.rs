@@ -26,7 +26,7 @@ fn main() -> Checked {
         (cluster.committee().chain(), [0, 1].map(|at| key("user", at).address()));
     let mut transfers = (0..).map(|nonce| {
         let action = Action::Transfer { to, amount: Amount(1) };
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, action };
+        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).expect("a transfer is small")
     });
     let mut blocks = Vec::new();

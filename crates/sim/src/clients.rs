@@ -59,7 +59,7 @@ impl Clients {
     fn body(&mut self, sender: Address, action: Action) -> Body {
         let next = self.nonces.entry(sender).or_default();
         let nonce = std::mem::replace(next, next.next());
-        Body { chain: self.chain, sender, nonce, expires: None, action }
+        Body { chain: self.chain, sender, nonce, expires: None, key: None, action }
     }
 
     /// The next transaction of a user who can pay for anything.

@@ -153,7 +153,8 @@ impl Survey {
         let (value, max_units, tip) = (Amount::ZERO, Units(1), Amount::ZERO);
         let action = Action::Call(Call { contract, method, input, value, max_units, tip });
         let chain = self.cluster.committee().chain();
-        let body = Body { chain, sender: *SENDER, nonce: self.nonce, expires: None, action };
+        let body =
+            Body { chain, sender: *SENDER, nonce: self.nonce, expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).expect("it is small")
     }
 

@@ -54,7 +54,7 @@ impl Load {
             std::sync::LazyLock::new(|| [0, 1].map(|user| key("user", user).address()));
         self.nonce = self.nonce.next();
         let (chain, sender) = (self.cluster.committee().chain(), USERS[user]);
-        let body = Body { chain, sender, nonce: self.nonce, expires: None, action };
+        let body = Body { chain, sender, nonce: self.nonce, expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

@@ -30,7 +30,7 @@ fn offer_with_seed(processors: [Processor; 4], per_s: u64, seed: u64) -> (usize,
         (cluster.committee().chain(), [0, 1].map(|at| key("user", at).address()));
     let mut transfers = (0..).map(|nonce| {
         let action = Action::Transfer { to, amount: Amount(1) };
-        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, action };
+        let body = Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).unwrap()
     });
     let (mut confirmed, mut last_ms, mut longest_gap_ms) = (0, 0, 0);

@@ -125,6 +125,7 @@ mod tests {
                 sender: Address([at; 32]),
                 nonce: Nonce(300),
                 expires: None,
+                key: None,
                 action,
             };
             Transaction::new(body, Signature([at; 64])).unwrap()

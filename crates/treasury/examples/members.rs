@@ -86,7 +86,7 @@ fn load(store: Store, addresses: Vec<Address>) {
 }
 
 fn transaction(sender: Address, nonce: Nonce, action: Action) -> Transaction {
-    let body = Body { chain: ChainId::ZERO, sender, nonce, expires: None, action };
+    let body = Body { chain: ChainId::ZERO, sender, nonce, expires: None, key: None, action };
     Transaction::new(body, Signature::ZERO).unwrap()
 }
 

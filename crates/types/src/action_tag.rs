@@ -20,13 +20,10 @@ pub(crate) enum Tag {
     Unreserve = 7,
     SetAuthority = 8,
 
-    // 16 to 31, reserved: members' accounts, their keys and their sponsors.
+    // 16 to 31: members' accounts, their keys and their sponsors.
     TransferWithMemo = 16,
-    Claim = 17,
-    AddKey = 18,
-    DropKey = 19,
-    ObjectToKeyChange = 20,
-    FundSponsor = 21,
+    Keys = 17,
+    Guard = 18,
 
     // 32 to 47, reserved: changes of the producers, the parameters or the rules.
     ProposeChange = 32,

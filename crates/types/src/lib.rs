@@ -15,6 +15,7 @@ mod genesis;
 mod hash;
 pub mod json_number;
 mod lanes;
+mod member;
 mod numbers;
 mod peer;
 mod ranges;
@@ -32,6 +33,7 @@ pub use epoch::{Epoch, Epochs, Handover, SharedEpochs, Slots};
 pub use genesis::{Allocation, BadGenesis, Genesis, MAX_PRODUCERS, Params, Producer};
 pub use hash::{BatchHash, BlockHash, ChainId, Hash, ParseHexError, TxId, encode};
 pub use lanes::hash_each;
+pub use member::{GuardianTag, KeyChange, MAX_ORDER_MEMBERS, Motion, Order, invitation};
 pub use numbers::{
     COUNTED_NONCES, FUEL_PER_UNIT, Fuel, Height, NONCE_WORD_UNITS, NONCES_PER_WORD, Nonce,
     ProducerId, Round, Timestamp, Units,
@@ -40,7 +42,8 @@ pub use peer::Peer;
 pub use ranges::Ranges;
 pub use signature::{Claim, SecretKey, Signature, Statement};
 pub use transaction::{
-    Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_METHOD_BYTES,
-    MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized, Transaction, Transactions,
+    Action, BYTES_PER_UNIT, Body, Call, MAX_CODE_BYTES, MAX_INPUT_BYTES, MAX_MEMO_BYTES,
+    MAX_METHOD_BYTES, MAX_READS, MAX_RESERVED_CONTRACTS, MAX_TRANSACTION_BYTES, Oversized,
+    Transaction, Transactions,
 };
 pub use vote::{BadCertificate, Certificate, Phase, Vote};

@@ -1,13 +1,13 @@
 //! Transactions: what a sender signs.
 //!
-//! A transaction has three parties, which today are always the same address. Ask for the one that
-//! you mean:
+//! A transaction has three parties, which differ only for a [member's account](Address::of_member).
+//! Ask for the one that you mean:
 //!
 //! | Party | Role |
 //! | --- | --- |
 //! | [`Body::sender`] | the account that acts: its nonce is used, its money moves, and a contract sees it as the caller |
 //! | [`Body::signer`] | the key that signs |
-//! | [`Body::payer`] | the account that pays the fees, and gets the unused ones back |
+//! | the *payer*, which only the receipt names | the account that pays the fees, and gets the unused ones back |
 //!
 //! A [`Transaction`] that exists is within the size limits, whether it was signed here or decoded.
 //! Its signature and chain id are checked separately, by whoever receives it.
@@ -18,8 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::action_tag::Tag;
 use crate::{
-    Address, Amount, ChainId, Claim, Hash, Nonce, Params, SecretKey, Signature, Statement,
-    Timestamp, TxId, Units, encode, hash_each,
+    Address, Amount, ChainId, Claim, Hash, KeyChange, MAX_ORDER_MEMBERS, Motion, Nonce, Params,
+    SecretKey, Signature, Statement, Timestamp, TxId, Units, encode, hash_each, invitation,
 };
 
 /// The largest module that can be deployed.
@@ -28,6 +28,8 @@ pub const MAX_CODE_BYTES: usize = 256 * 1024;
 pub const MAX_INPUT_BYTES: usize = 64 * 1024;
 /// The longest method name.
 pub const MAX_METHOD_BYTES: usize = 64;
+/// The longest reference of a payment.
+pub const MAX_MEMO_BYTES: usize = 32;
 /// The most contracts that a deployment may name for reading.
 pub const MAX_READS: usize = 8;
 /// The most contracts that one reservation holds.
@@ -43,6 +45,10 @@ const CALL_UNITS: Units = Units(64);
 const CANCEL_UNITS: Units = Units(200);
 /// The same for rewriting a waiting call that has the largest input.
 const TOP_UP_UNITS: Units = Units(2_000);
+/// The same for reading and writing a member's keys.
+const KEYS_UNITS: Units = Units(20);
+/// The same for each account that a board's order lists.
+const LISTED_UNITS: u64 = 200;
 /// Validating the most awkward module takes this many times as long as transfers of its size.
 const CODE_FACTOR: u64 = 4;
 
@@ -126,10 +132,28 @@ pub enum Action {
         /// An account, a contract whose board then decides, or nobody.
         authority: Option<Address>,
     } = Tag::SetAuthority as u8,
+    /// Moves money, and tells the recipient what it is for.
+    TransferWithMemo {
+        /// The recipient, which may be a contract.
+        to: Address,
+        /// How much.
+        amount: Amount,
+        /// The reference, which anyone can read.
+        memo: String,
+    } = Tag::TransferWithMemo as u8,
+    /// Changes the keys of a member's account.
+    Keys(KeyChange) = Tag::Keys as u8,
+    /// An officer's word on an order about members' accounts. The last approval carries it out.
+    Guard {
+        /// The order.
+        motion: Motion,
+        /// Whether the officer approves it, or takes their approval back.
+        approves: bool,
+    } = Tag::Guard as u8,
 }
 
 /// A transaction without its signature.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Body {
     /// The chain that it is meant for.
     pub chain: ChainId,
@@ -139,8 +163,39 @@ pub struct Body {
     pub nonce: Nonce,
     /// If set, it fails when the first block to hold it is later than this.
     pub expires: Option<Timestamp>,
+    /// The key that signs, if the sender is a member's account.
+    pub key: Option<Address>,
     /// What it does.
     pub action: Action,
+}
+
+/// The bits of the byte that says which of a body's optional fields follow.
+const HAS_EXPIRY: u8 = 1;
+const HAS_KEY: u8 = 2;
+
+impl BorshSerialize for Body {
+    fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { chain, sender, nonce, expires, key, action } = self;
+        let form = expires.map_or(0, |_| HAS_EXPIRY) | key.map_or(0, |_| HAS_KEY);
+        (chain, sender, nonce, form).serialize(out)?;
+        expires.iter().try_for_each(|time| time.serialize(out))?;
+        key.iter().try_for_each(|key| key.serialize(out))?;
+        action.serialize(out)
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
+        let (chain, sender, nonce, form): (_, _, _, u8) = <_>::deserialize_reader(input)?;
+        if form & !(HAS_EXPIRY | HAS_KEY) != 0 {
+            let why = format!("the byte after the nonce is {form}, and must be at most 3");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+        }
+        let expires =
+            (form & HAS_EXPIRY != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        let key = (form & HAS_KEY != 0).then(|| <_>::deserialize_reader(input)).transpose()?;
+        Ok(Self { chain, sender, nonce, expires, key, action: <_>::deserialize_reader(input)? })
+    }
 }
 
 /// A part of a transaction is past its limit.
@@ -154,10 +209,33 @@ pub struct Oversized {
 }
 
 impl Action {
+    /// A transfer, with a reference if there is one.
+    pub fn transfer(to: Address, amount: Amount, memo: Option<String>) -> Self {
+        match memo {
+            Some(memo) => Self::TransferWithMemo { to, amount, memo },
+            None => Self::Transfer { to, amount },
+        }
+    }
+
+    /// The recipient and the amount, if it is a transfer of either kind.
+    pub fn payment(&self) -> Option<(Address, Amount)> {
+        match *self {
+            Self::Transfer { to, amount } | Self::TransferWithMemo { to, amount, .. } => {
+                Some((to, amount))
+            }
+            _ => None,
+        }
+    }
+
+    /// A transfer's reference.
+    pub fn memo(&self) -> Option<&str> {
+        if let Self::TransferWithMemo { memo, .. } = self { Some(memo) } else { None }
+    }
+
     /// The sender's money that it moves: a transfer's amount, or what is attached to a call.
     pub fn value(&self) -> Amount {
         match self {
-            Action::Transfer { amount, .. } => *amount,
+            Action::Transfer { amount, .. } | Action::TransferWithMemo { amount, .. } => *amount,
             Action::Call(call) => call.value,
             Action::Deploy { .. }
             | Action::Cancel { .. }
@@ -165,6 +243,8 @@ impl Action {
             | Action::Stop { .. }
             | Action::Reserve { .. }
             | Action::Unreserve { .. }
+            | Action::Keys(_)
+            | Action::Guard { .. }
             | Action::SetAuthority { .. } => Amount::ZERO,
         }
     }
@@ -179,7 +259,14 @@ impl Action {
             | Action::TopUp { .. }
             | Action::Stop { .. }
             | Action::Unreserve { .. }
+            | Action::Keys(_)
             | Action::SetAuthority { .. } => Ok(()),
+            Action::TransferWithMemo { memo, .. } => {
+                within("memo", "bytes", memo.len(), MAX_MEMO_BYTES)
+            }
+            Action::Guard { motion, .. } => {
+                within("order", "entries", motion.order.length(), MAX_ORDER_MEMBERS)
+            }
             Action::Reserve { contracts } => {
                 within("reservation", "contracts", contracts.len(), MAX_RESERVED_CONTRACTS)
             }
@@ -198,12 +285,7 @@ impl Action {
 impl Body {
     /// The public key that must sign it. Finding that needs no state.
     pub fn signer(&self) -> Address {
-        self.sender
-    }
-
-    /// The account that pays its fees, a call's prepaid units and tip included.
-    pub fn payer(&self) -> Address {
-        self.sender
+        self.key.unwrap_or(self.sender)
     }
 
     /// Signs the body. `key` must be the [signer](Self::signer)'s, or no node accepts the result.
@@ -259,17 +341,25 @@ impl Transaction {
 
     /// The work that it gives a block even if no contract runs, in units of a transfer's size.
     pub fn handling(&self) -> Units {
-        match &self.body.action {
-            Action::Transfer { .. } => self.size_units(),
-            Action::Call(_) => self.size_units() + CALL_UNITS,
-            Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
-            Action::Cancel { .. }
-            | Action::Stop { .. }
-            | Action::Reserve { .. }
-            | Action::Unreserve { .. }
-            | Action::SetAuthority { .. } => self.size_units() + CANCEL_UNITS,
-            Action::TopUp { .. } => self.size_units() + TOP_UP_UNITS,
-        }
+        let for_keys = self.body.key.map_or(Units::ZERO, |_| KEYS_UNITS);
+        for_keys
+            + match &self.body.action {
+                Action::Transfer { .. } | Action::TransferWithMemo { .. } => self.size_units(),
+                Action::Keys(_) => self.size_units() + CANCEL_UNITS,
+                Action::Guard { motion, .. } => {
+                    self.size_units()
+                        + TOP_UP_UNITS
+                        + Units(LISTED_UNITS * motion.order.length() as u64)
+                }
+                Action::Call(_) => self.size_units() + CALL_UNITS,
+                Action::Deploy { .. } => Units(CODE_FACTOR * self.size_units().0),
+                Action::Cancel { .. }
+                | Action::Stop { .. }
+                | Action::Reserve { .. }
+                | Action::Unreserve { .. }
+                | Action::SetAuthority { .. } => self.size_units() + CANCEL_UNITS,
+                Action::TopUp { .. } => self.size_units() + TOP_UP_UNITS,
+            }
     }
 
     /// What it takes of a block's ordinary budget, whether it runs or parks. Any one fits a block.
@@ -283,6 +373,24 @@ impl Transaction {
         // With this short namespace, Ed25519's inner hash takes one SHA-512 block.
         let statement = Statement::of_digest("marrowgate.tx", self.id.0);
         Claim { signer: self.body.signer(), statement, signature: self.signature }
+    }
+
+    /// Every signature that must hold for it to be valid: its own, and that of an invitation in it.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> + use<> {
+        let body = &self.body;
+        let invited = match body.action {
+            Action::Keys(KeyChange::Claim { inviter, invitation: signature, .. }) => {
+                let statement = invitation(body.chain, body.sender, body.signer());
+                Some(Claim { signer: inviter, statement, signature })
+            }
+            _ => None,
+        };
+        std::iter::once(self.claim()).chain(invited)
+    }
+
+    /// Whether those signatures hold. Checking many transactions' [claims](Self::claims) at once is faster.
+    pub fn is_signed(&self) -> bool {
+        self.claims().all(|claim| claim.holds())
     }
 }
 

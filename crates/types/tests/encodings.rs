@@ -21,7 +21,7 @@ fn genesis(producers: u8) -> Genesis {
 
 fn body(action: Action) -> Body {
     let (chain, sender) = (ChainId([7; 16]), key(1).address());
-    Body { chain, sender, nonce: Nonce(3), expires: None, action }
+    Body { chain, sender, nonce: Nonce(3), expires: None, key: None, action }
 }
 
 fn transfer() -> Transaction {
@@ -110,8 +110,16 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
         Action::Unreserve { contract },
         Action::SetAuthority { contract, authority: None },
     ];
+    let order = marrowgate_types::Order::EmptySponsor { to: contract };
+    let motion = marrowgate_types::Motion { guardian: contract, until: Timestamp(0), order };
+    let of_members = [
+        Action::transfer(contract, value, Some(String::new())),
+        Action::Keys(marrowgate_types::KeyChange::Object),
+        Action::Guard { motion, approves: true },
+    ];
+    let by_tag = Vec::from_iter((0..).zip(by_tag).chain((16..).zip(of_members)));
     for tag in 0..=u8::MAX {
-        if let Some(action) = by_tag.get(usize::from(tag)) {
+        if let Some((_, action)) = by_tag.iter().find(|it| it.0 == tag) {
             let bytes = encode(&body(action.clone()));
             assert_eq!(bytes[EXPIRES_AT + 1], tag);
             assert_eq!(borsh::from_slice::<Body>(&bytes).unwrap().action, *action);
@@ -127,8 +135,10 @@ fn each_action_keeps_its_tag_and_every_other_tag_is_refused() {
 #[test]
 fn the_reserved_values_of_the_expiry_byte_are_refused() {
     let expiring = Body { expires: Some(Timestamp(5)), ..transfer().body().clone() };
-    for mut bytes in [encode(transfer().body()), encode(&expiring)] {
-        for flags in 2..=u8::MAX {
+    let keyed = Body { key: Some(key(2).address()), ..expiring.clone() };
+    assert_eq!(borsh::from_slice::<Body>(&encode(&keyed)).unwrap(), keyed);
+    for mut bytes in [encode(transfer().body()), encode(&expiring), encode(&keyed)] {
+        for flags in 4..=u8::MAX {
             bytes[EXPIRES_AT] = flags;
             assert!(<Body as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).is_err());
         }

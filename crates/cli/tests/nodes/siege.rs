@@ -49,7 +49,8 @@ fn unpayable_transfers(chain: ChainId) -> Message {
     let pauper = SecretKey::from_seed([9; 32]);
     let unpayable = |nonce| {
         let action = Action::Transfer { to: Address([1; 32]), amount: Amount(1) };
-        let body = Body { chain, sender: pauper.address(), nonce, expires: None, action };
+        let body =
+            Body { chain, sender: pauper.address(), nonce, expires: None, key: None, action };
         body.sign(&pauper).unwrap()
     };
     Message::Transactions((0..1_000).map(Nonce).map(unpayable).collect())

@@ -135,8 +135,14 @@ fn values() -> Vec<(Type, Value, Option<Bytes>)> {
 
 fn transactions(chain: ChainId) -> Vec<Signed> {
     let (sender, to, amount) = (key(0).address(), key(1).address(), Amount(u128::MAX));
-    let body =
-        |nonce, expires, action| Body { chain, sender, nonce: Nonce(nonce), expires, action };
+    let body = |nonce, expires, action| Body {
+        chain,
+        sender,
+        nonce: Nonce(nonce),
+        expires,
+        key: None,
+        action,
+    };
     let sign = |nonce, expires, action| body(nonce, expires, action).sign(&key(0)).unwrap();
     let call = Call {
         value: amount,

@@ -181,5 +181,6 @@ fn ledger_code(refusal: &marrowgate_ledger::Refusal) -> ErrorCode {
         Expired { .. } => ErrorCode::Expired,
         CannotPay { .. } | AmountOverflow => ErrorCode::CannotPay,
         BadModule(_) => ErrorCode::BadModule,
+        Denied(_) => ErrorCode::Denied,
     }
 }

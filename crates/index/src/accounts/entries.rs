@@ -9,7 +9,7 @@ use marrowgate_api::{AccountEntry, Change, Reason};
 use marrowgate_ledger::{CallReceipt, Kind, Landing, Receipt, State, Status};
 use marrowgate_replica::LoggedBlock;
 use marrowgate_state::Tree;
-use marrowgate_types::{Action, Address, Amount, Height, Transaction};
+use marrowgate_types::{Address, Amount, Height, Transaction};
 
 use crate::index::{Hints, Key, Location};
 use crate::{BlockReader, IndexError};
@@ -52,10 +52,7 @@ pub(super) fn changes(
     block: &LoggedBlock,
     state: &State,
 ) -> impl Iterator<Item = (usize, Address, Moved)> {
-    let transfer = |it: &Transaction| match it.body().action {
-        Action::Transfer { to, amount } => Some((it.id(), (to, amount))),
-        _ => None,
-    };
+    let transfer = |it: &Transaction| Some((it.id(), it.body().action.payment()?));
     let transfers: HashMap<_, _> = block.transactions().filter_map(transfer).collect();
     let receipts = &block.outcome.receipts;
     let ended = || receipts.iter().enumerate().filter(|(_, receipt)| receipt.ended());
@@ -72,6 +69,11 @@ pub(super) fn changes(
             .into_iter()
             .flatten()
             .map(|(at, it, other)| (at, (Reason::Transfer, it, Some(other))));
+        let taken = receipt.taken_back().iter().flat_map(|&(from, to, amount)| {
+            [(from, Change::Out(amount), to), (to, Change::In(amount), from)]
+        });
+        let taken = taken.map(|(at, it, other)| (at, (Reason::TakenBack, it, Some(other))));
+        let ends = ends.chain(Vec::from_iter(taken));
         let all =
             [(receipt.payer(), (Reason::Fee, Change::Out(fee), None))].into_iter().chain(ends);
         all.map(move |(address, moved)| (ordinal, address, moved))
@@ -147,6 +149,13 @@ impl Statements {
                     found.entry(ordinal).or_default().push(moved);
                 }
             }
+            let concerns = |it: &&Transaction| {
+                let (body, payment) = (it.body(), it.body().action.payment());
+                body.sender == address || payment.is_some_and(|(to, _)| to == address)
+            };
+            let with_memo = block.transactions().filter(|it| it.body().action.memo().is_some());
+            let with_memo: HashMap<_, _> =
+                with_memo.filter(concerns).map(|it| (it.id(), it)).collect();
             for place in places.iter().filter(|place| place.height == height) {
                 let receipt = block.outcome.receipts.get(place.ordinal);
                 let contract = receipt.and_then(Receipt::call).map(|call| call.contract);
@@ -157,6 +166,10 @@ impl Statements {
                         (reason, change, other.or(contract.filter(|_| !is_payout)))
                     });
                 let all = found.remove(&place.ordinal).into_iter().flatten().chain(landed);
+                let memo = match receipt.and_then(Receipt::call) {
+                    Some(call) => call.memo(),
+                    None => receipt.and_then(|it| with_memo.get(&it.id)?.body().action.memo()),
+                };
                 entries.extend(all.map(|(reason, amount, counterparty)| AccountEntry {
                     height,
                     time: block.block.time,
@@ -164,6 +177,7 @@ impl Statements {
                     reason,
                     amount,
                     counterparty,
+                    memo: memo.filter(|_| reason != Reason::Fee).map(str::to_owned),
                 }));
             }
         }
@@ -180,6 +194,7 @@ impl Statements {
             reason: Reason::Genesis,
             amount: Change::In(allocation.balance),
             counterparty: None,
+            memo: None,
         })
         .collect()
     }

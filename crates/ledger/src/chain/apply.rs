@@ -165,7 +165,10 @@ impl Ledger {
     ) -> Result<(State, Outcome)> {
         let mut block = begun.at(time)?;
         let (rulebook, procedures) = (block.world.rulebook, block.procedures);
-        let known = transactions.into_iter().filter(|it| rulebook.has_action(&it.body().action));
+        let known = transactions.into_iter().filter(|it| {
+            rulebook.has_action(&it.body().action)
+                && (rulebook.has_members || it.body().key.is_none())
+        });
         (procedures.finish)(&mut block, &(procedures.order)(known.collect()))?;
         block.seal()
     }

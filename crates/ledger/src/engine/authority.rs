@@ -22,6 +22,24 @@ impl Block {
         Ok(authority.ok_or(Cause::NoSuchContract { address: contract }))
     }
 
+    /// Those who hold a contract's authority, provided that `sender` is one of them.
+    pub(super) fn deciders(
+        &mut self,
+        sender: Address,
+        contract: Address,
+    ) -> Result<Verdict<Board>> {
+        let board = match self.authority(contract)? {
+            Err(cause) => return Ok(Err(cause)),
+            Ok(None) => Board::default(),
+            Ok(Some(holder)) => self.world.board(holder)?.unwrap_or(Board {
+                members: vec![holder],
+                threshold: 1,
+                goes_first: false,
+            }),
+        };
+        Ok(if board.members.contains(&sender) { Ok(board) } else { Err(Cause::NotAuthority) })
+    }
+
     /// Counts the sender's wish to stop a computation, and ends it if that makes enough. Gives the
     /// approvals so far, and how many it takes. Only those who are members now count.
     pub(crate) fn stop(
@@ -31,18 +49,10 @@ impl Block {
         computation: TxId,
         by: TxId,
     ) -> Result<Verdict<(u8, u8)>> {
-        let Board { members, threshold, .. } = match self.authority(contract)? {
+        let Board { members, threshold, .. } = match self.deciders(sender, contract)? {
+            Ok(board) => board,
             Err(cause) => return Ok(Err(cause)),
-            Ok(None) => Board::default(),
-            Ok(Some(holder)) => self.world.board(holder)?.unwrap_or(Board {
-                members: vec![holder],
-                threshold: 1,
-                goes_first: false,
-            }),
         };
-        if !members.contains(&sender) {
-            return Ok(Err(Cause::NotAuthority));
-        }
         let live = self.world.schedule.rows.get(contract.0)?;
         if live.is_none_or(|live| live.call.id != computation) {
             return Ok(Err(Cause::NotOpen));

@@ -1,12 +1,15 @@
 //! What a transaction costs before its action runs, and whose money that is.
 //!
 //! Its payer owes the fees, a call's prepaid units included. Its sender owes the money that it moves.
+//! The payer of a member's transaction is their sponsor whenever that covers all the fees.
 
-use marrowgate_types::{Action, Address, Amount, Genesis, Transaction, Units};
+use marrowgate_types::{
+    Action, Address, Amount, Genesis, KeyChange, Timestamp, Transaction, Units,
+};
 
 use crate::world::World;
 use crate::world::accounts::{Accounts, NonceUse, share_word};
-use crate::world::prepaid::{plain_fee, prepayment};
+use crate::world::prepaid::{Flags, plain_fee, prepayment};
 use crate::world::table::numbered;
 use crate::{Cause, NONCE_WORD_UNITS, Result};
 
@@ -17,6 +20,8 @@ pub(crate) struct Bill {
     pub(crate) fee: Amount,
     /// The fee and all that the action moves or prepays, unless that overflows.
     pub(crate) debits: Option<Debits>,
+    /// The most that the sender's sponsor would pay for them now.
+    pub(crate) sponsorship: Amount,
 }
 
 impl Bill {
@@ -25,6 +30,7 @@ impl Bill {
         genesis: &Genesis,
         world: &mut World,
         transaction: &Transaction,
+        now: Timestamp,
     ) -> Result<Option<Self>> {
         let (body, charter) = (transaction.body(), &world.charter);
         let unit_price = charter.params.unit_price;
@@ -33,9 +39,29 @@ impl Bill {
             NonceUse::Unused => transaction.size_units(),
             NonceUse::OpensWord => transaction.size_units() + NONCE_WORD_UNITS,
         };
-        let debits = |value, fees| Debits::new((body.sender, value), (body.payer(), fees));
+        let sponsorship =
+            body.key.map_or(Ok(Amount::ZERO), |_| world.sponsorship(body.sender, now))?;
+        // A call's refund goes to one account, so a top-up has the payer of its call.
+        let mut is_sponsored = None;
+        let debits = |value, fees, is_sponsored: Option<bool>| {
+            let is_covered = Amount::ZERO < fees && fees <= sponsorship;
+            let payer = if is_sponsored.unwrap_or(is_covered) {
+                body.sender.sponsor()
+            } else {
+                body.sender
+            };
+            Debits::new((body.sender, value), (payer, fees))
+        };
         let prepaid = match &body.action {
+            // These make a row.
+            Action::Keys(KeyChange::Claim { .. } | KeyChange::Add { .. })
+            | Action::Guard { .. } => {
+                units += NONCE_WORD_UNITS;
+                Some(Amount::ZERO)
+            }
             Action::Transfer { .. }
+            | Action::TransferWithMemo { .. }
+            | Action::Keys(_)
             | Action::Deploy { .. }
             | Action::Stop { .. }
             | Action::Reserve { .. }
@@ -43,7 +69,10 @@ impl Bill {
             | Action::SetAuthority { .. } => Some(Amount::ZERO),
             &Action::TopUp { nonce, max_units, tip } => {
                 match world.open_call(body.sender, nonce)? {
-                    Some(call) => call.raised(genesis, max_units, tip).map(|(_, added)| added),
+                    Some(call) => {
+                        is_sponsored = Some(call.has(Flags::SPONSORED));
+                        call.raised(genesis, max_units, tip).map(|(_, added)| added)
+                    }
                     None => Some(Amount::ZERO),
                 }
             }
@@ -60,15 +89,22 @@ impl Bill {
                     return Ok(Some(Self {
                         units,
                         fee,
-                        debits: debits(Amount::ZERO, Amount::ZERO),
+                        debits: debits(Amount::ZERO, Amount::ZERO, None),
+                        sponsorship,
                     }));
                 }
                 Some(Amount::ZERO)
             }
         };
         let fee = plain_fee(unit_price, units);
-        let debits = prepaid.and_then(|it| debits(body.action.value(), it.checked_add(fee)?));
-        Ok(Some(Self { units, fee, debits }))
+        let debits =
+            prepaid.and_then(|it| debits(body.action.value(), it.checked_add(fee)?, is_sponsored));
+        Ok(Some(Self { units, fee, debits, sponsorship }))
+    }
+
+    /// What the sponsor is to pay, if anything.
+    pub(crate) fn sponsored(&self) -> Option<Amount> {
+        self.debits?.payer.map(|(_, fees)| fees)
     }
 }
 

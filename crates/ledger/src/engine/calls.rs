@@ -229,7 +229,11 @@ impl Block {
     ) -> Result<&mut Receipt> {
         let (genesis, used) = (self.ledger.genesis(), progress.fuel.to_units());
         self.fees += call.cost(genesis, used);
-        self.world.accounts.credit(call.payer(), call.cost(genesis, call.max_units - used))?;
+        let refund = call.cost(genesis, call.max_units - used);
+        self.world.accounts.credit(call.payer(), refund)?;
+        if call.payer() != call.sender {
+            self.world.keyring_mut(call.sender)?.give_back(refund);
+        }
         Ok(self.report(call, entry, status, progress))
     }
 

@@ -8,6 +8,8 @@ pub(crate) mod bill;
 pub(crate) mod block;
 mod calls;
 mod cancels;
+mod guard;
+pub(crate) mod keys;
 pub(crate) mod ledger;
 pub(crate) mod procedures;
 pub(crate) mod scheduler;

@@ -12,7 +12,7 @@ use crate::engine::scheduler::{places, queues, release, shares};
 use crate::rules::Rulebook;
 use crate::runtime::modules::{BadModule, Modules};
 use crate::world::World;
-use crate::world::prepaid::Prepaid;
+use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::schedule::Live;
 use crate::world::terms::{Standing, declared_types};
 
@@ -46,7 +46,7 @@ pub(crate) struct Procedures {
     /// Judges a module, given the contract's address and its deployer.
     pub(crate) accept: fn(&Modules, &Rulebook, &[u8], Address, Address) -> Accepted,
     /// Runs or parks a call that a block holds for the first time.
-    pub(crate) hold: fn(&mut Block, Prepaid, &[u8]) -> Result<()>,
+    pub(crate) hold: fn(&mut Block, Prepaid, Flags, &[u8]) -> Result<()>,
     /// Gives a contract's line its turn anew, once its lock has lifted or a call in it has changed.
     /// It is told whether the first call of a lane has left.
     pub(crate) refile: fn(&mut World, Address, bool) -> Result<()>,

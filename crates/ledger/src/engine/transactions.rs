@@ -2,9 +2,10 @@
 //!
 //! One whose nonce is used has no effect, though a large one pays once for its size. Any other uses
 //! up its nonce and pays for its size, as far as its payer can, whatever else becomes of it.
+//! The exception is one whose key may not act for its sender, which touches nothing of the sender's.
 
 use marrowgate_state::Value;
-use marrowgate_types::{Action, Address, Amount, Hash, Nonce, Transaction, Units};
+use marrowgate_types::{Action, Address, Amount, Body, Hash, Nonce, Transaction, Units};
 
 use crate::engine::authority::Verdict;
 use crate::engine::bill::Bill;
@@ -14,16 +15,16 @@ use crate::world::Location;
 use crate::world::accounts::NonceUse;
 use crate::world::contracts::{Code, ContractRow};
 use crate::world::lines::Lane;
-use crate::world::prepaid::{Prepaid, plain_fee};
+use crate::world::prepaid::{Flags, Prepaid, plain_fee};
 use crate::world::rows::WARMED_ROWS;
 use crate::world::storage::Space;
 use crate::world::terms::TYPES_KEY;
-use crate::{CallReceipt, Cause, Entry, Kind, Receipt, Repeat, Result, Status};
+use crate::{CallReceipt, Cause, Denial, Entry, Kind, Receipt, Repeat, Result, Status};
 
 /// The sender, and the recipient if it is a transfer.
 fn accounts_of(transaction: &Transaction) -> [Address; 2] {
     let body = transaction.body();
-    [body.sender, if let Action::Transfer { to, .. } = body.action { to } else { body.sender }]
+    [body.sender, body.action.payment().map_or(body.sender, |(to, _)| to)]
 }
 
 impl Block {
@@ -48,23 +49,32 @@ impl Block {
     pub(crate) fn apply(&mut self, transaction: &Transaction) -> Result<()> {
         let body = transaction.body();
         let (id, sender, nonce) = (transaction.id(), body.sender, body.nonce);
-        let Some(bill) = Bill::of(self.ledger.genesis(), &mut self.world, transaction)? else {
+        let now = self.world.time;
+        if body.key.is_some() && self.world.paid.was_denied(id)? {
+            self.outcome.repeats.push(Repeat { id, sender, nonce });
+            return Ok(());
+        }
+        let Some(bill) = Bill::of(self.ledger.genesis(), &mut self.world, transaction, now)? else {
             return self.apply_with_used_nonce(transaction);
         };
+        if let Some(why) = self.world.denial(body, now)? {
+            return self.deny(transaction, why);
+        }
         if self.pays_win_or_lose(transaction) {
             self.world.paid.record(id)?;
         }
         self.world.accounts.use_nonce(sender, nonce)?;
-        let mut fee = bill.fee;
+        let (mut fee, mut sponsored) = (bill.fee, bill.sponsored().is_some());
         let mut kind = None;
         let verdict = match (self.take_payment(transaction, &bill)?, &body.action) {
             (Some(cause), _) => {
-                fee = self.world.accounts.debit_up_to(body.payer(), fee)?;
+                (fee, sponsored) = self.charge_up_to(body, fee)?;
                 Err(cause)
             }
-            (None, Action::Transfer { to, amount }) => {
-                Ok(self.world.accounts.credit(*to, *amount)?)
-            }
+            (
+                None,
+                Action::Transfer { to, amount } | Action::TransferWithMemo { to, amount, .. },
+            ) => Ok(self.world.accounts.credit(*to, *amount)?),
             (None, Action::Deploy { code, reads }) => {
                 self.deploy(Address::of_contract(sender, nonce), sender, code, reads)?
             }
@@ -72,13 +82,14 @@ impl Block {
                 self.fees += fee;
                 let now = (self.world.height, self.world.time);
                 let prepaid = Prepaid::new(transaction, call, bill.units, now);
-                return (self.procedures.hold)(self, prepaid, &call.input);
+                let flags = Flags::default().with(Flags::SPONSORED, sponsored);
+                return (self.procedures.hold)(self, prepaid, flags, &call.input);
             }
             (None, &Action::Cancel { nonce: named }) => {
                 let ended = self.interrupt(sender, named, Cause::Cancelled { by: id })?;
                 kind = Some(Kind::Cancel { nonce: named, ended });
                 if ended.is_some() {
-                    fee = self.world.accounts.debit_up_to(body.payer(), fee)?;
+                    (fee, sponsored) = self.charge_up_to(body, fee)?;
                     Ok(())
                 } else {
                     self.use_up(sender, named, nonce)?
@@ -92,6 +103,10 @@ impl Block {
                     kind = Some(Kind::Stop { computation, approvals, threshold });
                 })
             }
+            (None, Action::Keys(change)) => self.change_keys(body, change)?.map_err(Cause::Keys),
+            (None, Action::Guard { motion, approves }) => {
+                self.guard(body, motion, *approves)?.map(|it| kind = Some(Kind::Guard(it.into())))
+            }
             (None, Action::Reserve { contracts }) => self.reserve(sender, contracts)?,
             (None, &Action::Unreserve { contract }) => self.unreserve(sender, contract),
             (None, &Action::SetAuthority { contract, authority }) => {
@@ -102,8 +117,67 @@ impl Block {
         let kind = kind.unwrap_or_else(|| self.kind_at_first(transaction, fee));
         let status = verdict.map_or_else(Status::failed, |()| Status::Succeeded);
         let (entry, units) = (Entry::Included, bill.units);
-        self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
+        self.outcome.receipts.push(Receipt {
+            id,
+            sender,
+            nonce,
+            entry,
+            status,
+            units,
+            fee,
+            sponsored,
+            kind,
+        });
         Ok(())
+    }
+
+    /// Takes a fee from the sponsor, or else as much of it as the sender has. Gives what it took, and
+    /// whether from the sponsor.
+    fn charge_up_to(&mut self, body: &Body, fee: Amount) -> Result<(Amount, bool)> {
+        if body.key.is_none() || self.world.sponsorship(body.sender, self.world.time)? < fee {
+            return Ok((self.world.accounts.debit_up_to(body.sender, fee)?, false));
+        }
+        self.world.accounts.debit(body.sender.sponsor(), fee)?;
+        self.world.spend_allowance(body.sender, fee)?;
+        Ok((fee, true))
+    }
+
+    /// The key's own account pays for the transaction's size, once, and the transaction never runs.
+    fn deny(&mut self, transaction: &Transaction, why: Denial) -> Result<()> {
+        let key = transaction.body().signer();
+        self.world.paid.record_denied(transaction.id())?;
+        let fee = self.world.accounts.debit_up_to(key, self.fee_for_size(transaction))?;
+        self.fail_unrun(transaction, Cause::Denied { key, why }, (fee, false));
+        Ok(())
+    }
+
+    fn fee_for_size(&self, transaction: &Transaction) -> Amount {
+        plain_fee(self.world.charter.params.unit_price, transaction.size_units())
+    }
+
+    /// Ends a transaction that has used no nonce, and has paid only for its size.
+    fn fail_unrun(
+        &mut self,
+        transaction: &Transaction,
+        cause: Cause,
+        (fee, sponsored): (Amount, bool),
+    ) {
+        let (id, &Body { sender, nonce, .. }) = (transaction.id(), transaction.body());
+        self.fees += fee;
+        let (entry, status, units) =
+            (Entry::Included, Status::failed(cause), transaction.size_units());
+        let kind = self.kind_at_first(transaction, fee);
+        self.outcome.receipts.push(Receipt {
+            id,
+            sender,
+            nonce,
+            entry,
+            status,
+            units,
+            fee,
+            sponsored,
+            kind,
+        });
     }
 
     fn pays_win_or_lose(&self, transaction: &Transaction) -> bool {
@@ -118,14 +192,12 @@ impl Block {
             self.outcome.repeats.push(Repeat { id, sender, nonce });
             return Ok(());
         }
+        if let Some(why) = self.world.denial(body, self.world.time)? {
+            return self.deny(transaction, why);
+        }
         self.world.paid.record(id)?;
-        let units = transaction.size_units();
-        let price = plain_fee(self.world.charter.params.unit_price, units);
-        let fee = self.world.accounts.debit_up_to(body.payer(), price)?;
-        self.fees += fee;
-        let (entry, status) = (Entry::Included, Status::failed(Cause::NonceUsed));
-        let kind = self.kind_at_first(transaction, fee);
-        self.outcome.receipts.push(Receipt { id, sender, nonce, entry, status, units, fee, kind });
+        let charged = self.charge_up_to(body, self.fee_for_size(transaction))?;
+        self.fail_unrun(transaction, Cause::NonceUsed, charged);
         Ok(())
     }
 
@@ -136,14 +208,24 @@ impl Block {
             return Ok(Some(Cause::Expired { at }));
         }
         let Some(debits) = bill.debits else { return Ok(Some(Cause::AmountOverflow)) };
-        debits.take(&mut self.world.accounts)
+        let Some(needed) = bill.sponsored() else { return debits.take(&mut self.world.accounts) };
+        if needed > bill.sponsorship {
+            return Ok(Some(Cause::CannotPay { needed, available: bill.sponsorship }));
+        }
+        let shortfall = debits.take(&mut self.world.accounts)?;
+        if shortfall.is_none() {
+            self.world.spend_allowance(body.sender, needed)?;
+        }
+        Ok(shortfall)
     }
 
     /// What its receipt says before its action has done anything.
     fn kind_at_first(&self, transaction: &Transaction, fee: Amount) -> Kind {
         let body = transaction.body();
         match &body.action {
-            Action::Transfer { .. } => Kind::Transfer,
+            Action::Transfer { .. } | Action::TransferWithMemo { .. } => Kind::Transfer,
+            Action::Keys(_) => Kind::Keys,
+            Action::Guard { .. } => Kind::Guard(Box::default()),
             Action::Deploy { .. } => {
                 Kind::Deploy { contract: Address::of_contract(body.sender, body.nonce) }
             }

@@ -36,6 +36,7 @@ pub(crate) fn migrate(
     if to.sets_namesakes_aside && !from.sets_namesakes_aside {
         world.accounts.rows.set_namesakes_aside();
     }
+    world.accounts.rows.keeps_members_together = to.has_members;
     if to.charges_large_losers && !from.charges_large_losers && world.height.0 > 0 {
         world.paid.keep_earlier_nonces(&mut world.accounts)?;
     }

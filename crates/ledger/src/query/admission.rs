@@ -8,7 +8,7 @@ use marrowgate_types::{
 
 use crate::engine::bill::Bill;
 use crate::world::World;
-use crate::{BadModule, Result, State};
+use crate::{BadModule, Denial, Result, State};
 
 /// Why a transaction would do nothing, or fail before its action ran. Amounts are in base units.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +29,8 @@ pub enum Refusal {
     AmountOverflow,
     #[error("the module cannot be deployed: {0}")]
     BadModule(BadModule),
+    #[error("{0}")]
+    Denied(Denial),
 }
 
 /// Refuses a transaction that was not signed for the chain `expected`. It needs no state.
@@ -105,7 +107,7 @@ impl Admission {
         Ok(self.officers.as_ref().and_then(|officers| officers.get(&account).copied()))
     }
 
-    /// The most that the transaction takes from its sender's balance, of which `reserved` is
+    /// The most that the transaction takes from its sender's balance and allowance, of which `reserved` is
     /// spoken for, or why to refuse it.
     ///
     /// A cancel of an open call takes nothing, because it pays out of the refund. Any other runs
@@ -145,9 +147,15 @@ impl Admission {
         if let Err(refusal) = check_chain(ledger.chain(), transaction) {
             return Ok(Err(refusal));
         }
-        let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction)? else {
+        let Some(bill) = Bill::of(ledger.genesis(), &mut self.world, transaction, now)? else {
             return Ok(Err(Refusal::NonceUsed { nonce: body.nonce }));
         };
+        if let Some(why) = self.world.denial(body, now)? {
+            return Ok(Err(Refusal::Denied(why)));
+        }
+        if body.key.is_some() && self.world.paid.was_denied(transaction.id())? {
+            return Ok(Err(Refusal::Denied(Denial::NotAKey)));
+        }
         if let Some(at) = body.expires.filter(|&at| now > at) {
             return Ok(Err(Refusal::Expired { at }));
         }
@@ -155,14 +163,23 @@ impl Admission {
         if gets_no_refund {
             debits.raise_fees_to(bill.fee);
         }
-        let (accounts, payer) =
-            (&mut self.world.accounts, debits.payer.map(|it| (it, Amount::ZERO)));
-        for ((account, needed), reserved) in [(debits.sender, reserved)].into_iter().chain(payer) {
-            if accounts.row(account)?.base.saturating_sub(reserved) < needed {
-                let available = accounts.balance(account)?.saturating_sub(reserved);
-                if available < needed {
-                    return Ok(Err(Refusal::CannotPay { needed, available }));
-                }
+        let ((sender, own), sponsored) =
+            (debits.sender, debits.payer.map_or(Amount::ZERO, |it| it.1));
+        let Some(spare) = bill.sponsorship.checked_sub(sponsored) else {
+            return Ok(Err(Refusal::CannotPay { needed: sponsored, available: bill.sponsorship }));
+        };
+        // Pending transactions are taken to use the rest of the allowance first, and then the balance.
+        let (accounts, reserved) = (&mut self.world.accounts, reserved.saturating_sub(spare));
+        let Some(total) = own.checked_add(sponsored) else {
+            return Ok(Err(Refusal::AmountOverflow));
+        };
+        // Fees that are sponsored now fall to the sender if those have used the allowance up.
+        let needed = if reserved > Amount::ZERO { total } else { own };
+        let reserved = reserved.saturating_sub(needed - own);
+        if accounts.row(sender)?.base.saturating_sub(reserved) < needed {
+            let available = accounts.balance(sender)?.saturating_sub(reserved);
+            if available < needed {
+                return Ok(Err(Refusal::CannotPay { needed, available }));
             }
         }
         if let Action::Deploy { code, .. } = &body.action
@@ -172,7 +189,7 @@ impl Admission {
             self.refused_code_bytes += code.len();
             return Ok(Err(Refusal::BadModule(error)));
         }
-        Ok(Ok(debits.sender.1))
+        Ok(Ok(total))
     }
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 mod forecast;
 mod hindsight;
+pub(crate) mod members;
 pub(crate) mod progress;
 pub(crate) mod proof;
 pub(crate) mod simulation;

@@ -176,7 +176,7 @@ impl State {
     /// A call that is too large for any transaction has no size to pay for.
     fn size_units(&self, sender: Address, call: &Call) -> Units {
         let (chain, action) = (self.ledger().chain(), Action::Call(call.clone()));
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, action };
+        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).map_or(Units::ZERO, |sized| sized.size_units())
     }
 

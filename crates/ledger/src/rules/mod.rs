@@ -48,6 +48,8 @@ pub(crate) struct Rulebook {
     pub(crate) shows_the_end_of_a_halt: bool,
     /// Whether the receipt of a call lists the accounts that it paid.
     pub(crate) lists_payees: bool,
+    /// Whether members' accounts have keys and sponsors, and are never namesakes.
+    pub(crate) has_members: bool,
 }
 
 const FIRST: Rulebook = Rulebook {
@@ -65,6 +67,7 @@ const FIRST: Rulebook = Rulebook {
     charges_large_losers: false,
     shows_the_end_of_a_halt: false,
     lists_payees: false,
+    has_members: false,
 };
 
 const SECOND: Rulebook = Rulebook {
@@ -91,6 +94,7 @@ const FOURTH: Rulebook = Rulebook {
     charges_large_losers: true,
     shows_the_end_of_a_halt: true,
     lists_payees: true,
+    has_members: true,
     ..THIRD
 };
 
@@ -117,6 +121,9 @@ impl Rulebook {
             | Action::Reserve { .. }
             | Action::Unreserve { .. }
             | Action::SetAuthority { .. } => Rules::SECOND,
+            Action::TransferWithMemo { .. } | Action::Keys(_) | Action::Guard { .. } => {
+                Rules::FOURTH
+            }
         };
         since <= self.rules
     }

@@ -6,6 +6,8 @@ pub(crate) mod accounts;
 pub(crate) mod charter;
 pub(crate) mod contracts;
 pub(crate) mod facts;
+pub(crate) mod guardians;
+pub(crate) mod keyrings;
 pub(crate) mod layers;
 pub(crate) mod lines;
 pub(crate) mod namesakes;
@@ -32,10 +34,12 @@ use crate::world::accounts::Accounts;
 use crate::world::charter::Charter;
 use crate::world::contracts::ContractRow;
 use crate::world::facts::Facts;
+use crate::world::guardians::Guardians;
+use crate::world::keyrings::Keyring;
 use crate::world::layers::{Layers, LayersHeader};
 use crate::world::lines::{Lines, LinesHeader, Turn};
 use crate::world::paid::Paid;
-use crate::world::prepaid::Prepaid;
+use crate::world::prepaid::{Flags, Prepaid};
 use crate::world::rows::Rows;
 use crate::world::schedule::Schedule;
 use crate::world::storage::Space;
@@ -61,6 +65,10 @@ pub(crate) enum Link {
     Namesakes,
     /// From rules 4 on.
     Paid,
+    /// From rules 4 on.
+    Keyrings,
+    /// From rules 4 on.
+    Guardians,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,6 +101,9 @@ pub(crate) struct World {
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     pub(crate) accounts: Accounts,
+    /// The keys of members' accounts, by address.
+    pub(crate) keyrings: Table<32, Keyring>,
+    pub(crate) guardians: Guardians,
     pub(crate) contracts: Table<32, ContractRow>,
     pub(crate) schedule: Schedule,
     pub(crate) lines: Lines,
@@ -130,7 +141,7 @@ impl World {
         }
         let charter = charter.unwrap_or_else(|| Charter::of(genesis));
         Self::assemble(header, charter, first_epoch.clone(), |link| match link {
-            Link::Facts | Link::Namesakes | Link::Paid if entry.link_count() <= link as usize => {
+            _ if link as usize >= Link::Facts as usize && entry.link_count() <= link as usize => {
                 Ok(root.store().tree())
             }
             _ => Ok(entry.tree(link as usize)?),
@@ -146,6 +157,8 @@ impl World {
         let Header { height, time, group_sizes, layers, lines } = header;
         let rulebook = Rulebook::of(charter.rules)?;
         let namesakes = rulebook.sets_namesakes_aside.then(|| tree(Link::Namesakes));
+        let mut rows = Rows::new(tree(Link::Accounts)?, namesakes.transpose()?);
+        rows.keeps_members_together = rulebook.has_members;
         Ok(Self {
             rulebook,
             charter: Arc::new(charter),
@@ -155,10 +168,12 @@ impl World {
             height,
             time,
             accounts: Accounts {
-                rows: Rows::new(tree(Link::Accounts)?, namesakes.transpose()?),
+                rows,
                 words: Table::new(tree(Link::NonceWords)?),
                 layers: Layers::new(layers, tree(Link::Layers)?, tree(Link::Credits)?),
             },
+            keyrings: Table::new(tree(Link::Keyrings)?),
+            guardians: Guardians::new(tree(Link::Guardians)?),
             contracts: Table::new(tree(Link::Contracts)?),
             schedule: Schedule { rows: Table::new(tree(Link::Computations)?), group_sizes },
             lines: Lines::new(lines, tree(Link::Lines)?, tree(Link::Queues)?),
@@ -189,6 +204,9 @@ impl World {
         } else if let Some(namesakes) = namesakes {
             entry = entry.with_tree(namesakes);
         }
+        if self.rulebook.has_members {
+            entry = entry.with_tree(self.keyrings.commit()?).with_tree(self.guardians.commit()?);
+        }
         let header = Header {
             height: self.height,
             time: self.time,
@@ -210,6 +228,8 @@ impl World {
             + schedule.rows.cached_rows()
             + lines.rows.cached_rows()
             + open_calls.cached_rows()
+            + self.keyrings.cached_rows()
+            + self.guardians.cached_rows()
     }
 
     /// A contract that is known to exist.
@@ -250,7 +270,7 @@ impl World {
     /// Whether a computation has its contract's reservation. A change of the board does not take
     /// that away, since the contract would then stay locked for as long as strangers liked.
     pub(crate) fn is_reserved(&mut self, call: &Prepaid) -> Result<bool> {
-        let began_on_board = call.pins.is_some_and(|pins| pins.began_on_board);
+        let began_on_board = call.has(Flags::BEGAN_ON_BOARD);
         Ok(began_on_board && self.charter.reservation(call.contract).is_some()
             || self.reservation(call.contract, call.sender)?.is_some())
     }

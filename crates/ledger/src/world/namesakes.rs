@@ -5,6 +5,9 @@
 //! account only if it has none of that *name*, which is an address's first bytes. Any other lies in a second
 //! tree, under the hash of its address, where each further branch takes 16 times as many tries. No row ever
 //! moves, since nothing bounds how many an earlier release was paid to make.
+//!
+//! From rules 4 on a member's account is no namesake. Its first 8 bytes are a hash, which is as hard to
+//! choose as a key in the second tree, and its number adds at most 8 branches.
 
 pub(crate) use marrowgate_proof::layout::namesake_key as key;
 use marrowgate_state::Tree;
@@ -32,4 +35,21 @@ pub(crate) fn among<T: Copy>(accounts: &Tree, new: &[(Address, T)]) -> Result<Ve
         namesakes.extend(&alike[usize::from(is_free)..]);
     }
     Ok(namesakes)
+}
+
+/// Leaves out members' accounts, except any that earlier rules put among the `namesakes`.
+pub(crate) fn without_members<T: Copy>(
+    namesakes: &Tree,
+    found: Vec<(Address, T)>,
+) -> Result<Vec<(Address, T)>> {
+    let mut rest = Vec::new();
+    for siblings in found.chunk_by(|one, other| one.0.sponsor() == other.0.sponsor()) {
+        let are_members = siblings[0].0.as_member().is_some();
+        for &sibling in siblings {
+            if !are_members || !namesakes.is_empty() && namesakes.get(&key(sibling.0))?.is_some() {
+                rest.push(sibling);
+            }
+        }
+    }
+    Ok(rest)
 }

@@ -6,6 +6,9 @@
 //!
 //! Earlier rules kept no ids. So it also keeps the nonces as they were at the migration, and nothing
 //! with one of those nonces ever pays.
+//!
+//! It also keeps the id of each transaction whose key was denied. That used no nonce, so nothing else
+//! would keep a copy from paying again, or from taking effect once the key had been added.
 
 use marrowgate_state::{Tree, Value};
 use marrowgate_types::{Address, Nonce, TxId, encode};
@@ -20,6 +23,8 @@ use crate::world::table::Table;
 const EARLIER_NONCES: &[u8] = &[0];
 /// What the key of an id begins with.
 const ID: u8 = 1;
+/// The same for one whose key was denied. Few are, so looking there is quick.
+const DENIED: u8 = 2;
 
 #[derive(Clone)]
 pub(crate) struct Paid(pub(crate) Tree);
@@ -37,6 +42,14 @@ impl Paid {
 
     pub(crate) fn record(&mut self, id: TxId) -> Result<()> {
         Ok(self.0.insert(&encode(&(ID, id)), Value::default())?)
+    }
+
+    pub(crate) fn record_denied(&mut self, id: TxId) -> Result<()> {
+        Ok(self.0.insert(&encode(&(DENIED, id)), Value::default())?)
+    }
+
+    pub(crate) fn was_denied(&self, id: TxId) -> Result<bool> {
+        Ok(!self.0.is_empty() && self.0.get(&encode(&(DENIED, id)))?.is_some())
     }
 
     /// Whether a large transaction, whose nonce is used, is known never to have paid.

@@ -49,8 +49,22 @@ pub(crate) struct Pins {
     pub(crate) cancels: u64,
     /// Orders the calls that one block held.
     pub(crate) position: u32,
-    /// Whether its sender was on its contract's board when it became a computation.
-    pub(crate) began_on_board: bool,
+    pub(crate) flags: Flags,
+}
+
+/// What is true of a call, in one byte. Earlier rules stored only the first.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Flags(u8);
+
+impl Flags {
+    /// Its sender was on its contract's board when it became a computation.
+    pub(crate) const BEGAN_ON_BOARD: Self = Self(1);
+    /// Its sender's sponsor has prepaid its units.
+    pub(crate) const SPONSORED: Self = Self(2);
+
+    pub(crate) fn with(self, flag: Self, is_set: bool) -> Self {
+        Self(if is_set { self.0 | flag.0 } else { self.0 & !flag.0 })
+    }
 }
 
 /// When a call came: its block, and its position there.
@@ -103,7 +117,11 @@ impl Prepaid {
 
     /// Who prepaid its units, and gets the unused ones back.
     pub(crate) fn payer(&self) -> Address {
-        self.sender
+        if self.has(Flags::SPONSORED) { self.sender.sponsor() } else { self.sender }
+    }
+
+    pub(crate) fn has(&self, flag: Flags) -> bool {
+        self.pins.is_some_and(|pins| pins.flags.0 & flag.0 != 0)
     }
 
     pub(crate) fn arrival(&self) -> Arrival {
@@ -188,6 +206,7 @@ impl Prepaid {
             payees: None,
         }));
         let &Self { id, sender, nonce, .. } = self;
-        Receipt { id, sender, nonce, entry, status, units: self.entry_units + used, fee, kind }
+        let (units, sponsored) = (self.entry_units + used, self.has(Flags::SPONSORED));
+        Receipt { id, sender, nonce, entry, status, units, fee, sponsored, kind }
     }
 }

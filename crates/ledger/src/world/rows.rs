@@ -55,6 +55,8 @@ pub(crate) struct Rows {
     tree: Tree,
     /// Under rules that set [`namesakes`] aside.
     namesakes: Option<Tree>,
+    /// Whether members' accounts lie in the first tree, though one guardian's all have the same name.
+    pub(crate) keeps_members_together: bool,
     /// In the order in which they were first named, so no hash order shows.
     slots: Vec<Slot>,
     index: RowIndex,
@@ -66,7 +68,7 @@ pub(crate) struct Rows {
 impl Rows {
     pub(crate) fn new(tree: Tree, namesakes: Option<Tree>) -> Self {
         let (slots, index, hasher) = Default::default();
-        Self { tree, namesakes, slots, index, hasher, last: 0 }
+        Self { tree, namesakes, keeps_members_together: false, slots, index, hasher, last: 0 }
     }
 
     /// The tree of namesakes as of the last commit, if there are any.
@@ -227,7 +229,10 @@ impl Rows {
         if let Some(tree) = &mut self.namesakes {
             let new = changed.iter().zip(lacked).filter(|(_, lacked)| lacked.load(Relaxed));
             let new = Vec::from_iter(new.map(|(slot, _)| (slot.address, slot)));
-            let found = namesakes::among(&self.tree, &new)?;
+            let mut found = namesakes::among(&self.tree, &new)?;
+            if self.keeps_members_together {
+                found = namesakes::without_members(tree, found)?;
+            }
             self.tree.update(found.iter().map(|(address, _)| (address.0, None)))?;
             let mut found =
                 Vec::from_iter(found.iter().map(|&(it, slot)| (namesakes::key(it), slot)));

@@ -14,7 +14,11 @@ use crate::puppet::*;
 
 fn signed(chain: &Sandbox, sender: Address, nonce: u64, action: Action) -> Transaction {
     let (chain, nonce) = (chain.state().ledger().genesis().chain(), Nonce(nonce));
-    Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO).unwrap()
+    Transaction::new(
+        Body { chain, sender, nonce, expires: None, key: None, action },
+        Signature::ZERO,
+    )
+    .unwrap()
 }
 
 /// A call of exactly this size to no contract, which pays for nothing but its size.

@@ -14,6 +14,7 @@ mod golden;
 mod host;
 mod landing;
 mod losers;
+mod members;
 mod memory;
 mod namesakes;
 mod outlook;

@@ -213,6 +213,7 @@ mod tests {
                     sender,
                     nonce: Nonce(nonce),
                     expires: None,
+                    key: None,
                     action,
                 };
                 let signed = if is_forged {

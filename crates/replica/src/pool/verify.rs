@@ -206,22 +206,23 @@ impl Verifier {
 
     fn claims_of<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) -> Claims {
         let chain = self.epochs.current().committee.chain();
-        let claim = |transaction: &Transaction| {
-            let ours = check_chain(chain, transaction).is_ok();
-            require(ours, "a transaction is for another chain").map(|()| transaction.claim())
-        };
-        transactions.map(claim).collect()
+        let mut claims = Vec::new();
+        for transaction in transactions {
+            require(check_chain(chain, transaction).is_ok(), "a transaction is for another chain")?;
+            claims.extend(transaction.claims());
+        }
+        Ok(claims)
     }
 
     /// Checks the chain id and signature of each of a client's transactions.
     pub fn check_transactions(&self, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
-        let claims: Vec<_> = transactions.iter().map(Transaction::claim).collect();
+        let claims: Vec<_> = transactions.iter().flat_map(Transaction::claims).collect();
         let all_hold = claims.len() > 1 && Claim::all_hold(&claims);
         let chain = self.epochs.current().committee.chain();
-        let check = |(transaction, claim): (&Transaction, &Claim)| {
+        let check = |transaction: &Transaction| {
             check_chain(chain, transaction)?;
-            (all_hold || claim.holds()).then_some(()).ok_or(Refusal::BadSignature)
+            (all_hold || transaction.is_signed()).then_some(()).ok_or(Refusal::BadSignature)
         };
-        transactions.iter().zip(&claims).map(check).collect()
+        transactions.iter().map(check).collect()
     }
 }

@@ -140,7 +140,7 @@ mod tests {
         let code = (0..code_bytes).map(|at| (at * 31 / 7) as u8).collect();
         let (chain, sender, action) =
             (ChainId::ZERO, Address([0; 32]), Action::Deploy { code, reads: vec![] });
-        let body = Body { chain, sender, nonce: Nonce(1), expires: None, action };
+        let body = Body { chain, sender, nonce: Nonce(1), expires: None, key: None, action };
         let transaction = Transaction::new(body, Signature::ZERO).unwrap();
         HeldBatch::new(Batch::new(ProducerId(1), BatchKind::Ordinary, vec![transaction]))
     }

@@ -165,14 +165,14 @@ impl Money {
                     tip: tip.max(old.tip),
                     ..old.clone()
                 };
-                self.add(body.payer(), self.reserve(&new) - self.reserve(&old), -1);
+                self.add(receipt.payer(), self.reserve(&new) - self.reserve(&old), -1);
                 self.open.insert(id, new);
             }
             (Action::Call(call), Kind::Call(details))
                 if details.started.is_some() || !receipt.ended() =>
             {
                 fee = details.prepaid - self.reserve(call);
-                self.add(body.payer(), self.reserve(call), -1);
+                self.add(receipt.payer(), self.reserve(call), -1);
                 self.add(body.sender, call.value, -1);
                 self.open.insert(receipt.id, call.clone());
                 self.calls.insert((body.sender, body.nonce), receipt.id);
@@ -182,7 +182,7 @@ impl Money {
             }
             _ => {}
         }
-        self.transfer(body.payer(), self.fee_account, fee);
+        self.transfer(receipt.payer(), self.fee_account, fee);
     }
 
     /// Enters the end of a call, and says whether it had anyone to pay.

@@ -103,7 +103,7 @@ impl Net {
         let (key, nonce) = (key("client", 0), self.next_nonce);
         self.next_nonce = nonce.next();
         let (chain, sender) = (self.committee().chain(), key.address());
-        Body { chain, sender, nonce, expires: None, action }.sign(&key).unwrap()
+        Body { chain, sender, nonce, expires: None, key: None, action }.sign(&key).unwrap()
     }
 
     /// Deploys a contract whose method loops for ever, and returns a call of it.

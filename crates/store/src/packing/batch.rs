@@ -14,8 +14,9 @@ const TRANSFER: u8 = 1;
 const EXPIRES: u8 = 2;
 const OTHER_CHAIN: u8 = 4;
 const CALL: u8 = 8;
-/// The other bits are refused. They are kept for a key or a payer other than the sender.
-const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL;
+const KEY: u8 = 16;
+/// The other bits are refused.
+const KNOWN_FLAGS: u8 = TRANSFER | EXPIRES | OTHER_CHAIN | CALL | KEY;
 
 /// What a transfer takes beside its addresses, with some to spare.
 const TRANSFER_BYTES: usize = 84;
@@ -32,12 +33,13 @@ pub(crate) fn pack_batch(ours: ChainId, batch: &Batch, out: &mut Vec<u8>) {
 }
 
 fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transaction) {
-    let Body { chain, sender, nonce, expires, action } = transaction.body();
+    let Body { chain, sender, nonce, expires, key, action } = transaction.body();
     let flag = |bit, is_set| if is_set { bit } else { 0 };
     section.bytes.push(
         flag(TRANSFER, matches!(action, Action::Transfer { .. }))
             | flag(CALL, matches!(action, Action::Call(_)))
             | flag(EXPIRES, expires.is_some())
+            | flag(KEY, key.is_some())
             | flag(OTHER_CHAIN, *chain != ours),
     );
     if *chain != ours {
@@ -46,6 +48,7 @@ fn write_transaction(section: &mut Writer, ours: ChainId, transaction: &Transact
     section.address(sender);
     section.number(nonce.0);
     expires.iter().for_each(|time| section.number(time.0));
+    key.iter().for_each(|key| section.address(key));
     match action {
         Action::Transfer { to, amount } => {
             section.address(to);
@@ -101,12 +104,13 @@ fn read_body(section: &mut Reader<'_>, ours: ChainId, flags: u8) -> io::Result<B
     let chain = if flags & OTHER_CHAIN == 0 { ours } else { section.plain()? };
     let (sender, nonce) = (section.address()?, Nonce(section.number()?));
     let expires = if flags & EXPIRES == 0 { None } else { Some(Timestamp(section.number()?)) };
+    let key = if flags & KEY == 0 { None } else { Some(section.address()?) };
     let action = match flags & (TRANSFER | CALL) {
         TRANSFER => Action::Transfer { to: section.address()?, amount: Amount(section.number()?) },
         CALL => Action::Call(read_call(section.address()?, section)?),
         _ => section.sparse()?,
     };
-    Ok(Body { chain, sender, nonce, expires, action })
+    Ok(Body { chain, sender, nonce, expires, key, action })
 }
 
 fn read_call(contract: Address, section: &mut Reader<'_>) -> io::Result<Call> {

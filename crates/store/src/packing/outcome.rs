@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind::InvalidData};
 
 use hashbrown::HashMap;
-use marrowgate_ledger::{Entry, Kind, Outcome, Receipt, Status};
+use marrowgate_ledger::{Entry, EntryByte, Kind, Outcome, Receipt, Status};
 use marrowgate_types::{Action, Address, Amount, Body, Nonce, Transaction, TxId, Units};
 
 use super::{Reader, Writer};
@@ -17,11 +17,14 @@ const REPRICED: u8 = 2;
 const OF_THIS_BLOCK: u8 = 3;
 const OF_ANOTHER: u8 = 4;
 
+const USUAL_ENTRY: EntryByte = EntryByte(Entry::Included, false);
+
 /// The last two prices of transfers, the latest first.
 type Prices = [(Units, Amount); 2];
 
-/// The rest of a receipt.
-type Effect = (Entry, Status, Units, Amount, Kind);
+/// The rest of a receipt. A member's fee is usually sponsored and no other is, so the entry's flag is
+/// stored as whether this one is unusual.
+type Effect = (EntryByte, Status, Units, Amount, Kind);
 
 /// Finds transactions in a block, quickly if they are asked for in its order.
 struct Places<'a> {
@@ -39,7 +42,7 @@ impl Places<'_> {
             rest.iter().position(is_it).map(|skipped| self.next + skipped)
         } else {
             let all = self.held.iter().enumerate();
-            let others = all.filter(|(_, it)| !matches!(it.body().action, Action::Transfer { .. }));
+            let others = all.filter(|(_, it)| it.body().action.payment().is_none());
             let others =
                 self.others.get_or_insert_with(|| others.map(|(at, it)| (it.id(), at)).collect());
             return others.get(&receipt.id).copied();
@@ -54,17 +57,18 @@ pub(crate) struct Named {
     pub(crate) id: TxId,
     pub(crate) sender: Address,
     pub(crate) nonce: Nonce,
+    has_key: bool,
     call: Option<Box<(Address, String)>>,
 }
 
 impl Named {
     pub(crate) fn of(transaction: &Transaction) -> Self {
-        let &Body { sender, nonce, ref action, .. } = transaction.body();
+        let &Body { sender, nonce, key, ref action, .. } = transaction.body();
         let call = match action {
             Action::Call(call) => Some(Box::new((call.contract, call.method.clone()))),
             _ => None,
         };
-        Self { id: transaction.id(), sender, nonce, call }
+        Self { id: transaction.id(), sender, nonce, has_key: key.is_some(), call }
     }
 
     /// Turns what a call's receipt repeats of the call into zeros, or back.
@@ -79,10 +83,14 @@ impl Named {
         }
     }
 
-    fn receipt(&self, (entry, status, units, fee, mut kind): Effect) -> Receipt {
+    fn receipt(
+        &self,
+        (EntryByte(entry, is_unusual), status, units, fee, mut kind): Effect,
+    ) -> Receipt {
         self.toggle_echo(&mut kind);
         let Self { id, sender, nonce, .. } = *self;
-        Receipt { id, sender, nonce, entry, status, units, fee, kind }
+        let sponsored = is_unusual != self.has_key;
+        Receipt { id, sender, nonce, entry, status, units, fee, sponsored, kind }
     }
 }
 
@@ -93,10 +101,12 @@ pub(crate) fn pack_outcome(outcome: &Outcome, held: &[&Transaction], out: &mut V
     let mut expected = 0;
     section.number(outcome.receipts.len() as u64);
     for receipt in &outcome.receipts {
-        let Receipt { id, sender, nonce, entry, status, units, fee, kind } = receipt;
+        let Receipt { id, sender, nonce, entry, status, units, fee, sponsored, kind } = receipt;
         let (place, price) = (places.of(receipt), (*units, *fee));
+        let has_key = place.is_some_and(|place| held[place].body().key.is_some());
+        let entry = EntryByte(*entry, *sponsored != has_key);
         let is_usual =
-            matches!((entry, status, kind), (Entry::Included, Status::Succeeded, Kind::Transfer));
+            entry == USUAL_ENTRY && matches!((status, kind), (Status::Succeeded, Kind::Transfer));
         match place {
             Some(place) if is_usual && place == expected => {
                 write_price(&mut section, &mut prices, price)
@@ -161,7 +171,7 @@ impl Cursor {
             OF_ANOTHER => {
                 let (id, sender, nonce) =
                     (section.plain()?, section.address()?, Nonce(section.number()?));
-                let named = Box::new(Named { id, sender, nonce, call: None });
+                let named = Box::new(Named { id, sender, nonce, has_key: false, call: None });
                 return Ok((Owner::Earlier(named), section.sparse()?));
             }
             _ => {}
@@ -169,7 +179,7 @@ impl Cursor {
         *next += 1;
         let effect = match form {
             OF_THIS_BLOCK => section.sparse()?,
-            _ => (Entry::Included, Status::Succeeded, prices[0].0, prices[0].1, Kind::Transfer),
+            _ => (USUAL_ENTRY, Status::Succeeded, prices[0].0, prices[0].1, Kind::Transfer),
         };
         Ok((Owner::Here(*next - 1), effect))
     }

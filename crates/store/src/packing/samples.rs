@@ -16,14 +16,24 @@ pub(super) fn address(number: u64) -> Address {
 
 pub(super) fn transaction(sender: u64, nonce: u64, action: Action) -> Transaction {
     let (sender, nonce) = (address(sender), Nonce(nonce));
-    let body = Body { chain: CHAIN, sender, nonce, expires: None, action };
+    let body = Body { chain: CHAIN, sender, nonce, expires: None, key: None, action };
     Transaction::new(body, Signature([0xa5; 64])).unwrap()
 }
 
 pub(super) fn receipt(transaction: &Transaction, fee: u128) -> Receipt {
     let (id, Body { sender, nonce, .. }) = (transaction.id(), transaction.body().clone());
     let (entry, status, kind) = (Entry::Included, Status::Succeeded, Kind::Transfer);
-    Receipt { id, sender, nonce, entry, status, units: Units(43), fee: Amount(fee), kind }
+    Receipt {
+        id,
+        sender,
+        nonce,
+        entry,
+        status,
+        units: Units(43),
+        fee: Amount(fee),
+        kind,
+        sponsored: false,
+    }
 }
 
 pub(super) fn block(transactions: &[Transaction], outcome: Outcome) -> LoggedBlock {

@@ -177,10 +177,14 @@ fn add_fees_and_transfers(moves: &mut Moves, transactions: &[&Transaction], outc
         outcome.receipts.iter().filter(|it| it.ended())
     {
         moves.take(receipt.payer(), *fee);
-        if let (Kind::Transfer, Status::Succeeded, Some(&&Action::Transfer { to, amount })) =
-            (kind, status, actions.get(id))
+        if let (Kind::Transfer, Status::Succeeded, Some((to, amount))) =
+            (kind, status, actions.get(id).and_then(|it| it.payment()))
         {
             moves.take(*sender, amount);
+            moves.give(to, amount);
+        }
+        for &(from, to, amount) in receipt.taken_back() {
+            moves.take(from, amount);
             moves.give(to, amount);
         }
     }

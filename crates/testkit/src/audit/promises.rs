@@ -64,7 +64,7 @@ impl Promises {
             self.follow_lock(receipt, call.contract, call.started.is_some(), &mut found);
         }
         self.check_room(&new, transactions, after, &mut found)?;
-        new.retain(|receipt| !receipt.has_lost_its_nonce());
+        new.retain(|receipt| receipt.has_used_its_nonce());
         check_nonces(&new, before, after, &mut found)?;
         contracts.extend(self.lines.contracts());
         let moved = (before.rules() < after.rules()).then(|| before.moved_to(after.rules()));

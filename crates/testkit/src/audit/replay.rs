@@ -221,9 +221,10 @@ impl Replay {
 
 fn not_signed(transactions: &[&Transaction], chain: ChainId) -> Vec<TxId> {
     let unsigned = transactions.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(|chunk| {
-        let all_hold = Claim::all_hold(&chunk.iter().map(|it| it.claim()).collect::<Vec<_>>());
+        let all_hold =
+            Claim::all_hold(&chunk.iter().flat_map(|it| it.claims()).collect::<Vec<_>>());
         chunk.iter().filter(move |transaction| {
-            transaction.body().chain != chain || !(all_hold || transaction.claim().holds())
+            transaction.body().chain != chain || !(all_hold || transaction.is_signed())
         })
     });
     unsigned.map(|transaction| transaction.id()).collect()

@@ -73,8 +73,14 @@ impl Population {
     pub(super) fn sign(&self, account: Account, action: Action) -> Transaction {
         let (key, next_nonce) = &self.signers[account as usize];
         let nonce = Nonce(next_nonce.fetch_add(1, Ordering::Relaxed));
-        let body =
-            Body { chain: self.chain, sender: self.address(account), nonce, expires: None, action };
+        let body = Body {
+            chain: self.chain,
+            sender: self.address(account),
+            nonce,
+            expires: None,
+            key: None,
+            action,
+        };
         body.sign(key).expect("the bench's transactions are small")
     }
 }

@@ -43,7 +43,7 @@ fn certify(phase: Phase, block: BlockRef, voters: u8) -> Certificate {
 
 fn body(nonce: u64, action: Action) -> Body {
     let (chain, sender) = (genesis().chain(), key(9).address());
-    Body { chain, sender, nonce: Nonce(nonce), expires: None, action }
+    Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action }
 }
 
 fn transfer(nonce: u64) -> Body {

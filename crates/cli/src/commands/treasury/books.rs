@@ -82,7 +82,10 @@ impl Books {
         call: Call,
     ) -> anyhow::Result<Transaction> {
         let (chain, action) = (self.client.genesis().await?.chain(), Action::Call(call));
-        Ok(Transaction::new(Body { chain, sender, nonce, expires: None, action }, Signature::ZERO)?)
+        Ok(Transaction::new(
+            Body { chain, sender, nonce, expires: None, key: None, action },
+            Signature::ZERO,
+        )?)
     }
 
     /// Whether the transaction `id` is known to make this very call, with whatever tip, units and basis.

@@ -68,7 +68,7 @@ impl Network {
 
     pub(crate) fn body(&self, nonce: u64, action: Action) -> Body {
         let (chain, sender) = (self.devnet.genesis().chain(), self.signer.address());
-        Body { chain, sender, nonce: Nonce(nonce), expires: None, action }
+        Body { chain, sender, nonce: Nonce(nonce), expires: None, key: None, action }
     }
 
     /// Sends `action`, which must succeed, and waits until it is final.

@@ -12,7 +12,7 @@ use super::queues::refile;
 use crate::engine::block::Block;
 use crate::world::lines::{Lane, Queue, Turn};
 use crate::world::parked::Parked;
-use crate::world::prepaid::{Pins, Prepaid, Progress};
+use crate::world::prepaid::{Flags, Pins, Prepaid, Progress};
 use crate::{Entry, Result, Status, Wait};
 
 /// The effort that a line may use before the next has its turn.
@@ -35,14 +35,17 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
         let board = block.world.board(call.contract)?;
         let began_on_board = board.is_some_and(|board| board.members.contains(&call.sender));
         let mut call = call.clone();
-        call.pins = call.pins.map(|pins| Pins { began_on_board, ..pins });
+        call.pins = call.pins.map(|pins| Pins {
+            flags: pins.flags.with(Flags::BEGAN_ON_BOARD, began_on_board),
+            ..pins
+        });
         block.make_live(&call, execution)?;
     }
     Ok(has_place)
 }
 
 /// Runs a new call if there is effort for it and nothing goes before it, and otherwise parks it.
-pub(crate) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result<()> {
+pub(crate) fn hold(block: &mut Block, mut call: Prepaid, flags: Flags, input: &[u8]) -> Result<()> {
     let (contract, world) = (call.contract, &mut block.world);
     let row = world.contracts.get(contract.0)?;
     let row = row.map(|row| (row.code.hash, row.cancels(), block.code.bytes_to_load(&row.code)));
@@ -53,8 +56,8 @@ pub(crate) fn hold(block: &mut Block, mut call: Prepaid, input: &[u8]) -> Result
     let has_room = block.effort.left() > needed.min(block.effort.offered() / 2);
     let (unit_price, position) =
         (world.charter.params.unit_price, block.outcome.receipts.len() as u32);
-    let (prices, began_on_board) = (world.charter.rules, false);
-    call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, began_on_board });
+    let prices = world.charter.rules;
+    call.pins = Some(Pins { unit_price, prices, code_hash, cancels, position, flags });
     // A call to no contract has no line to wait in, and fails at once.
     let (lane, wait) = if row.is_none() || has_room && !world.would_wait(contract)? {
         let (left, before) = (block.effort.left(), block.effort.unforeseen());

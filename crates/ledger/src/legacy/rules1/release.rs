@@ -8,7 +8,7 @@ use crate::engine::block::Block;
 use crate::world::World;
 use crate::world::lines::{Lane, Lines, Queue, Turn};
 use crate::world::parked::Parked;
-use crate::world::prepaid::{Prepaid, Progress};
+use crate::world::prepaid::{Flags, Prepaid, Progress};
 use crate::{Entry, Result, Status, Wait};
 
 /// The effort that a ready line may use, beside loading, before the next has its turn.
@@ -47,7 +47,7 @@ fn begin(block: &mut Block, call: &Prepaid, input: &[u8], granted: bool) -> Resu
     block.make_live(call, execution).map(|()| true)
 }
 
-pub(super) fn hold(block: &mut Block, call: Prepaid, input: &[u8]) -> Result<()> {
+pub(super) fn hold(block: &mut Block, call: Prepaid, _: Flags, input: &[u8]) -> Result<()> {
     let turn = match turn(&mut block.world, call.contract)? {
         Some(turn) => turn,
         None if !block.effort.is_on_offer()

@@ -56,7 +56,7 @@ impl Leader {
 
     fn transaction(&self, action: Action) -> Transaction {
         let (chain, sender, nonce) = (ChainId::ZERO, Address([0; 32]), Nonce(self.made));
-        let body = Body { chain, sender, nonce, expires: None, action };
+        let body = Body { chain, sender, nonce, expires: None, key: None, action };
         Transaction::new(body, Signature::ZERO).unwrap()
     }
 

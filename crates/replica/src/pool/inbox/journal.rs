@@ -214,7 +214,7 @@ impl Journal {
 
     fn scan(&self, from: Location, to: Location, found: &mut Vec<Stored>) -> Result<(), LogError> {
         let (segment, mut unbroken) = (from.segment, true);
-        let genuine = |it: &Arc<Transaction>| it.body().chain == self.chain && it.claim().holds();
+        let genuine = |it: &Arc<Transaction>| it.body().chain == self.chain && it.is_signed();
         self.segments.scan(from, |scanned, corrected| match scanned {
             Scanned::Record(position, bytes) => {
                 let at = Location { segment, position };
@@ -288,7 +288,7 @@ mod tests {
         assert_eq!(stored(Record::Mark(mark)), MARK_BYTES);
         let (chain, sender) = (ChainId::deserialize(&mut { zeros }).unwrap(), Address([0; 32]));
         let action = Action::Transfer { to: sender, amount: Amount::ZERO };
-        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, action };
+        let body = Body { chain, sender, nonce: Nonce::ZERO, expires: None, key: None, action };
         let action_bytes = encode(&body.action).len() as u64;
         let transaction = Arc::new(Transaction::new(body, Signature::ZERO).unwrap());
         assert!(stored(Record::Kept(vec![transaction])) - action_bytes > MARK_BYTES);

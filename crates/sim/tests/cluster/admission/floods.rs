@@ -14,7 +14,7 @@ fn other() -> Address {
 
 fn signed(net: &Net, role: &str, nonce: u64, action: Action) -> Transaction {
     let (key, chain) = (key(role, 0), net.committee().chain());
-    Body { chain, sender: key.address(), nonce: Nonce(nonce), expires: None, action }
+    Body { chain, sender: key.address(), nonce: Nonce(nonce), expires: None, key: None, action }
         .sign(&key)
         .unwrap()
 }

@@ -1,0 +1,98 @@
+//! What a state says about members' accounts and their guardians.
+
+use marrowgate_types::{Address, Amount};
+
+use crate::world::guardians::{Batch, FeeAllowance, OpenMotion};
+use crate::world::keyrings::WaitingChange;
+use crate::{Denial, Result, State};
+
+/// A guardian lists this many of its open motions: those that lapse first.
+const MAX_LISTED_MOTIONS: usize = 1_000;
+
+/// A member's account.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MemberAccount {
+    /// The contract that its address names, if there is one.
+    pub guardian: Option<Address>,
+    /// Its number among that contract's members.
+    pub number: u32,
+    /// The keys that sign for it: none until it is claimed.
+    pub keys: Vec<Address>,
+    /// The changes of those that wait.
+    pub waiting: Vec<WaitingChange>,
+    /// How long such a change waits.
+    pub delay_ms: u64,
+    /// Whether the member has stopped the board from replacing the keys.
+    pub has_objected: bool,
+    /// The most fees that its sponsor would pay for it now.
+    pub sponsorship: Amount,
+}
+
+/// What a board has decided about its members' accounts, and what it is deciding.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Guardian {
+    /// How much of each member's fees its sponsor pays.
+    pub allowance: FeeAllowance,
+    /// The motions that can still be approved.
+    pub motions: Vec<OpenMotion>,
+}
+
+impl State {
+    /// The account, unless the address is not a member's.
+    pub fn member_account(&self, address: Address) -> Result<Option<MemberAccount>> {
+        let Some((tag, number)) = address.as_member() else { return Ok(None) };
+        let (mut world, now) = (self.world(), self.time());
+        let contract = world.contracts.rows(&tag).next().transpose()?.map(|(key, _)| Address(key));
+        let ring = world.keyring(address, now)?.cloned().unwrap_or_default();
+        Ok(Some(MemberAccount {
+            guardian: contract.filter(|it| it.tag() == tag),
+            number,
+            delay_ms: ring.delay_ms(),
+            keys: ring.keys,
+            waiting: ring.waiting,
+            has_objected: ring.has_objected,
+            sponsorship: world.sponsorship(address, now)?,
+        }))
+    }
+
+    /// Why an invitation that `inviter` has signed cannot claim the account, if it cannot.
+    pub fn invitation_denial(&self, account: Address, inviter: Address) -> Result<Option<Denial>> {
+        self.world().invitation_denial(account, inviter, self.time())
+    }
+
+    /// A contract as the guardian of its members' accounts.
+    pub fn guardian(&self, contract: Address) -> Result<Guardian> {
+        let (mut guardians, sponsor) = (self.world().guardians, Address::of_member(contract, 0));
+        let allowance = guardians.allowance(sponsor, self.params())?;
+        let motions = guardians.open_motions(sponsor, self.time()).take(MAX_LISTED_MOTIONS);
+        Ok(Guardian { allowance, motions: motions.collect::<Result<_>>()? })
+    }
+
+    /// Up to `limit` of a guardian's batches of invitations, in the order of their keys.
+    pub fn batches(&self, contract: Address, from: Address, limit: usize) -> Result<Vec<Batch>> {
+        self.world().guardians.batches(Address::of_member(contract, 0), from).take(limit).collect()
+    }
+
+    /// The numbers, from `from` on, of a guardian's accounts that have a key. It reads up to `limit`
+    /// rows, and gives the number at which to go on if there are more.
+    pub fn claimed(
+        &self,
+        contract: Address,
+        from: u32,
+        limit: usize,
+    ) -> Result<(Vec<u32>, Option<u32>)> {
+        let (first, mut numbers) = (Address::of_member(contract, from), Vec::new());
+        for (count, row) in self.world().keyrings.rows(&first.0).enumerate() {
+            let (address, ring) = row?;
+            if Address(address).sponsor() != first.sponsor() {
+                break;
+            }
+            let number = u32::from_be_bytes(address.as_chunks().0[7]);
+            if count == limit {
+                return Ok((numbers, Some(number)));
+            }
+            numbers.extend((!ring.keys.is_empty()).then_some(number));
+        }
+        Ok((numbers, None))
+    }
+}

@@ -1,0 +1,132 @@
+//! The keys of a member's account, the changes to them that wait, and what its sponsor has paid.
+//!
+//! An account that has had a key always has one, so an invitation works only once. A key that has
+//! been taken away does not come back, so nothing that it signed becomes valid again. No transaction
+//! ends a wait: whoever reads the keys first [settles](World::keyring) the changes that are due.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use marrowgate_types::{Address, Amount, Height, Timestamp};
+
+use crate::Result;
+use crate::world::World;
+use crate::world::facts::Facts;
+use crate::world::table::plain_row;
+
+/// The most keys that an account has at once.
+pub const MAX_KEYS: u8 = 8;
+/// An account remembers this many of the keys that it no longer has.
+const MAX_FORMER_KEYS: usize = 32;
+/// The delay of an account that got its first key without an invitation: a week.
+const DEFAULT_DELAY_MS: u64 = 7 * 86_400_000;
+
+/// A change of an account's keys, to which any of them can still object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WaitingChange {
+    /// The key that asked for `key` to be dropped. If none did, the board is making `key` the only one.
+    pub dropped_by: Option<Address>,
+    /// The key that is to go, or to come.
+    pub key: Address,
+    /// When it takes effect, unless that falls in a halt of the chain, whose length is then added.
+    pub due: Timestamp,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Keyring {
+    /// What the sponsor has paid or prepaid in the period that ends then.
+    sponsored: Amount,
+    period_ends: Timestamp,
+    pub(crate) keys: Vec<Address>,
+    /// The oldest first.
+    former: Vec<Address>,
+    /// In the order in which they are due: at most one for each key, and one of the board's.
+    pub(crate) waiting: Vec<WaitingChange>,
+    /// Set by the claim, so that the board cannot shorten it afterwards.
+    pub(crate) delay_ms: Option<u64>,
+    pub(crate) has_objected: bool,
+    /// The invitations that were approved up to this block are void.
+    pub(crate) voided_at: Height,
+}
+plain_row!(Keyring);
+
+impl Keyring {
+    pub(crate) fn delay_ms(&self) -> u64 {
+        self.delay_ms.unwrap_or(DEFAULT_DELAY_MS)
+    }
+
+    pub(crate) fn has_had(&self, key: Address) -> bool {
+        self.former.contains(&key)
+    }
+
+    /// Takes a key away, with the changes that it has asked for or that concern it.
+    pub(crate) fn remove(&mut self, key: Address) {
+        self.keys.retain(|it| *it != key);
+        self.waiting.retain(|it| it.key != key && it.dropped_by != Some(key));
+        if self.former.len() == MAX_FORMER_KEYS {
+            self.former.remove(0);
+        }
+        self.former.push(key);
+    }
+
+    fn is_due(&self, now: Timestamp, facts: &Facts) -> Result<bool> {
+        let Some(first) = self.waiting.first().filter(|it| it.due <= now) else { return Ok(false) };
+        let halted_ms = facts.halt_at(first.due)?.map_or(0, |halt| halt.until.ms_since(halt.from));
+        Ok(now.ms_since(first.due) >= halted_ms)
+    }
+
+    /// The key that asked for a drop is still there, so neither change leaves the account without one.
+    fn make_first_change(&mut self) {
+        let WaitingChange { dropped_by, key, .. } = self.waiting.remove(0);
+        if dropped_by.is_some() {
+            return self.remove(key);
+        }
+        self.keys.clone().into_iter().filter(|it| *it != key).for_each(|it| self.remove(it));
+        self.keys = vec![key];
+    }
+
+    fn sponsored_by(&self, now: Timestamp) -> Amount {
+        if now < self.period_ends { self.sponsored } else { Amount::ZERO }
+    }
+
+    /// A call has returned this much of what the sponsor prepaid.
+    pub(crate) fn give_back(&mut self, refund: Amount) {
+        self.sponsored = self.sponsored.saturating_sub(refund);
+    }
+}
+
+impl World {
+    /// An account's keys as they are at `now`.
+    pub(crate) fn keyring(&mut self, account: Address, now: Timestamp) -> Result<Option<&Keyring>> {
+        while self.keyrings.get(account.0)?.map_or(Ok(false), |it| it.is_due(now, &self.facts))? {
+            self.keyrings.slot(account.0)?.iter_mut().for_each(Keyring::make_first_change);
+        }
+        self.keyrings.get(account.0)
+    }
+
+    /// The same at the world's time, to change them.
+    pub(crate) fn keyring_mut(&mut self, account: Address) -> Result<&mut Keyring> {
+        self.keyring(account, self.time)?;
+        Ok(self.keyrings.slot(account.0)?.get_or_insert_default())
+    }
+
+    /// The most that an account's sponsor would pay for it at `now`.
+    pub(crate) fn sponsorship(&mut self, account: Address, now: Timestamp) -> Result<Amount> {
+        let allowance = self.guardians.allowance(account, &self.charter.params)?.amount;
+        let spent = self.keyrings.get(account.0)?.map_or(Amount::ZERO, |it| it.sponsored_by(now));
+        let (left, sponsor) = (allowance.saturating_sub(spent), account.sponsor());
+        if self.accounts.row(sponsor)?.base >= left {
+            return Ok(left);
+        }
+        Ok(self.accounts.balance(sponsor)?.min(left))
+    }
+
+    /// Notes that the sponsor has paid a fee. A period begins with its first.
+    pub(crate) fn spend_allowance(&mut self, account: Address, fee: Amount) -> Result<()> {
+        let period_ms = self.guardians.allowance(account, &self.charter.params)?.period_ms;
+        let (now, ring) = (self.time, self.keyring_mut(account)?);
+        ring.sponsored = ring.sponsored_by(now) + fee;
+        if now >= ring.period_ends {
+            ring.period_ends = Timestamp(now.0.saturating_add(period_ms));
+        }
+        Ok(())
+    }
+}

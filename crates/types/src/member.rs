@@ -1,0 +1,203 @@
+//! Members' accounts: their addresses, and the actions that manage their keys.
+//!
+//! A *member's account* has no key of its own. Its address names a contract, which is its
+//! *guardian*, and a number. So it can be paid before anyone holds a key to it, and it keeps its
+//! address when its keys change. Number 0 is the guardian's *sponsor*, whose money pays members' fees.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::hash::digest;
+use crate::{Address, Amount, ChainId, Hash, Signature, Statement, Timestamp};
+
+/// The most ranges of numbers that one batch of invitations names, and the most accounts that any
+/// other order does.
+pub const MAX_ORDER_MEMBERS: usize = 256;
+
+/// The first bytes of a guardian's address, which its members' addresses repeat.
+pub type GuardianTag = [u8; 18];
+
+/// The bytes of an address are a check, the guardian's tag, this mark and the number. The check is a
+/// hash, so nobody can choose addresses that lie beside another guardian's in a tree.
+const MARK: [u8; 2] = *b"mb";
+const TAG_AT: usize = 8;
+const MARK_AT: usize = 26;
+const NUMBER_AT: usize = 28;
+
+impl Address {
+    /// The account that has this number among the members of `guardian`.
+    pub fn of_member(guardian: Address, number: u32) -> Self {
+        let (tag, mut bytes) = (guardian.tag(), [0; 32]);
+        bytes[..TAG_AT].copy_from_slice(&digest(b"mmbr", &tag)[..TAG_AT]);
+        bytes[TAG_AT..MARK_AT].copy_from_slice(&tag);
+        bytes[MARK_AT..NUMBER_AT].copy_from_slice(&MARK);
+        Self(bytes).with_number(number)
+    }
+
+    /// What the addresses of this contract's members repeat of it.
+    pub fn tag(self) -> GuardianTag {
+        *self.0.first_chunk().expect("it is shorter than an address")
+    }
+
+    /// Its guardian's tag and its number, if it is a member's account or a sponsor.
+    pub fn as_member(self) -> Option<(GuardianTag, u32)> {
+        let tag = *self.0[TAG_AT..].first_chunk()?;
+        let is_member = self.0[MARK_AT..NUMBER_AT] == MARK
+            && self.0[..TAG_AT] == digest(b"mmbr", &tag)[..TAG_AT];
+        is_member.then_some((tag, u32::from_be_bytes(*self.0.last_chunk()?)))
+    }
+
+    /// The account with another number under the same guardian, given that this is a member's.
+    pub fn with_number(mut self, number: u32) -> Self {
+        self.0[NUMBER_AT..].copy_from_slice(&number.to_be_bytes());
+        self
+    }
+
+    /// The account that pays this member's fees.
+    pub fn sponsor(self) -> Self {
+        self.with_number(0)
+    }
+}
+
+/// What a key does to the keys of the member's account for which it signs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum KeyChange {
+    /// Gives the account its first key. The one-time key of an invitation signs the transaction.
+    Claim {
+        /// The key of the invitation's batch, which the board has approved.
+        inviter: Address,
+        /// That key's signature of the [`invitation`].
+        invitation: Signature,
+        /// The member's own key.
+        key: Address,
+    },
+    /// Adds a key at once.
+    Add {
+        /// The key.
+        key: Address,
+    },
+    /// Drops a key: at once if it is the one that signs, and otherwise after the account's delay.
+    Drop {
+        /// The key.
+        key: Address,
+    },
+    /// Ends every change that waits. If one was the board's, the board can begin no other.
+    Object,
+    /// Lets the board replace the keys again.
+    WithdrawObjection,
+}
+
+/// What an inviter signs, so that `one_time_key` may claim `account`.
+pub fn invitation(chain: ChainId, account: Address, one_time_key: Address) -> Statement {
+    Statement::new("marrowgate.invite", chain, &(account, one_time_key))
+}
+
+/// What a guardian's board decides about its members' accounts. Each is named by its number.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Order {
+    /// Approves a batch of invitations.
+    Invite {
+        /// The key that has signed them.
+        inviter: Address,
+        /// The first and the last number of each range of accounts that they may claim.
+        members: Vec<(u32, u32)>,
+        /// When they stop working.
+        expires: Timestamp,
+        /// How long a member who claims with one will have to object to a change of their keys.
+        #[serde(with = "crate::json_number")]
+        delay_ms: u64,
+    },
+    /// Voids a batch of invitations.
+    VoidBatch {
+        /// Its key.
+        inviter: Address,
+    },
+    /// Voids every invitation that these accounts have had so far.
+    VoidInvitations {
+        /// The accounts.
+        members: Vec<u32>,
+    },
+    /// Makes `key` an account's only key, unless one of its present keys objects in time.
+    ReplaceKeys {
+        /// The account.
+        member: u32,
+        /// The member's new key, or their heir's.
+        key: Address,
+    },
+    /// Empties those of the accounts that were never claimed.
+    TakeBack {
+        /// The key of a batch that invited them all, and that has expired.
+        inviter: Address,
+        /// The accounts.
+        members: Vec<u32>,
+        /// Who gets the money.
+        to: Address,
+    },
+    /// Sets how much of each member's fees the sponsor pays.
+    SetAllowance {
+        /// The most for one member in one period.
+        amount: Amount,
+        /// The length of a period.
+        #[serde(with = "crate::json_number")]
+        period_ms: u64,
+    },
+    /// Takes all of the sponsor's money.
+    EmptySponsor {
+        /// Who gets it.
+        to: Address,
+    },
+}
+
+impl Order {
+    /// How many accounts, or ranges of them, it lists.
+    pub(crate) fn length(&self) -> usize {
+        match self {
+            Self::Invite { members, .. } => members.len(),
+            Self::VoidInvitations { members } | Self::TakeBack { members, .. } => members.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// An order as it is put to a board. It is carried out at most once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Motion {
+    /// The contract whose members it concerns, and whose authority decides.
+    pub guardian: Address,
+    /// It lapses unless enough officers have approved it by then.
+    pub until: Timestamp,
+    /// What is to be done.
+    pub order: Order,
+}
+
+impl Motion {
+    /// The name by which officers approve it.
+    pub fn id(&self) -> Hash {
+        Hash(digest(b"motn", self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn addresses_follow_their_numbers_and_no_other_passes_for_one(
+            guardian: [u8; 32], one: u32, other: u32, flipped in 0..8 * NUMBER_AT,
+        ) {
+            let of = |number| Address::of_member(Address(guardian), number);
+            prop_assert_eq!(of(one).as_member(), Some((Address(guardian).tag(), one)));
+            prop_assert_eq!(of(one).cmp(&of(other)), one.cmp(&other));
+            prop_assert_eq!(of(one).sponsor(), of(0));
+            let mut near = of(one);
+            near.0[flipped / 8] ^= 1 << (flipped % 8);
+            prop_assert_eq!(near.as_member(), None);
+        }
+    }
+}
