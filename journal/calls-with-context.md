@@ -40,3 +40,12 @@ It upgrades from each release, and through all of them. The stories in `heritage
 
 If 0.1.0 gave both a member's id and their address to another person, the record is that of a member to whom nothing happened. Calling that unknown would call every row of 0.1.0 unknown. The board can correct it with a link.
 A vote that an earlier release counted for the wrong member also stays, since it did not record the key.
+
+## An independent try at breaking it
+
+A second model, which had written none of this, read the contracts and ran a board of three on a real node. It approved an earlier `move` and an earlier import during a payout, retired the payee of a
+withdrawal that waited in line, voted across a move and back, named boards with unsigned keys, and used the commands of 0.3.0. It found no loss and no wrong answer. It made no new history under 0.1.0, which the model test covers.
+
+- The commands of 0.3.0 *can* still approve, since they ask the contract for a current basis. That is safe, but the manual had denied it. Their `ballot vote` fails with "no method of that name".
+- `link` calls itself done for a row that no dividend or ballot of 0.1.0 has. It changes no answer.
+- Only reasoned: a vote that was signed with one key and then withheld replaces a later vote by another key, if the board has meanwhile moved the member back to the first.
