@@ -102,6 +102,31 @@ fn all_that_falls_due_in_an_overload_is_sent_and_checked() {
     assert!(report["max_ms"].as_u64().unwrap() > 2_000, "{report}");
 }
 
+#[test]
+fn a_prepared_devnet_serves_one_run_of_tokens_and_votes_among_uniform_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = "seed = 1\npayout = { at = '1s' }\n\
+                    network = { producers = 1, block_time = '200ms', set = ['block_units=20000'] }\n\
+                    [load]\nrate = 500\naccounts = 10_000\nsenders = 300\nholders = 5_000\n\
+                    keys = 'uniform'\npaid_before = true\ntokens = 0.2\nvotes = 0.2\ncalls = 0.1\n\
+                    reads = 200";
+    std::fs::write(dir.path().join("cold.toml"), scenario).unwrap();
+    std::fs::write(dir.path().join("other.toml"), scenario.replace("300", "301")).unwrap();
+    let bench =
+        |words: &str| Ran::of(&mut command(dir.path(), &format!("bench --dir net {words}")));
+    let prepared = bench("cold.toml --prepare");
+    assert!(prepared.succeeded && prepared.err.contains("members are loaded"), "{}", prepared.err);
+    let other = bench("other.toml");
+    assert!(!other.succeeded && other.err.contains("was prepared for"), "{}", other.err);
+
+    let ran = bench("cold.toml --json");
+    assert!(ran.succeeded && !ran.err.contains("members are loaded"), "{}{}", ran.err, ran.out);
+    let report = ran.json();
+    assert!((100..=300).contains(&report["tally"]["votes"].as_u64().unwrap()), "{report}");
+    assert!(report["reads_checked"].as_u64().unwrap() > 200, "{report}");
+    assert!(!bench("cold.toml").succeeded, "its accounts are no longer as they were loaded");
+}
+
 /// Gives the bench a node that stops a second into the load, and goes on after `stall` if ever.
 fn run_through(stall: Option<Duration>, duration: &str) -> (bool, Value) {
     let dir = tempfile::tempdir().unwrap();

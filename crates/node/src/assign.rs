@@ -30,6 +30,13 @@ pub enum Profile {
     /// the default's pace is the one that was asked for. Choose it where members wait on payments
     /// and the producers are within about 100 ms of each other. See `journal/wait.md`.
     Fast,
+    /// 2 s blocks, with budgets as large as 2-core producers hold.
+    ///
+    /// It pays 25 million members in minutes, and a block holds half a million transfers. It is not
+    /// the default because anyone who pays the fees can then fill five times as much of every
+    /// node's link and disk, and keep a core busy with one computation. Choose it for over a million
+    /// members, or over 10,000 transactions a second. See `journal/large-profile.md`.
+    Large,
 }
 
 impl Profile {
@@ -39,6 +46,11 @@ impl Profile {
             Self::Fast => {
                 Params { block_time_ms: 300, block_units: Units(1_000_000), ..Params::default() }
             }
+            Self::Large => Params {
+                block_units: Units(5_000_000),
+                ordinary_units: Units(24_000_000),
+                ..Params::default()
+            },
         }
     }
 }
@@ -50,7 +62,8 @@ impl FromStr for Profile {
         match text {
             "default" => Ok(Self::Default),
             "fast" => Ok(Self::Fast),
-            _ => Err(format!("there is no profile {text:?}: choose default or fast")),
+            "large" => Ok(Self::Large),
+            _ => Err(format!("there is no profile {text:?}: choose default, fast or large")),
         }
     }
 }
@@ -78,7 +91,7 @@ pub fn genesis_params(
     let mut base = Params { block_time_ms, ..start };
     let chosen = assign(&base, assignments)?;
     let share_ms = chosen.block_time_ms.min(defaults.block_time_ms);
-    let scaled = defaults.ordinary_units.0 * share_ms / defaults.block_time_ms;
+    let scaled = start.ordinary_units.0 * share_ms / defaults.block_time_ms;
     base.ordinary_units = Units(scaled).max(chosen.least_ordinary_units());
     assign(&base, assignments)
 }
@@ -148,6 +161,17 @@ mod tests {
         let slower = Some(Duration::from_millis(500));
         let set = genesis_params(Profile::Fast, slower, &["block_units=50000".into()]).unwrap();
         assert_eq!((set.block_time_ms, set.block_units), (500, Units(50_000)));
+    }
+
+    #[test]
+    fn the_large_profile_differs_only_in_its_budgets() {
+        let (large, usual) =
+            (genesis_params(Profile::Large, None, &[]).unwrap(), Params::default());
+        let Params { block_units, ordinary_units, .. } = large;
+        assert_eq!(large, Params { block_units, ordinary_units, ..usual.clone() });
+        assert!(block_units > usual.block_units && ordinary_units > usual.ordinary_units);
+        let shorter = genesis_params(Profile::Large, Some(Duration::from_secs(1)), &[]).unwrap();
+        assert_eq!(shorter.ordinary_units.0, ordinary_units.0 / 2);
     }
 
     #[test]

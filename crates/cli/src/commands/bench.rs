@@ -41,9 +41,12 @@ pub(crate) struct Args {
     /// Prepare, and then wait until this many seconds since 1970, so that all parts begin together
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
-    /// Keep the devnet in this new folder, instead of deleting it afterwards
+    /// Keep the devnet in this folder, instead of deleting it afterwards. It is new, or was prepared
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    /// Only load the accounts, for one later run with the same --dir. Copy the folder for more runs
+    #[arg(long, requires = "dir")]
+    prepare: bool,
 }
 
 fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
@@ -73,12 +76,22 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if let Some((part, parts)) = args.part {
         scenario = scenario.part(part, parts);
     }
-    let report = match given_nodes {
+    let nodes = |urls: &String| {
+        let urls = urls.split(',').map(str::to_owned).collect();
+        anyhow::Ok(Target::Nodes { urls, key: global.secret_key()?.into() })
+    };
+    let nodes = given_nodes.map(nodes).transpose()?;
+    if let Some(dir) = args.dir.as_deref().filter(|_| args.prepare) {
+        let program = &std::env::current_exe()?;
+        let target = nodes.unwrap_or(Target::Devnet { program, dir });
+        bench::prepare(&scenario, target, dir, &narrator()).await?;
+        let text = format!("{} is prepared for one run.", dir.display());
+        return global.print(&serde_json::json!({ "prepared": dir }), &text);
+    }
+    scenario.prepared.clone_from(&args.dir);
+    let report = match nodes {
         None => on_devnet(scenario, args.dir.as_deref()).await?,
-        Some(urls) => {
-            let urls = urls.split(',').map(str::to_owned).collect();
-            narrated(scenario, Target::Nodes { urls, key: global.secret_key()?.into() }).await?
-        }
+        Some(nodes) => bench::run(scenario, nodes, Arc::new(narrator())).await?,
     };
     conclude(&report, global)
 }
@@ -92,13 +105,13 @@ pub(crate) async fn on_devnet(scenario: Scenario, dir: Option<&Path>) -> anyhow:
     tokio::select! {
         biased;
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-        report = narrated(scenario, target) => report,
+        report = bench::run(scenario, target, Arc::new(narrator())) => report,
     }
 }
 
-async fn narrated(scenario: Scenario, target: Target<'_>) -> anyhow::Result<Report> {
+fn narrator() -> impl Fn(News) + Send + Sync {
     let shown: Mutex<Option<(&str, Progress)>> = Mutex::new(None);
-    let news = move |news| {
+    move |news| {
         let mut shown = shown.lock().expect("showing progress does not panic");
         match (news, &*shown) {
             (News::Note(text), Some((_, progress))) => progress.say(&text),
@@ -110,8 +123,7 @@ async fn narrated(scenario: Scenario, target: Target<'_>) -> anyhow::Result<Repo
                 }
             }
         }
-    };
-    bench::run(scenario, target, Arc::new(news)).await
+    }
 }
 
 /// Prints the report, and fails if it holds a violation.

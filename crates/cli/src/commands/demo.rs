@@ -17,7 +17,7 @@ pub(crate) struct Args {
     /// How many producers to start
     #[arg(long, value_name = "N", default_value_t = 4)]
     producers: usize,
-    /// A set of genesis parameters: default, or fast for short slots and payouts in seconds
+    /// A set of genesis parameters: default, fast for short slots, or large for millions of members
     #[arg(long, value_name = "NAME")]
     profile: Option<Profile>,
     /// The length of a slot. 2s is the real pace
@@ -51,6 +51,7 @@ pub(crate) async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         duration: None,
         patience: Scenario::usual_patience(),
         start_at_s: None,
+        prepared: None,
         network,
         load,
         surges: Vec::new(),

@@ -25,7 +25,7 @@ pub(crate) struct Args {
     /// How many nodes only follow [default: 0]
     #[arg(long, value_name = "N")]
     followers: Option<usize>,
-    /// A set of genesis parameters: default, or fast for short slots and payouts in seconds
+    /// A set of genesis parameters: default, fast for short slots, or large for millions of members
     #[arg(long, value_name = "NAME")]
     profile: Option<Profile>,
     /// The length of a slot [default: 2s]

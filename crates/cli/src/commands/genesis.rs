@@ -48,7 +48,7 @@ struct Assemble {
     /// An account's money at the start. No more is ever made. May be repeated
     #[arg(long, required = true, value_name = "ADDRESS=COINS")]
     fund: Vec<String>,
-    /// A set of genesis parameters: default, or fast for short slots and payouts in seconds
+    /// A set of genesis parameters: default, fast for short slots, or large for millions of members
     #[arg(long, value_name = "NAME")]
     profile: Option<Profile>,
     /// The length of a slot [default: 2s]

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use marrowgate_treasury::load::Churn;
+use marrowgate_treasury::load::{self, Churn};
 use marrowgate_types::{Action, Address, Units};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::delivery::Operation;
+use super::record::Work;
 use super::run::Run;
 use super::scenario::{Computations, Waiting};
 use super::traffic::{self, Deed, Order};
@@ -88,7 +89,7 @@ pub(super) async fn fill_and_release(
             let orders = traffic::spread(run, plan.calls, plan.over).map(|(number, due)| Order {
                 due,
                 from: number % run.scenario.load.senders,
-                deed: Deed::Count { contract, waits: true },
+                deed: Deed::Call { call: load::count(contract), work: Work::CountInLine },
             });
             traffic::offer(run, orders, REQUEST_SIZE).await;
             let all_parked = line_reaches(run, plan.calls as usize);

@@ -2,17 +2,24 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
+use marrowgate_client::Client;
 use marrowgate_client::api::CallRequest;
 use marrowgate_client::api::limits::BALANCE_ADDRESSES;
 use marrowgate_types::{Address, Height};
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
+use super::book::Book;
+use super::population::Account;
 use super::run::{RETRY_PAUSE, Run};
+use super::token;
 
 /// How long nothing may change before what is still missing counts as lost.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// So many blocks must also have become final without it: a chain that stands still has lost nothing.
 const IDLE_BLOCKS: u32 = 10;
+const READS_AT_ONCE: usize = 2;
 
 /// Waits for every transaction in flight. Returns how many vanished with a disk that was destroyed.
 pub(super) async fn drain(run: &Run) -> u64 {
@@ -62,25 +69,52 @@ pub(super) async fn drain(run: &Run) -> u64 {
 
 /// Compares every account with the book, at a height that holds all that was sent.
 pub(super) async fn check_balances(run: &Run, height: Height) {
-    let addresses = run.population.addresses();
-    for (group, first) in addresses.chunks(BALANCE_ADDRESSES).zip((0..).step_by(BALANCE_ADDRESSES))
-    {
-        let read = run
-            .ask_from(height, async |client| client.balances(group).await, |read| read.height)
-            .await;
+    let read = async |addresses: Vec<Address>| {
+        let request = async |client: Client| client.balances(&addresses).await;
+        let read = run.ask_from(height, request, |read| read.height).await;
+        (read.height, read.balances.iter().map(|it| it.0).collect())
+    };
+    compare(run, "coins", run.population.len(), BALANCE_ADDRESSES, read, Book::balance).await;
+}
+
+/// The same for every holder's tokens.
+pub(super) async fn check_tokens(run: &Run, height: Height, token: Address) {
+    let read = async |addresses: Vec<Address>| {
+        let call = token::balances(&addresses);
+        let request = async |client: Client| client.view(token, &call).await;
+        let view = run.ask_from(height, request, |view| view.height).await;
+        (view.height, borsh::from_slice(&view.output).unwrap_or_default())
+    };
+    let holders = run.population.origin.shape.holders;
+    compare(run, "tokens", holders, token::HOLDERS_PER_VIEW, read, Book::token_balance).await;
+}
+
+/// Reads what the first `count` accounts hold, `group` at a time, and compares that with the book.
+async fn compare(
+    run: &Run,
+    what: &'static str,
+    count: Account,
+    group: usize,
+    read: impl AsyncFn(Vec<Address>) -> (Height, Vec<u128>),
+    expected: fn(&Book, Account) -> i128,
+) {
+    let accounts = block_in_place(|| run.population.by_address(count));
+    let read = async |group: &[Account]| {
+        let (height, found) =
+            read(group.iter().map(|&it| run.population.address(it)).collect()).await;
         let mut record = run.record.lock();
-        for (place, account) in (first..).take(group.len()).enumerate() {
-            let (found, expected) = (read.balances.get(place), record.book.balance(account));
-            if found.map(|found| found.0.cast_signed()) != Some(expected) {
+        for (place, &account) in group.iter().enumerate() {
+            let (found, expected) = (found.get(place), expected(&record.book, account));
+            if found.map(|found| found.cast_signed()) != Some(expected) {
                 record.violations.add(format!(
-                    "P7: account {account} holds {found:?} at height {}, and the book has \
-                     {expected} at height {}",
-                    read.height,
+                    "P7: account {account} holds {found:?} in {what} at height {height}, and the \
+                     book has {expected} at height {}",
                     *run.entered.borrow()
                 ));
             }
         }
-    }
+    };
+    stream::iter(accounts.chunks(group)).for_each_concurrent(READS_AT_ONCE, |it| read(it)).await;
 }
 
 /// Checks that `contract` counted each of the `calls` that succeeded exactly once.

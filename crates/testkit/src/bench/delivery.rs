@@ -7,10 +7,11 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use marrowgate_client::api::{ErrorCode, Outcome, Verdict};
 use marrowgate_client::{Error, Refusal};
-use marrowgate_types::{Action, Amount, Height, Nonce, Transaction};
+use marrowgate_types::{Action, Height, Nonce, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
+use super::book::Pays;
 use super::record::{Effect, Ms, Progress};
 use super::run::{RETRY_PAUSE, Run};
 use super::senders::Senders;
@@ -180,7 +181,7 @@ pub(super) struct Operation {
 
 impl Operation {
     /// Sends `action`. If it succeeds, the book credits account `i` with `pays[i]`.
-    pub(super) fn paying(run: &Arc<Run>, action: Action, pays: Option<Arc<Vec<Amount>>>) -> Self {
+    pub(super) fn paying(run: &Arc<Run>, action: Action, pays: Option<Pays>) -> Self {
         let transaction = run.operator.sign(action).expect("the bench's transactions are small");
         let nonce = transaction.body().nonce;
         let (sender, progress) = watch::channel(Progress::default());

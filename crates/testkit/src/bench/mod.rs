@@ -23,40 +23,45 @@ mod setup;
 mod stages;
 mod tally;
 mod target;
+mod token;
 mod traffic;
 mod usage;
 mod watch;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use marrowgate_client::{Client, Signer};
 use marrowgate_node::{now, raise_open_file_limit};
-use marrowgate_types::{Height, Timestamp};
+use marrowgate_types::{Genesis, Height, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 pub use self::background::WaitingFigures;
+use self::book::Book;
 pub use self::faults::FaultFigures;
 pub use self::followers::{BlockLag, FollowerFigures, Lag, LossFigures};
 pub use self::payout::PayoutFigures;
-use self::population::Population;
+use self::population::{Origin, Population};
 use self::record::Record;
 pub use self::report::{Report, Waits};
 use self::roster::Roster;
 use self::run::Run;
 pub use self::scenario::{
-    Computations, Fault, Harm, Load, Loss, Moment, Network, Payout, Scenario, Surge, Waiting, When,
+    Computations, Fault, Harm, Keys, Load, Loss, Moment, Network, Payout, Scenario, Surge, Waiting,
+    When,
 };
 use self::senders::Senders;
-use self::setup::Setup;
+use self::setup::{Loaded, Setup};
 pub use self::stages::StageFigures;
 pub use self::tally::TallyFigures;
 use self::target::Nodes;
 pub use self::target::Target;
 pub use self::usage::Usage;
+use crate::devnet::Devnet;
 
 /// What a run says while it goes.
 #[derive(Debug, Clone)]
@@ -74,6 +79,51 @@ pub enum News {
     },
 }
 
+/// Loads the accounts of `scenario`, and notes in `dir` how a later [`run`] can use them.
+pub async fn prepare(
+    scenario: &Scenario,
+    target: Target<'_>,
+    dir: &Path,
+    news: &(dyn Fn(News) + Send + Sync),
+) -> anyhow::Result<()> {
+    ensure!(!Loaded::is_in(dir), "{} is prepared already", dir.display());
+    let Opened { devnet, client, operator, genesis, .. } = open(scenario, target, news).await?;
+    let population = block_in_place(|| Population::new(Origin::new(scenario, genesis.chain())));
+    let loaded = Setup { client: &client, operator: &operator, news }.load(&population).await?;
+    block_in_place(|| devnet.iter().try_for_each(Devnet::stop))?;
+    loaded.save(dir)
+}
+
+/// Nodes that are ready.
+struct Opened {
+    devnet: Option<Devnet>,
+    /// One for each node.
+    clients: Vec<Client>,
+    senders: Vec<Senders>,
+    /// The one that takes the setup.
+    client: Client,
+    genesis: Genesis,
+    operator: Signer,
+}
+
+async fn open(
+    scenario: &Scenario,
+    target: Target<'_>,
+    news: &(dyn Fn(News) + Send + Sync),
+) -> anyhow::Result<Opened> {
+    scenario.check()?;
+    raise_open_file_limit();
+    let Nodes { devnet, urls, key } = block_in_place(|| target.open(scenario, news))?;
+    let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
+    let senders = Senders::all(&scenario.load, &urls)?;
+    let first = senders.first().context("the bench needs at least one node")?;
+    let client = first.client.clone().with_patience(clients[0].patience());
+    Roster::call(&clients, Height::ZERO, scenario, news).await?;
+    let genesis = client.genesis().await?.clone();
+    let operator = Signer::new(genesis.chain(), key);
+    Ok(Opened { devnet, clients, senders, client, genesis, operator })
+}
+
 /// Runs `scenario`. It needs a multi-threaded runtime. Broken promises are counted in the report,
 /// and so is a chain that stands still. An error means that the run could not be carried out.
 pub async fn run(
@@ -81,19 +131,19 @@ pub async fn run(
     target: Target<'_>,
     news: Arc<dyn Fn(News) + Send + Sync>,
 ) -> anyhow::Result<Report> {
-    scenario.check()?;
-    raise_open_file_limit();
-    let Nodes { devnet, urls, key } = block_in_place(|| target.open(&scenario, &*news))?;
-    let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
-    let senders = Senders::all(&scenario.load, &urls)?;
-    let first = senders.first().context("the bench needs at least one node")?;
-    let client = &first.client.clone().with_patience(clients[0].patience());
-    Roster::call(&clients, Height::ZERO, &scenario, &*news).await?;
-    let genesis = client.genesis().await?.clone();
-    let population = block_in_place(|| Population::new(&scenario, genesis.chain()));
-    let operator = Signer::new(genesis.chain(), key);
+    let Opened { devnet, clients, senders, ref client, genesis, operator } =
+        open(&scenario, target, &*news).await?;
     let setup = Setup { client, operator: &operator, news: &*news };
-    let (stage, book) = setup.prepare(&scenario, &population).await?;
+    let saved = scenario.prepared_dir().map(|dir| Loaded::take(dir, &scenario, genesis.chain()));
+    let saved = saved.transpose()?;
+    let origin = saved.as_ref().map_or(Origin::new(&scenario, genesis.chain()), |it| it.origin);
+    let population = block_in_place(|| Population::new(origin));
+    let loaded = match saved {
+        Some(loaded) => loaded,
+        None => setup.load(&population).await?,
+    };
+    let stage = setup.stage(&scenario, &loaded).await?;
+    let pays = scenario.payout.is_some().then(|| block_in_place(|| payout::amounts(&population)));
     if let Some(devnet) = &devnet {
         block_in_place(|| faults::save_disks(devnet, &scenario.faults))?;
     }
@@ -108,7 +158,7 @@ pub async fn run(
     let run = Arc::new(Run {
         record: Record::new(
             &genesis.params,
-            book,
+            Book::new(origin.shape),
             clients.len(),
             senders.len(),
             scenario.load.crowded,
@@ -135,7 +185,7 @@ pub async fn run(
     });
     let _listeners = watch::start(&run, streams);
     tokio::select! {
-        report = script::play(&run, client, &stage, devnet.as_ref()) => report,
+        report = script::play(&run, client, &stage, pays, devnet.as_ref()) => report,
         what = watch::stalled(&run) => Ok(script::cut_short(&run, what)),
     }
 }

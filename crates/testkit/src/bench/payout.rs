@@ -8,14 +8,17 @@ use std::time::Duration;
 use marrowgate_client::api::{CallRequest, Level, Outcome, TxStatus};
 use marrowgate_treasury::{Basis, Change, Treasury, on};
 use marrowgate_types::{Action, Address, Amount, Call, Height, ProducerId, Units};
+use rayon::prelude::*;
 use serde::Serialize;
+use tokio::time::sleep;
 
+use super::book::Pays;
 use super::delivery::Operation;
 use super::population::{Account, Population};
 use super::run::Run;
-use super::scenario::{Moment, Payout};
+use super::scenario::{Moment, Payout, When};
 use super::traffic::{self, Deed, Order};
-use super::{News, background};
+use super::{News, background, usage};
 
 /// About 25 coins, and odd, so that the shares do not divide it evenly.
 const PER_MEMBER: u128 = 25_000_003;
@@ -23,6 +26,7 @@ const DEPOSIT: Amount = Amount(7_000_000);
 const WITHDRAWAL: Amount = Amount(5_000_000);
 /// What the command line offers for an unreserved treasury on an idle chain.
 pub(super) const LEAST_TIP: Amount = Amount(1);
+const LANDING: When = When { moment: Moment::Landing, delay: Duration::ZERO };
 const RUSH_LENGTH: Duration = Duration::from_secs(10);
 
 /// What the payout took.
@@ -34,6 +38,8 @@ pub struct PayoutFigures {
     pub blocks: u64,
     /// From the call being sent until its last step was seen final.
     pub seconds: f64,
+    /// From then until its credits were all folded, if the load lasted that long.
+    pub folding_s: Option<f64>,
     /// What it was charged.
     pub units: Units,
     /// The memory that the other computations held frozen when it was called.
@@ -44,13 +50,13 @@ pub struct PayoutFigures {
     pub steps_by_producer: BTreeMap<ProducerId, u64>,
 }
 
-fn dividend(population: &Population) -> Amount {
-    Amount(PER_MEMBER * u128::from(population.len()))
+fn dividend(members: Account) -> Amount {
+    Amount(PER_MEMBER * u128::from(members))
 }
 
 /// What the treasury holds before the payout.
-pub(super) fn funds(population: &Population) -> Amount {
-    dividend(population) + WITHDRAWAL
+pub(super) fn funds(members: Account) -> Amount {
+    dividend(members) + WITHDRAWAL
 }
 
 /// A member's shares after the change that is made while the payout runs.
@@ -59,10 +65,12 @@ pub(super) fn amended_shares(population: &Population, account: Account) -> u64 {
 }
 
 /// Each member's amount, worked out here and not by the treasury's code.
-fn amounts(population: &Population) -> Vec<Amount> {
-    let shares = || (0..population.len()).map(|account| u128::from(population.shares(account)));
-    let total: u128 = shares().sum();
-    shares().map(|shares| Amount(dividend(population).0 * shares / total)).collect()
+pub(super) fn amounts(population: &Population) -> Pays {
+    let members = population.len();
+    let mut each: Vec<_> = (0..members).into_par_iter().map(|it| population.shares(it)).collect();
+    let total = u128::from(each.iter().sum::<u64>());
+    each.par_iter_mut().for_each(|it| *it = (dividend(members).0 * u128::from(*it) / total) as u64);
+    Arc::new(each)
 }
 
 /// Runs the payout to its end, or cancels it and gives `None` if the load ends first.
@@ -71,8 +79,8 @@ pub(super) async fn pay(
     plan: &Payout,
     treasury: Treasury,
     heaps: &[Address],
+    pays: Pays,
 ) -> anyhow::Result<Option<PayoutFigures>> {
-    let pays = Arc::new(amounts(&run.population));
     let request = CallRequest::new("basis", Vec::new());
     let (_, basis) = run
         .ask(run.next_node(), async |client| {
@@ -91,7 +99,7 @@ pub(super) async fn pay(
     let frozen_bytes_at_start = frozen().await;
     let members = run.population.len();
     let (_, queue) = run.ask(run.next_node(), async |client| client.computations().await).await;
-    let call = treasury.dividend("bench", dividend(&run.population), members.into());
+    let call = treasury.dividend("bench", dividend(members), members.into());
     let call = on(call, basis);
     let (sent, max_units) = (run.now(), call.max_units);
     let call = Action::Call(Call { tip: queue.leading_tip.max(LEAST_TIP), ..call });
@@ -106,14 +114,14 @@ pub(super) async fn pay(
     )?;
     let (landed, outcome, seen) = end;
     let paid = outcome.status == TxStatus::Succeeded;
-    let spent = if paid { pays.iter().copied().sum() } else { Amount::ZERO };
-    check_fund(run, treasury.fund, ended, funds(&run.population) + DEPOSIT - withdrawn - spent)
-        .await;
+    let spent = if paid { Amount(pays.iter().sum::<u64>().into()) } else { Amount::ZERO };
+    check_fund(run, treasury.fund, ended, funds(members) + DEPOSIT - withdrawn - spent).await;
     run.expect(paid || run.load_over.is_cancelled(), || format!("the payout failed: {outcome:?}"));
     Ok(paid.then(|| PayoutFigures {
         members,
         blocks: landed.0 - started.0 + 1,
         seconds: f64::from(seen - sent) / 1_000.0,
+        folding_s: None,
         units: outcome.units,
         frozen_bytes_at_start,
         frozen_bytes_at_end,
@@ -216,10 +224,27 @@ async fn check_fund(run: &Run, fund: Address, after: Height, expected: Amount) {
     });
 }
 
+/// The seconds from the landing until no credit is left to fold. It gives up when the load ends.
+pub(super) async fn folding(run: &Run) -> Option<f64> {
+    let folded = async {
+        run.scenario.payout.as_ref()?;
+        run.wait_until(LANDING).await;
+        let landed = run.now();
+        loop {
+            sleep(run.block_time()).await;
+            let (_, metrics) =
+                run.ask(run.next_node(), async |client| client.metrics().await).await;
+            if usage::unfolded(&metrics)? == 0 {
+                return Some(f64::from(run.now() - landed) / 1_000.0);
+            }
+        }
+    };
+    run.load_over.run_until_cancelled(folded).await.flatten()
+}
+
 /// Once the payout has landed, members who had no money before spend some of it.
 pub(super) async fn rush(run: &Arc<Run>, plan: &Payout) {
-    let landing = super::scenario::When { moment: Moment::Landing, delay: Duration::ZERO };
-    if run.wait_until(landing).await {
+    if run.wait_until(LANDING).await {
         let (first, shop) = (run.scenario.load.senders, run.population.len() - 1);
         let orders = traffic::spread(run, plan.rush, RUSH_LENGTH).map(|(number, due)| Order {
             due,

@@ -2,65 +2,133 @@
 //!
 //! The senders come first, then the members who rush to spend. Keys are new in every run, so that
 //! a run on a chain that has seen others still starts from empty accounts and unused nonces.
+//! Nothing is stored for an account that never signs, so there can be tens of millions.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use marrowgate_treasury::Member;
-use marrowgate_types::{
-    Action, Address, Body, ChainId, Hash, Nonce, SecretKey, Transaction, encode,
-};
+use marrowgate_types::{Action, Address, Body, ChainId, Hash, Nonce, SecretKey, Transaction};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::Scenario;
 
 /// An account's number.
 pub(super) type Account = u32;
 
-pub(super) struct Population {
-    chain: ChainId,
+/// All in a scenario that decides who the accounts are, and what they hold when the load begins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Shape {
+    pub(super) accounts: Account,
+    pub(super) senders: Account,
+    /// How many have a key.
+    pub(super) signers: Account,
+    /// How many hold tokens.
+    pub(super) holders: Account,
+    pub(super) open_accounts: bool,
+    /// Whether they are the members of a treasury.
+    pub(super) are_members: bool,
+    pub(super) paid_before: bool,
+}
+
+impl Shape {
+    pub(super) fn of(scenario: &Scenario) -> Self {
+        let load = &scenario.load;
+        Self {
+            accounts: load.accounts,
+            senders: load.senders,
+            signers: match &scenario.payout {
+                Some(payout) if payout.tally => load.accounts,
+                Some(payout) => load.senders + payout.rush,
+                None => load.senders,
+            },
+            holders: load.holders.unwrap_or(if load.tokens > 0.0 { load.senders } else { 0 }),
+            open_accounts: load.open_accounts,
+            are_members: scenario.payout.is_some() || load.votes > 0.0 || load.paid_before,
+            paid_before: load.paid_before,
+        }
+    }
+}
+
+/// What a population is made from.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Origin {
+    pub(super) chain: ChainId,
+    pub(super) shape: Shape,
+    /// Decides the shares.
     seed: u64,
-    addresses: Vec<Address>,
-    /// Only the accounts that sign have a key, since making ten million would take minutes.
+    /// Decides the keys and the addresses.
+    salt: Hash,
+}
+
+impl Origin {
+    pub(super) fn new(scenario: &Scenario, chain: ChainId) -> Self {
+        let salt = Hash(marrowgate_keyfile::generate().seed());
+        Self { chain, shape: Shape::of(scenario), seed: scenario.seed, salt }
+    }
+
+    fn secret(&self, account: Account) -> [u8; 32] {
+        let mut bytes = [0; 36];
+        bytes[..32].copy_from_slice(&self.salt.0);
+        bytes[32..].copy_from_slice(&account.to_le_bytes());
+        Hash::of(&bytes).0
+    }
+}
+
+/// Visits each number below `count` once, in no local order, as `number` does so in turn.
+fn scattered(number: Account, count: Account) -> Account {
+    /// The first prime above every count.
+    const STRIDE: u128 = 4_294_967_311;
+    (u128::from(number) * STRIDE % u128::from(count)) as Account
+}
+
+pub(super) struct Population {
+    pub(super) origin: Origin,
     signers: Vec<(SecretKey, AtomicU64)>,
+    /// How many votes have been asked for.
+    votes: AtomicU64,
 }
 
 impl Population {
-    pub(super) fn new(scenario: &Scenario, chain: ChainId) -> Self {
-        let load = &scenario.load;
-        let signing = match &scenario.payout {
-            Some(payout) if payout.tally => load.accounts,
-            Some(payout) => load.senders + payout.rush,
-            None => load.senders,
-        };
-        let salt = marrowgate_keyfile::generate().seed();
-        let secret = |account: Account| Hash::of(&encode(&(salt, account))).0;
-        let signers: Vec<_> = (0..signing)
-            .into_par_iter()
-            .map(|account| (SecretKey::from_seed(secret(account)), AtomicU64::new(0)))
-            .collect();
-        let address = |account: Account| match signers.get(account as usize) {
-            Some((key, _)) => key.address(),
-            None => Address(secret(account)),
-        };
-        let addresses = (0..load.accounts).into_par_iter().map(address).collect();
-        Self { chain, seed: scenario.seed, addresses, signers }
+    pub(super) fn new(origin: Origin) -> Self {
+        let signer = |account| (SecretKey::from_seed(origin.secret(account)), AtomicU64::new(0));
+        let signers = (0..origin.shape.signers).into_par_iter().map(signer).collect();
+        Self { origin, signers, votes: AtomicU64::new(0) }
     }
 
     pub(super) fn len(&self) -> Account {
-        self.addresses.len() as Account
-    }
-
-    pub(super) fn addresses(&self) -> &[Address] {
-        &self.addresses
+        self.origin.shape.accounts
     }
 
     pub(super) fn address(&self, account: Account) -> Address {
-        self.addresses[account as usize]
+        match self.signers.get(account as usize) {
+            Some((key, _)) => key.address(),
+            None => Address(self.origin.secret(account)),
+        }
+    }
+
+    /// The first `count` accounts, nearly in the order of their addresses. A node reads them ten
+    /// times faster so than at random.
+    pub(super) fn by_address(&self, count: Account) -> Vec<Account> {
+        let start = |account| u32::from_be_bytes(self.address(account).0.as_chunks().0[0]);
+        let mut keyed: Vec<_> = (0..count).into_par_iter().map(|it| (start(it), it)).collect();
+        keyed.par_sort_unstable();
+        keyed.into_iter().map(|(_, account)| account).collect()
+    }
+
+    /// A sender who has not voted yet, while there is one.
+    pub(super) fn next_voter(&self) -> Option<Account> {
+        let (number, senders) =
+            (self.votes.fetch_add(1, Ordering::Relaxed), self.origin.shape.senders);
+        (number < senders.into()).then(|| scattered(number as Account, senders))
     }
 
     /// From 1 to 10,000, with few large holders and many small ones.
     pub(super) fn shares(&self, account: Account) -> u64 {
-        let [low, high, ..] = Hash::of(&encode(&(self.seed, account))).0;
+        let mut bytes = [0; 12];
+        bytes[..8].copy_from_slice(&self.origin.seed.to_le_bytes());
+        bytes[8..].copy_from_slice(&account.to_le_bytes());
+        let [low, high, ..] = Hash::of(&bytes).0;
         10_000 / (1 + u64::from(u16::from_le_bytes([low, high])) % 200) - u64::from(low % 50)
     }
 
@@ -73,14 +141,8 @@ impl Population {
     pub(super) fn sign(&self, account: Account, action: Action) -> Transaction {
         let (key, next_nonce) = &self.signers[account as usize];
         let nonce = Nonce(next_nonce.fetch_add(1, Ordering::Relaxed));
-        let body = Body {
-            chain: self.chain,
-            sender: self.address(account),
-            nonce,
-            expires: None,
-            key: None,
-            action,
-        };
+        let (chain, sender) = (self.origin.chain, self.address(account));
+        let body = Body { chain, sender, nonce, expires: None, key: None, action };
         body.sign(key).expect("the bench's transactions are small")
     }
 }

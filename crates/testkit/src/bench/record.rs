@@ -3,14 +3,13 @@
 //! Final blocks are entered once each, in order. Nothing here does I/O.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::Arc;
 
 use marrowgate_client::api::{BlockOutcomes, BlockSummary, Outcome, TxStatus};
 use marrowgate_ledger::NONCE_WORD_UNITS;
 use marrowgate_types::{Amount, Height, Params, ProducerId, Timestamp, TxId, Units};
 use tokio::sync::watch;
 
-use super::book::Book;
+use super::book::{Book, Pays};
 use super::population::Account;
 use crate::steps::Steps;
 
@@ -28,17 +27,31 @@ pub(super) enum Effect {
         amount: Amount,
         size: Units,
     },
-    /// A short call. If it `waits`, it is expected to be parked first.
+    /// A short call.
     Call {
         from: Account,
         prepaid: Amount,
-        waits: bool,
+        work: Work,
     },
     /// Sent by the operator, who follows its progress. If it succeeds, account `i` gets `pays[i]`.
     Operation {
         progress: watch::Sender<Progress>,
-        pays: Option<Arc<Vec<Amount>>>,
+        pays: Option<Pays>,
     },
+}
+
+/// What a short call does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Work {
+    /// Adds one to the free counter.
+    Count,
+    /// The same to the counter that is locked, so it is expected to be parked first.
+    CountInLine,
+    SendTokens {
+        to: Account,
+        amount: u32,
+    },
+    Vote,
 }
 
 impl Effect {
@@ -46,7 +59,7 @@ impl Effect {
     fn sender(&self) -> Option<(Account, bool)> {
         match *self {
             Self::Transfer { from, .. } => Some((from, false)),
-            Self::Call { from, waits, .. } => Some((from, waits)),
+            Self::Call { from, work, .. } => Some((from, work == Work::CountInLine)),
             Self::Operation { .. } => None,
         }
     }
@@ -147,7 +160,11 @@ pub(super) struct Record {
     /// How many calls ran: those to the free counter, and those to the one that was locked.
     pub(super) calls_run: [u64; 2],
     pub(super) refused_as_full: u64,
-    pub(super) reads_checked: u64,
+    /// How many ordinary calls were parked before they ran.
+    pub(super) parked_calls: u64,
+    /// How long each read that was checked had taken.
+    pub(super) read_times: Vec<Ms>,
+    pub(super) reads_unanswered: u64,
     /// The furthest that the bench itself fell behind its schedule.
     pub(super) generator_lag: Ms,
     unit_price: Amount,
@@ -186,7 +203,9 @@ impl Record {
             waiting_calls: HashMap::new(),
             calls_run: [0; 2],
             refused_as_full: 0,
-            reads_checked: 0,
+            parked_calls: 0,
+            read_times: Vec::new(),
+            reads_unanswered: 0,
             generator_lag: 0,
             unit_price: params.unit_price,
             block_time_ms: params.block_time_ms,
@@ -274,6 +293,7 @@ impl Record {
                 });
             }
         }
+        self.book.open(height);
         for outcome in &block.outcomes {
             let Some(mut sent) = self.in_flight.remove(&outcome.id) else {
                 if self.given_up.remove(&start_of(outcome.id)) {
@@ -291,7 +311,7 @@ impl Record {
                 self.in_flight.insert(outcome.id, InFlight { held: true, ..sent });
             }
         }
-        self.book.close(height);
+        self.book.close();
     }
 
     fn apply(
@@ -306,10 +326,8 @@ impl Record {
         let succeeded = outcome.status == TxStatus::Succeeded;
         match sent.effect {
             Effect::Operation { ref progress, ref pays } => {
-                for (account, &amount) in
-                    (0..).zip(pays.iter().filter(|_| succeeded).flat_map(|p| p.iter()))
-                {
-                    self.book.credit(account, amount);
+                if let Some(pays) = pays.as_ref().filter(|_| succeeded) {
+                    self.book.pay(pays.clone());
                 }
                 progress.send_modify(|progress| {
                     progress.first.get_or_insert((height, outcome.status));
@@ -326,7 +344,8 @@ impl Record {
                     return Err("a transfer was not charged by its size");
                 }
             }
-            Effect::Call { from, prepaid, waits } => {
+            Effect::Call { from, prepaid, work } => {
+                let waits = work == Work::CountInLine;
                 let reserved = if outcome.status.has_ended() { Amount::ZERO } else { prepaid };
                 self.book.credit(from, sent.charged);
                 sent.charged = outcome.fee + reserved;
@@ -336,10 +355,16 @@ impl Record {
                     self.longest_line = self.longest_line.max(self.line.len());
                     return Ok(());
                 }
-                if self.crowded && outcome.status == TxStatus::Waiting {
-                    return Ok(());
+                if outcome.status == TxStatus::Waiting {
+                    self.parked_calls += u64::from(!sent.held);
+                    return self.crowded.then_some(()).ok_or("an ordinary call was parked");
                 }
-                self.calls_run[usize::from(waits)] += u64::from(succeeded);
+                match work {
+                    _ if !succeeded => {}
+                    Work::Count | Work::CountInLine => self.calls_run[usize::from(waits)] += 1,
+                    Work::SendTokens { to, amount } => self.book.move_tokens(from, to, amount),
+                    Work::Vote => self.book.vote(from),
+                }
                 if !waits {
                     self.samples.push(sample);
                 } else if self.line.pop_front() != sent.held.then_some(outcome.id) {
@@ -360,10 +385,11 @@ mod tests {
     use marrowgate_types::{BlockHash, Hash, ProducerId};
 
     use super::*;
+    use crate::bench::book::tests::book;
 
     #[test]
     fn a_block_that_holds_a_refused_transaction_is_a_violation() {
-        let mut record = Record::new(&Params::default(), Book::new(2), 1, 1, false);
+        let mut record = Record::new(&Params::default(), book(2), 1, 1, false);
         let [refused, strangers] = [1, 2].map(|byte| TxId([byte; 32]));
         record.give_up(refused);
         let (status, units, fee) = (TxStatus::Succeeded, Units::ZERO, Amount::ZERO);

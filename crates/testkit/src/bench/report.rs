@@ -51,10 +51,16 @@ pub struct Report {
     pub transactions: usize,
     /// How many times a node answered that it was full.
     pub refused_as_full: u64,
+    /// How many of the ordinary calls were parked before they ran.
+    pub parked_calls: u64,
     /// Acknowledged transactions that vanished with a disk that a fault destroyed.
     pub lost_with_disk: u64,
     /// How many reads beside the load were compared with the book.
     pub reads_checked: u64,
+    /// The time that 99% of those did not exceed, from when they were due.
+    pub read_p99_ms: u32,
+    /// How many reads failed, or had no answer within 5 s.
+    pub reads_unanswered: u64,
     /// How many balances were compared with the book at the end.
     pub balances_checked: u32,
     /// How many blocks were seen.
@@ -151,7 +157,10 @@ impl Report {
             duration_s: f64::from(duration) / 1_000.0,
             transactions: waits.len(),
             refused_as_full: record.refused_as_full,
-            reads_checked: record.reads_checked,
+            parked_calls: record.parked_calls,
+            reads_checked: record.read_times.len() as u64,
+            read_p99_ms: percentile(&mut record.read_times.clone(), 99),
+            reads_unanswered: record.reads_unanswered,
             blocks: confirmed.len(),
             longest_block_gap_ms: confirmed
                 .windows(2)
@@ -180,6 +189,11 @@ impl fmt::Display for Report {
             "wait     p50 {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms; p99 of the worst 10 s {worst_window_p99_ms} ms"
         )?;
         stages::show(f, &self.stages)?;
+        if self.parked_calls > 0 {
+            writeln!(f, "         {} calls were parked before they ran", self.parked_calls)?;
+        }
+        let Self { read_p99_ms, reads_unanswered, .. } = self;
+        writeln!(f, "reads    p99 {read_p99_ms} ms, and {reads_unanswered} unanswered")?;
         writeln!(
             f,
             "blocks   {blocks}, at most {longest_block_gap_ms} ms apart; steps at most {longest_step_gap_blocks} blocks apart"
@@ -191,6 +205,9 @@ impl fmt::Display for Report {
                 f,
                 "payout   {members} members, {units} units, {blocks} blocks, {seconds} s; steps by producer {steps:?}"
             )?;
+            if let Some(seconds) = payout.folding_s {
+                writeln!(f, "         folded within {seconds} s more")?;
+            }
             let [start, end] = [payout.frozen_bytes_at_start, payout.frozen_bytes_at_end]
                 .map(|bytes| bytes / 1_000_000);
             if start + end > 0 {

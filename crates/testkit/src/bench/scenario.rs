@@ -1,12 +1,15 @@
 //! The scenario file: the network, the load, the long work and the faults of one run.
 
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use marrowgate_client::api::limits::SUBMIT_TRANSACTIONS;
 use serde::{Deserialize, Serialize};
+
+use super::setup::Loaded;
 
 /// One run of the bench.
 #[derive(Debug, Clone, Deserialize)]
@@ -23,6 +26,9 @@ pub struct Scenario {
     /// When the load begins, in seconds since 1970, unless preparing takes longer.
     #[serde(skip)]
     pub start_at_s: Option<u64>,
+    /// A folder in which [`prepare`](super::prepare) may have left accounts for this run.
+    #[serde(skip)]
+    pub prepared: Option<PathBuf>,
     /// The devnet to start, unless the run is given nodes.
     pub network: Network,
     /// The ordinary traffic.
@@ -78,12 +84,24 @@ pub struct Load {
     pub senders: u32,
     /// Whether every account holds money before the load begins.
     pub open_accounts: bool,
-    /// The fraction of transactions that are short contract calls. The rest are transfers.
+    /// Whether the treasury has paid every account a grant, long enough ago for it to be folded.
+    pub paid_before: bool,
+    /// How senders and recipients are drawn.
+    pub keys: Keys,
+    /// The fraction of transactions that add one to a counter.
     pub calls: f64,
+    /// The fraction that send tokens.
+    pub tokens: f64,
+    /// The fraction that are votes on one ballot. The rest are transfers.
+    pub votes: f64,
+    /// How many of the accounts hold tokens and are sent them, if not just the senders.
+    pub holders: Option<u32>,
     /// In the first 2 s of every 20, the rate is this many times the average.
     pub burst: f64,
     /// Balance reads a second, each checked.
     pub reads: u32,
+    /// Whether only the followers are asked for them.
+    pub read_at_followers: bool,
     /// How many transactions share an HTTP request, which is sent when the last is due.
     pub request_size: usize,
     /// The nodes through which it enters, counting from 0. By default, all.
@@ -94,8 +112,18 @@ pub struct Load {
     pub resend: bool,
     /// Whether a sender that is told "full" tries again, or gives up.
     pub retry_when_full: bool,
-    /// Whether another client fills the blocks with calls, so that ordinary ones may be parked.
+    /// Whether the blocks may be full of calls, so that ordinary ones may be parked.
     pub crowded: bool,
+}
+
+/// How accounts are drawn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Keys {
+    /// Recipients follow Zipf's law, and four senders send a tenth of everything.
+    Skewed,
+    /// Every sender, every recipient and nine reads in ten are drawn evenly, so no cache helps.
+    Uniform,
 }
 
 impl Default for Load {
@@ -105,9 +133,15 @@ impl Default for Load {
             accounts: 400_000,
             senders: 20_000,
             open_accounts: false,
+            paid_before: false,
+            keys: Keys::Skewed,
             calls: 0.0,
+            tokens: 0.0,
+            votes: 0.0,
+            holders: None,
             burst: 1.0,
             reads: 20,
+            read_at_followers: false,
             request_size: 1,
             through: Vec::new(),
             fallbacks: 5,
@@ -313,7 +347,15 @@ impl Scenario {
             (1..=SUBMIT_TRANSACTIONS).contains(&load.request_size),
             "`request_size` must be from 1 to {SUBMIT_TRANSACTIONS}"
         );
-        ensure!((0.0..=1.0).contains(&load.calls), "`calls` is a fraction, from 0 to 1");
+        let fractions = [load.calls, load.tokens, load.votes];
+        ensure!(
+            fractions.iter().all(|&part| part >= 0.0) && fractions.iter().sum::<f64>() <= 1.0,
+            "`calls`, `tokens` and `votes` are fractions, which add up to at most 1"
+        );
+        ensure!(
+            load.holders.is_none_or(|holders| (load.senders..=load.accounts).contains(&holders)),
+            "`holders` must be from `senders` to `accounts`"
+        );
         ensure!((1.0..=5.0).contains(&load.burst), "`burst` must be from 1 to 5");
         ensure!(
             load.senders > 0 && load.senders.saturating_add(rush) <= load.accounts,
@@ -347,6 +389,11 @@ impl Scenario {
             );
         }
         Ok(())
+    }
+
+    /// The folder that has accounts for this run, if one does.
+    pub(super) fn prepared_dir(&self) -> Option<&Path> {
+        self.prepared.as_deref().filter(|dir| Loaded::is_in(dir))
     }
 
     /// Whether a fault takes away what `node` had on disk.

@@ -7,6 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use marrowgate_client::Client;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::book::Pays;
 use super::delivery::Operation;
 use super::run::Run;
 use super::setup::{Setup, Stage};
@@ -31,6 +32,7 @@ pub(super) async fn play(
     run: &Arc<Run>,
     client: &Client,
     stage: &Stage,
+    pays: Option<Pays>,
     devnet: Option<&Devnet>,
 ) -> anyhow::Result<Report> {
     let scenario = &run.scenario;
@@ -40,11 +42,12 @@ pub(super) async fn play(
     let lock = scenario.waiting.is_some().then(|| computations.remove(0));
     let usages = (0..run.nodes.len()).map(|node| usage::measure(run.clone(), node));
     let reads = reads::read(run.clone(), scenario.load.reads);
-    let (Events { payout, waiting, faults }, (), _, nodes) = tokio::try_join!(
-        events(run, stage, devnet, lock),
+    let (Events { payout, waiting, faults }, (), _, nodes, folding_s) = tokio::try_join!(
+        events(run, stage, pays, devnet, lock),
         load(run, stage).map(Ok),
         run.load_over.run_until_cancelled(reads).map(Ok),
-        async { Ok(join_all(usages).await) },
+        join_all(usages).map(Ok),
+        payout::folding(run).map(Ok),
     )?;
 
     run.say("The load is over. Checking every balance and every node's root.".into());
@@ -57,7 +60,10 @@ pub(super) async fn play(
     if waiting.is_some() {
         closing::check_counter(run, height, stage.heaps[0], released).await;
     }
-    let tally = if payout.is_some() { ballot(run, client, stage).await? } else { None };
+    if let Some(token) = stage.token {
+        closing::check_tokens(run, height, token).await;
+    }
+    let tally = ballots(run, client, stage, payout.is_some()).await?;
     closing::check_nodes(run, height).await;
 
     let record = run.record.lock();
@@ -65,7 +71,7 @@ pub(super) async fn play(
         payout_blocks: payout.as_ref().map(|payout| payout.blocks),
         balances_checked: run.population.len(),
         followers: FollowerFigures::new(&record, &run.roster, height),
-        payout,
+        payout: payout.map(|payout| PayoutFigures { folding_s, ..payout }),
         waiting,
         faults,
         lost_with_disk,
@@ -94,7 +100,7 @@ async fn load(run: &Arc<Run>, stage: &Stage) {
             run.end_load();
         }
     };
-    let orders = traffic::ordinary(run, stage.counter, stream);
+    let orders = traffic::ordinary(run, stage, stream);
     tokio::join!(traffic::offer(run, orders, load.request_size), end);
 }
 
@@ -102,7 +108,7 @@ async fn surge(run: &Arc<Run>, stage: &Stage, plan: &Surge, number: u64) {
     if run.wait_until(plan.at).await {
         run.say(format!("A surge begins: {} more transactions a second.", plan.rate));
         let stream = Stream { number, begins: run.now(), rate: plan.rate };
-        let orders = traffic::ordinary(run, stage.counter, stream)
+        let orders = traffic::ordinary(run, stage, stream)
             .take_while(|order| u128::from(order.due - stream.begins) < plan.length.as_millis());
         let reads = timeout(plan.length, reads::read(run.clone(), plan.reads));
         tokio::join!(
@@ -116,16 +122,18 @@ async fn surge(run: &Arc<Run>, stage: &Stage, plan: &Surge, number: u64) {
 async fn events(
     run: &Arc<Run>,
     stage: &Stage,
+    pays: Option<Pays>,
     devnet: Option<&Devnet>,
     lock: Option<Operation>,
 ) -> anyhow::Result<Events> {
     let scenario = &run.scenario;
     let pay = async {
-        let Some((plan, treasury)) = scenario.payout.as_ref().zip(stage.treasury) else {
+        let Some(((plan, treasury), pays)) = scenario.payout.as_ref().zip(stage.treasury).zip(pays)
+        else {
             return Ok(None);
         };
         let rush = payout::rush(run, plan).map(Ok);
-        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, &stage.heaps), rush)?.0)
+        anyhow::Ok(tokio::try_join!(payout::pay(run, plan, treasury, &stage.heaps, pays), rush)?.0)
     };
     let wait = async {
         let Some((plan, lock)) = scenario.waiting.as_ref().zip(lock) else { return Ok(None) };
@@ -150,11 +158,23 @@ async fn events(
     Ok(Events { payout, waiting, faults: faults.into_iter().flatten().collect() })
 }
 
-/// Holds the ballot that may follow a payout.
-async fn ballot(run: &Run, client: &Client, stage: &Stage) -> anyhow::Result<Option<TallyFigures>> {
-    let wanted = run.scenario.payout.as_ref().is_some_and(|plan| plan.tally);
-    let Some(treasury) = stage.treasury.filter(|_| wanted) else { return Ok(None) };
-    let setup = Setup { client, operator: &run.operator, news: &*run.news };
-    let shares = |account| payout::amended_shares(&run.population, account);
-    tally::vote_and_tally(run, &setup, treasury, shares).await.map(Some)
+/// Tallies the load's votes, and holds the ballot that may follow a payout. Gives the last tally.
+async fn ballots(
+    run: &Run,
+    client: &Client,
+    stage: &Stage,
+    has_paid: bool,
+) -> anyhow::Result<Option<TallyFigures>> {
+    let Some(treasury) = stage.treasury else { return Ok(None) };
+    let (setup, mut last) = (Setup { client, operator: &run.operator, news: &*run.news }, None);
+    if run.scenario.load.votes > 0.0 {
+        let (voted, shares) = (run.record.lock().book.voters(), |it| run.population.shares(it));
+        let ballot = tally::BESIDE_THE_LOAD;
+        last = Some(tally::tally(run, &setup, treasury, ballot, &voted, shares).await?);
+    }
+    if has_paid && run.scenario.payout.as_ref().is_some_and(|plan| plan.tally) {
+        let shares = |account| payout::amended_shares(&run.population, account);
+        last = Some(tally::vote_and_tally(run, &setup, treasury, shares).await?);
+    }
+    Ok(last)
 }

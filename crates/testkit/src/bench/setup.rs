@@ -1,28 +1,80 @@
-//! Prepares the chain for a run with ordinary transactions: funds the senders, deploys the load
-//! contracts, and creates and funds the treasury.
+//! Prepares the chain for a run with ordinary transactions.
+//!
+//! *Loading* is the part that takes time in proportion to the accounts: funding them, minting their
+//! tokens and making them a treasury's members. It can be saved for a later run. The rest is done
+//! anew for each run: deploying the load contracts, funding the treasury and opening a ballot.
+
+use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use marrowgate_client::api::TxStatus;
+use marrowgate_client::api::{Level, TxStatus};
 use marrowgate_client::{Client, Signer, Wait};
-use marrowgate_treasury::{Sender, Treasury, load};
-use marrowgate_types::{Action, Address, Amount, Transaction};
+use marrowgate_treasury::{Reader, Sender, Treasury, load};
+use marrowgate_types::{Action, Address, Amount, Call, ChainId, Transaction};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
 
-use super::book::Book;
-use super::population::Population;
-use super::{News, Scenario, payout};
+use super::book::{self, EARLIER_GRANT};
+use super::population::{Origin, Population, Shape};
+use super::{News, Scenario, payout, tally, token, usage};
 
-/// Enough for a busy sender's fees and transfers in any run.
-const SENDER_FUNDS: Amount = Amount(1_000_000_000_000);
 /// Signed transactions are sent in groups of this many, which bounds the bench's memory.
 const GROUP: usize = 200_000;
+/// The same for those that mint, which are forty times as large.
+const MINTS_PER_GROUP: u32 = 5_000;
+/// Holds a [`Loaded`] until a run uses it up.
+const LOADED_FILE: &str = "bench.json";
+const LOOK_PAUSE: Duration = Duration::from_millis(500);
+
+/// What loading has put on a chain.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Loaded {
+    pub(super) origin: Origin,
+    token: Option<Address>,
+    /// The fund, the register and the ballots.
+    treasury: Option<[Address; 3]>,
+}
+
+impl Loaded {
+    pub(super) fn is_in(dir: &Path) -> bool {
+        // A file that cannot be looked at is reported when it is read.
+        dir.join(LOADED_FILE).try_exists().unwrap_or(true)
+    }
+
+    pub(super) fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        let (path, text) = (dir.join(LOADED_FILE), serde_json::to_vec_pretty(self)?);
+        std::fs::create_dir_all(dir)
+            .and_then(|()| marrowgate_disk::replace_file(&path, &text))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Reads what [`Self::save`] wrote, and deletes it: after a run the accounts are no longer as loaded.
+    pub(super) fn take(dir: &Path, scenario: &Scenario, chain: ChainId) -> anyhow::Result<Self> {
+        let (path, wanted) = (dir.join(LOADED_FILE), Shape::of(scenario));
+        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(&path)?)?);
+        let loaded = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let (Origin { shape, .. }, dir) = (loaded.origin, dir.display());
+        ensure!(loaded.origin.chain == chain, "{dir} was prepared on another chain");
+        ensure!(
+            shape == wanted,
+            "{dir} was prepared for {shape:?}, and this scenario needs {wanted:?}"
+        );
+        std::fs::remove_file(&path)?;
+        Ok(loaded)
+    }
+}
 
 /// The contracts that a run uses.
+#[derive(Clone)]
 pub(super) struct Stage {
     /// Takes the short calls of the ordinary traffic. It is never locked.
     pub(super) counter: Address,
     /// One for each endless computation.
     pub(super) heaps: Vec<Address>,
+    pub(super) token: Option<Address>,
     pub(super) treasury: Option<Treasury>,
 }
 
@@ -33,44 +85,75 @@ pub(super) struct Setup<'a> {
 }
 
 impl Setup<'_> {
-    pub(super) async fn prepare(
-        &self,
-        scenario: &Scenario,
-        population: &Population,
-    ) -> anyhow::Result<(Stage, Book)> {
-        let mut book = Book::new(population.len());
-        let load = &scenario.load;
-        let funded = if load.open_accounts { load.accounts } else { load.senders };
-        let funds = |account| if account < load.senders { SENDER_FUNDS } else { Amount(1) };
-        (0..funded).for_each(|account| book.credit(account, funds(account)));
+    pub(super) async fn load(&self, population: &Population) -> anyhow::Result<Loaded> {
+        let origin = population.origin;
+        let shape = &origin.shape;
+        let funded = if shape.open_accounts { shape.accounts } else { shape.senders };
         let transfer = |account| {
-            let (to, amount) = (population.address(account), funds(account));
+            let (to, amount) = (population.address(account), book::funds(shape, account));
             Ok(self.operator.sign(Action::Transfer { to, amount })?)
         };
         self.send("funding accounts", funded, transfer).await?;
+        let (mut token, mut treasury) = (None, None);
+        if shape.holders > 0 {
+            token = Some(self.create_token(population).await?);
+        }
+        if shape.are_members {
+            let Treasury { fund, register, ballots } = self.create_treasury(population).await?;
+            treasury = Some([fund, register, ballots]);
+        }
+        Ok(Loaded { origin, token, treasury })
+    }
 
+    pub(super) async fn stage(
+        &self,
+        scenario: &Scenario,
+        loaded: &Loaded,
+    ) -> anyhow::Result<Stage> {
         let heaps = scenario.computations.as_ref().map_or(0, |computations| computations.count);
-        let deployments: Vec<_> =
-            (0..=heaps).map(|_| self.operator.sign(load::deploy())).collect::<Result<_, _>>()?;
-        self.send("deploying contracts", heaps + 1, |at| Ok(deployments[at as usize].clone()))
-            .await?;
+        let mut heaps = self.deploy(&load::deploy(), heaps + 1).await?;
+        let treasury =
+            loaded.treasury.map(|[fund, register, ballots]| Treasury { fund, register, ballots });
+        if let Some(Treasury { fund, .. }) = treasury.filter(|_| scenario.payout.is_some()) {
+            let deposit =
+                Action::Transfer { to: fund, amount: payout::funds(scenario.load.accounts) };
+            self.send_one("funding the treasury", deposit).await?;
+        }
+        if let Some(treasury) = treasury.filter(|_| scenario.load.votes > 0.0) {
+            tally::open(self, treasury, tally::BESIDE_THE_LOAD).await?;
+        }
+        Ok(Stage { counter: heaps.remove(0), heaps, token: loaded.token, treasury })
+    }
+
+    async fn deploy(&self, action: &Action, count: u32) -> anyhow::Result<Vec<Address>> {
+        let signed: Vec<_> =
+            (0..count).map(|_| self.operator.sign(action.clone())).collect::<Result<_, _>>()?;
+        self.send("deploying contracts", count, |at| Ok(signed[at as usize].clone())).await?;
         let address =
             |sent: &Transaction| Address::of_contract(sent.body().sender, sent.body().nonce);
-        let (counter, heaps) =
-            (address(&deployments[0]), deployments[1..].iter().map(address).collect());
+        Ok(signed.iter().map(address).collect())
+    }
 
-        let treasury = match scenario.payout {
-            Some(_) => Some(self.create_treasury(population).await?),
-            None => None,
-        };
-        Ok((Stage { counter, heaps, treasury }, book))
+    async fn create_token(&self, population: &Population) -> anyhow::Result<Address> {
+        let token = self.deploy(&token::deploy(), 1).await?[0];
+        let holders = block_in_place(|| population.by_address(population.origin.shape.holders));
+        let mints: Vec<_> = holders.chunks(token::HOLDERS_PER_MINT as usize).collect();
+        for group in mints.chunks(MINTS_PER_GROUP as usize) {
+            let mint = |at| {
+                let holders = group[at as usize].iter().map(|&it| population.address(it));
+                Ok(self
+                    .operator
+                    .sign(Action::Call(token::mint(token, &Vec::from_iter(holders))))?)
+            };
+            self.send("minting tokens", group.len() as u32, mint).await?;
+        }
+        Ok(token)
     }
 
     async fn create_treasury(&self, population: &Population) -> anyhow::Result<Treasury> {
-        let members: Vec<_> = (0..population.len())
-            .into_par_iter()
-            .map(|account| population.member(account))
-            .collect();
+        let (count, began) = (population.len(), Instant::now());
+        let members: Vec<_> =
+            (0..count).into_par_iter().map(|account| population.member(account)).collect();
         let progress =
             |done, total| (self.news)(News::Progress { what: "loading members", done, total });
         let treasury = marrowgate_treasury::create(
@@ -79,13 +162,56 @@ impl Setup<'_> {
             progress,
         )
         .await?;
+        drop(members);
+        self.say_done(format!("{count} members are loaded"), began);
         // The payout wins by its tip, and a chain that is used again keeps all its places.
-        let is_reserved = self.client.contract(treasury.fund).await?.reserved;
-        let deposit = Action::Transfer { to: treasury.fund, amount: payout::funds(population) };
-        let actions = [deposit, Action::Unreserve { contract: treasury.fund }];
-        let sign = |at| Ok(self.operator.sign(actions[at as usize].clone())?);
-        self.send("funding the treasury", 1 + u32::from(is_reserved), sign).await?;
+        if self.client.contract(treasury.fund).await?.reserved {
+            let unreserve = Action::Unreserve { contract: treasury.fund };
+            self.send_one("ending the treasury's reservation", unreserve).await?;
+        }
+        if population.origin.shape.paid_before {
+            self.grant(treasury, count).await?;
+        }
         Ok(treasury)
+    }
+
+    /// Pays every member, and waits until each has a row of their own.
+    async fn grant(&self, treasury: Treasury, members: u32) -> anyhow::Result<()> {
+        let amount = Amount(EARLIER_GRANT.0 * u128::from(members));
+        self.send_one("funding the treasury", Action::Transfer { to: treasury.fund, amount })
+            .await?;
+        let (call, began) =
+            (treasury.grant("earlier", EARLIER_GRANT, members.into()), Instant::now());
+        let call = Call { tip: payout::LEAST_TIP, ..call };
+        self.approve("paying an earlier grant", treasury, call).await?;
+        self.say_done("An earlier grant has landed".into(), began);
+        let (total, began) = (members.into(), Instant::now());
+        while let Some(left) = usage::unfolded(&self.client.metrics().await?).filter(|&it| it > 0) {
+            (self.news)(News::Progress { what: "folding", done: total - left.min(total), total });
+            sleep(LOOK_PAUSE).await;
+        }
+        self.say_done("Its credits are folded".into(), began);
+        Ok(())
+    }
+
+    fn say_done(&self, what: String, began: Instant) {
+        (self.news)(News::Note(format!("{what}, after {:.1} s.", began.elapsed().as_secs_f64())));
+    }
+
+    /// Sends the operator's approval of something, which as the only officer's also does it.
+    pub(super) async fn approve(
+        &self,
+        what: &'static str,
+        treasury: Treasury,
+        call: Call,
+    ) -> anyhow::Result<()> {
+        let reader = Reader::new(&self.client.at(Level::Confirmed), treasury);
+        self.send_one(what, Action::Call(reader.bind(call).await?)).await
+    }
+
+    /// Sends a transaction of the operator's, which must succeed.
+    pub(super) async fn send_one(&self, what: &'static str, action: Action) -> anyhow::Result<()> {
+        self.send(what, 1, |_| Ok(self.operator.sign(action.clone())?)).await
     }
 
     /// Sends `count` transactions, all of which must succeed.

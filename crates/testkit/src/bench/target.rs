@@ -2,16 +2,17 @@
 
 use std::path::Path;
 
+use anyhow::ensure;
 use marrowgate_node::{assign, genesis_params};
 use marrowgate_types::SecretKey;
 
 use super::News;
 use super::scenario::{Harm, Network, Scenario};
-use crate::devnet::{Devnet, Plan};
+use crate::devnet::{Devnet, Plan, START_TIME};
 
 /// Where a run takes place.
 pub enum Target<'a> {
-    /// A new devnet in `dir`, whose nodes are `program`.
+    /// A new or prepared devnet in `dir`, whose nodes are `program`.
     Devnet {
         /// The `marrowgate` binary.
         program: &'a Path,
@@ -41,7 +42,11 @@ impl Target<'_> {
         match self {
             Self::Nodes { urls, key } => Ok(Nodes { devnet: None, urls, key: *key }),
             Self::Devnet { program, dir } => {
-                let devnet = Devnet::launch(program, dir, &plan(scenario)?)?;
+                let plan = plan(scenario)?;
+                let devnet = match scenario.prepared_dir() {
+                    Some(_) => resume(program, dir, &plan)?,
+                    None => Devnet::launch(program, dir, &plan)?,
+                };
                 let urls: Vec<_> = devnet.nodes().iter().map(|it| it.api().to_owned()).collect();
                 let count = urls.len();
                 news(News::Note(format!("{count} nodes are running, each in its own process.")));
@@ -49,6 +54,22 @@ impl Target<'_> {
             }
         }
     }
+}
+
+/// Starts a devnet that was prepared for a scenario with this `plan`.
+fn resume(program: &Path, dir: &Path, plan: &Plan) -> anyhow::Result<Devnet> {
+    let devnet = Devnet::open(program, dir, None)?;
+    let genesis = devnet.genesis();
+    let found = (&genesis.params, genesis.producers.len(), devnet.nodes().len());
+    ensure!(
+        found == (&plan.params, plan.producers, plan.producers + plan.followers)
+            && (devnet.has_relays() || !plan.relays),
+        "{} was prepared with another `[network]`, or with no partition among its faults",
+        dir.display()
+    );
+    devnet.start_all()?;
+    devnet.wait_ready(START_TIME)?;
+    Ok(devnet)
 }
 
 fn plan(scenario: &Scenario) -> anyhow::Result<Plan> {

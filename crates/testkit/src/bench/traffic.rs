@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use marrowgate_treasury::load;
-use marrowgate_types::{Action, Address, Amount};
+use marrowgate_types::{Action, Amount, Call};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
@@ -13,8 +13,11 @@ use tokio::time::sleep_until;
 
 use super::delivery::{Outgoing, deliver};
 use super::population::Account;
-use super::record::{Effect, Ms};
+use super::record::{Effect, Ms, Work};
 use super::run::Run;
+use super::scenario::Keys;
+use super::setup::Stage;
+use super::{tally, token};
 
 /// A tenth of the traffic comes from this many senders.
 const BUSY_SENDERS: Account = 4;
@@ -33,7 +36,7 @@ pub(super) struct Order {
 
 pub(super) enum Deed {
     Transfer { to: Account, amount: Amount },
-    Count { contract: Address, waits: bool },
+    Call { call: Call, work: Work },
 }
 
 /// One stream of ordinary traffic: the load itself, or a surge.
@@ -45,13 +48,14 @@ pub(super) struct Stream {
     pub(super) rate: u32,
 }
 
-/// Ordinary traffic without end: Poisson arrivals, and recipients by Zipf's law.
-pub(super) fn ordinary(
-    run: &Run,
-    counter: Address,
+/// Ordinary traffic without end: Poisson arrivals, of the kinds and among the keys of the scenario.
+pub(super) fn ordinary<'a>(
+    run: &'a Run,
+    stage: &Stage,
     stream: Stream,
-) -> impl Iterator<Item = Order> + use<> {
-    let load = run.scenario.load.clone();
+) -> impl Iterator<Item = Order> + use<'a> {
+    let (load, holders) = (&run.scenario.load, run.population.origin.shape.holders);
+    let Stage { counter, token, treasury, .. } = *stage;
     let mut random = ChaCha8Rng::seed_from_u64(run.scenario.seed);
     random.set_stream(stream.number);
     let calm = (1.0 - load.burst * BURST_FRACTION) / (1.0 - BURST_FRACTION);
@@ -60,18 +64,48 @@ pub(super) fn ordinary(
         let bursting = seconds % BURST_PERIOD_S < BURST_PERIOD_S * BURST_FRACTION;
         let rate = f64::from(stream.rate) * if bursting { load.burst } else { calm };
         seconds -= (1.0 - random.random::<f64>()).ln() / rate;
-        let senders = if random.random_bool(0.1) { BUSY_SENDERS } else { load.senders };
-        let from = random.random_range(0..senders.min(load.senders));
-        let deed = if random.random_bool(load.calls) {
-            Deed::Count { contract: counter, waits: false }
+        let is_busy = random.random_bool(0.1) && load.keys == Keys::Skewed;
+        let senders = if is_busy { BUSY_SENDERS } else { load.senders };
+        let mut from = random.random_range(0..senders.min(load.senders));
+        // Each kind is drawn from what those before it have left. No number is drawn for a kind that
+        // is not wanted, so a new kind leaves the traffic of every earlier scenario as it was.
+        let mut left = 1.0;
+        let mut is = |part: f64| {
+            let chance = (part / left).clamp(0.0, 1.0);
+            left -= part;
+            chance > 0.0 && random.random_bool(chance)
+        };
+        let deed = if let Some(contract) = token.filter(|_| is(load.tokens)) {
+            let to = recipient(&mut random, load.keys, holders);
+            let amount = random.random_range(1..=1_000);
+            let call = token::send(contract, run.population.address(to), amount);
+            Deed::Call { call, work: Work::SendTokens { to, amount } }
+        } else if let Some(treasury) = treasury.filter(|_| is(load.votes))
+            && let Some(voter) = run.population.next_voter()
+        {
+            from = voter;
+            Deed::Call {
+                call: tally::vote(treasury, tally::BESIDE_THE_LOAD, from),
+                work: Work::Vote,
+            }
+        } else if random.random_bool((load.calls / left.max(f64::EPSILON)).min(1.0)) {
+            Deed::Call { call: load::count(counter), work: Work::Count }
         } else {
-            // The busiest recipients are the last accounts, so they are not the busy senders.
-            let rank = (f64::from(load.accounts) + 1.0).powf(random.random()) as Account;
-            let to = load.accounts.saturating_sub(rank);
+            let to = recipient(&mut random, load.keys, load.accounts);
             Deed::Transfer { to, amount: Amount(random.random_range(1..=1_000)) }
         };
         Order { due: stream.begins.max((seconds * 1_000.0) as Ms), from, deed }
     })
+}
+
+/// One of the first `count` accounts. The busiest are the last, so they are not the busy senders.
+fn recipient(random: &mut ChaCha8Rng, keys: Keys, count: Account) -> Account {
+    match keys {
+        Keys::Uniform => random.random_range(0..count),
+        Keys::Skewed => {
+            count.saturating_sub((f64::from(count) + 1.0).powf(random.random()) as Account)
+        }
+    }
 }
 
 /// `count` due times, evenly spaced over `length` from now, each with its number.
@@ -124,11 +158,10 @@ fn sign(run: &Run, Order { due, from, deed }: Order) -> Outgoing {
             let size = transaction.size_units();
             (transaction, Effect::Transfer { from, to, amount, size })
         }
-        Deed::Count { contract, waits } => {
-            let call = load::count(contract);
+        Deed::Call { call, work } => {
             let prepaid = run.genesis.params.unit_price.checked_times(call.max_units);
             let prepaid = prepaid.expect("the genesis bounds the unit price");
-            (run.population.sign(from, Action::Call(call)), Effect::Call { from, prepaid, waits })
+            (run.population.sign(from, Action::Call(call)), Effect::Call { from, prepaid, work })
         }
     };
     Outgoing { due, transaction, effect }

@@ -41,11 +41,18 @@ struct Sample {
     stages: Vec<(String, [f64; 2])>,
 }
 
+fn metric(metrics: &str, name: &str) -> Option<f64> {
+    metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+}
+
+/// The landed credits that a node with these `metrics` has yet to fold.
+pub(super) fn unfolded(metrics: &str) -> Option<u64> {
+    metric(metrics, "marrowgate_unfolded_credits").map(|credits| credits as u64)
+}
+
 async fn sample(run: &Run, node: usize) -> Option<Sample> {
     let text = timeout(REQUEST_TIMEOUT, run.nodes[node].metrics()).await.ok()?.ok()?;
-    let metric = |name: &str| {
-        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
-    };
+    let metric = |name: &str| metric(&text, name);
     let stage = |line: &str| {
         let (name, _) = line.strip_prefix(STAGE)?.strip_prefix("_sum{stage=\"")?.split_once('"')?;
         let part = |part| metric(&format!("{STAGE}_{part}{{stage=\"{name}\"}}"));

@@ -177,6 +177,11 @@ impl Devnet {
         self.relays.as_ref().expect("a partition needs `Plan::relays`").partition(sides);
     }
 
+    /// Whether it can be partitioned.
+    pub fn has_relays(&self) -> bool {
+        self.relays.is_some()
+    }
+
     /// Ends the partition, if there is one.
     pub fn heal(&self) {
         self.relays.iter().for_each(|relays| relays.partition(&[]));
