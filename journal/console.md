@@ -26,6 +26,22 @@ other than `localhost`. It also has no BLAKE3, and does not promise ZIP-215. The
 have all three, and the shared vectors include small-order and unreduced keys. The price is that a
 remembered key cannot be non-extractable, so by default none is stored.
 
+## A remembered key needs a passphrase
+
+The console stored a remembered key's seed in `localStorage`. After **Forget this key**, a search of Chromium's profile still found it, in
+`000005.ldb`: the store only appends, and a removal is one more record. A page cannot make the browser erase anything.
+
+| Option | Verdict |
+| --- | --- |
+| overwrite the value before removing it | that appends too |
+| encrypt it under a random key in another store of the browser | both halves then lie in the same profile, and linger alike. It would pass a search for the seed and protect nothing |
+| a non-extractable `crypto.subtle` key | absent on plain HTTP, and it is kept in the profile as well |
+| remember nothing | members would look for a file on their phone at every vote |
+| **encrypt it under a passphrase** | built. The secret that opens what lingers was never on the disk |
+
+Only the last was built, and the others only reasoned. It costs a passphrase in each new tab, and a weak one can be guessed offline.
+A key that an earlier release stored still opens, since its owner may have lost the file. Its page asks for a passphrase, and says that the old copy may linger.
+
 ## What was missing or unclear
 
 - A receipt keeps no recipient, amount or input, so a page built on the status route cannot say

@@ -18,6 +18,7 @@ export {
 export { chainId, finalQuorum, genesisHash, verifyCertificate } from "./genesis.ts";
 export { Key } from "./key.ts";
 export { provenBalance, type VerifiedBalance, verifyBalance } from "./proof.ts";
+export { type SealedKey, sealKey, unsealKey } from "./sealed.ts";
 export {
   encodeBody,
   FIRST_SALT,

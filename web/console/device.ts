@@ -2,21 +2,43 @@
 //
 // A key is only in one tab's memory unless its owner asks for it to be remembered. The device
 // remembers one key, which only that key's own controls remove. Forgetting a key reaches every tab.
+//
+// No seed is ever stored in the clear, since a browser's files keep what a page has removed.
 
-import { type Address, Key } from "../client/index.ts";
+import {
+  type Address,
+  addressBytes,
+  Key,
+  type SealedKey,
+  sealKey,
+  unsealKey,
+} from "../client/index.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
 const KEY = "marrowgate.key";
 const MAX_TREASURIES = 8;
 
+/** It is a `Key` only if an earlier release stored it, without a passphrase. */
+export type Remembered = SealedKey | Key;
+
 export interface Keys {
   /** The key that signs in this tab. */
   open: Key | null;
-  remembered: Key | null;
+  remembered: Remembered | null;
 }
 
-const stored = () => recall(KEY, Key.fromFile);
-const keys = new Watched<Keys>({ open: stored(), remembered: stored() });
+function parse(text: string): Remembered {
+  const fields = JSON.parse(text);
+  addressBytes(fields.address);
+  return "sealed_seed" in fields ? fields : Key.fromFile(text);
+}
+
+const stored = () => recall(KEY, parse);
+const atFirst = stored();
+const keys = new Watched<Keys>({
+  open: atFirst instanceof Key ? atFirst : null,
+  remembered: atFirst,
+});
 const forgotten = new BroadcastChannel("marrowgate.forgotten");
 
 function close(address: Address): void {
@@ -26,9 +48,9 @@ function close(address: Address): void {
 /** A key that has left the storage was forgotten in another tab, or with the browser's data. */
 function reconcile(): void {
   const [was, remembered] = [keys.value.remembered, stored()];
-  if (was?.address === remembered?.address) return;
+  if (JSON.stringify(was) === JSON.stringify(remembered)) return;
   keys.value = { ...keys.value, remembered };
-  if (was) close(was.address);
+  if (was && was.address !== remembered?.address) close(was.address);
 }
 
 onStorageChange(reconcile);
@@ -52,20 +74,34 @@ export function openKey(open: Key | null): void {
   keys.value = { ...keys.value, open };
 }
 
-/** Stores `key` or removes it, and leaves any other alone. Returns whether that was possible. */
-export function setRemembered(key: Key, wanted: boolean): boolean {
+/** Stores or removes the key of `address`, and leaves any other alone. Returns whether it did. */
+function store(address: Address, sealed: SealedKey | null): boolean {
   reconcile();
   const { remembered } = keys.value;
-  if (remembered && remembered.address !== key.address) return !wanted;
-  const allowed = keep(KEY, wanted ? key.toFile() : null);
+  if (remembered && remembered.address !== address) return false;
+  const allowed = keep(KEY, sealed && JSON.stringify(sealed));
   keys.value = { ...keys.value, remembered: stored() };
   return allowed;
 }
 
-export function forget(key: Key): void {
-  setRemembered(key, false);
-  close(key.address);
-  forgotten.postMessage(key.address);
+export async function remember(key: Key, passphrase: string): Promise<void> {
+  const sealed = await sealKey(key, passphrase);
+  // Sealing takes a while, in which the key may have been forgotten.
+  if (keyOf(key.address) && !store(key.address, sealed)) {
+    throw new Error("this browser did not let the page store it");
+  }
+}
+
+/** Opens the remembered key in this tab, unless it was forgotten while that took its time. */
+export async function unlock(sealed: SealedKey, passphrase: string): Promise<void> {
+  const key = await unsealKey(sealed, passphrase);
+  if (stored()?.address === key.address) openKey(key);
+}
+
+export function forget({ address }: Remembered): void {
+  store(address, null);
+  close(address);
+  forgotten.postMessage(address);
 }
 
 /** The latest first. */

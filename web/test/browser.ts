@@ -17,6 +17,8 @@ import { PATIENCE_MS } from "./devnet.ts";
 /** A name for the devnet under which, unlike under `localhost`, a page has no `crypto.subtle`. */
 const HOST = "console.test";
 
+export const PASSPHRASE = "blåbær on rye bread";
+
 export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
 
 export const keyFile = (key: Key) => ({
@@ -25,7 +27,13 @@ export const keyFile = (key: Key) => ({
   buffer: Buffer.from(key.toFile()),
 });
 
-export function launch(): Promise<Browser> {
+export const launch = (): Promise<Browser> => chromium.launch(program());
+
+/** A browser that keeps its storage in the folder `profile`, as a member's does. */
+export const launchWithProfile = (profile: string): Promise<BrowserContext> =>
+  chromium.launchPersistentContext(profile, program());
+
+function program() {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
   assert.ok(executablePath, "install chromium, or give its path in CHROMIUM");
@@ -34,7 +42,7 @@ export function launch(): Promise<Browser> {
     "--no-proxy-server",
     "--disable-gpu",
   ];
-  return chromium.launch({ executablePath, args });
+  return { executablePath, args };
 }
 
 export interface Visit {
@@ -48,6 +56,9 @@ export interface Visit {
   miss: (text: string | RegExp) => Promise<void>;
   press: (button: string | RegExp) => Promise<void>;
   useKey: (key: Key) => Promise<void>;
+  /** On the key's page, has the device remember the open key under `PASSPHRASE`. */
+  remember: () => Promise<void>;
+  unlock: (passphrase?: string) => Promise<void>;
   /** Keeps back what the page sends. It gives, once something is held, the function that lets it go. */
   holdSending: () => Promise<{ held: Promise<() => void> }>;
   /** Leaves a picture in the folder `SCREENSHOTS`, if that is set. */
@@ -88,6 +99,15 @@ export async function visit(
       assert.deepEqual(await page.locator("main").getByText(text).allTextContents(), []),
     press: (name) => page.getByRole("button", { name }).click(),
     useKey: (key) => page.getByLabel("Open key file").setInputFiles(keyFile(key)),
+    remember: async () => {
+      await page.getByLabel("New passphrase").fill(PASSPHRASE);
+      await page.getByRole("button", { name: "Remember it" }).click();
+      await page.getByText("This device remembers it").waitFor();
+    },
+    unlock: async (passphrase = PASSPHRASE) => {
+      await page.getByLabel("Passphrase", { exact: true }).fill(passphrase);
+      await page.getByRole("button", { name: "Unlock" }).click();
+    },
     holdSending: async () => {
       let release = () => {};
       const released = new Promise<void>((resolve) => {

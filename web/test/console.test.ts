@@ -122,7 +122,7 @@ test("only its sender's key cancels a waiting call, even with all its money rese
 });
 
 test("a new key has no vote, and is remembered only on request", async (t) => {
-  const { page, open, see } = await visit(t, browser, net.api);
+  const { page, open, see, miss, remember, unlock } = await visit(t, browser, net.api);
   await open("key");
   const [saved] = await Promise.all([
     page.waitForEvent("download"),
@@ -130,14 +130,16 @@ test("a new key has no vote, and is remembered only on request", async (t) => {
   ]);
   const key = Key.fromFile(await readFile(await saved.path(), "utf8"));
   await page.getByLabel("Open key file").setInputFiles(keyFile(key));
-  await page.getByLabel("Remember it").check();
+  await remember();
   await page.reload();
   await open("ballot", fund, ODD_ID);
+  await unlock();
   await see("has no vote here");
   await open("key");
   await page.getByText("Forget this key").click();
   await page.reload();
   await see("Open key file");
+  await miss("this device remembers");
 });
 
 test("a dividend turns its pages and works out a member's part", async (t) => {

@@ -60,9 +60,9 @@ for (const remembered of [true, false]) {
     const [first, second] = await twoTabs(t);
     await first.open("key");
     await first.useKey(ann);
-    if (remembered) await first.page.getByLabel("Remember it").check();
+    if (remembered) await first.remember();
     await second.open("ballot", fund, "hall");
-    if (!remembered) await second.useKey(ann);
+    await (remembered ? second.unlock() : second.useKey(ann));
     await second.page.getByLabel("yes", { exact: true }).check();
     await second.see("Fee: at most");
     await first.press("Forget this key");
@@ -75,7 +75,7 @@ test("a tab that missed the forgetting of its key signs nothing", async (t) => {
   const [tab] = await twoTabs(t);
   await tab.open("key");
   await tab.useKey(ann);
-  await tab.page.getByLabel("Remember it").check();
+  await tab.remember();
   await tab.open("ballot", fund, "hall");
   // A tab gets no event for its own changes.
   await tab.page.evaluate(() => localStorage.clear());
@@ -89,15 +89,16 @@ test("no tab erases or replaces the key that another remembered", async (t) => {
   for (const tab of [first, second]) await tab.open("key");
   await first.useKey(ann);
   await second.useKey(bob);
-  await second.page.getByLabel("Remember it").check();
+  await second.remember();
   await first.see("The key that this device remembers");
-  assert.ok(await first.page.getByLabel("Remember it").isDisabled());
+  await first.miss("Remember it");
   await first.shoot("other-key");
   await first.press("Forget this key");
   await first.see("Open key file");
   await second.page.reload();
   await second.see(bob.address);
-  assert.ok(await second.page.getByLabel("Remember it").isChecked());
+  await second.unlock();
+  await second.see("This device remembers it");
 });
 
 test("a choice that is selected and not signed is named as such", async (t) => {

@@ -2,10 +2,11 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { Key } from "../../client/index.ts";
-import { forget, openKey, setRemembered, useKeys } from "../device.ts";
+import { forget, type Remembered, remember, useKeys } from "../device.ts";
 import { AccountLink, Card, Heading, Notice } from "../parts/basics.tsx";
 import { Deliberate } from "../parts/deliberate.tsx";
-import { KeyForm } from "../parts/keyform.tsx";
+import { KeyFileForm, Unlock } from "../parts/keyform.tsx";
+import { PassphraseForm } from "../parts/passphrase.tsx";
 
 /** For how long the browser may take to begin a download. */
 const DOWNLOAD_MS = 5_000;
@@ -29,45 +30,60 @@ function NewKey() {
   return <Deliberate press={save}>Make and save a key file</Deliberate>;
 }
 
-function Held({ held, remembered }: { held: Key; remembered: Key | null }) {
-  const [refused, setRefused] = useState(false);
-  const kept = remembered?.address === held.address;
+interface HeldProps {
+  held: Key;
+  remembered: Remembered | null;
+}
+
+function Remembering({ held, remembered }: HeldProps) {
+  if (remembered && remembered.address !== held.address) return null;
+  if (remembered && !(remembered instanceof Key)) {
+    return <p>This device remembers it. Each new tab asks for its passphrase.</p>;
+  }
+  return (
+    <>
+      {remembered ? (
+        <Notice tone="warn">
+          An earlier release stored it without a passphrase, so give it one now. The browser's files
+          may still hold the old copy: if others can read them, ask your treasurer to replace the
+          key.
+        </Notice>
+      ) : (
+        <p>
+          To keep it on this device, choose a passphrase of several words. Keep the key file too, in
+          case you forget them.
+        </p>
+      )}
+      <PassphraseForm
+        isNew
+        button="Remember it"
+        take={(passphrase) => remember(held, passphrase)}
+      />
+    </>
+  );
+}
+
+function Held(props: HeldProps) {
   return (
     <Card title="The key in this browser">
       <p>
-        <AccountLink address={held.address} whole />
+        <AccountLink address={props.held.address} whole />
       </p>
-      <label class="choice">
-        <input
-          type="checkbox"
-          checked={kept}
-          disabled={remembered !== null && !kept}
-          onChange={() => setRefused(!setRemembered(held, !kept))}
-        />
-        <span>
-          Remember it on this device.{" "}
-          <span class="soft">
-            It is stored unencrypted, so anyone who uses this browser could sign as you.
-          </span>
-        </span>
-      </label>
-      {refused && <Notice tone="warn">This browser does not let the page store anything.</Notice>}
-      <Deliberate press={() => forget(held)}>Forget this key</Deliberate>
+      <Remembering {...props} />
+      <Deliberate press={() => forget(props.held)}>Forget this key</Deliberate>
     </Card>
   );
 }
 
-function Remembered({ other }: { other: Key }) {
+function Other({ other }: { other: Remembered }) {
   return (
     <Card title="The key that this device remembers">
       <p>
         <AccountLink address={other.address} whole />
       </p>
-      <p>It opens in every new tab. The device remembers only one key at a time.</p>
-      <div class="actions">
-        <Deliberate press={() => openKey(other)}>Use it here</Deliberate>
-        <Deliberate press={() => forget(other)}>Forget it</Deliberate>
-      </div>
+      <p>The device remembers only one key at a time.</p>
+      <Unlock remembered={other} />
+      <Deliberate press={() => forget(other)}>Forget it</Deliberate>
     </Card>
   );
 }
@@ -82,7 +98,7 @@ export function KeyPage() {
       ) : (
         <div class="pair">
           <Card title="Use your key">
-            <KeyForm />
+            <KeyFileForm />
           </Card>
           <Card title="No key yet?">
             <p>
@@ -93,7 +109,7 @@ export function KeyPage() {
           </Card>
         </div>
       )}
-      {remembered && remembered.address !== open?.address && <Remembered other={remembered} />}
+      {remembered && remembered.address !== open?.address && <Other other={remembered} />}
     </>
   );
 }

@@ -2,12 +2,40 @@
 
 import { useState } from "preact/hooks";
 import { Key, messageOf } from "../../client/index.ts";
-import { openKey } from "../device.ts";
-import { Notice } from "./basics.tsx";
+import { openKey, type Remembered, unlock, useKeys } from "../device.ts";
+import { AccountLink, Notice } from "./basics.tsx";
+import { Deliberate } from "./deliberate.tsx";
+import { PassphraseForm } from "./passphrase.tsx";
 
 const MAX_FILE_BYTES = 4096;
 
+export function Unlock({ remembered }: { remembered: Remembered }) {
+  return remembered instanceof Key ? (
+    <Deliberate press={() => openKey(remembered)}>Use it here</Deliberate>
+  ) : (
+    <PassphraseForm button="Unlock" take={(passphrase) => unlock(remembered, passphrase)} />
+  );
+}
+
+/** Offers the key that the device remembers, and any other from its file. */
 export function KeyForm() {
+  const { open, remembered } = useKeys();
+  return (
+    <>
+      {remembered && remembered.address !== open?.address && (
+        <>
+          <p>
+            This device remembers the key <AccountLink address={remembered.address} />.
+          </p>
+          <Unlock remembered={remembered} />
+        </>
+      )}
+      <KeyFileForm />
+    </>
+  );
+}
+
+export function KeyFileForm() {
   const [error, setError] = useState<string | null>(null);
   const open = async (event: Event) => {
     const field = event.currentTarget as HTMLInputElement;
