@@ -2,6 +2,9 @@
 //
 // Each transaction is noted before it is sent, so a reload, another tab or a change of page loses
 // sight of none. The notes hold nothing secret: all of it is on the chain for anyone to read.
+//
+// A node that was restored from a backup may have lost what was final. So an outcome from an earlier
+// visit is asked for again, and the note counts only once the node has deleted that block.
 
 import {
   type Action,
@@ -16,7 +19,7 @@ import {
   transactionId,
 } from "../client/index.ts";
 import { keyOf } from "./device.ts";
-import { LIVE, node, sender, useLoad } from "./node.ts";
+import { LIVE, node, sender, useChain, useLoad } from "./node.ts";
 import { keep, onStorageChange, recall, useWatched, Watched } from "./storage.ts";
 
 const SENT = "marrowgate.sent";
@@ -51,6 +54,8 @@ function parse(text: string): Note[] {
 
 const notes = new Watched(recall(SENT, parse) ?? []);
 const sending = new Watched<Hex[]>([]);
+/** The transactions that the node has called final since this page was loaded. */
+const seenFinal = new Set<Hex>();
 let storable = true;
 
 const latest = () => (storable ? recall(SENT, parse) : null) ?? notes.value;
@@ -66,6 +71,11 @@ function rewrite(change: (notes: Note[]) => Note[]): void {
 
 function amend(id: Hex, fields: Partial<Note>): void {
   rewrite((all) => all.map((note) => (note.id === id ? { ...note, ...fields } : note)));
+}
+
+function noteEnd(ended: TransactionInfo): void {
+  seenFinal.add(ended.id);
+  amend(ended.id, { ended });
 }
 
 /** Signs with the open key, and begins to send. It throws only if nothing was signed. */
@@ -89,7 +99,7 @@ async function deliver(id: Hex, transaction: Transaction): Promise<void> {
   const onProgress = ({ status }: TransactionInfo) =>
     (status === "waiting" || status === "running") && held.abort();
   try {
-    amend(id, { ended: await sender.send(transaction, { onProgress, signal: held.signal }) });
+    noteEnd(await sender.send(transaction, { onProgress, signal: held.signal }));
   } catch (error) {
     if (!(error instanceof OutcomeUnknown)) amend(id, { refusal: messageOf(error) });
   }
@@ -101,7 +111,9 @@ async function deliver(id: Hex, transaction: Transaction): Promise<void> {
 
 async function follow(id: Hex): Promise<[Hex, TransactionInfo | null]> {
   const info = await node.transaction(id);
-  if (info?.final) amend(id, { ended: info });
+  const isNoted = latest().some((note) => note.id === id && note.ended);
+  if (info?.final) noteEnd(info);
+  else if (isNoted && !seenFinal.has(id)) amend(id, { ended: undefined });
   return [id, info];
 }
 
@@ -111,14 +123,19 @@ export function useAttempts(subject: string): Attempt[] {
     useWatched(notes).filter((it) => it.subject === subject),
     useWatched(sending),
   ];
-  const open = own.filter(({ ended, refusal }) => !ended && !refusal).map(({ id }) => id);
+  const { first_height } = useChain().status;
+  const isSettled = ({ id, ended }: Note) =>
+    ended !== undefined && (seenFinal.has(id) || (ended.ended_height ?? 0) < first_height);
+  const open = own.filter((note) => !isSettled(note) && !note.refusal).map(({ id }) => id);
   const { value: infos, error } = useLoad(
     async () => new Map(await Promise.all(open.map(follow))),
     open,
     ({ size }) => (size ? LIVE() : null),
   );
   const hasEnded = (id: Hex) => ["succeeded", "failed"].includes(infos?.get(id)?.status ?? "");
-  return own.map((note) => ({
+  // Nothing true can be said of an outcome that is still being asked for again.
+  const known = own.filter((note) => !note.ended || isSettled(note));
+  return known.map((note) => ({
     ...note,
     info: note.ended ?? infos?.get(note.id),
     sending: open.includes(note.id) && busy.includes(note.id) && !hasEnded(note.id),

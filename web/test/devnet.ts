@@ -91,6 +91,11 @@ export class Devnet {
     return this.described.nodes[index] ?? assert.fail(`there is no node ${index}`);
   }
 
+  /** The key of `signer`, which the commands use too. */
+  async key(): Promise<Key> {
+    return Key.fromFile(await readFile(this.described.key, "utf8"));
+  }
+
   /** Ends the nodes, and leaves their files. */
   async halt(): Promise<void> {
     this.process.kill();
@@ -134,6 +139,19 @@ export class Devnet {
     const code = await readFile(join(ROOT, "crates/treasury/wasm/load.wasm"), "hex");
     const { contract } = await this.send({ type: "deploy", code, reads: [] });
     return until(() => this.client.contract(contract ?? ""));
+  }
+
+  /** A call that waits behind one that never ends. */
+  async waitingCall() {
+    const load = await this.deployLoad();
+    const long = this.signer.sign(endless(load));
+    const running = await this.client.submit(long);
+    await until(async () => (await this.client.transaction(running))?.progress);
+    const call = this.signer.sign(load.call("count", {}, 1000));
+    const id = await this.client.submit(call);
+    await until(async () => (await this.client.transaction(id))?.waiting);
+    const unlock = () => this.send({ type: "cancel", nonce: long.nonce });
+    return { id, running, nonce: call.nonce, unlock };
   }
 
   /** Creates and funds a treasury, whose members are given as id, address and shares. */

@@ -16,9 +16,19 @@ export interface Cancelling {
   cancelled: boolean;
 }
 
+const isOpen = ({ status }: TransactionInfo) => status !== "succeeded" && status !== "failed";
+
+/** Whether the node still has the target open after the block in which its cancel is said to have won. */
+function isUndone({ info: cancel }: Attempt, target: TransactionInfo | null | undefined): boolean {
+  const wonAt = cancel?.status === "succeeded" ? cancel.ended_height : null;
+  return wonAt !== null && !!target && isOpen(target) && target.height > wonAt;
+}
+
 export function useCancelling(id: Hex, info: TransactionInfo | null | undefined): Cancelling {
   const subject = `${useChain().status.chain} cancel ${id.toLowerCase()}`;
-  const attempts = useAttempts(subject);
+  const attempts = useAttempts(subject).map((it) =>
+    isUndone(it, info) ? { ...it, info: null } : it,
+  );
   const winner = info?.failure?.winner;
   const lostToCancel = useLoad(
     async () => {
@@ -35,7 +45,7 @@ export function useCancelling(id: Hex, info: TransactionInfo | null | undefined)
   return { subject, attempts, cancelled };
 }
 
-/** What became of the cancels that were signed in this browser. It stays for good. */
+/** What became of the cancels that were signed in this browser. */
 function Outcome({ attempts, cancelled }: Cancelling) {
   const attempt = attempts.find(({ info }) => info?.status === "succeeded") ?? attempts.at(-1);
   if (!attempt) return null;
@@ -128,7 +138,7 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
 /** A cancel names a nonce of its own sender, so no other key may be offered the button. */
 export function Cancel(props: Cancelling & { info: TransactionInfo | null }) {
   const [key, { info }] = [useKey(), props];
-  const open = info && !props.cancelled && info.status !== "succeeded" && info.status !== "failed";
+  const open = info && !props.cancelled && isOpen(info);
   if (!open && props.attempts.length === 0) return null;
   return (
     <Card title="Cancel">
