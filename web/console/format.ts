@@ -9,6 +9,13 @@ export function count(value: number | bigint | string): string {
   return NUMBER.format(typeof value === "string" ? BigInt(value) : value);
 }
 
+const SMALL = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 2 });
+
+/** With a fraction where it is small, so that only nothing is shown as 0. */
+export function rate(perSecond: number): string {
+  return perSecond < 10 ? SMALL.format(perSecond) : count(Math.round(perSecond));
+}
+
 export function counted(value: number | string, noun: string): string {
   return `${count(value)} ${noun}${Number(value) === 1 ? "" : "s"}`;
 }

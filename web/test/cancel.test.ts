@@ -7,12 +7,13 @@ import { setTimeout } from "node:timers/promises";
 import type { BrowserContextOptions } from "playwright-core";
 import { type Action, Key, parseCoins, transactionId } from "../client/index.ts";
 import { launch, PHONE, visit } from "./browser.ts";
-import { Devnet, endless, until } from "./devnet.ts";
+import { crowd, Devnet, endless, until } from "./devnet.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(4), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
 
 const DECIDED = /Your cancel worked: \S+\.$|Nothing was cancelled(?!.*not final)/;
+const LAPSES = /lapses the approvals/;
 
 const owner = await net.user("10000");
 const signer = await net.client.signer(owner);
@@ -108,6 +109,46 @@ test("a cancel that comes too late says for good that nothing was cancelled", as
   await page.reload();
   await see("Nothing was cancelled");
   await shoot("too-late");
+});
+
+test("an officer is warned that a cancel lapses the other withdrawal too", async (t) => {
+  const slow = await Devnet.start(1, "--set", "block_units=250", "--set", "max_live=10");
+  t.after(() => slow.stop());
+  const fund = await slow.createTreasury(crowd(20_000));
+  await slow.run("treasury", "dividend", fund, "1000", "--id", "q1", "--wait", "none");
+  const officer = await slow.key();
+  for (const id of ["rent", "wages"]) {
+    await slow.run(
+      "treasury",
+      "withdraw",
+      fund,
+      officer.address,
+      "5",
+      "--id",
+      id,
+      "--wait",
+      "none",
+    );
+  }
+  const waiting = await until(async () => {
+    const { calls } = await slow.client.openCalls(officer.address);
+    return calls.length === 3 ? calls.filter(({ status }) => status === "waiting") : null;
+  });
+  const tab = await visit(t, browser, slow.api);
+  await tab.open("transaction", waiting[0]?.id ?? "");
+  await tab.useKey(officer);
+  await tab.press("Cancel this transaction");
+  await tab.see("Cancel it?");
+  assert.equal(await tab.page.getByText(LAPSES).count(), 1);
+});
+
+test("a cancel outside a treasury warns of no approvals", async (t) => {
+  const { id, unlock } = await locked();
+  const { page, press, see } = await asOwner(t, id);
+  await press("Cancel this transaction");
+  await see("Cancel it?");
+  await page.getByText(LAPSES).waitFor({ state: "detached" });
+  await unlock();
 });
 
 test("a call is topped up and then stopped by its contract's authority, and each is shown", async (t) => {

@@ -2,7 +2,7 @@
 
 import { type BlockActivity, finalQuorum } from "../../client/index.ts";
 import { visitedTreasuries } from "../device.ts";
-import { count, counted, duration, shorten } from "../format.ts";
+import { count, counted, duration, rate, shorten } from "../format.ts";
 import {
   ChainContext,
   confirmed,
@@ -31,13 +31,16 @@ import { Paged, PagedTable, Table } from "../parts/table.tsx";
 import { routes } from "../routes.ts";
 
 const PLOT_SLOTS = 60;
-/** The figures at the top describe this many blocks. */
+/** The figures at the top describe this many blocks, or more where those take under `RECENT_MS`. */
 const RECENT_BLOCKS = 10;
+const RECENT_MS = 10_000;
 const LISTED_BLOCKS = 6;
 
 function Figures({ blocks }: { blocks: BlockActivity[] }) {
   const { status, moving } = useChain();
-  const [before, ...recent] = moving ? blocks.slice(-RECENT_BLOCKS - 1) : [];
+  const since = (blocks.at(-1)?.time ?? 0) - RECENT_MS;
+  const spanned = Math.max(RECENT_BLOCKS, blocks.filter(({ time }) => time > since).length);
+  const [before, ...recent] = moving ? blocks.slice(-spanned - 1) : [];
   const spanMs = (recent.at(-1)?.time ?? 0) - (before?.time ?? 0);
   const included = recent.reduce((sum, block) => sum + block.transactions, 0);
   const waits = recent.flatMap((block) => block.final_after_ms ?? []).sort((a, b) => a - b);
@@ -55,7 +58,7 @@ function Figures({ blocks }: { blocks: BlockActivity[] }) {
         <BlockLink height={status.confirmed_height} />
       </Figure>
       <Figure label="Rate" note="transactions a second">
-        {spanMs > 0 ? count(Math.round((included * 1000) / spanMs)) : "–"}
+        {spanMs > 0 ? rate((included * 1000) / spanMs) : "–"}
       </Figure>
       <Figure
         label="Block to final"
@@ -78,7 +81,7 @@ function Plots({ blocks }: { blocks: BlockActivity[] }) {
   // A block that ends a halt holds what was sent in all of it. What came before the first is unknown.
   const rates = blocks.slice(1).map(({ height, time, transactions }, before) => {
     const slots = Math.max(1, Math.round((time - (blocks[before]?.time ?? 0)) / scale.slotMs));
-    return { height, time, value: Math.round((transactions * 1000) / (slots * scale.slotMs)) };
+    return { height, time, value: (transactions * 1000) / (slots * scale.slotMs) };
   });
   const waits = blocks.flatMap(({ height, time, final_after_ms }) => {
     if (final_after_ms !== null) return { height, time, value: final_after_ms };
@@ -86,7 +89,7 @@ function Plots({ blocks }: { blocks: BlockActivity[] }) {
   });
   return (
     <div class="pair">
-      <Plot title="Transactions a second" points={rates} show={count} {...scale} />
+      <Plot title="Transactions a second" points={rates} show={rate} {...scale} />
       <Plot title="Time from block to final" points={waits} show={duration} {...scale} />
     </div>
   );

@@ -1,9 +1,9 @@
 // Cancelling a transaction that has not ended, with its sender's key, and what came of it.
 
 import { useState } from "preact/hooks";
-import { type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
+import { type Contract, type Hex, messageOf, type TransactionInfo } from "../../client/index.ts";
 import { useKey } from "../device.ts";
-import { node, SETTLED, useChain, useLoad } from "../node.ts";
+import { confirmed, node, SETTLED, SLOW, useChain, useLoad } from "../node.ts";
 import { type Attempt, signAndSend, useAttempts } from "../sent.ts";
 import { Card, Notice, Text, TransactionLink } from "./basics.tsx";
 import { Deliberate } from "./deliberate.tsx";
@@ -86,9 +86,25 @@ function Outcome({ attempts, cancelled }: Cancelling) {
   return <Notice tone="plain">Your cancel {link} is on its way. It has had no effect yet…</Notice>;
 }
 
+const has = (contract: Contract | null, method: string): contract is Contract =>
+  contract?.methods.some(({ name }) => name === method) === true;
+
+/** Whether it is a call to one of a treasury's contracts that runs, or is an officer's. */
+async function lapsesApprovals({ contract, sender, status }: TransactionInfo): Promise<boolean> {
+  const called = contract ? await confirmed.contract(contract) : null;
+  if (!has(called, "proposals")) return false;
+  const [read] = called.info.reads;
+  const register = read ? await confirmed.contract(read) : called;
+  if (!has(register, "officers")) return false;
+  const { addresses } = await register.view<{ addresses: string[] }>("officers");
+  return status === "running" || addresses.includes(sender);
+}
+
 function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo }) {
   const [asked, setAsked] = useState(false);
   const [trouble, setTrouble] = useState<string | null>(null);
+  // A cancel must not wait for this, so the warning stands until it is known not to apply.
+  const lapses = useLoad(() => lapsesApprovals(info), [info.contract, info.status], SLOW).value;
   const cancel = () => {
     setAsked(false);
     setTrouble(null);
@@ -115,6 +131,13 @@ function Offer({ info, subject, attempts }: Cancelling & { info: TransactionInfo
           : "If the cancel arrives before the call ends, it undoes the call, and returns the attached money and the unused fee. The fee so far is spent."}{" "}
         The cancel has a small fee of its own.
       </p>
+      {info.contract && lapses !== false && (
+        <Notice tone="warn">
+          In a treasury, cancelling an officer's call, or one that is running, also lapses the
+          approvals that are pending or waiting in the same contract. Any other dividend, grant or
+          withdrawal that is in line is then not paid, and must be approved again.
+        </Notice>
+      )}
       {asked && (
         <fieldset class="actions" aria-label="Cancel it?">
           <strong>Cancel it?</strong>

@@ -19,19 +19,21 @@ async function orderName({ id, method }: Computation): Promise<string> {
 /** A slot has time for this many units at the worst. */
 const SURE_BLOCK_UNITS = 10_000;
 
-/** Where blocks offer more, effort may end each step early, and an estimate is only the least. */
+/** Where blocks offer more, effort may end each step early, so the same units may take longer. */
 function useRoughly(): string {
   return Number(useChain().genesis.params.block_units) > SURE_BLOCK_UNITS ? "at least" : "about";
 }
 
 export function Place({ waiting: { place, estimate_ms } }: { waiting: Waiting }) {
-  const [{ moving }, time] = [useChain(), `, for ${useRoughly()} ${duration(estimate_ms)}`];
+  const { moving } = useChain();
+  const time = `, for ${useRoughly()} ${duration(estimate_ms)} if the calls ahead use all that they prepaid`;
   return `Number ${count(place)} in line${moving ? time : ""}.`;
 }
 
 export function Progress({ live }: { live: Computation }) {
   const name = useLoad(() => orderName(live), [live.id], SETTLED).value ?? live.method;
-  const [{ moving }, left] = [useChain(), `${useRoughly()} ${duration(live.estimate_ms)} left`];
+  const { moving } = useChain();
+  const left = `${useRoughly()} ${duration(live.estimate_ms)} left if it uses all that it prepaid`;
   const used = percent(live.units, live.max_units);
   return (
     <div class="measure">
