@@ -42,6 +42,22 @@ The console stored a remembered key's seed in `localStorage`. After **Forget thi
 Only the last was built, and the others only reasoned. It costs a passphrase in each new tab, and a weak one can be guessed offline.
 A key that an earlier release stored still opens, since its owner may have lost the file. Its page asks for a passphrase, and says that the old copy may linger.
 
+## Six more wrong answers
+
+A later model-run trial found these. Each test is in `web/test`, and was seen to fail on the console as it was.
+
+| Showed as | Cause | Cure |
+| --- | --- | --- |
+| "Your cancel worked" beside "Number 1 in line", after a restore | a final outcome was noted for good, for nodes that delete old blocks | a note from an earlier visit counts only below the node's `first_height`, and never against a call that the node still has open |
+| another member's row for an address | the lookup went through whoever has the address now | the dividend's rows are in the order of addresses, so one read finds the row that was paid there. The present holder's follows it |
+| no vote and no word, when the page was left 0.8 s after the press | the press first read from the node, and signed only afterwards | the vote is ready before the press, and is noted at once: see [calls-with-context.md](calls-with-context.md) |
+| no warning that a cancel lapses the other withdrawals | the page knew nothing of treasuries | a warning, which stands until the page knows that it does not apply, so that a slow read neither hides it nor delays the cancel |
+| "at least 30 s left" just before the end | the estimate is for all the prepaid units, and the call needed fewer | the page states that condition. Nobody knows how many units a call will need, so there is no true bound to give |
+| a rate of 0 for a transfer every 2.5 s | rounding, and ten short blocks can fall between two transfers | two significant digits, over at least 10 s |
+
+Dropping the noted outcomes altogether would have been simpler. But every old vote would then "be unknown, and may or may not count" once its block was deleted.
+One case is left: if a restore loses a cancel, its call then ends, and the node deletes both blocks before the member comes back, the page still goes by its note.
+
 ## What was missing or unclear
 
 - A receipt keeps no recipient, amount or input, so a page built on the status route cannot say

@@ -1,12 +1,12 @@
 // What the console says of dividends, calls, blocks and keys is true. In Chromium, on real nodes.
 
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { type Activity, Key, type Status } from "../client/index.ts";
 import { launch, visit } from "./browser.ts";
-import { Devnet, endless, until } from "./devnet.ts";
+import { Devnet, until } from "./devnet.ts";
 
 const [net, browser] = await Promise.all([Devnet.start(1, "--set", "block_units=20000"), launch()]);
 after(() => Promise.all([net.stop(), browser.close()]));
@@ -36,6 +36,30 @@ test("an id is looked up as it was in the dividend, though it has changed hands"
   }
 });
 
+test("an address is looked up as it was in the dividend, though it has changed hands", async (t) => {
+  const [a, b] = [someone(), someone()];
+  const fund = await net.createTreasury([
+    ["ann", a, 1],
+    ["bob", b, 9],
+  ]);
+  await net.run("treasury", "dividend", fund, "10", "--id", "q1");
+  const sheet = join(net.dir, "later.csv");
+  for (const address of [b, a]) {
+    await writeFile(sheet, `member,address,shares\nbob,${address},9\n`);
+    await net.run("treasury", "import", fund, sheet, "--yes");
+  }
+  const { page, open, press } = await visit(t, browser, net.api);
+  await open("dividend", fund, "q1");
+  const part = page.getByRole("region", { name: "A member's part" });
+  await part.getByLabel("Id or address").fill(a);
+  await press("Look up");
+  const paid = part.getByText(/was paid at/);
+  await paid.first().waitFor();
+  assert.match((await paid.first().textContent()) ?? "", /^Member ann /);
+  await part.getByText("Another member has this address now").waitFor();
+  await part.getByText("Member bob was paid at").getByTitle(b).waitFor();
+});
+
 test("a follower calls no producer healthy while the chain stands still", async (t) => {
   const four = await Devnet.start(4, "--followers", "1");
   t.after(() => four.stop());
@@ -48,28 +72,40 @@ test("a follower calls no producer healthy while the chain stands still", async 
   });
 });
 
-/** A call that waits behind one that never ends. */
-async function waitingCall() {
-  const load = await net.deployLoad();
-  const long = net.signer.sign(endless(load));
-  const running = await net.client.submit(long);
-  await until(async () => (await net.client.transaction(running))?.progress);
-  const call = net.signer.sign(load.call("count", {}, 1000));
-  const id = await net.client.submit(call);
-  await until(async () => (await net.client.transaction(id))?.waiting);
-  return { id, nonce: call.nonce, unlock: () => net.send({ type: "cancel", nonce: long.nonce }) };
-}
-
 test("where effort may end steps early, a wait is given as the least", async (t) => {
-  const { id, unlock } = await waitingCall();
+  const { id, unlock } = await net.waitingCall();
   t.after(unlock);
   const { open, see } = await visit(t, browser, net.api);
   await open("transaction", id);
   await see("Number 1 in line, for at least");
 });
 
+test("a time left is given only for a call that uses all it prepaid", async (t) => {
+  const { id, running, unlock } = await net.waitingCall();
+  t.after(unlock);
+  const { page, open } = await visit(t, browser, net.api);
+  for (const shown of [id, running]) {
+    await open("transaction", shown);
+    const time = page.getByText(shown === id ? /in line, for/ : /at least .* left/);
+    assert.match((await time.textContent()) ?? "", /\bif .* all .* prepaid/);
+  }
+});
+
+test("a rate of under one a second is not shown as 0", async (t) => {
+  const { page, open, see } = await visit(t, browser, net.api);
+  const json: Activity = await net.client.activity();
+  json.blocks = json.blocks
+    .slice(-2)
+    .map((block, index) => ({ ...block, time: index * 5_000, transactions: 2 }));
+  await page.route(/\/v1\/activity/, (route) => route.fulfill({ json }));
+  await open();
+  const rate = page.locator(".figure", { hasText: "Rate" }).locator("strong", { hasText: /\d/ });
+  assert.equal(await rate.textContent(), "0.4");
+  await see(/^highest 0\.4$/);
+});
+
 test("a waiting call shows the units and the tip of its top-up", async (t) => {
-  const { id, nonce, unlock } = await waitingCall();
+  const { id, nonce, unlock } = await net.waitingCall();
   t.after(unlock);
   const { open, see } = await visit(t, browser, net.api);
   await open("transaction", id);
@@ -138,11 +174,11 @@ test("the search takes a comma only between thousands, and says that it finds no
 });
 
 test("a cancel that cannot reach the node is not said to be on its way", async (t) => {
-  const { id, unlock } = await waitingCall();
+  const { id, unlock } = await net.waitingCall();
   t.after(unlock);
   const { page, open, see, miss, press, useKey } = await visit(t, browser, net.api);
   await open("transaction", id);
-  await useKey(Key.fromFile(await readFile(net.described.key, "utf8")));
+  await useKey(await net.key());
   await press("Cancel this transaction");
   await page.route(/\/v1\//, (route) => route.abort("connectionrefused"));
   await press("Sign and cancel");

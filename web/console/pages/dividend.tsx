@@ -95,6 +95,28 @@ function EarlierHolder(props: Props & { id: string; present: Row | null; none?: 
   );
 }
 
+/** The row that was paid at `address`, and then `present`, the row of whoever has the address now. */
+function AtAddress(props: Props & { address: Address; present: Row | null; none?: Children }) {
+  const { treasury, dividend, address, present, none } = props;
+  const found = useLoad(() => treasury.rows(dividend.order.id, address, 1), [address], SETTLED);
+  const show = (row: Row | undefined) => {
+    if (row?.member.address !== address)
+      return none ?? <Paying dividend={dividend} row={present} />;
+    return (
+      <>
+        <Paying dividend={dividend} row={row} />
+        {present && (
+          <>
+            <p class="soft">Another member has this address now.</p>
+            <Paying dividend={dividend} row={present} />
+          </>
+        )}
+      </>
+    );
+  };
+  return <Loaded from={found}>{({ items }) => show(items[0])}</Loaded>;
+}
+
 function Part({ who, ...props }: Props & { who: Who }) {
   const { treasury, dividend } = props;
   const show = (found: Statement | null) => {
@@ -104,6 +126,9 @@ function Part({ who, ...props }: Props & { who: Who }) {
     const none = found ? unknown : <NoMatch treasury={treasury} who={who} />;
     if ("Id" in who && row?.member.id !== who.Id) {
       return <EarlierHolder key={who.Id} {...props} id={who.Id} present={row} none={none} />;
+    }
+    if ("Address" in who && row?.member.address !== who.Address) {
+      return <AtAddress {...props} address={who.Address} present={row} none={none} />;
     }
     return none ?? <Paying dividend={dividend} row={row} />;
   };
