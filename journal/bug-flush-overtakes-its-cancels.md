@@ -8,4 +8,4 @@
 
 **Fix.** The end of a flush takes its place in that order. A leader that returns may therefore wait for those checks.
 
-**Test.** `a_flush_does_not_overtake_a_batch_that_awaits_word` in `crates/node/src/runtime/vouching.rs`.
+**Test.** `a_flush_does_not_overtake_a_batch_that_awaits_word` in `crates/node/src/runtime/vouching.rs`, which went with [the shared checks](../experiments/shared-checks/README.md).

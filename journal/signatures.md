@@ -66,7 +66,7 @@ Among 60 machines, checks fell from 8.7 µs a transfer to 5.2.
 That was still half of a producer's time. The options were to stay there, to put certificates of checks into blocks, or to let producers take each other's word.
 The last changes no block and no voting rule, so the model is as it was. A producer checks a batch unless 22 of 60 have said that they did, and nothing waits for word that may not come.
 
-Both designs are in one binary (`process.check_every_signature`). These are 60 machines at 120,000 a second for 40 s, from a standing start, one run each:
+Both designs were in one binary (`process.check_every_signature`). These are 60 machines at 120,000 a second for 40 s, from a standing start, one run each:
 
 | | Everybody checks | 22 vouch |
 | --- | --- | --- |
@@ -85,6 +85,12 @@ That is one run each, of different builds and 40 minutes apart, so it does not s
 
 **The price is in the fault model.** A forged transaction took a majority of liars, and now takes 22, who could already make two blocks final. `audit` finds it afterwards.
 The first version asked only for the overlap of two final quorums. A reviewer saw that this is one producer if the quorum is lowered to a majority, so it is now over a third in any case.
+
+### Why it was taken out
+
+It was made [off by default](bug-shared-checks-by-default.md), and even then every new message between producers had to be ordered behind the batches that awaited word, which
+[a flush was not](bug-flush-overtakes-its-cancels.md). Its gain was a quarter of a core at 120,000 a second, and least under overload or faults. Checking everything allows about 500,000 a second
+on two cores, which is twice the target. The code is in [experiments/shared-checks](../experiments/shared-checks/README.md).
 
 ## What it costs
 

@@ -49,10 +49,7 @@ impl Default for PeerSettings {
 pub struct ProcessSettings {
     /// The threads that check batches, and those that serve clients.
     pub threads: Option<NonZeroUsize>,
-    /// Whether a producer checks every signature itself, instead of taking the word of enough others
-    /// for large batches. Sharing the checks halves the largest cost of a busy producer among many. It is
-    /// off because 22 liars of 60 can then forge a transaction, where it takes 31. Set this to false only
-    /// if the producers' cores limit the rate, and their members accept that. See `journal/signatures.md`.
+    /// Has no effect, since every signature is checked. Settings of earlier releases may name it.
     pub check_every_signature: bool,
 }
 

@@ -42,14 +42,13 @@ mod sync;
 mod testing;
 mod time;
 mod view;
-mod vouching;
 mod wire;
 
 pub use config::{Config, Endpoint, Settings};
 pub use error::{BadMessage, Halt, Refusal};
 pub use event::{Action, Event};
 pub use job::{Done, Job, JobKind, Queue};
-pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, MAX_VOUCHED, window_ms};
+pub use limits::{MAX_ENDPOINT_BYTES, MAX_MESSAGE_BYTES, window_ms};
 pub use marrowgate_archive::{
     ArchiveMessage, BlockStore, Holding, Holdings, Item, Lookup, Need, Report as HistoryReport,
     Seal, Supply, has_pieces,
@@ -68,7 +67,6 @@ pub use time::{AsOf, Moment, Now};
 pub use view::{
     Activity, Condition, Counters, PassedOn, PeerView, ProducerView, Relation, Tip, Update, View,
 };
-pub use vouching::{Duty, Vouchers};
 pub use wire::{
     Exchange, Lane, Message, PROTOCOL_VERSION, Pace, Packet, Place, Pulse, Request, Response,
     Status, Strain, Tending, Vitals, wide_connections,

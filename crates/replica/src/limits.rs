@@ -14,8 +14,6 @@ pub(crate) const MAX_BLOCK_BATCHES: usize = 4_096;
 pub(crate) const MAX_RECEIPTS: usize = 1_024;
 /// The most batches that a follower names to a new upstream.
 pub(crate) const MAX_HOLDS: usize = 4_096;
-/// The most batches that one message vouches for, and that a producer's word is remembered for.
-pub const MAX_VOUCHED: usize = 512;
 /// The most chunks of state in one request.
 pub(crate) const MAX_CHUNKS_ASKED: usize = 1_024;
 /// The longest endpoint.

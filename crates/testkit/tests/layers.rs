@@ -10,14 +10,13 @@ const LEDGER: [&str; 12] = [
     "chain", "query", "sandbox",
 ];
 
-const REPLICA: [&str; 22] = [
+const REPLICA: [&str; 21] = [
     "testing",
     "time",
     "limits",
     "error",
     "config",
     "sample",
-    "vouching",
     "stages",
     "job",
     "wire",

@@ -23,4 +23,3 @@ mod statements;
 mod support;
 mod treasury;
 mod upgrade;
-mod vouching;

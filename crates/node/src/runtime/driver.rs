@@ -21,8 +21,6 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use super::jobs::Workers;
 use super::log::Narrator;
-use super::vouching::Vouching;
-use crate::now;
 
 /// The view is at most this stale, and a jump of the clock is noticed within this time.
 const REFRESH_GAP: Duration = Duration::from_millis(250);
@@ -36,14 +34,9 @@ type Reply = oneshot::Sender<Vec<Result<u8, Refusal>>>;
 /// What other threads send to the replica's.
 pub(crate) enum Input {
     Event(Event),
-    Message {
-        event: Event,
-        _room: FramePermit,
-    },
+    Message { event: Event, _room: FramePermit },
     Submit(Submission),
     HandOver(Reply),
-    /// For every other producer.
-    Broadcast(Packet),
 }
 
 impl From<marrowgate_http::Input> for Input {
@@ -81,8 +74,6 @@ pub(super) struct Links {
     pub(super) batch_checker: Checker,
     /// For followers that this node does not depend on, so that feeding them never waits for a check.
     pub(super) follower_checker: Checker,
-    /// Only one of many producers has this.
-    pub(super) vouching: Option<Arc<Vouching>>,
     pub(super) inputs: mpsc::Sender<Input>,
 }
 
@@ -90,40 +81,20 @@ impl Links {
     async fn take(&self, from: Peer, frame: &[u8], room: FramePermit) -> Result<(), BadMessage> {
         let message = Message::decode(frame)?;
         let claims = self.verifier.claims(from, &message)?;
-        let (inputs, paced) = (self.inputs.clone(), room.paced);
-        let deliver = move |message| {
-            let _ = inputs
-                .send(Input::Message { event: Event::Received { from, message }, _room: room });
-        };
-        let holds = match (&message, self.vouching.as_ref().zip(from.producer())) {
-            (_, Some((vouching, sender))) if vouching.has_forged(sender) => false,
-            (Message::Vouched(batches), Some((vouching, sender))) => {
-                vouching.hear(sender, batches);
-                return Ok(());
-            }
-            (Message::Batches(batches), Some((vouching, author))) => {
-                vouching.take((author, now()), &batches.clone(), claims, || deliver(message));
-                return Ok(());
-            }
-            // It says that the batches before it have come, and they may still be being checked.
-            (Message::Flushed(_), Some((vouching, sender))) => {
-                vouching.take((sender, now()), &[], claims, || deliver(message));
-                return Ok(());
-            }
+        let holds = match &message {
             _ if claims.is_empty() => true,
-            _ if paced => self.follower_checker.all_hold(claims).await,
-            (Message::Batches(_), _) => self.batch_checker.all_hold(claims).await,
+            _ if room.paced => self.follower_checker.all_hold(claims).await,
+            Message::Batches(_) => self.batch_checker.all_hold(claims).await,
             _ => Claim::all_hold(&claims),
         };
-        holds.then(|| deliver(message)).ok_or(BadMessage::BadSignature)
+        holds.then_some(()).ok_or(BadMessage::BadSignature)?;
+        let event = Event::Received { from, message };
+        let _ = self.inputs.send(Input::Message { event, _room: room });
+        Ok(())
     }
 
-    fn link(&self, key: Address, is_up: bool) -> Peer {
-        let peer = Peer::of(&self.epochs.current().committee, key);
-        if let Some((vouching, producer)) = self.vouching.as_ref().zip(peer.producer()) {
-            vouching.link(producer, is_up);
-        }
-        peer
+    fn peer(&self, key: Address) -> Peer {
+        Peer::of(&self.epochs.current().committee, key)
     }
 
     fn report(&self, event: Event) {
@@ -134,7 +105,7 @@ impl Links {
 
 impl Handler for Links {
     fn connected(&self, key: Address, dialled: Option<String>) {
-        self.report(Event::Connected { peer: self.link(key, true), dialled });
+        self.report(Event::Connected { peer: self.peer(key), dialled });
     }
 
     fn dial_failed(&self, endpoint: String) {
@@ -142,14 +113,13 @@ impl Handler for Links {
     }
 
     fn disconnected(&self, key: Address) {
-        self.report(Event::Disconnected { peer: self.link(key, false) });
+        self.report(Event::Disconnected { peer: self.peer(key) });
     }
 
     fn received<'a>(&'a self, key: Address, frame: &'a [u8], room: FramePermit) -> Handling<'a> {
-        Box::pin(async move {
-            let from = Peer::of(&self.epochs.current().committee, key);
-            self.take(from, frame, room).await.map_err(io::Error::other)
-        })
+        Box::pin(
+            async move { self.take(self.peer(key), frame, room).await.map_err(io::Error::other) },
+        )
     }
 }
 
@@ -228,15 +198,6 @@ impl Driver {
                 Input::Submit(Submission { transactions, reply, permit }) => {
                     let ticket = self.tickets.issue(reply, Some(permit));
                     self.replica.handle(clocks(), Event::Submit { ticket, transactions });
-                }
-                Input::Broadcast(packet) => {
-                    let all = self
-                        .epochs
-                        .current()
-                        .committee
-                        .ids()
-                        .map(|id| (Peer::Producer(id), packet.clone()));
-                    self.send(&mut all.collect());
                 }
                 Input::HandOver(reply) => {
                     let ticket = self.tickets.issue(reply, None);

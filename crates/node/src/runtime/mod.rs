@@ -27,7 +27,6 @@ mod metrics;
 mod producers;
 mod room;
 mod vitals;
-mod vouching;
 
 use std::io;
 use std::net::SocketAddr;
@@ -41,7 +40,7 @@ use marrowgate_index::AccountIndex;
 use marrowgate_net::{AddressBook, ConnectionLimits, LANES, MAX_FRAME_BYTES, Pools, Transport};
 use marrowgate_process::{Checker, Gather, Priority, clocks, ignore_hangups, pool};
 use marrowgate_replica::{
-    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION, Replica, Vouchers,
+    Config, Halt, Lane, LogError, MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Replica,
 };
 use marrowgate_state::StateError;
 use marrowgate_types::Epochs;
@@ -56,7 +55,6 @@ use self::driver::{Driver, Input, Links, Tickets, hand_over};
 use self::jobs::Workers;
 use self::log::Narrator;
 use self::metrics::Gauges;
-use self::vouching::Vouching;
 use crate::crash::Trap;
 use crate::home::{HANDOVER_POLL, HANDOVER_TIME, keep_marks_synced};
 use crate::{
@@ -319,14 +317,7 @@ impl Parts<'_> {
         let threads = self.settings.process.threads();
         let gather = Gather::BetweenSlots(epochs.clone());
         let batch_checker = Checker::start("batch-checks", threads, Priority::Chain, gather)?;
-        let voucher = me.filter(|_| !self.settings.process.check_every_signature);
-        let vouchers = voucher.and_then(|me| Vouchers::new(epochs.clone(), me));
-        let sender = input_sender.clone();
-        let vouch = move |all| drop(sender.send(Input::Broadcast(Message::Vouched(all).packet())));
-        let vouching = vouchers.map(|it| Vouching::new(it, batch_checker.clone(), vouch));
-        let spared = vouching.as_ref().map(|it| it.spared.clone()).unwrap_or_default();
         let links = Links {
-            vouching,
             epochs: epochs.clone(),
             verifier: replica.verifier(),
             batch_checker: batch_checker.clone(),
@@ -346,11 +337,6 @@ impl Parts<'_> {
         let mut registry = Registry::default();
         let ours = registry.sub_registry_with_prefix("marrowgate");
         transport.register_metrics(ours);
-        ours.register(
-            "vouched_signatures",
-            "Signatures that enough other producers had checked",
-            spared,
-        );
         ours.register_collector(Box::new(Gauges { data: self.home.data(), views: views.clone() }));
         let trap = self
             .options

@@ -1,7 +1,6 @@
 //! The checks that need no state: who may send what, sizes and signatures.
 //!
-//! Producers check the signatures in every batch that they might vote for, unless enough others have
-//! [vouched](crate::Vouchers) for it. Nobody checks those in a
+//! Producers check the signatures in every batch that they might vote for. Nobody checks those in a
 //! certified block's batches, because the certificate shows that a majority did. Followers show only
 //! certified blocks, so they check no batch that they are fed.
 
@@ -11,7 +10,7 @@ use marrowgate_types::{Block, Certificate, Claim, Epoch, Phase, SharedEpochs, Tr
 use crate::chain::batches::{CANCEL_KINDS, Checked};
 use crate::limits::{
     MAX_BLOCK_BATCHES, MAX_CHUNKS_ASKED, MAX_DEPTH, MAX_ENDPOINT_BYTES, MAX_HOLDS, MAX_RECEIPTS,
-    MAX_REFERRALS, MAX_VOUCHED, batch_weight,
+    MAX_REFERRALS, batch_weight,
 };
 use crate::{
     BadMessage, Endpoint, Exchange, HeldBatch, Message, Peer, Pool, Refusal, Request, Response,
@@ -94,13 +93,6 @@ impl Verifier {
                 let is_offer = self.asks_followers && from.producer().is_none();
                 require(!self.is_producer || is_offer, "only followers are fed")?;
                 return self.certificate(certificate, block.as_deref());
-            }
-            Message::Vouched(batches) => {
-                let allowed = self.is_producer && from.producer().is_some();
-                require(
-                    allowed && batches.len() <= MAX_VOUCHED,
-                    "only producers vouch, for a few batches",
-                )?;
             }
             Message::Flush { .. } | Message::Flushed(_) => {
                 require(self.is_producer && from.producer().is_some(), "only producers flush")?;

@@ -300,7 +300,6 @@ impl Replica {
             Message::Mempool(message) => {
                 self.with_mempool(|mempool, around| mempool.receive(around, from, message))
             }
-            Message::Vouched(_) => {}
             Message::Flush { asked_ms, unheard } => {
                 self.with_mempool(|mempool, around| mempool.flush(around, from, asked_ms, &unheard))
             }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use marrowgate_store::Header;
 use marrowgate_types::{
-    BatchHash, Block, BlockHash, Certificate, Hash, Height, ProducerId, Transaction, encode,
+    Block, BlockHash, Certificate, Hash, Height, ProducerId, Transaction, encode,
 };
 
 use crate::{BadMessage, Endpoint, Exchange, HeldBatch, MAX_MESSAGE_BYTES, Peer, Pulse, Tending};
@@ -89,8 +89,6 @@ pub enum Message {
     Pulse(Pulse),
     /// Between archives.
     Archive(crate::ArchiveMessage),
-    /// Between producers: the sender has itself checked these batches' signatures. The driver takes it.
-    Vouched(Vec<BatchHash>),
     /// Along a link of the follower tree.
     Tending(Tending),
     /// Between producers, after a gap on their link: send your urgent batches, and then the stamp.
@@ -225,7 +223,6 @@ impl Message {
             Self::Consensus(_)
             | Self::Status(_)
             | Self::Pulse(_)
-            | Self::Vouched(_)
             | Self::Flush { .. }
             | Self::Join(_)
             | Self::Tending(_)
@@ -246,7 +243,6 @@ impl Message {
             Self::Consensus(_) => "consensus",
             Self::Status(_) => "status",
             Self::Pulse(_) => "pulse",
-            Self::Vouched(_) => "vouched",
             Self::Archive(_) => "archive",
             Self::Batches(_) => "batches",
             Self::Transactions(_) => "transactions",
