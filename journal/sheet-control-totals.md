@@ -47,3 +47,14 @@ A generator of ways to save a file made 247 variants of three CSV sheets and a w
 old reader's code had too: ids that a format had grouped with a no-break space loaded with the space. It also found needless refusals: ids such as `1.001E+03`, full-width digits, and rows of dashes.
 
 The seeded test of `export` against `import` found that ids such as `1.2E+11` and `Err:502`, which the reader refuses, need the apostrophe too.
+
+## An independent try
+
+A model that had not written the reader ran the generator again, on three new CSV sheets and a workbook, through `import --dry-run` on a real node. Of 246 variants none gave a wrong count, address
+or share, and none crashed. Of the 47 that were refused, 10 had two readings and gave the right shares once the totals were stated, and the rest were damaged or empty. It then wrote 91 files by hand.
+
+- **F521, fixed.** A second worksheet whose rows had only an address and shares, or only an id and an address, was passed over in silence, since a row needed three values to count as a member's.
+  An unlisted address beside any number is now a doubt. The test is `members_outside_the_list_are_not_left_out_in_silence`, whose two new rows failed first.
+- An id is text, so `1001.0` and `1,001` load as they are written. The member's address and shares are right, and `import` shows it as a renaming.
+- Two slips in one row can cancel in its length. Under `member,shares,note,address`, the row `ann,1,200,ADDRESS` loads as 1 share. That is the limit above, and only the totals show it.
+- A row with no address that stands above the header, or on another worksheet, is taken for a title or for other data. Only the totals show that too.

@@ -563,6 +563,8 @@ fn members_outside_the_list_are_not_left_out_in_silence() {
     let unread = Doubt::UnreadWorksheet("South".into());
     for (book, doubt) in [
         (other(false, &third), (1, unread.clone())),
+        (other(false, &third[1..]), (1, unread.clone())),
+        (other(false, &third[..2]), (1, unread.clone())),
         (other(true, &third), (1, unread)),
         (workbook([beside]), (4, Doubt::UnreadAddress)),
     ] {

@@ -139,7 +139,11 @@ impl Members<'_> {
     /// Takes a row of another worksheet, once all members are known.
     fn add_unread(&mut self, worksheet: &str, row: &Row) {
         let is_unlisted = |address: &str| !self.is_listed(address.parse().ok());
-        if resembles_member(row) && row.filled().flat_map(addresses_in).any(is_unlisted) {
+        // An address with only a label is a title's, such as the treasury's own.
+        let has_number = || row.filled().any(|cell| number::parse(cell, None).is_ok());
+        if row.filled().flat_map(addresses_in).any(is_unlisted)
+            && (resembles_member(row) || has_number())
+        {
             self.doubts.add(row.line, Doubt::UnreadWorksheet(worksheet.into()));
         }
     }
