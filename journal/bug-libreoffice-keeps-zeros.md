@@ -15,4 +15,5 @@ workbook is made to look like LibreOffice's, which the test does not run.
 **Cost.** A worksheet whose only formulas truly give 0 shares is refused, and they must be typed. Stale zeros beside a computed
 formula, or in a CSV, cannot be told from true ones.
 
-**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that.
+**Ended by** [control totals](sheet-control-totals.md): a sheet with two readings loads only as its stated totals say. The tests of the rules above were rewritten for that, and this bug's is now
+`a_formula_whose_saved_result_is_zero_needs_the_totals_whichever_program_saved_it`.

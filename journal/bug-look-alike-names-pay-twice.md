@@ -30,4 +30,4 @@ old id again. Full NFKC was tried first, and made the fund 276 KB, which is over
 followed, and missed too much: see [F263](bug-more-lookalikes-pay-twice.md). `known-bugs/cases/treasury/lookalike_ids_pay_twice.py` and `no_new_id_may_look_like…` in `crates/treasury/tests/sandbox/upgrade.rs` show it.
 
 **Ended for new payments** by [payment-names.md](payment-names.md): a new name is plain ASCII. The rare spellings of what 0.2.0 paid cannot be found, as is argued there, and docs/limits.md says so.
-Their case stays open in the table.
+Their case is a `limit` in the table. The tests named above were rewritten, as `what_the_third_release_paid_is_found_by_its_stubs` and its neighbours.

@@ -18,4 +18,6 @@ it can be shown to be absent from link 0. Only the state's root could stop it, i
 a liar may show. A root that it cannot read would break the documented steps of a proof for every correct verifier too, and the old roots would still be there.
 
 Where the product can tell, it refuses. An honest node's proof for a namesake leaves out link 0, so an old verifier fails and never sees 0. Both present clients reject the lie, which the case checks. docs/limits.md and the upgrade steps say to replace old verifiers.
-The case with `--first` stays open in the table, as the record of that.
+The case with `--first` is a `limit` in the table, as the record of that.
+
+A model that had not written this argument checked it, and found no gap: the wrong answer comes from released code, and no change to a node binds a node that lies.

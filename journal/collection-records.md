@@ -36,3 +36,6 @@ misses a constant there, the result is therefore a refusal, and never a missed c
 ## A wrong guess
 
 An empty section was to show that a module has no collection. The linker drops empty sections, so `#[contract]` leaves a record for the SDK's own prefix 0.
+
+The repository's own contracts were first left without marks. The test that builds them without `marrowgate_checked` refused them.
+Their `Approvals` made its map in a `const fn`, and now takes it from a constant of the contract's.

@@ -68,3 +68,25 @@ paying in neither would end every monthly rent. The rule settles it: with no nam
 **A rare spelling of a name that 0.2.0 paid.** That release left 52 bits of a hash. A new name can be matched to it only by guessing the old text, and a name of 30 letters has 2^29 spacings alone.
 Refusing whenever an old named payment has the same recipient and amount would refuse next month's rent. The exact old name is always found, as are the 200 likeliest of each kind. Likewise a rare look-alike letter in a name
 that any release up to 0.3.0 paid is not matched by its ASCII twin. No new payment can add to either set.
+
+## An independent try
+
+A model that had not written this ran `transfer` and `treasury withdraw` against four producers, and checked each payee's balance.
+
+| Try | Result, for both commands |
+| --- | --- |
+| 17 names that a table might join, such as `a.b`, `a-b` and `ab`, `Il` and `ll`, or `rn` and `m` | 17 payments |
+| one name in three cases, from eight machines at once | one payment |
+| one name with six amounts at once | one payment, and only its command succeeded |
+| 12 commands without `--id`, each killed at a random moment and then run again as the refusal advises | 12 payments |
+| `--wait none`, and then reruns with no name, with another amount, and from another machine | one payment |
+| commands that time out in a halt, and their reruns after it | none was paid twice, and none was called paid falsely |
+
+A transfer whose output was a full disk, and one that was refused for want of money and run again, also paid once.
+
+- **F520.** A withdrawal that was run again with its id in another case was refused, rightly, but with the advice to "use a clearly different one". Whoever follows that pays twice.
+  Only the fund knows the earlier spelling, so the cure is in its message, which must first advise giving that id exactly.
+- Transfers that race with one name sign the same bytes, so each reports the one payment with `sent_before` false. None can tell that it was not the first.
+
+The try also checked the two arguments above. The first holds as written. The second holds for the hash that 0.2.0 left, since a name of 64 letters has too many spacings for any search.
+For a look-alike letter in an old treasury's id it is weaker: the fund has that text, so a larger table would match more. But any table ends somewhere, and the two ids do differ in their characters.

@@ -51,10 +51,10 @@ The seeded test of `export` against `import` found that ids such as `1.2E+11` an
 ## An independent try
 
 A model that had not written the reader ran the generator again, on three new CSV sheets and a workbook, through `import --dry-run` on a real node. Of 246 variants none gave a wrong count, address
-or share, and none crashed. Of the 47 that were refused, 10 had two readings and gave the right shares once the totals were stated, and the rest were damaged or empty. It then wrote 91 files by hand.
+or share, and none crashed. Of the 47 that were refused, 10 had two readings and gave the right shares once the totals were stated, and the rest were damaged or empty. It then wrote 90 files by hand.
 
 - **F521, fixed.** A second worksheet whose rows had only an address and shares, or only an id and an address, was passed over in silence, since a row needed three values to count as a member's.
-  An unlisted address beside any number is now a doubt. The test is `members_outside_the_list_are_not_left_out_in_silence`, whose two new rows failed first.
+  An unlisted address beside any number is now a doubt. The test is `members_outside_the_list_are_not_left_out_in_silence`, which failed first.
 - An id is text, so `1001.0` and `1,001` load as they are written. The member's address and shares are right, and `import` shows it as a renaming.
 - Two slips in one row can cancel in its length. Under `member,shares,note,address`, the row `ann,1,200,ADDRESS` loads as 1 share. That is the limit above, and only the totals show it.
 - A row with no address that stands above the header, or on another worksheet, is taken for a title or for other data. Only the totals show that too.

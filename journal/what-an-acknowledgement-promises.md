@@ -57,3 +57,15 @@ It sees only its own pool. Only the key's owner can make a chain, and must sprea
 ## What was not deleted
 
 The plan was to delete mechanism along with the promise. Passing on, copying and the flush each make a cancel win in a case that a test demands, so they stay, as the best effort.
+
+## An independent try
+
+A model that had not written these changes, or those of the other answers that claimed too much, tried them on real nodes. It found no loss and no wrong answer.
+
+- With two of four producers paused, a producer and a follower each acknowledged a transfer with `holders` of 1, and a payment to a new address was refused.
+- In that halt, 18 routes were read at both nodes, with and without `max_age_ms=0`. Every answer was 503 or marked stale. Only `/v1/producers` answered in spite of `max_age_ms`, marked stale,
+  as it must to be of use in a halt. The docs now list it among the routes that are always served.
+- With three of seven paused, so that blocks were confirmed and not final, none of the same reads with `max_age_ms=0` was answered stale, and no status doubted the time.
+- Ten addresses were watched through 12 commands, among them dividends and grants to 3, 256 and 257 members. Whenever a balance changed, that address's stream listed an outcome.
+
+It did not try wrong clocks, a jump with no proof, or the time that a call sees after a halt. Those rest on their own tests.

@@ -52,8 +52,8 @@ class Case:
     seconds: int = 0
 
     def __post_init__(self) -> None:
-        if self.state not in ("open", "fixed", "unshown"):
-            raise ValueError(f"{self.name}: the state must be open, fixed or unshown")
+        if self.state not in ("open", "limit", "fixed", "unshown"):
+            raise ValueError(f"{self.name}: the state must be open, limit, fixed or unshown")
 
     @property
     def script(self) -> Path:
@@ -73,7 +73,7 @@ def judge(case: Case, status: int, output: str) -> End:
     last = "".join(output.splitlines()[-1:])
     if "Traceback (most recent" in output or (status, last.split(":")[0]) not in ((0, "OK"), (1, "BUG")):
         return End.BROKEN
-    if case.state != "open":
+    if case.state not in ("open", "limit"):
         return End.FAILED if status else End.PASSED
     if not status:
         return End.UNEXPECTED_PASS

@@ -20,6 +20,8 @@ from runner import HERE, Case, End, judge, table
         ("fixed", 0, "OK: paid once\n", End.PASSED),
         ("fixed", 1, "BUG: paid twice\n", End.FAILED),
         ("fixed", 0, "", End.BROKEN),
+        ("limit", 1, "BUG: paid twice\n", End.EXPECTED_FAILURE),
+        ("limit", 0, "OK: not paid twice\n", End.UNEXPECTED_PASS),
         ("unshown", 1, "BUG: paid twice\n", End.FAILED),
     ],
 )
